@@ -1,0 +1,21 @@
+cmake_minimum_required(VERSION 3.25)
+project(ecvol VERSION 1.0.0 DESCRIPTION "Erasure-coded block device with online rebuild" LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-designated-field-initializers -Werror)
+
+include(CTest)
+include(GNUInstallDirs)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+ecvol_add_subdirectories(src)
+if(BUILD_TESTING)
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  ecvol_add_subdirectories(tests)
+endif()

@@ -1,0 +1,36 @@
+# Adds every child of `parent` that has a CMakeLists.txt.
+function(ecvol_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list_file ${list_files})
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the static library `ecvol_<name>` from the current directory's sources, except main.cc.
+# The remaining arguments are its dependencies.
+function(ecvol_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
+  add_library(ecvol_${name} STATIC ${sources})
+  target_include_directories(ecvol_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(ecvol_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds and installs the program `name` from the current directory's main.cc.
+function(ecvol_add_program name)
+  add_executable(${name} main.cc)
+  target_compile_definitions(${name} PRIVATE ECVOL_VERSION="${PROJECT_VERSION}")
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  install(TARGETS ${name})
+endfunction()
+
+# Builds the GoogleTest program `<name>_test` from the current directory's *_test.cc files.
+function(ecvol_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+endfunction()

@@ -1,0 +1,128 @@
+#include "base/buffer.h"
+
+#include <isa-l/mem_routines.h>
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+
+#include <cstring>
+#include <mutex>
+#include <vector>
+
+#include "base/status.h"
+
+namespace ecvol {
+namespace {
+
+using FreeList = std::vector<uint8_t*>;
+constexpr size_t kTransferBlockCount = 256;
+
+// Free lists that threads exchange. Never destroyed, because threads return their lists when they exit.
+class SharedPool {
+ public:
+  static SharedPool& get_instance() {
+    static auto* const pool = new SharedPool;
+    return *pool;
+  }
+
+  void put_list(FreeList list) {
+    const std::lock_guard lock(mutex_);
+    lists_.push_back(std::move(list));
+  }
+
+  FreeList take_list() {
+    {
+      const std::lock_guard lock(mutex_);
+      if (!lists_.empty()) {
+        FreeList list = std::move(lists_.back());
+        lists_.pop_back();
+        return list;
+      }
+    }
+    return allocate_chunk();
+  }
+
+  FreeList allocate_chunk() {
+    auto* const chunk = static_cast<uint8_t*>(std::aligned_alloc(Block::kChunkSize, Block::kChunkSize));
+    ECVOL_CHECK(chunk != nullptr);
+    madvise(chunk, Block::kChunkSize, MADV_HUGEPAGE);
+    FreeList list;
+    for (uint64_t offset = Block::kChunkSize - kBlockSize; offset > 0; offset -= kBlockSize) {
+      list.push_back(chunk + offset);
+    }
+    const std::lock_guard lock(mutex_);
+    chunks_.push_back(chunk);
+    return list;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<FreeList> lists_;
+  std::vector<uint8_t*> chunks_;  // Keeps the chunks reachable for leak checkers.
+};
+
+struct ThreadPool {
+  ~ThreadPool() {
+    if (!free_list.empty()) SharedPool::get_instance().put_list(std::move(free_list));
+  }
+  FreeList free_list;
+};
+thread_local ThreadPool thread_pool;
+
+}  // namespace
+
+bool is_all_zero(Bytes bytes) {
+  return bytes.empty() || isal_zero_detect(const_cast<uint8_t*>(bytes.data()), bytes.size()) == 0;
+}
+
+AlignedBuffer::AlignedBuffer(size_t size)
+    : data_(static_cast<uint8_t*>(std::aligned_alloc(kBlockSize, round_up(size, kBlockSize)))), size_(size) {
+  ECVOL_CHECK(size == 0 || data_ != nullptr);
+}
+
+Block Block::allocate() {
+  FreeList& free_list = thread_pool.free_list;
+  if (free_list.empty()) free_list = SharedPool::get_instance().take_list();
+  Block block;
+  block.data_ = free_list.back();
+  free_list.pop_back();
+  ASAN_UNPOISON_MEMORY_REGION(block.data_, kBlockSize);
+  block.get_reference_count().store(1, std::memory_order_relaxed);
+  return block;
+}
+
+Block Block::copy_from(const uint8_t* source) {
+  Block block = allocate();
+  std::memcpy(block.data_, source, kBlockSize);
+  return block;
+}
+
+const Block& Block::get_zero_block() {
+  static const Block* const zero_block = [] {
+    auto* const block = new Block(allocate());
+    std::memset(block->data_, 0, kBlockSize);
+    return block;
+  }();
+  return *zero_block;
+}
+
+void Block::reserve_pool(uint64_t byte_count) {
+  SharedPool& pool = SharedPool::get_instance();
+  for (uint64_t reserved = 0; reserved < byte_count; reserved += kChunkSize) {
+    FreeList list = pool.allocate_chunk();
+    for (uint8_t* data : list) *data = 0;
+    pool.put_list(std::move(list));
+  }
+}
+
+void Block::release(uint8_t* data) {
+  ASAN_POISON_MEMORY_REGION(data, kBlockSize);
+  FreeList& free_list = thread_pool.free_list;
+  free_list.push_back(data);
+  if (free_list.size() >= 3 * kTransferBlockCount) {
+    const auto end = free_list.begin() + kTransferBlockCount;
+    SharedPool::get_instance().put_list(FreeList(free_list.begin(), end));
+    free_list.erase(free_list.begin(), end);
+  }
+}
+
+}  // namespace ecvol

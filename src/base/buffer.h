@@ -1,0 +1,90 @@
+// Page-aligned memory for I/O.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <cstdlib>
+#include <memory>
+#include <span>
+#include <utility>
+
+namespace ecvol {
+
+inline constexpr uint64_t kKiB = 1024;
+inline constexpr uint64_t kMiB = 1024 * kKiB;
+inline constexpr uint64_t kGiB = 1024 * kMiB;
+inline constexpr uint64_t kBlockSize = 4 * kKiB;
+
+using Bytes = std::span<const uint8_t>;
+using MutableBytes = std::span<uint8_t>;
+
+constexpr uint64_t divide_rounding_up(uint64_t value, uint64_t divisor) {
+  return value / divisor + (value % divisor != 0 ? 1 : 0);
+}
+
+constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
+  return divide_rounding_up(value, multiple) * multiple;
+}
+
+bool is_all_zero(Bytes bytes);
+
+// An uninitialized, page-aligned allocation.
+class AlignedBuffer {
+ public:
+  AlignedBuffer() = default;
+  explicit AlignedBuffer(size_t size);
+  uint8_t* data() const { return data_.get(); }
+  size_t size() const { return size_; }
+  MutableBytes get_bytes() const { return {data(), size_}; }
+
+ private:
+  struct Deleter {
+    void operator()(uint8_t* data) const { std::free(data); }
+  };
+  std::unique_ptr<uint8_t, Deleter> data_;
+  size_t size_ = 0;
+};
+
+// A reference to a pooled 4 KiB buffer. References may be copied and dropped on any thread. The content is immutable
+// once the block is shared.
+class Block {
+ public:
+  Block() = default;
+  Block(const Block& other) : data_(other.data_) {
+    if (data_ != nullptr) get_reference_count().fetch_add(1, std::memory_order_relaxed);
+  }
+  Block(Block&& other) noexcept : data_(std::exchange(other.data_, nullptr)) {}
+  Block& operator=(Block other) noexcept {
+    std::swap(data_, other.data_);
+    return *this;
+  }
+  ~Block() {
+    if (data_ != nullptr && get_reference_count().fetch_sub(1, std::memory_order_acq_rel) == 1) release(data_);
+  }
+
+  static Block allocate();  // Uninitialized.
+  static Block copy_from(const uint8_t* source);
+  static const Block& get_zero_block();
+  // Faults in `byte_count` bytes of pool memory, so that the first burst of writes does not wait for the kernel.
+  static void reserve_pool(uint64_t byte_count);
+
+  uint8_t* data() const { return data_; }
+  MutableBytes get_bytes() const { return {data_, kBlockSize}; }
+  bool is_zero_block() const { return data_ == get_zero_block().data_; }
+  explicit operator bool() const { return data_ != nullptr; }
+
+  // Blocks are carved from chunks of this size and alignment. A chunk's first block holds the reference counts.
+  static constexpr uint64_t kChunkSize = 2 * kMiB;
+
+ private:
+  std::atomic<uint32_t>& get_reference_count() const {
+    const uintptr_t chunk_offset = reinterpret_cast<uintptr_t>(data_) % kChunkSize;
+    return reinterpret_cast<std::atomic<uint32_t>*>(data_ - chunk_offset)[chunk_offset / kBlockSize];
+  }
+  static void release(uint8_t* data);
+
+  uint8_t* data_ = nullptr;
+};
+
+}  // namespace ecvol

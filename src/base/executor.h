@@ -1,0 +1,63 @@
+// The engine's only access to threads, time and randomness. The io_uring event loop and the simulator implement it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/any_invocable.h>
+
+#include <chrono>
+#include <cstdint>
+#include <utility>
+
+namespace ecvol {
+
+using Duration = std::chrono::nanoseconds;
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using Callback = absl::AnyInvocable<void()>;
+using TimerId = std::pair<TimePoint, uint64_t>;
+using namespace std::chrono_literals;
+
+inline constexpr TimePoint kNoDeadline = TimePoint::max();
+
+inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+// Runs callbacks one at a time. Only post() may be called from another thread.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // The executor whose callback is running on this thread.
+  static Executor& get_current();
+  static void set_current(Executor* executor);
+
+  // Monotonic time. All executors of one process share the clock.
+  virtual TimePoint get_time() = 0;
+  virtual uint64_t get_random() = 0;
+  // Callbacks from one thread run in order, never inside post(). An executor polls for I/O between a callback and the
+  // callbacks that it posts, so a coroutine that yields in a loop does not starve I/O.
+  virtual void post(Callback callback) = 0;
+  virtual TimerId start_timer(TimePoint deadline, Callback callback) = 0;
+  // Does nothing if the timer has fired.
+  virtual void cancel_timer(TimerId timer) = 0;
+};
+
+inline TimePoint get_time() {
+  return Executor::get_current().get_time();
+}
+
+// Timers in deadline order, for Executor implementations.
+class TimerQueue {
+ public:
+  TimerId add_timer(TimePoint deadline, Callback callback);
+  void remove_timer(TimerId timer) { timers_.erase(timer); }
+  TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->first.first; }
+  // Removes the earliest timer. The queue must not be empty.
+  Callback pop_timer();
+
+ private:
+  absl::btree_map<TimerId, Callback> timers_;
+  uint64_t next_serial_ = 1;
+};
+
+}  // namespace ecvol

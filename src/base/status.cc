@@ -1,0 +1,13 @@
+#include "base/status.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace ecvol {
+
+void abort_on_failed_check(const char* condition, std::source_location location) {
+  fmt::print(stderr, "{}:{}: check failed: {}\n", location.file_name(), location.line(), condition);
+  std::abort();
+}
+
+}  // namespace ecvol

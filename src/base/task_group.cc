@@ -1,0 +1,21 @@
+#include "base/task_group.h"
+
+namespace ecvol {
+
+DetachedTask TaskGroup::run_task(std::shared_ptr<State> state, Executor* executor, Task<> task) {
+  state->task_count.fetch_add(1);
+  if (executor != nullptr) co_await switch_to(*executor);
+  {
+    // The task's parameters are destroyed before join() can return.
+    Task<> running = std::move(task);
+    co_await running;
+  }
+  if (state->task_count.fetch_sub(1) == 1) state->finished.notify_all();
+}
+
+Task<> TaskGroup::join() {
+  const std::shared_ptr<State> state = state_;
+  co_await state->finished.wait_until([&] { return state->task_count.load() == 0; });
+}
+
+}  // namespace ecvol

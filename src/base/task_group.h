@@ -1,0 +1,47 @@
+// Concurrent tasks with a common end.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "base/notifier.h"
+
+namespace ecvol {
+
+// Thread-safe. The owner must await join() before it destroys what the tasks use.
+class TaskGroup {
+ public:
+  // Runs `task` on the current executor, up to its first suspension, before returning.
+  void spawn(Task<> task) { run_task(state_, nullptr, std::move(task)); }
+  void spawn_on(Executor& executor, Task<> task) { run_task(state_, &executor, std::move(task)); }
+  size_t get_task_count() const { return state_->task_count.load(); }
+  Task<> join();
+
+ private:
+  struct State {
+    std::atomic<size_t> task_count = 0;
+    Notifier finished;
+  };
+  static DetachedTask run_task(std::shared_ptr<State> state, Executor* executor, Task<> task);
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+// Runs `tasks` concurrently and returns their results in the same order.
+template <typename T>
+Task<std::vector<T>> run_all(std::vector<Task<T>> tasks) {
+  std::vector<std::optional<T>> slots(tasks.size());
+  TaskGroup group;
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    group.spawn([](Task<T> task, std::optional<T>* slot) -> Task<> { slot->emplace(co_await task); }(
+                                                             std::move(tasks[index]), &slots[index]));
+  }
+  co_await group.join();
+  std::vector<T> results;
+  results.reserve(slots.size());
+  for (std::optional<T>& slot : slots) results.push_back(std::move(*slot));
+  co_return results;
+}
+
+}  // namespace ecvol

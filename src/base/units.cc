@@ -1,0 +1,84 @@
+#include "base/units.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+namespace ecvol {
+namespace {
+
+constexpr std::string_view kPrefixes = "kmgtp";
+
+std::string normalize_text(std::string_view text) {
+  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
+}
+
+// Returns 0 for an unknown unit.
+uint64_t get_multiplier(std::string_view unit) {
+  if (unit.empty() || unit == "b") return 1;
+  const size_t prefix_index = kPrefixes.find(unit.front());
+  const std::string_view suffix = unit.substr(1);
+  if (prefix_index == std::string_view::npos || (!suffix.empty() && suffix != "i" && suffix != "ib" && suffix != "b")) {
+    return 0;
+  }
+  uint64_t multiplier = 1;
+  for (size_t index = 0; index <= prefix_index; ++index) multiplier *= suffix == "b" ? 1000 : 1024;
+  return multiplier;
+}
+
+}  // namespace
+
+Result<uint64_t> parse_size(std::string_view text) {
+  const std::string normalized = normalize_text(text);
+  const size_t number_length = std::min(normalized.find_first_not_of("0123456789."), normalized.size());
+  const uint64_t multiplier = get_multiplier(normalize_text(normalized.substr(number_length)));
+  std::string digits = normalized.substr(0, number_length);
+  size_t decimal_count = 0;
+  if (const size_t point = digits.find('.'); point != std::string::npos) {
+    digits.erase(point, 1);
+    decimal_count = digits.size() - point;
+  }
+  uint64_t mantissa = 0;
+  if (multiplier == 0 || !absl::SimpleAtoi(digits, &mantissa)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size '{}' is not a byte count or a number with a unit, such as 4GiB", text);
+  }
+  __uint128_t value = static_cast<__uint128_t>(mantissa) * multiplier;
+  for (; decimal_count > 0; --decimal_count, value /= 10) {
+    if (value % 10 != 0)
+      return make_error(ErrorCode::kInvalidArgument, "size '{}' is not a whole number of bytes", text);
+  }
+  if (value > std::numeric_limits<int64_t>::max()) {
+    return make_error(ErrorCode::kInvalidArgument, "size '{}' is 8 EiB or more", text);
+  }
+  return static_cast<uint64_t>(value);
+}
+
+Result<Duration> parse_duration(std::string_view text) {
+  std::string normalized = absl::StrReplaceAll(normalize_text(text), {{" ", ""}, {"min", "m"}, {"µ", "u"}});
+  if (!normalized.empty() && absl::ascii_isdigit(normalized.back())) normalized += 's';
+  absl::Duration duration;
+  if (!absl::ParseDuration(normalized, &duration) || duration < absl::ZeroDuration() ||
+      duration > absl::Hours(24 * 365 * 10)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "duration '{}' is not a number of seconds or a number with a unit, such as 500ms, of at most ten years", text);
+  }
+  return absl::ToChronoNanoseconds(duration);
+}
+
+std::string format_size(uint64_t byte_count) {
+  constexpr std::array kUnits = {"KiB", "MiB", "GiB", "TiB", "PiB"};
+  if (byte_count < 1024) return fmt::format("{} B", byte_count);
+  double value = static_cast<double>(byte_count) / 1024;
+  size_t unit_index = 0;
+  for (; value >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) value /= 1024;
+  return fmt::format("{:.2f} {}", value, kUnits[unit_index]);
+}
+
+}  // namespace ecvol

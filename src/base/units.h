@@ -1,0 +1,20 @@
+// Sizes and durations as operators type and read them.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/executor.h"
+#include "base/status.h"
+
+namespace ecvol {
+
+// Accepts a byte count, or a number with a unit in any case: K, M, G, T and KiB, MiB, ... are powers of 1024; KB, MB,
+// ... are powers of 1000. A fraction is allowed where the result is a whole number of bytes.
+Result<uint64_t> parse_size(std::string_view text);
+// Accepts seconds, or numbers with the units us, ms, s, m and h.
+Result<Duration> parse_duration(std::string_view text);
+// For example "1.50 GiB".
+std::string format_size(uint64_t byte_count);
+
+}  // namespace ecvol

@@ -1,0 +1,87 @@
+// The engine's only access to storage. NBD disks, local block devices and simulated disks implement it.
+//
+// Durability contract: a completed write is volatile until a flush that was submitted after its completion succeeds on
+// the same connection, unless it has force_unit_access. Volatile writes may be lost, reordered or torn at 512 bytes.
+// Requests that are outstanding together may execute in any order, and a read that overlaps a write may be torn.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/status.h"
+#include "base/task.h"
+
+namespace ecvol {
+
+enum class DiskOperation : uint8_t { kRead, kWrite, kWriteZeroes, kFlush };
+
+inline constexpr uint64_t kMaxDiskTransferSize = 4 * kMiB;
+inline constexpr uint64_t kMaxDiskZeroSize = kGiB;
+
+// The request, its iovec array and the buffers stay valid until complete() is called.
+struct DiskRequest {
+  virtual ~DiskRequest() = default;
+  // Called exactly once, on the connection's executor, and never inside submit() or close(). It may submit requests,
+  // and close or destroy the connection. Errors:
+  //   kDataLoss           media error; the connection stays usable
+  //   kResourceExhausted  the backing store is full
+  //   kPermissionDenied   the connection does not hold the reservation
+  //   kUnavailable        the connection is lost; a write may still execute, until the next reservation
+  virtual void complete(Status status) = 0;
+
+  DiskOperation operation = DiskOperation::kRead;
+  bool force_unit_access = false;  // For kWrite and kWriteZeroes.
+  uint64_t offset = 0;             // Offset, length, and each buffer's address and size are multiples of kBlockSize.
+  uint64_t length = 0;
+  std::span<const iovec> buffers;  // For kRead and kWrite: `length` bytes in at most 1024 buffers.
+};
+
+// Belongs to the executor that opened it. It has no timeouts; the caller closes a connection that does not answer.
+class DiskConnection {
+ public:
+  // Closes the connection. Outstanding requests still complete.
+  virtual ~DiskConnection() = default;
+  virtual uint64_t get_size() const = 0;
+  // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.
+  virtual void submit(DiskRequest& request) = 0;
+  // Completes outstanding and later requests with kUnavailable, without waiting for a remote disk.
+  virtual void close() = 0;
+};
+
+enum class DiskAccess : uint8_t {
+  kReadOnly,  // Needs no reservation and disturbs none.
+  // Durably replaces the reservation by `reservation_key`. When the connection is returned, no write of an older
+  // connection is executing or will execute, and every request on those connections fails, except on read-only ones.
+  kReserve,
+  kJoin,  // Shares the reservation. Fails with kPermissionDenied unless `reservation_key` is the current key.
+};
+
+enum class TrafficClass : uint8_t {
+  kForeground,  // Tenant reads, data records and checkpoints: small and latency-sensitive.
+  kDestage,     // Batches of random 4 KiB reads and writes, and intents.
+  kBulk,        // Rebuild, catch-up, scrub and recovery.
+};
+
+struct DiskConnectOptions {
+  DiskAccess access = DiskAccess::kReadOnly;
+  uint64_t reservation_key = 0;  // Not zero for kReserve and kJoin.
+  TrafficClass traffic_class = TrafficClass::kForeground;
+  Duration timeout = 1s;
+};
+
+// Thread-safe.
+class DiskConnector {
+ public:
+  virtual ~DiskConnector() = default;
+  // Fails with kInvalidArgument for a malformed address, with kPermissionDenied for a local device that another process
+  // holds, and with kUnavailable for an unreachable disk, at the latest after options.timeout. A kReserve attempt that
+  // failed may still take effect later.
+  virtual Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address,
+                                                                     DiskConnectOptions options) = 0;
+};
+
+}  // namespace ecvol

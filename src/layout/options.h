@@ -1,0 +1,50 @@
+// Settings of a set and of its controller.
+#pragma once
+
+#include "base/buffer.h"
+#include "base/executor.h"
+
+namespace ecvol {
+
+// Fixed when the set is created. Zero selects a value from the disk size.
+struct FormatOptions {
+  uint32_t data_count = 10;
+  uint32_t parity_count = 2;
+  bool force = false;  // Overwrites disks that are not blank.
+
+  // Tests shrink these to make every limit reachable. Sizes are multiples of kBlockSize.
+  uint64_t strip_size = 64 * kKiB;
+  uint32_t extent_stripe_count = 0;
+  uint64_t segment_size = 0;   // At least 32 KiB.
+  uint32_t segment_count = 0;  // At least 64; each further lane needs 24.
+  uint64_t state_log_size = 0;
+  uint64_t max_request_size = 32 * kMiB;
+  uint32_t max_volume_count = 4096;
+};
+
+// May be changed while the controller runs.
+struct PacerOptions {
+  uint64_t min_bytes_per_second = 200'000'000;
+  uint64_t max_bytes_per_second = 0;  // Zero is unlimited. A cap below the floor wins.
+  Duration latency_goal = 1ms;        // For the tenants' write p99.
+};
+
+struct EngineOptions {
+  Duration io_timeout = 4500ms;            // A tenant request fails after this time.
+  Duration absence_timeout = 1s;           // A disk that answers nothing for this time is disconnected.
+  Duration reconnect_grace = 50ms;         // A disconnected disk is recorded as absent after this time.
+  Duration spare_timeout = 60s;            // An absent disk is replaced by a spare after this time.
+  Duration lease_duration = 750ms;         // Also the silence after which a standby takes over.
+  Duration checkpoint_interval = 20ms;     // While there is progress to record; otherwise a fifth of the lease.
+  Duration min_hedge_delay = 2ms;          // A request that takes longer may be repeated on other disks.
+  Duration group_commit_delay = 100us;     // Minimum time between data records while one is in flight.
+  Duration destage_delay = 50ms;           // Time in which writes to one row merge.
+  uint32_t max_mirrored_block_count = 16;  // Larger journal records are erasure-coded.
+  uint32_t destage_batch_row_count = 128;
+  uint64_t max_dirty_bytes = 384 * kMiB;      // Acknowledged data that destage has not started on.
+  uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
+  uint64_t rebuild_window_size = 512 * kKiB;  // Bytes of one member.
+  PacerOptions pacer;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,48 @@
+// A tenant's view of one volume.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/status.h"
+#include "base/task.h"
+
+namespace ecvol {
+
+struct VolumeInfo {
+  std::string name;
+  uint64_t size_bytes = 0;
+  uint64_t allocated_bytes = 0;
+  uint32_t open_count = 0;
+};
+
+struct AllocationRun {
+  uint64_t length = 0;
+  bool is_allocated = false;  // An unallocated run reads as zeros.
+};
+
+// An open volume. It may be used and released on any executor, and requests are cheapest on get_executor(). The handle
+// and the buffers must outlive the requests. Offsets and lengths may have any alignment. A write is durable when it
+// succeeds, and is atomic up to the set's maximum request size (32 MiB). Overlapping writes that start on one executor
+// take effect in that order. Errors:
+//   kOutOfRange       the range ends after get_size()
+//   kInvalidArgument  a read or write is larger than the maximum request size
+//   kUnavailable      the I/O timeout expired
+//   kDataLoss         the range has a bad block
+//   kAborted          the controller is no longer active. The handle stays unusable, and a server closes the client's
+//                     connection without a reply, so that the client repeats the request on the active controller.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+  virtual uint64_t get_size() const = 0;
+  virtual Executor& get_executor() const = 0;
+  virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
+  virtual Task<Status> write_bytes(uint64_t offset, Bytes data) = 0;
+  // Serves TRIM too. `length` is unlimited.
+  virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length) = 0;
+  // Runs that cover the range exactly.
+  virtual Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) = 0;
+};
+
+}  // namespace ecvol
