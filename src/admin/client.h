@@ -1,0 +1,46 @@
+// A synchronous client of the controller's admin API. docs/admin-api.md lists the requests.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/json.h"
+
+namespace ecvol {
+
+inline constexpr const char* kDefaultAdminSocketPath = "/run/ecvol/ecvold.sock";
+inline constexpr Duration kDefaultAdminTimeout = 30s;
+
+// Thread-safe: every call opens its own connection. A call returns the controller's error, kUnavailable if the
+// controller cannot be reached, or kDeadlineExceeded if it does not answer in time.
+class AdminClient {
+ public:
+  // `endpoint` is the path of the admin socket, or the http:// URL of the monitoring listener, which serves only
+  // get_status(). Makes the process ignore SIGPIPE, which cpp-httplib does not suppress.
+  explicit AdminClient(std::string endpoint, Duration timeout = kDefaultAdminTimeout);
+
+  // GET /v1/status.
+  Result<Json> get_status_json() const;
+  Result<SetStatus> get_status() const;
+  // POST /v1/`operation`, such as "volume/create".
+  Result<Json> send_request(const std::string& operation, const Json& arguments = Json::object()) const;
+
+  Result<std::vector<VolumeInfo>> list_volumes() const;
+  Status create_volume(const std::string& name, uint64_t size) const;
+  Status resize_volume(const std::string& name, uint64_t size) const;
+  Status delete_volume(const std::string& name) const;
+  Status replace_disk(uint32_t index, const std::string& address, bool force = false,
+                      bool accept_data_loss = false) const;
+  // Succeeds when the controller is active, the set is available and no member is rebuilding or catching up. Fails with
+  // kDeadlineExceeded after `timeout`, and with kFailedPrecondition if a member that was rebuilding has failed.
+  Status wait_for_rebuild(Duration timeout) const;
+
+ private:
+  // A null `arguments` selects GET.
+  Result<Json> exchange_json(const std::string& operation, const Json* arguments) const;
+
+  std::string endpoint_;
+  Duration timeout_;
+};
+
+}  // namespace ecvol

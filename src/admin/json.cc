@@ -1,0 +1,68 @@
+#include "admin/json.h"
+
+#include <cmath>
+
+namespace ecvol {
+
+// Fields that keep their name and type in JSON.
+#define ECVOL_MEMBER_FIELDS                                                                                      \
+  index, address, disk_uuid, state, reason, is_reachable, is_offline, incoming_address, dirty_bytes, read_bytes, \
+      written_bytes, media_error_count, disconnect_count
+#define ECVOL_SET_FIELDS                                                                                       \
+  state, reason, is_active, set_uuid, term, data_count, parity_count, tolerated_failure_count, capacity_bytes, \
+      free_bytes, freeing_bytes, extent_bytes, volume_count, destage_backlog_bytes, bad_block_count, members,  \
+      spare_addresses, scrub, is_rebuild_paused, pacer, pacer_limit, counters
+#define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
+#define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);
+#define ECVOL_FOR_EACH_FIELD(action, ...) NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(action, __VA_ARGS__))
+
+std::string format_json(const Json& document, int indent) {
+  return document.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
+Json encode_error(const Status& error) {
+  return {{"error", {{"code", absl::StatusCodeToString(error.code())}, {"message", get_message(error)}}}};
+}
+
+Status decode_error(const Json& document) {
+  using Fields = std::map<std::string, std::string>;
+  Result<Fields> fields = decode_json<Fields>(document.contains("error") ? document["error"] : Json());
+  if (!fields.ok()) return fields.status();
+  ErrorCode code = ErrorCode::kUnknown;
+  for (int number = 1; number <= static_cast<int>(ErrorCode::kUnauthenticated); ++number) {
+    if (absl::StatusCodeToString(ErrorCode{number}) == (*fields)["code"]) code = ErrorCode{number};
+  }
+  return {code, (*fields)["message"]};
+}
+
+void to_json(Json& document, const PacerOptions& options) {
+  document = {{"min_bytes_per_second", options.min_bytes_per_second},
+              {"max_bytes_per_second", options.max_bytes_per_second},
+              {"latency_goal_seconds", to_seconds(options.latency_goal)}};
+}
+
+void from_json(const Json& document, PacerOptions& options) {
+  document.at("min_bytes_per_second").get_to(options.min_bytes_per_second);
+  document.at("max_bytes_per_second").get_to(options.max_bytes_per_second);
+  options.latency_goal = Duration(std::llround(document.at("latency_goal_seconds").get<double>() * 1e9));
+}
+
+void to_json(Json& document, const MemberStatus& value) {
+  ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_MEMBER_FIELDS)
+  if (value.rebuild) document["rebuild"] = *value.rebuild;
+}
+
+void from_json(const Json& document, MemberStatus& value) {
+  ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_FIELD, ECVOL_MEMBER_FIELDS)
+  if (document.contains("rebuild")) value.rebuild = document["rebuild"].get<RebuildStatus>();
+}
+
+void to_json(Json& document, const SetStatus& value) {
+  ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_SET_FIELDS)
+}
+
+void from_json(const Json& document, SetStatus& value) {
+  ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_FIELD, ECVOL_SET_FIELDS)
+}
+
+}  // namespace ecvol

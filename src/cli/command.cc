@@ -1,0 +1,80 @@
+#include "cli/command.h"
+
+#include "base/units.h"
+
+namespace ecvol {
+namespace {
+
+template <typename T>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Result<T> (*parse_value)(std::string_view),
+                               std::function<void(T)> store_value, const std::string& description) {
+  const auto handle_text = [=](const std::string& text) {
+    const Result<T> value = parse_value(text);
+    if (!value.ok()) throw CLI::ValidationError(name, get_message(value.status()));
+    store_value(*value);
+  };
+  return command.add_option_function<std::string>(name, handle_text, description);
+}
+
+}  // namespace
+
+void CommandContext::print_result(const Json& document, const std::string& text) const {
+  if (is_json || !text.empty()) fmt::print("{}\n", is_json ? format_json(document, 2) : text);
+  std::fflush(stdout);
+}
+
+void CommandContext::print_error(const Status& error) const {
+  print_result(encode_error(error), "");
+  fmt::print(stderr, "ecvol: {}\n", get_message(error));
+}
+
+CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary) {
+  return *parent.add_subcommand(name, summary)->require_subcommand(1)->footer("");
+}
+
+CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
+                      CommandAction action) {
+  CLI::App& command = *parent.add_subcommand(description.name, description.summary);
+  command.footer("Example:\n  " + description.example);
+  add_common_options(command, context);
+  command.callback([&context, run_action = std::move(action)] {
+    const Status status = run_action();
+    if (status.ok()) return;
+    context.print_error(status);
+    if (context.exit_code == kExitSuccess) context.exit_code = kExitError;
+  });
+  return command;
+}
+
+CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
+                            CommandAction action) {
+  CLI::App& command = add_command(parent, context, description, std::move(action));
+  add_socket_option(command, context);
+  return command;
+}
+
+void add_common_options(CLI::App& command, CommandContext& context) {
+  command.add_flag_callback("--json", [&context] { context.is_json = true; }, "Print the result as JSON");
+  const auto store_timeout = [&context](Duration timeout) { context.timeout = timeout; };
+  add_duration_option(command, "--timeout", store_timeout,
+                      "Fail after this time (default: 30s for a request, unlimited for a long operation)");
+}
+
+CLI::Option* add_socket_option(CLI::App& command, CommandContext& context) {
+  return command
+      .add_option("--socket", context.socket_path,
+                  fmt::format("The controller's admin socket (default: {})", kDefaultAdminSocketPath))
+      ->type_name("PATH");
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
+                             const std::string& description) {
+  return add_parsed_option(command, name, parse_size, std::move(store_value), description)->type_name("SIZE");
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, std::function<void(Duration)> store_value,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, parse_duration, std::move(store_value), description)->type_name("SECONDS");
+}
+
+}  // namespace ecvol
