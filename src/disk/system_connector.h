@@ -1,0 +1,15 @@
+// Connects to real disks.
+#pragma once
+
+#include "disk/disk.h"
+
+namespace ecvol {
+
+// An address is nbd://HOST:PORT for an ecvol-disk process, or the absolute path of a local block device.
+// connect_disk() must be awaited on an EventLoop.
+class SystemDiskConnector final : public DiskConnector {
+ public:
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,158 @@
+// The production Executor: socket readiness, io_uring operations, timers and posted callbacks on one thread.
+//
+// One iteration handles I/O events, then expired timers, then the callbacks posted so far, and finally the batch
+// handlers, which send everything that the iteration produced.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/status.h"
+#include "io/file_descriptor.h"
+
+struct io_uring;
+struct io_uring_sqe;
+
+namespace ecvol {
+
+struct EventLoopOptions {
+  // The longest busy wait before the thread sleeps. The loop polls only while recent waits were shorter than this, so
+  // an idle loop uses no CPU. Waking a sleeping thread costs about 40 us of latency in a virtual machine. Zero never
+  // polls.
+  Duration max_poll_duration = 50us;
+};
+
+class DescriptorWatcher {
+ public:
+  virtual ~DescriptorWatcher() = default;
+  // `events` is a mask of EPOLLIN, EPOLLOUT, EPOLLRDHUP, EPOLLHUP and EPOLLERR. It is edge-triggered and may be
+  // spurious.
+  virtual void handle_events(uint32_t events) = 0;
+};
+
+class BatchHandler {
+ public:
+  virtual ~BatchHandler() = default;
+  virtual void process_batch() = 0;
+
+ private:
+  friend class EventLoop;
+  bool is_scheduled_ = false;
+};
+
+class RingOperation {
+ public:
+  virtual ~RingOperation() = default;
+  // `result` is the completion entry's result: a negative errno on failure.
+  virtual void complete_operation(int result) = 0;
+};
+
+// Only post() and stop() may be called from another thread.
+class EventLoop final : public Executor {
+ public:
+  // Fails with kFailedPrecondition where io_uring is disabled. Makes the process ignore SIGPIPE.
+  static Result<std::unique_ptr<EventLoop>> create(EventLoopOptions options = {});
+  // The current executor, which must be an EventLoop.
+  static EventLoop& get_current();
+  ~EventLoop() override;
+
+  // Runs on the calling thread until stop(). Callbacks and timers that are still pending then are not run.
+  void run();
+  void stop();
+
+  TimePoint get_time() override { return std::chrono::steady_clock::now(); }
+  uint64_t get_random() override { return random_generator_(); }
+  // From another thread this costs a system call only if the loop is sleeping.
+  void post(Callback callback) override;
+  // A timer never fires early.
+  TimerId start_timer(TimePoint deadline, Callback callback) override;
+  void cancel_timer(TimerId timer) override { timers_.remove_timer(timer); }
+
+  // Reports the current readiness of the non-blocking `descriptor`, and every later change.
+  Status watch_descriptor(int descriptor, DescriptorWatcher& watcher);
+  // Call it before closing the descriptor. The watcher receives no further event.
+  void unwatch_descriptor(int descriptor);
+
+  // Calls `handler` once at the end of this iteration, however often it is scheduled. A handler that is scheduled by a
+  // batch handler runs at the end of the next iteration.
+  void schedule_batch(BatchHandler& handler);
+  void cancel_batch(BatchHandler& handler);
+
+  // Returns a submission entry for one io_uring_prep_*() call, which is submitted at the end of this iteration. The
+  // caller leaves its user data alone and keeps `operation` alive until it completes.
+  io_uring_sqe* prepare_operation(RingOperation& operation);
+
+ private:
+  explicit EventLoop(EventLoopOptions options);
+  Status initialize();
+  bool has_ready_work() const;
+  void wait_for_events();
+  int sleep_for_events(TimePoint deadline);
+  int collect_events(Duration timeout);
+  void dispatch_events(int event_count);
+  void submit_operations();
+  void complete_operations();
+  void run_timers();
+  void run_callbacks();
+  void run_batch_handlers();
+
+  struct KernelState;
+
+  const EventLoopOptions options_;
+  std::unique_ptr<KernelState> kernel_;
+  std::mt19937_64 random_generator_;
+  TimerQueue timers_;
+  std::vector<DescriptorWatcher*> watchers_;  // Indexed by descriptor.
+  std::vector<Callback> local_callbacks_;
+  std::vector<Callback> running_callbacks_;
+  std::vector<BatchHandler*> batch_handlers_;
+  Duration mean_wait_duration_;
+  bool is_stopped_ = false;
+
+  alignas(64) std::mutex remote_mutex_;
+  std::vector<Callback> remote_callbacks_;
+  std::atomic<bool> has_remote_callbacks_ = false;
+  std::atomic<bool> is_sleeping_ = false;
+};
+
+enum class SchedulingPolicy : uint8_t {
+  kNormal,
+  kBatch,  // SCHED_BATCH: a normal share of the CPU, but waking up never preempts another thread.
+  kIdle,   // SCHED_IDLE: any other thread preempts it at once, and it may starve while all CPUs are busy.
+};
+
+struct EventLoopThreadOptions {
+  std::string name = "event-loop";  // The kernel keeps the first 15 bytes.
+  std::vector<int> cpus;            // Empty keeps the inherited affinity mask.
+  SchedulingPolicy scheduling_policy = SchedulingPolicy::kNormal;
+  EventLoopOptions loop;
+};
+
+// A thread that runs an EventLoop. It blocks all asynchronous signals.
+class EventLoopThread {
+ public:
+  static Result<std::unique_ptr<EventLoopThread>> start(EventLoopThreadOptions options = {});
+  ~EventLoopThread() { stop(); }
+
+  EventLoop& get_loop() const { return *loop_; }
+  // Runs the callbacks posted so far and joins the thread. post() stays safe until destruction, so stop all threads
+  // that post to each other before destroying any of them.
+  void stop();
+
+ private:
+  EventLoopThread() = default;
+
+  std::unique_ptr<EventLoop> loop_;
+  std::thread thread_;
+};
+
+// The CPUs in the calling thread's affinity mask, in ascending order.
+std::vector<int> get_allowed_cpus();
+
+}  // namespace ecvol

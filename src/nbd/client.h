@@ -1,0 +1,82 @@
+// A pipelined NBD client.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "io/socket.h"
+
+namespace ecvol {
+
+// The values are those of the protocol.
+enum class NbdCommand : uint16_t {
+  kRead = 0,
+  kWrite = 1,
+  kDisconnect = 2,
+  kFlush = 3,
+  kTrim = 4,
+  kWriteZeroes = 6,
+  kBlockStatus = 7,
+};
+
+// The request, its iovec array and the buffers stay valid until complete() is called.
+struct NbdRequest {
+  virtual ~NbdRequest() = default;
+  // Called exactly once, on the client's event loop, and never inside submit() or close(). It may submit requests, and
+  // close or destroy the client. Errors:
+  //   kUnavailable        the connection is lost or closed; the outcome of a write is unknown
+  //   kDataLoss           the server replied EIO
+  //   kResourceExhausted  ENOSPC
+  //   kPermissionDenied   EPERM
+  //   kInvalidArgument    any other error reply
+  virtual void complete(Status status) = 0;
+
+  NbdCommand command = NbdCommand::kRead;  // Not kDisconnect or kBlockStatus.
+  bool force_unit_access = false;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  std::span<const iovec> buffers;  // For kRead and kWrite: exactly `length` bytes.
+};
+
+struct NbdClientOptions {
+  std::string export_name;
+  Duration timeout = 5s;  // For the connection and the handshake. Requests have no timeout.
+};
+
+// Belongs to the EventLoop that connected it, and is destroyed there.
+class NbdClient {
+ public:
+  // Fails with kNotFound for an unknown export, kPermissionDenied for a refused one, and otherwise with kUnavailable.
+  static Task<Result<std::unique_ptr<NbdClient>>> connect(HostPort address, NbdClientOptions options);
+  // The same on a connected, non-blocking socket.
+  static Task<Result<std::unique_ptr<NbdClient>>> negotiate(FileDescriptor socket, NbdClientOptions options);
+  // Closes the connection. Outstanding requests still complete.
+  ~NbdClient();
+
+  uint64_t get_size() const;
+  bool is_read_only() const;
+  // False after close() and after the connection was lost.
+  bool is_connected() const;
+  // Requests that are submitted in one iteration of the event loop are sent, in order, with one system call. Queue
+  // depth is unlimited.
+  void submit(NbdRequest& request);
+  // Completes outstanding and later requests with kUnavailable, without waiting for the server.
+  void close();
+
+ private:
+  class Connection;
+  explicit NbdClient(std::shared_ptr<Connection> connection);
+
+  std::shared_ptr<Connection> connection_;
+};
+
+// Submits one request with at most one buffer and waits for its completion.
+Task<Status> execute_request(NbdClient& client, NbdCommand command, uint64_t offset, uint32_t length,
+                             const void* buffer = nullptr, bool force_unit_access = false);
+
+}  // namespace ecvol

@@ -1,0 +1,81 @@
+// What an NBD server serves.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/status.h"
+#include "base/task.h"
+
+namespace ecvol {
+
+inline constexpr uint32_t kNbdMaxPayloadSize = 32 * kMiB;
+
+struct NbdExtent {
+  uint64_t length = 0;
+  bool is_allocated = false;  // An unallocated extent reads as zeros.
+};
+
+struct NbdExportProperties {
+  bool is_read_only = false;
+  // The first write on a connection closes the older connections of this export name and waits for their requests.
+  bool is_single_writer = false;
+  // A flush on one connection covers the completed writes of all. Not advertised for a single-writer export.
+  bool supports_multiple_connections = true;
+};
+
+// One connection's handle. get_size(), get_executor() and get_properties() may be called on any executor. Requests
+// start on get_executor(), in arrival order, and must finish there. The server has checked their range and access
+// rights, and their length is not zero. It releases the handle after the last request, on any executor.
+//
+// Errors: kAborted closes the connection without a reply. kResourceExhausted is ENOSPC, kPermissionDenied is EPERM,
+// kInvalidArgument and kOutOfRange are EINVAL, and all others are EIO.
+class NbdExport {
+ public:
+  virtual ~NbdExport() = default;
+  virtual uint64_t get_size() const = 0;
+  // Must be an EventLoop. The connection moves there after the handshake.
+  virtual Executor& get_executor() const = 0;
+  virtual NbdExportProperties get_properties() const { return {}; }
+
+  virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
+  virtual Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) = 0;
+  // Serves TRIM too.
+  virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) = 0;
+  virtual Task<Status> flush_writes() = 0;
+  // Consecutive extents from `offset` that cover a prefix of the range, or all of it.
+  virtual Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
+
+  // Zero-copy reads. If this returns a descriptor, the server awaits prepare_file_read() instead of read_bytes() and
+  // then sends the same range of that file with sendfile().
+  virtual std::optional<int> get_read_descriptor(uint64_t /*offset*/, uint64_t /*length*/) { return std::nullopt; }
+  virtual Task<Status> prepare_file_read(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
+};
+
+struct NbdClientInfo {
+  // The PSK user name or the common name of the client certificate. Absent without TLS or without a certificate.
+  std::optional<std::string> identity;
+  std::string peer_address;
+  bool is_loopback = false;
+};
+
+struct NbdOpenRequest {
+  std::string name;  // Arbitrary bytes from the client, at most 4096.
+  NbdClientInfo client;
+  bool is_query = false;  // NBD_OPT_INFO: the handle only reports its size and properties.
+};
+
+// Called on the server's handshake loop. The tasks may finish on any executor.
+class NbdExportProvider {
+ public:
+  virtual ~NbdExportProvider() = default;
+  // The client receives the error's message. kPermissionDenied is NBD_REP_ERR_POLICY, kUnavailable and kAborted close
+  // the connection (so that the client retries), and all others are NBD_REP_ERR_UNKNOWN.
+  virtual Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) = 0;
+  virtual Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) = 0;
+};
+
+}  // namespace ecvol

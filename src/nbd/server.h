@@ -1,0 +1,75 @@
+// An NBD server: fixed newstyle negotiation, STARTTLS, simple and structured replies, and base:allocation.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "io/socket.h"
+#include "nbd/export.h"
+
+namespace ecvol {
+
+// STARTTLS is offered if psk_file or certificate_file is set.
+struct NbdTlsOptions {
+  std::string psk_file;          // Lines of USER:HEX_KEY, as psktool writes and QEMU reads them.
+  std::string certificate_file;  // The server's X.509 certificate chain and key, in PEM format.
+  std::string key_file;
+  std::string ca_file;       // If set, an X.509 client must present a certificate that this authority signed.
+  bool is_required = false;  // Refuses every option before STARTTLS with NBD_REP_ERR_TLS_REQD.
+};
+
+struct NbdServerOptions {
+  NbdTlsOptions tls;
+  size_t max_connection_count = 8192;
+  Duration handshake_timeout = 10s;
+  // Closes a connection that takes longer to send one write payload or to receive one reply.
+  Duration transfer_timeout = 60s;
+  // A connection at one of the following limits is not read until requests finish.
+  size_t max_requests_per_connection = 1024;
+  // Payload memory. Each connection may always use guaranteed_bytes_per_connection, whatever the others hold; what it
+  // uses beyond that counts toward its export name's limit and the total. Each limit is at least kNbdMaxPayloadSize.
+  uint64_t guaranteed_bytes_per_connection = 256 * kKiB;
+  uint64_t max_bytes_per_connection = 64 * kMiB;
+  uint64_t max_bytes_per_export = 128 * kMiB;
+  uint64_t max_total_bytes = kGiB;
+};
+
+struct NbdConnectionInfo {
+  std::string export_name;
+  NbdClientInfo client;
+};
+
+// Thread-safe; the tasks may be awaited on any executor. Await drain() before destroying the server or the provider, or
+// stopping an event loop that they use.
+class NbdServer {
+ public:
+  // `handshake_loop` accepts connections and negotiates, TLS included. Fails for unusable TLS files.
+  static Result<std::unique_ptr<NbdServer>> create(EventLoop& handshake_loop, NbdExportProvider& provider,
+                                                   NbdServerOptions options = {});
+  ~NbdServer();
+
+  void add_listener(Listener listener);
+  // Serves a connected, non-blocking socket.
+  void add_connection(FileDescriptor socket);
+
+  // Connections that have completed the handshake.
+  std::vector<NbdConnectionInfo> list_connections() const;
+  // Closes the current connections, or those of one export, without further replies, and keeps listening. Returns when
+  // their started requests have finished and their export handles are released.
+  Task<> close_connections(std::optional<std::string> export_name = std::nullopt);
+  // For SIGTERM: stops listening and reading, answers the started requests and closes. After `timeout` it closes the
+  // remaining connections without replies. Returns when every export handle is released.
+  Task<> drain(Duration timeout = 5s);
+  // Fault injection: while suspended, connections stay open but nothing is received or sent, as in a network partition.
+  void set_traffic_suspended(bool is_suspended);
+
+ private:
+  class Implementation;
+  explicit NbdServer(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ecvol
