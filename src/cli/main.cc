@@ -1,4 +1,5 @@
 // ecvol: the operator's command line.
+#include "cli/cluster_command.h"
 #include "cli/command.h"
 
 int main(int argument_count, char** arguments) {
@@ -11,6 +12,7 @@ int main(int argument_count, char** arguments) {
   add_socket_option(app, context)->envname("ECVOL_SOCKET");
 
   // Each cli/<topic>_command.h declares one `void add_<topic>_commands(CLI::App&, CommandContext&)`.
+  add_cluster_commands(app, context);
 
   try {
     app.parse(argument_count, arguments);

@@ -13,6 +13,7 @@
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "base/status.h"
+#include "cluster/process.h"
 
 namespace ecvol {
 
@@ -31,6 +32,8 @@ struct ClusterOptions {
   std::vector<int> cpus;                          // Affinity of every node. Empty inherits the caller's.
   bool is_bound_to_parent = false;                // A node is killed when the process that started it ends.
   std::filesystem::path program_directory;        // Empty selects the directory of the running executable.
+
+  bool operator==(const ClusterOptions&) const = default;
 };
 
 enum class NodeKind : uint8_t { kDisk, kController };
@@ -69,6 +72,8 @@ class LocalCluster {
   // The original members in index order, then the extra disks.
   const std::vector<ClusterNode>& get_disks() const { return disks_; }
   const std::vector<ClusterNode>& get_controllers() const { return controllers_; }
+  // The controllers, then the disks.
+  std::vector<ClusterNode> list_nodes() const;
   // Accepts a node's name, a disk's number or URI, or "controller" for the active (or else the first) controller.
   Result<ClusterNode> find_node(std::string_view name) const;
   NodeStatus get_node_status(const ClusterNode& node) const;
@@ -111,15 +116,17 @@ class LocalCluster {
   Status assign_nodes();
   Status save_configuration() const;
   Status start_new_set() const;
-  std::vector<ClusterNode> list_nodes() const;
+  std::filesystem::path get_node_path(const ClusterNode& node, const char* extension) const;
+  std::filesystem::path get_program_path(const char* name) const;
+  std::optional<Process> find_process(const ClusterNode& node) const;
   std::vector<std::string> build_command(const ClusterNode& node) const;
   Status launch_node(const ClusterNode& node) const;
   Status wait_until_ready(const ClusterNode& node) const;
-  Status signal_node(const ClusterNode& node, int signal_number) const;
-  Status set_cut(const ClusterNode& node, bool is_cut) const;
-  Status apply_controller_cuts(const ClusterNode& disk) const;
+  Status start_nodes(const std::vector<ClusterNode>& nodes) const;
+  Status set_paused(const ClusterNode& node, bool is_paused) const;
 
   std::filesystem::path directory_;
+  std::string host_;
   ClusterOptions options_;
   std::vector<ClusterNode> disks_;
   std::vector<ClusterNode> controllers_;

@@ -1,0 +1,16 @@
+// Small files that hold a cluster's state.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/status.h"
+
+namespace ecvol {
+
+// Empty if the file cannot be read.
+std::string read_text_file(const std::filesystem::path& path);
+// A concurrent reader sees the old or the new content.
+Status replace_text_file(const std::filesystem::path& path, const std::string& text);
+
+}  // namespace ecvol

@@ -1,0 +1,42 @@
+"""Fixtures for tests that drive the built programs. ECVOL_BIN_DIR names the directory that holds them."""
+
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, check_logs
+
+
+@pytest.fixture
+def work_directory() -> Iterator[Path]:
+    """A temporary directory whose path is short enough for Unix sockets, unlike `tmp_path`."""
+    directory = Path(tempfile.mkdtemp(prefix="ecvol-test-"))
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def start_cluster(work_directory: Path) -> Iterator[Callable[..., Cluster]]:
+    """Starts clusters, which take the arguments of `Cluster.start_nodes`, and deletes them after the test."""
+    clusters: list[Cluster] = []
+
+    def start_new_cluster(*arguments: object, **keywords: object) -> Cluster:
+        clusters.append(Cluster(work_directory / f"cluster{len(clusters)}"))
+        clusters[-1].start_nodes(*arguments, **keywords)
+        return clusters[-1]
+
+    yield start_new_cluster
+    try:
+        check_logs(work_directory.glob("cluster*/*.log"))
+    finally:
+        for started_cluster in clusters:
+            started_cluster.delete_nodes()
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """A healthy 4+2 set of 256 MiB disks with two extra disks and one controller."""
+    return start_cluster()

@@ -1,0 +1,96 @@
+"""Runs the built programs, and wraps `ecvol cluster`."""
+
+import json
+import os
+import re
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BIN_DIRECTORY = Path(os.environ.get("ECVOL_BIN_DIR", REPOSITORY / "build/release/bin")).resolve()
+MIB = 1024 * 1024
+CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|check failed|terminate called", re.IGNORECASE)
+
+
+def run_program(*command: object, expected_status: int | None = 0,
+                timeout: float = 300) -> subprocess.CompletedProcess[str]:
+    """Runs `command` and asserts its exit status, unless `expected_status` is None."""
+    result = subprocess.run([str(word) for word in command], capture_output=True, text=True, timeout=timeout)
+    assert expected_status in (None, result.returncode), (
+        f"{result.args} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+    return result
+
+
+def run_ecvol(*arguments: object, **keywords: Any) -> subprocess.CompletedProcess[str]:
+    return run_program(BIN_DIRECTORY / "ecvol", *arguments, **keywords)
+
+
+def wait_until(predicate: Callable[[], Any], description: str, timeout: float = 60) -> Any:
+    """Returns the first true result of `predicate`."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"timeout after {timeout} s waiting for {description}"
+        time.sleep(0.05)
+    return result
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def check_logs(paths: Iterable[Path]) -> None:
+    """Prints the end of each log, which pytest shows on failure, and fails if one reports a crash."""
+    logs = {path: path.read_text(errors="replace") for path in sorted(paths)}
+    for path, text in logs.items():
+        print(f"--- {path.name}\n{text[-8000:]}")
+    assert [path.name for path, text in logs.items() if CRASH_PATTERN.search(text)] == []
+
+
+class Cluster:
+    """A set of local processes. `disks` and `controllers` hold the nodes of `ecvol cluster up --json`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.disks: list[dict[str, Any]] = []
+        self.controllers: list[dict[str, Any]] = []
+        self.socket = ""  # `socket` and `uri` belong to the controller that the other methods address.
+        self.uri = ""
+
+    def start_nodes(self, *arguments: object, data: object = 4, parity: object = 2,
+                    disk_size: object = "256MiB") -> None:
+        result = run_ecvol("cluster", "up", self.directory, "--json", "--data", data, "--parity", parity,
+                           "--disk-size", disk_size, *arguments)
+        description = json.loads(result.stdout)
+        self.disks, self.controllers = description["disks"], description["controllers"]
+        self.select_controller(0)
+
+    def delete_nodes(self) -> None:
+        if (self.directory / "cluster.json").exists():
+            self.run_verb("down", "--delete")
+
+    def select_controller(self, index: int) -> None:
+        self.socket, self.uri = self.controllers[index]["socket"], self.controllers[index]["uri"]
+
+    def run_verb(self, verb: str, *arguments: object, **keywords: Any) -> subprocess.CompletedProcess[str]:
+        """Runs `ecvol cluster VERB DIRECTORY ARGUMENT...`."""
+        return run_ecvol("cluster", verb, self.directory, *arguments, **keywords)
+
+    def run_admin(self, *arguments: object, **keywords: Any) -> subprocess.CompletedProcess[str]:
+        """Runs `ecvol --socket SOCKET ARGUMENT...`."""
+        return run_ecvol("--socket", self.socket, *arguments, **keywords)
+
+    def get_status(self) -> dict[str, Any]:
+        return json.loads(self.run_admin("status", "--json").stdout)
+
+    def wait_for_state(self, state: str) -> None:
+        wait_until(lambda: self.get_status()["state"] == state, f"state={state}")
+
+    def create_volume(self, name: str, size: object) -> str:
+        """Returns the volume's URI."""
+        self.run_admin("volume", "create", name, "--size", size)
+        return f"{self.uri}/{name}"
