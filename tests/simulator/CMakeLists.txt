@@ -1,0 +1,10 @@
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/controller/CMakeLists.txt)
+  return()
+endif()
+ecvol_add_library(simulator ecvol_controller)
+target_include_directories(ecvol_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_executable(ecvol-simulate main.cc)
+target_link_libraries(ecvol-simulate PRIVATE ecvol_simulator CLI11::CLI11 nlohmann_json::nlohmann_json)
+
+ecvol_add_test(simulator ecvol_simulator)

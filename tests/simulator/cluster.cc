@@ -1,0 +1,231 @@
+#include "simulator/cluster.h"
+
+#include <algorithm>
+
+namespace ecvol::simulator {
+
+ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, uint64_t seed) {
+  return {.seed = seed,
+          .is_tracing = std::getenv("ECVOL_SIMULATOR_TRACE") != nullptr,
+          .format = {.data_count = data_count,
+                     .parity_count = parity_count,
+                     .strip_size = 8 * kKiB,
+                     .extent_stripe_count = 2,
+                     .segment_size = 32 * kKiB,
+                     .segment_count = 96,
+                     .state_log_size = 64 * kKiB,
+                     .max_request_size = 256 * kKiB,
+                     .max_volume_count = 16},
+          .engine = {.io_timeout = 450ms,
+                     .absence_timeout = 100ms,
+                     .reconnect_grace = 5ms,
+                     .spare_timeout = 300ms,
+                     .lease_duration = 75ms,
+                     .checkpoint_interval = 5ms,
+                     .destage_delay = 5ms,
+                     .rebuild_window_size = 32 * kKiB}};
+}
+
+Cluster::Cluster(ClusterOptions options) : options_(options), scheduler_(options.seed, options.is_tracing) {
+  for (uint32_t index = 0; index < get_member_count(); ++index) add_disk();
+}
+
+Cluster::~Cluster() {
+  crash_handlers_.clear();
+  observers_.clear();
+  crash_all_controllers();
+  scheduler_.run_task(ending_processes_.join());
+}
+
+uint64_t Cluster::get_disk_size() const {
+  const FormatOptions& format = options_.format;
+  return format.segment_size * format.segment_count + 2 * format.state_log_size + kMiB + options_.stripe_area_size;
+}
+
+std::string Cluster::add_disk(uint64_t size) {
+  const std::string name = fmt::format("disk{}", disks_.size());
+  SimulatedDisk& disk =
+      disks_.emplace_back(scheduler_, name, size == 0 ? get_disk_size() : size, options_.disk_latency);
+  disk.set_observer([this](SimulatedDisk& source, const OperationInfo& operation) {
+    for (const SimulatedDisk::Observer& observer : observers_) observer(source, operation);
+  });
+  for (const Node& node : nodes_) {
+    if (node.is_crashed) disk.ban_host(node.host);
+  }
+  return address_map_.emplace(fmt::format("nbd://{}:1", name), &disk).first->first;
+}
+
+std::string Cluster::get_address(const SimulatedDisk& disk) const {
+  return std::ranges::find(address_map_, &disk, &AddressMap::value_type::second)->first;
+}
+
+std::vector<std::string> Cluster::get_all_addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(disks_.size());
+  for (const SimulatedDisk& disk : disks_) addresses.push_back(get_address(disk));
+  return addresses;
+}
+
+void Cluster::swap_addresses(const SimulatedDisk& first, const SimulatedDisk& second) {
+  std::swap(address_map_[get_address(first)], address_map_[get_address(second)]);
+}
+
+void Cluster::format_disks() {
+  std::vector<std::string> addresses = get_all_addresses();
+  addresses.resize(get_member_count());
+  const Result<FormatReport> report =
+      scheduler_.run_task(format_set(connector_, addresses, options_.format, [](uint64_t, uint64_t) {}));
+  if (!report.ok()) scheduler_.fail("format_set failed: {}", report.status().ToString());
+  Result<DiskDescription> description = scheduler_.run_task(examine_disk(connector_, addresses.front()));
+  if (!description.ok()) scheduler_.fail("examine_disk failed: {}", description.status().ToString());
+  layout_ = std::move(*description);
+}
+
+ControllerExecutors Cluster::create_executors(Node& node) {
+  Random& random = scheduler_.get_random();
+  for (uint64_t count = random.draw_between(1, 6); count > 0; --count) {
+    node.executors.push_back(&scheduler_.create_executor());
+  }
+  const auto draw_executors = [&] {
+    std::vector<Executor*> executors(node.executors.begin(), node.executors.end());
+    random.shuffle_elements(executors);
+    executors.resize(random.draw_between(1, std::min<uint64_t>(executors.size(), 3)));
+    return executors;
+  };
+  return {node.executors.front(), draw_executors(), draw_executors(), draw_executors()};
+}
+
+Node& Cluster::start_controller(std::vector<std::string> addresses) {
+  if (addresses.empty()) addresses = get_all_addresses();
+  scheduler_.get_random().shuffle_elements(addresses);
+  Node& node = nodes_.emplace_back();
+  node.host = nodes_.size();
+  node.connector = std::make_unique<SimulatedConnector>(address_map_, node.host);
+  node.controller =
+      std::make_unique<Controller>(options_.engine, create_executors(node), *node.connector, std::move(addresses),
+                                   [this, &node](const Event& event) {
+                                     if (node.is_crashed) return;
+                                     scheduler_.trace("host {} event {}: {}", node.host, event.type, event.message);
+                                     ++scheduler_.get_counters()["event." + event.type];
+                                     events_.push_back(event);
+                                   });
+  scheduler_.trace("host {} starts", node.host);
+  node.controller->start();
+  return node;
+}
+
+void Cluster::crash_controller(Node& node) {
+  if (node.controller == nullptr || node.is_crashed) return;
+  scheduler_.trace("host {} crashes", node.host);
+  node.is_crashed = true;
+  add_engine_counters(node);
+  for (const auto& handler : crash_handlers_) handler(node);
+  for (SimulatedDisk& disk : disks_) disk.ban_host(node.host);
+  set_controller_paused(node, false);
+  if (node.is_stopping) return;
+  ending_processes_.spawn_on(scheduler_.get_main_executor(),
+                             end_process(node, StopMode::kImmediate, std::make_shared<Status>()));
+}
+
+void Cluster::crash_all_controllers() {
+  for (Node& node : nodes_) crash_controller(node);
+}
+
+Task<Status> Cluster::stop_controller(Node& node, StopMode mode) {
+  scheduler_.trace("host {} stops", node.host);
+  node.is_stopping = true;
+  const auto result = std::make_shared<Status>();
+  ending_processes_.spawn(end_process(node, mode, result));
+  while (node.controller != nullptr) co_await sleep_for(1ms);
+  co_return *result;
+}
+
+Task<> Cluster::end_process(Node& node, StopMode mode, std::shared_ptr<Status> result) {
+  *result = co_await run_on(*node.executors.back(), node.controller->stop(mode));
+  const TimePoint deadline = get_time() + 10s;
+  while (node.call_count > 0) {
+    if (get_time() > deadline) scheduler_.fail("{} calls of host {} outlive stop()", node.call_count, node.host);
+    co_await sleep_for(1ms);
+  }
+  if (!node.is_crashed) add_engine_counters(node);
+  node.open_volumes.clear();
+  node.controller.reset();
+}
+
+void Cluster::add_engine_counters(const Node& node) {
+  for (const auto& [name, value] : node.controller->get_status().counters) {
+    scheduler_.get_counters()["engine." + name] += value;
+  }
+}
+
+void Cluster::set_controller_paused(Node& node, bool is_paused) {
+  if (node.is_paused == is_paused) return;
+  scheduler_.trace("host {} {}", node.host, is_paused ? "is paused" : "resumes");
+  node.paused_duration = node.get_paused_duration(scheduler_.get_time());
+  node.pause_time = scheduler_.get_time();
+  node.is_paused = is_paused;
+  for (SimulatedExecutor* executor : node.executors) executor->set_paused(is_paused);
+}
+
+std::vector<Node*> Cluster::get_running_nodes() {
+  std::vector<Node*> running_nodes;
+  for (Node& node : nodes_) {
+    if (node.is_running()) running_nodes.push_back(&node);
+  }
+  return running_nodes;
+}
+
+Task<> Cluster::stop_and_check_parity(Node& node, std::vector<std::string> member_addresses) {
+  const Status status = co_await stop_controller(node, StopMode::kDrain);
+  if (!status.ok()) scheduler_.fail("the clean stop failed: {}", status.ToString());
+  // A clean stop leaves nothing in a volatile cache.
+  for (SimulatedDisk& disk : disks_) disk.get_media().discard_volatile_writes();
+  const Result<CheckReport> report = co_await check_set(connector_, member_addresses, [](uint64_t, uint64_t) {});
+  if (!report.ok()) scheduler_.fail("check_set failed: {}", report.status().ToString());
+  if (report->checked_row_count == 0) scheduler_.fail("check_set has checked no row");
+  if (report->mismatched_row_count > 0) {
+    scheduler_.fail("P5: {} of {} rows have wrong parity, the first is row {}", report->mismatched_row_count,
+                    report->checked_row_count, report->first_mismatched_rows.at(0));
+  }
+}
+
+Task<Node*> Cluster::start_without_p_disks(std::vector<std::string> member_addresses) {
+  scheduler_.get_random().shuffle_elements(member_addresses);
+  for (uint32_t index = 0; index < options_.format.parity_count; ++index) get_disk(member_addresses[index]).power_off();
+  Node& node = start_controller(member_addresses);
+  const TimePoint deadline = get_time() + 5s;
+  while (!is_serving(node.controller->get_status())) {
+    if (get_time() > deadline) {
+      scheduler_.fail("P1: the set does not start without p disks: {}", describe_status(node.controller->get_status()));
+    }
+    co_await sleep_for(5ms);
+  }
+  co_return &node;
+}
+
+TimePoint Cluster::get_running_time(const Node& node) const {
+  return scheduler_.get_time() - node.get_paused_duration(scheduler_.get_time());
+}
+
+void Cluster::check_duration(const Node& node, Duration duration, uint32_t timeout_count) {
+  // The default I/O timeout is 4.5 s, and the promised bound is 5 s.
+  const Duration limit = timeout_count * options_.engine.io_timeout * 10 / 9;
+  if (duration <= limit || node.is_crashed) return;
+  scheduler_.fail("P4: a request to host {} took {} s, limit {} s", node.host, to_seconds(duration), to_seconds(limit));
+}
+
+std::string describe_status(const SetStatus& status) {
+  constexpr const char* kSetStates[] = {"healthy", "degraded", "rebuilding", "unavailable", "recovering", "standby"};
+  constexpr const char* kMemberStates[] = {"in_sync", "absent", "catching_up", "rebuilding", "failed"};
+  std::string text = fmt::format("{} ({}) term={} backlog={} freeing={}", kSetStates[static_cast<size_t>(status.state)],
+                                 status.reason, status.term, status.destage_backlog_bytes, status.freeing_bytes);
+  for (const MemberStatus& member : status.members) {
+    if (member.state == MemberState::kInSync && member.is_reachable && !member.rebuild) continue;
+    text += fmt::format(" [{} {} {} reachable={} dirty={} cursor={} {}]", member.index, member.address,
+                        kMemberStates[static_cast<size_t>(member.state)], member.is_reachable, member.dirty_bytes,
+                        member.rebuild ? member.rebuild->checkpoint_bytes : 0, member.reason);
+  }
+  return text;
+}
+
+}  // namespace ecvol::simulator

@@ -1,0 +1,160 @@
+// Faults that destroy data on a disk.
+#include "simulator/fault_injector.h"
+
+namespace ecvol::simulator {
+
+// The worst time for a disk loss is a crash at the same instant, because only the journal has the recent writes.
+Task<> FaultInjector::crash_controller_sometimes() {
+  if (random_.draw_one_in(2)) co_await crash_controller();
+}
+
+Task<> FaultInjector::kill_disks() {
+  const Disks disks = select_disks_to_destroy();
+  if (disks.empty()) co_return;
+  record_fault("kill_disks", disks);
+  for (SimulatedDisk* disk : disks) {
+    if (random_.draw_one_in(4)) {
+      disk->set_paused(true);
+    } else {
+      disk->power_off();
+    }
+    replacement_times_[disk] = get_time() + random_.draw_duration({}, 2 * options_.absence_timeout);
+  }
+  co_await crash_controller_sometimes();
+}
+
+Task<> FaultInjector::kill_disk_with_spare() {
+  const std::string address = cluster_.add_disk();
+  const Status status = co_await call_active_node(
+      "add spare " + address, [&](Controller& controller) { return controller.add_spare(address); });
+  if (!status.ok()) co_return;
+  record_command("add_spare");
+  const Disks disks = select_disks(1, /*is_destructive=*/true);
+  if (disks.empty()) co_return;
+  record_fault("kill_disk_with_spare", disks);
+  disks[0]->power_off();
+  replacement_times_[disks[0]] = get_time() + 3 * options_.spare_timeout;
+  co_await crash_controller_sometimes();
+}
+
+Task<> FaultInjector::blank_disks() {
+  const Disks disks = select_disks_to_destroy();
+  if (disks.empty()) co_return;
+  record_fault("blank_disks", disks);
+  for (SimulatedDisk* disk : disks) {
+    monitor_.allow_cursor_reset(*disk);
+    disk->restore_image({});
+  }
+  release_disks(disks);
+  co_await crash_controller_sometimes();
+}
+
+Task<> FaultInjector::roll_disk_back() {
+  SimulatedDisk* const disk = random_.draw_element(monitor_.get_set_disks());
+  const DiskImage image = disk->get_media().copy_image();
+  co_await sleep_for(random_.draw_duration(
+      {}, random_.draw_choice<Duration>({options_.checkpoint_interval, 3 * options_.checkpoint_interval, 300ms})));
+  if (monitor_.has_fault(*disk) || !find_member_index(*disk) || monitor_.count_lost_members({disk}) > parity_count_) {
+    co_return;
+  }
+  record_fault("roll_disk_back", {disk});
+  monitor_.begin_fault(*disk);
+  monitor_.allow_cursor_reset(*disk);
+  ++latent_damage_count_;
+  disk->restore_image(image);
+  co_await crash_controller_sometimes();
+  co_await sleep_for(random_.draw_duration({}, options_.absence_timeout));
+  workload_.suspend();
+  co_await wait_until_destaged();
+  workload_.resume();
+  --latent_damage_count_;
+  monitor_.end_fault(*disk);
+}
+
+Task<> FaultInjector::replace_working_disk() {
+  const uint32_t index = random_.draw_below(cluster_.get_member_count());
+  // The member may be absent or rebuilding by the time the command arrives, and is then given up.
+  SimulatedDisk& disk = monitor_.get_member_disk(index);
+  if (monitor_.count_lost_members({&disk}) > parity_count_) co_return;
+  record_fault("replace_working_disk", {&disk});
+  monitor_.begin_fault(disk);
+  const std::string address = cluster_.add_disk();
+  const Status status =
+      co_await call_active_node(fmt::format("replace {} by {}", index, address),
+                                [&](Controller& controller) { return controller.replace_disk(index, address, {}); });
+  if (status.ok()) record_command("copy_disk");
+  monitor_.end_fault(disk);
+}
+
+std::vector<uint64_t> FaultInjector::get_written_home_blocks(SimulatedDisk& disk) const {
+  const uint64_t first_block = cluster_.get_layout().stripe_area_offset / kBlockSize;
+  std::vector<uint64_t> blocks;
+  for (uint64_t row = 0; row < cluster_.get_layout().stripe_area_size / kBlockSize; ++row) {
+    const Block& content = disk.get_media().get_block(first_block + row);
+    if (content && !is_all_zero(content.get_bytes())) blocks.push_back(first_block + row);
+  }
+  return blocks;
+}
+
+// Returns when a scrub that started after the call has finished.
+Task<> FaultInjector::complete_scrub() {
+  const auto is_scrub_idle = [&] {
+    Node* const node = monitor_.get_active_node();
+    if (node == nullptr) return false;
+    const SetStatus status = node->controller->get_status();
+    return is_serving(status) && status.scrub.state == ScrubState::kIdle;
+  };
+  co_await wait_until(is_scrub_idle, "the end of the previous scrub");
+  co_await repeat_until_accepted("scrub", [](Controller& controller) { return controller.start_scrub(1); });
+  co_await wait_until(is_scrub_idle, "the end of the scrub");
+}
+
+Task<> FaultInjector::add_media_errors() {
+  const Disks disks = select_disks(1, /*is_destructive=*/true);
+  if (disks.empty()) co_return;
+  record_fault("add_media_errors", disks);
+  ++latent_damage_count_;
+  DiskMedia& media = disks[0]->get_media();
+  const std::vector<uint64_t> home_blocks = get_written_home_blocks(*disks[0]);
+  for (uint64_t count = random_.draw_between(1, 40); count > 0; --count) {
+    const bool is_home = !home_blocks.empty() && random_.draw_one_in(2);
+    media.set_media_error(is_home ? random_.draw_element(home_blocks) : random_.draw_below(media.get_block_count()));
+  }
+  co_await crash_controller_sometimes();
+  co_await sleep_for(draw_fault_duration());
+  co_await complete_scrub();
+  // The scrub does not read free extents or journal segments.
+  media.clear_media_errors();
+  --latent_damage_count_;
+  release_disks(disks);
+}
+
+// Runs alone, on an idle set: a write to a corrupt row is outside the promises.
+Task<> FaultInjector::corrupt_block() {
+  if (parity_count_ < 2) co_return;
+  co_await wait_until([&] { return monitor_.count_lost_members() == 0; }, "a healthy set");
+  workload_.suspend();
+  co_await wait_until_destaged();
+  co_await wait_until([&] { return monitor_.get_status().freeing_bytes == 0; }, "the end of freeing");
+  SimulatedDisk* const disk = random_.draw_element(monitor_.get_set_disks());
+  if (const std::vector<uint64_t> blocks = get_written_home_blocks(*disk); !blocks.empty()) {
+    record_fault("corrupt_block", {disk});
+    monitor_.set_bad_blocks_expected(true);
+    disk->get_media().corrupt_block(random_.draw_element(blocks));
+    co_await complete_scrub();
+    Node& node = *monitor_.get_active_node();
+    const Result<std::vector<BadBlock>> bad_blocks =
+        co_await cluster_.call_node(node, node.controller->list_bad_blocks(9));
+    if (!bad_blocks.ok() || bad_blocks->size() > 1) scheduler_.fail("one corrupt block is not listed as at most one");
+    for (const BadBlock& block : *bad_blocks) {
+      co_await repeat_until_accepted("resolve", [&](Controller& controller) {
+        return controller.resolve_bad_block(block.volume_name, block.offset, BadBlockChoice::kDecoded);
+      });
+    }
+    co_await wait_until_destaged();
+    monitor_.set_bad_blocks_expected(false);
+  }
+  workload_.resume();
+}
+
+}  // namespace ecvol::simulator

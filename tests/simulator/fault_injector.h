@@ -1,0 +1,100 @@
+// Injects overlapping random faults, and repairs the set as an operator would.
+//
+// Any number of transient faults may overlap. A fault that destroys data starts only while it leaves at most p members
+// lost (promise P1). While there is damage that the controller cannot have noticed (a media error, or a rollback to the
+// current checkpoint), that limit applies to transient faults too, since they would add to the loss.
+#pragma once
+
+#include "simulator/monitor.h"
+#include "simulator/workload.h"
+
+namespace ecvol::simulator {
+
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, Monitor& monitor, Workload& workload);
+
+  // Returns when at least `fault_count` faults were injected and all of them have ended.
+  Task<> inject_faults(uint64_t fault_count);
+  // Replaces dead and failed disks until stop() is called.
+  Task<> run_operator();
+  void stop() { is_stopped_ = true; }
+
+ private:
+  using Disks = std::vector<SimulatedDisk*>;
+  using AdminOperation = std::function<Task<Status>(Controller&)>;
+  // A fault calls record_fault(), or returns without effect if the set's state does not permit it.
+  struct FaultType {
+    Task<> (FaultInjector::*inject)();
+    uint32_t weight;
+  };
+
+  // fault_injector.cc
+  void record_fault(const std::string& name, const Disks& disks = {});
+  void record_command(const std::string& name);
+  Task<> wait_for_disk_operations();
+  Task<> wait_until(std::function<bool()> predicate, std::string description);
+  Task<> wait_until_destaged();
+  Duration draw_fault_duration();
+  Disks select_disks(uint64_t count, bool is_destructive);
+  Disks select_disks_to_destroy();
+  void release_disks(const Disks& disks);
+  std::optional<uint32_t> find_member_index(const SimulatedDisk& disk) const;
+  Task<Status> call_active_node(std::string description, AdminOperation operation);
+  Task<> repeat_until_accepted(std::string description, AdminOperation operation);
+  Task<> repair_member(MemberStatus member);
+
+  // transient_faults.cc
+  Task<> interrupt_disk(SimulatedDisk& disk, Duration delay, Duration duration);
+  Task<> interrupt_one_disk();
+  Task<> interrupt_many_disks();
+  Task<> interrupt_disks_in_turn();
+  Task<> flap_disk();
+  Task<> slow_disk_down();
+  Task<> reset_connections();
+  Task<> fill_disk();
+  Task<> swap_addresses();
+  Task<> set_disk_offline();
+  Task<> pause_rebuild();
+  Task<> start_scrub();
+
+  // controller_faults.cc
+  void start_controller();
+  Task<> replace_crashed_controllers();
+  Task<> crash_controller();
+  Task<> crash_during_recovery();
+  Task<> restart_controller_cleanly();
+  Task<> pause_controller();
+  Task<> cut_controller_off();
+  Task<> toggle_standby();
+  Task<> lose_all_power();
+
+  // destructive_faults.cc
+  Task<> crash_controller_sometimes();
+  Task<> kill_disks();
+  Task<> kill_disk_with_spare();
+  Task<> blank_disks();
+  Task<> roll_disk_back();
+  Task<> replace_working_disk();
+  Task<> add_media_errors();
+  Task<> corrupt_block();
+  Task<> complete_scrub();
+  std::vector<uint64_t> get_written_home_blocks(SimulatedDisk& disk) const;
+
+  Cluster& cluster_;
+  Scheduler& scheduler_;
+  Random& random_;
+  Monitor& monitor_;
+  Workload& workload_;
+  const EngineOptions& options_;
+  const uint32_t parity_count_;
+  TaskGroup faults_;
+  Notifier operations_executed_;
+  uint64_t remaining_operation_count_ = 0;
+  uint64_t injected_fault_count_ = 0;
+  uint32_t latent_damage_count_ = 0;
+  std::map<const SimulatedDisk*, TimePoint> replacement_times_;  // Of dead disks: when the operator steps in.
+  bool is_stopped_ = false;
+};
+
+}  // namespace ecvol::simulator

@@ -1,0 +1,249 @@
+// Disks and controllers that leave and return.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+TEST(MembershipTest, ServiceResumesInEveryOrderOfReturn) {
+  std::vector<uint32_t> order = {0, 1, 2};
+  do {
+    for (const int variant : {0, 1, 2, 3}) {
+      const bool is_rebuilding = (variant & 1) != 0;
+      const bool is_restarted = (variant & 2) != 0;
+      TestSet set(limit_rebuild_rate(make_cluster_options(2, 1, variant), 500ms));
+      VolumeModel& volume = set.create_full_volume();
+      if (is_rebuilding) {
+        set.remove_member(1);
+        set.replace_member(1);
+      }
+      set.start_load();
+      for (uint32_t index = 0; index < 3; ++index) {
+        set.run_for(30ms);
+        set.get_disk(index).power_off();
+      }
+      EXPECT_EQ(set.write_blocks(volume, 0).code(), ErrorCode::kUnavailable);
+      EXPECT_EQ(set.get_status().state, SetState::kUnavailable);
+      if (is_restarted) {
+        set.crash_controller();
+        set.start_controller();
+      }
+      for (const uint32_t index : order) {
+        set.get_disk(index).power_on();
+        set.run_for(150ms);
+      }
+      set.verify_set();
+    }
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(MembershipTest, MoreThanPLostDisksRefuseWritesAndKeepAnswerableReads) {
+  TestSet set(10, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  uint64_t lost_block = 1;
+  while (set.find_home(volume, lost_block).member_index != (home.member_index + 1) % 12) ++lost_block;
+  for (const uint32_t distance : {1, 2, 3}) set.get_disk((home.member_index + distance) % 12).power_off();
+  set.wait_for_state(SetState::kUnavailable);
+  EXPECT_EQ(set.write_blocks(volume, 1).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(set.read_blocks(volume, lost_block).code(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(set.read_blocks(volume, 0).ok());
+  for (uint32_t index = 0; index < 12; ++index) set.get_disk(index).power_on();
+  set.verify_set();
+}
+
+TEST(MembershipTest, UnresponsiveDiskDelaysNeitherRequestsNorCommands) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(4, 2, seed), 300ms));
+    set.create_full_volume();
+    set.remove_member(0);
+    set.replace_member(0);
+    set.start_load();
+    set.run_for(50ms);
+    const uint32_t paused_index = seed % 2;
+    set.get_disk(paused_index).set_paused(true);
+    EXPECT_TRUE(set.call(set.get_controller().set_disk_offline(paused_index)).ok());
+    set.run_for(200ms);
+    EXPECT_TRUE(set.call(set.get_controller().set_disk_online(paused_index, "")).ok());
+    set.get_disk(paused_index).set_paused(false);
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    set.verify_set();
+  }
+}
+
+// The parameter is the first of the lost members.
+class ErasurePatternTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(ErasurePatternTest, EveryStripIsReadableAndWritable) {
+  for (uint32_t second_index = GetParam(); second_index < 12; ++second_index) {
+    ClusterOptions options = make_cluster_options(10, 2);
+    options.format.strip_size = kBlockSize;
+    options.stripe_area_size = 16 * kBlockSize;
+    TestSet set(options);
+    VolumeModel& volume = set.create_full_volume();
+    set.remove_member(GetParam());
+    set.remove_member(second_index);
+    // Twelve stripes rotate the parity through every member.
+    const uint64_t block_count = std::min<uint64_t>(120, volume.size / kBlockSize);
+    for (uint64_t strip = 0; strip < 10; ++strip) {
+      for (uint64_t block = strip; block < block_count; block += 10) {
+        ASSERT_TRUE(set.read_blocks(volume, block).ok());
+        ASSERT_TRUE(set.write_blocks(volume, block).ok());
+      }
+      set.run_for(15ms);
+    }
+    set.wait_until_destaged();
+    set.verify_volumes();
+    for (const uint32_t index : {GetParam(), second_index}) set.get_disk(index).power_on();
+    set.verify_set();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(TenPlusTwo, ErasurePatternTest, testing::Range<uint32_t>(0, 12));
+
+TEST(MembershipTest, OneOfTwoSimultaneousControllersServes) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    TestSet set(3, 2, seed);
+    VolumeModel& volume = set.create_volume("volume", 16 * kBlockSize);
+    set.crash_controller();
+    Node* nodes[] = {&set.get_cluster().start_controller(), &set.get_cluster().start_controller()};
+    set.run_for(1500ms);
+    if (!nodes[0]->controller->get_status().is_active) std::swap(nodes[0], nodes[1]);
+    set.select_node(*nodes[1]);
+    EXPECT_EQ(set.get_status().state, SetState::kStandby) << "seed " << seed;
+    EXPECT_FALSE(set.write_blocks(volume, 0).ok());
+    set.select_node(*nodes[0]);
+    EXPECT_TRUE(set.write_blocks(volume, 0).ok()) << "seed " << seed;
+    set.verify_set();
+  }
+}
+
+TEST(MembershipTest, DeposedControllerWritesNothingAndAnswersNoRead) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    TestSet set(3, 2, seed);
+    VolumeModel& volume = set.create_volume("volume", 16 * kBlockSize);
+    ASSERT_TRUE(set.write_blocks(volume, 0, 4).ok());
+    Node& old_node = set.get_node();
+    set.get_cluster().set_controller_paused(old_node, true);
+    set.start_controller();
+    Node& new_node = set.get_node();
+    set.wait_for_state(SetState::kHealthy);
+    ASSERT_TRUE(set.write_blocks(volume, 0, 4).ok());
+
+    uint64_t old_write_count = 0;
+    set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+      if (operation.host == old_node.host && operation.is_write()) ++old_write_count;
+    });
+    set.select_node(old_node);
+    const auto read_result = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+    const auto write_result = set.start_request(volume, {RequestType::kWrite, kBlockSize, kBlockSize});
+    set.run_for(1ms);
+    set.get_cluster().set_controller_paused(old_node, false);
+    set.run_for(1s);
+    EXPECT_FALSE(read_result->value().ok());
+    EXPECT_FALSE(write_result->value().ok());
+    EXPECT_EQ(old_write_count, 0);
+    EXPECT_EQ(set.get_status().state, SetState::kStandby);
+    set.select_node(new_node);
+    set.verify_set();
+  }
+}
+
+TEST(MembershipTest, AbsentDiskCatchesUpOnOnlyTheRowsItMissed) {
+  TestSet set(3, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 7);
+  set.remove_member(home.member_index);
+  ASSERT_TRUE(set.write_blocks(volume, 7).ok());
+  set.wait_until_destaged();
+  set.restart_controller();
+  std::vector<uint64_t> written_blocks;
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (&disk != &set.get_disk(home.member_index) || !operation.is_write() || !set.is_in_stripe_area(operation)) return;
+    for (uint64_t index = 0; index < operation.block_count; ++index)
+      written_blocks.push_back(operation.first_block + index);
+  });
+  set.get_disk(home.member_index).power_on();
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(written_blocks, std::vector{home.disk_block});
+  set.verify_set();
+}
+
+TEST(MembershipTest, ThreeShortOutagesInTurnLeaveNoRowUndecodable) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    TestSet set(3, 2, seed);
+    VolumeModel& volume = set.create_full_volume();
+    // Without catch-up, each outage leaves its member dirty.
+    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+    for (uint32_t index = 0; index < 3; ++index) {
+      set.get_disk(index).power_off();
+      set.run_for(30ms);
+      EXPECT_TRUE(set.write_blocks(volume, 0, 30).ok());
+      set.run_for(50ms);
+      set.get_disk(index).power_on();
+      set.run_for(seed * 30ms);
+    }
+    if (seed % 2 == 0) set.restart_controller();
+    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+    set.verify_set();
+  }
+}
+
+TEST(MembershipTest, OfflineAndReplaceRefuseToExceedP) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  for (const uint32_t index : {0, 1}) ASSERT_TRUE(set.call(set.get_controller().set_disk_offline(index)).ok());
+  EXPECT_EQ(set.call(set.get_controller().set_disk_offline(2)).code(), ErrorCode::kFailedPrecondition);
+  set.restart_controller();
+  EXPECT_TRUE(set.get_status().members[0].is_offline);
+  EXPECT_FALSE(set.get_status().members[2].is_offline);
+  set.get_disk(2).power_off();
+  set.wait_for_state(SetState::kUnavailable);
+  EXPECT_FALSE(set.call(set.get_controller().replace_disk(2, set.get_cluster().add_disk(), {})).ok());
+  set.get_disk(2).power_on();
+  set.wait_for_state(SetState::kDegraded);
+  for (const uint32_t index : {0, 1}) ASSERT_TRUE(set.call(set.get_controller().set_disk_online(index, "")).ok());
+  set.verify_set();
+}
+
+TEST(MembershipTest, EmptyOrOlderDiskIsNeverBelieved) {
+  for (const int variant : {0, 1, 2, 3}) {
+    TestSet set(3, 2, variant);
+    VolumeModel& volume = set.create_full_volume();
+    const DiskImage image = (variant & 1) != 0 ? set.get_disk(1).get_media().copy_image() : DiskImage();
+    set.fill_volume(volume);
+    set.wait_until_destaged();
+    if ((variant & 2) != 0) set.crash_controller();
+    set.get_disk(1).restore_image(image);
+    if ((variant & 2) != 0) set.restart_controller();
+    for (int count = 0; count < 10; ++count) {
+      set.verify_volumes();
+      set.run_for(10ms);
+    }
+    set.run_for(1s);
+    if (set.get_status().members[1].state != MemberState::kInSync) set.replace_member(1);
+    set.verify_set();
+  }
+}
+
+TEST(MembershipTest, DisksOnEachOthersAddressesAreRecognized) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  set.start_load();
+  for (const uint32_t index : {1, 4}) set.get_disk(index).power_off();
+  set.get_cluster().swap_addresses(set.get_disk(1), set.get_disk(4));
+  for (const uint32_t index : {1, 4}) set.get_disk(index).power_on();
+  set.run_for(100ms);
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set.get_status().members[1].address, set.get_member_addresses()[1]);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.verify_set();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

@@ -1,0 +1,139 @@
+#include "simulator/monitor.h"
+
+#include <algorithm>
+
+namespace ecvol::simulator {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+// A status is up to 20 ms old, and the controller needs some round trips to notice a fault.
+constexpr Duration kSettleTime = 40ms;
+
+}  // namespace
+
+Monitor::Monitor(Cluster& cluster)
+    : cluster_(cluster), scheduler_(cluster.get_scheduler()), status_(cluster.get_layout().set) {}
+
+Task<> Monitor::run() {
+  while (!is_stopped_) {
+    poll_status();
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+void Monitor::poll_status() {
+  was_outage_since({});
+  active_node_ = nullptr;
+  claiming_nodes_.clear();
+  for (Node* node : cluster_.get_running_nodes()) {
+    SetStatus status = node->controller->get_status();
+    if (!status.is_active) continue;
+    claiming_nodes_.push_back(node);
+    if (node->is_paused || node->is_cut_off || status.term < status_.term || status.members.empty()) continue;
+    active_node_ = node;
+    status_ = std::move(status);
+  }
+  if (cluster_.get_options().is_tracing && describe_status(status_) != traced_status_) {
+    traced_status_ = describe_status(status_);
+    scheduler_.trace("status: {}", traced_status_);
+  }
+  const bool is_status_current = active_node_ != nullptr && is_serving(status_);
+  if (is_status_current) check_status();
+  update_disk_states(is_status_current && controller_fault_count_ == 0);
+}
+
+void Monitor::check_status() {
+  if (status_.bad_block_count > 0 && !are_bad_blocks_expected_) {
+    scheduler_.fail("A5: {} blocks are bad without a cause: {}", status_.bad_block_count, describe_status(status_));
+  }
+  for (const MemberStatus& member : status_.members) {
+    const std::string& address = member.incoming_address.empty() ? member.address : member.incoming_address;
+    DiskState& state = disk_states_[member.disk_uuid + address];
+    const uint64_t checkpoint_bytes = member.rebuild ? member.rebuild->checkpoint_bytes : 0;
+    if (member.rebuild && checkpoint_bytes < state.checkpoint_bytes &&
+        !disk_states_[cluster_.get_disk(address).get_name()].has_lost_content) {
+      scheduler_.fail("P5: the checkpointed cursor of member {} moved back from {} to {}", member.index,
+                      state.checkpoint_bytes, checkpoint_bytes);
+    }
+    state.checkpoint_bytes = checkpoint_bytes;
+  }
+}
+
+void Monitor::update_disk_states(bool is_status_current) {
+  for (const MemberStatus& member : status_.members) {
+    DiskState& state = disk_states_[cluster_.get_disk(member.address).get_name()];
+    if (!is_status_current || state.fault_count > 0 || member.state != MemberState::kInSync || !member.is_reachable) {
+      state.in_sync_time = kNoDeadline;
+      continue;
+    }
+    state.in_sync_time = std::min(state.in_sync_time, get_time());
+    if (get_time() - state.in_sync_time >= kSettleTime) state.is_lost = state.has_lost_content = false;
+  }
+}
+
+Node* Monitor::get_active_node() const {
+  return active_node_ != nullptr && active_node_->is_running() ? active_node_ : nullptr;
+}
+
+std::vector<Node*> Monitor::get_claiming_nodes() const {
+  std::vector<Node*> nodes = claiming_nodes_;
+  std::erase_if(nodes, [](const Node* node) { return !node->is_running(); });
+  return nodes;
+}
+
+std::vector<SimulatedDisk*> Monitor::get_set_disks() const {
+  std::vector<SimulatedDisk*> disks;
+  for (const MemberStatus& member : status_.members) {
+    disks.push_back(&cluster_.get_disk(member.address));
+    if (!member.incoming_address.empty()) disks.push_back(&cluster_.get_disk(member.incoming_address));
+  }
+  return disks;
+}
+
+void Monitor::begin_fault(const SimulatedDisk& disk) {
+  DiskState& state = disk_states_[disk.get_name()];
+  ++state.fault_count;
+  state.is_lost = true;
+  state.in_sync_time = kNoDeadline;
+}
+
+void Monitor::end_fault(const SimulatedDisk& disk) {
+  --disk_states_[disk.get_name()].fault_count;
+}
+
+void Monitor::begin_controller_fault() {
+  ++controller_fault_count_;
+  for (auto& [name, state] : disk_states_) {
+    state.is_lost = true;
+    state.in_sync_time = kNoDeadline;
+  }
+}
+
+void Monitor::end_controller_fault() {
+  --controller_fault_count_;
+}
+
+bool Monitor::has_fault(const SimulatedDisk& disk) const {
+  const auto state = disk_states_.find(disk.get_name());
+  return state != disk_states_.end() && state->second.fault_count > 0;
+}
+
+bool Monitor::is_lost(const std::string& address, const std::vector<SimulatedDisk*>& additional_disks) const {
+  const SimulatedDisk* const disk = &cluster_.get_disk(address);
+  const auto state = disk_states_.find(disk->get_name());
+  return state == disk_states_.end() || state->second.is_lost || std::ranges::count(additional_disks, disk) > 0;
+}
+
+uint32_t Monitor::count_lost_members(const std::vector<SimulatedDisk*>& additional_disks) const {
+  return std::ranges::count_if(status_.members, [&](const MemberStatus& member) {
+    return is_lost(member.address, additional_disks) ||
+           (!member.incoming_address.empty() && is_lost(member.incoming_address, additional_disks));
+  });
+}
+
+bool Monitor::was_outage_since(TimePoint start_time) {
+  if (count_lost_members() > status_.parity_count) last_outage_time_ = get_time();
+  return last_outage_time_ >= start_time;
+}
+
+}  // namespace ecvol::simulator

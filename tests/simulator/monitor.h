@@ -1,0 +1,68 @@
+// Follows the controllers' status during a random run: which members count as lost, and whether cursors move back.
+#pragma once
+
+#include "simulator/cluster.h"
+
+namespace ecvol::simulator {
+
+class Monitor {
+ public:
+  explicit Monitor(Cluster& cluster);
+
+  // Polls until stop() is called.
+  Task<> run();
+  void stop() { is_stopped_ = true; }
+
+  // The last status of the active controller, or of the format.
+  const SetStatus& get_status() const { return status_; }
+  // Null unless a controller is active and reachable.
+  Node* get_active_node() const;
+  // The running nodes that consider themselves active.
+  std::vector<Node*> get_claiming_nodes() const;
+  SimulatedDisk& get_member_disk(uint32_t index) const { return cluster_.get_disk(status_.members[index].address); }
+  // The members' disks and the incoming disks.
+  std::vector<SimulatedDisk*> get_set_disks() const;
+
+  // A disk counts as lost from the start of a fault until it has been reported in sync for some time after the end.
+  void begin_fault(const SimulatedDisk& disk);
+  void end_fault(const SimulatedDisk& disk);
+  // A controller fault makes every member count as lost, because any of them may be recorded as absent.
+  void begin_controller_fault();
+  void end_controller_fault();
+  bool has_fault(const SimulatedDisk& disk) const;
+  // Counts `additional_disks` as lost too.
+  uint32_t count_lost_members(const std::vector<SimulatedDisk*>& additional_disks = {}) const;
+  // Whether more than p members have counted as lost at any time since `start_time`.
+  bool was_outage_since(TimePoint start_time);
+  // Permits the disk's rebuild to start again, because the disk has lost content.
+  void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
+  void set_bad_blocks_expected(bool is_expected) { are_bad_blocks_expected_ = is_expected; }
+
+ private:
+  struct DiskState {
+    uint32_t fault_count = 0;
+    bool is_lost = true;
+    bool has_lost_content = false;
+    TimePoint in_sync_time = kNoDeadline;
+    uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
+  };
+
+  void poll_status();
+  void update_disk_states(bool is_status_current);
+  void check_status();
+  bool is_lost(const std::string& address, const std::vector<SimulatedDisk*>& additional_disks) const;
+
+  Cluster& cluster_;
+  Scheduler& scheduler_;
+  SetStatus status_;
+  Node* active_node_ = nullptr;
+  std::vector<Node*> claiming_nodes_;
+  std::map<std::string, DiskState> disk_states_;  // By disk name.
+  std::string traced_status_;
+  uint32_t controller_fault_count_ = 0;
+  TimePoint last_outage_time_;
+  bool are_bad_blocks_expected_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace ecvol::simulator

@@ -1,0 +1,128 @@
+#include "simulator/random_run.h"
+
+#include "simulator/fault_injector.h"
+
+namespace ecvol::simulator {
+namespace {
+
+ClusterOptions draw_options(uint64_t seed) {
+  Random random(~seed);
+  const auto [data_count, parity_count] = random.draw_choice<std::pair<uint32_t, uint32_t>>(
+      {{2, 1}, {2, 1}, {2, 1}, {4, 1}, {3, 2}, {3, 2}, {3, 2}, {3, 2}, {4, 2}, {4, 2}, {4, 3}, {5, 4}, {10, 2}});
+  ClusterOptions options = make_cluster_options(data_count, parity_count, seed);
+  options.stripe_area_size = random.draw_choice<uint64_t>({256, 512, 1024}) * kKiB;
+  options.disk_latency = random.draw_choice<Duration>({20us, 80us, 250us});
+
+  FormatOptions& format = options.format;
+  format.strip_size = random.draw_choice<uint64_t>({4, 8, 16}) * kKiB;
+  format.extent_stripe_count = random.draw_between(1, 3);
+  format.segment_size = random.draw_choice<uint64_t>({32, 32, 64}) * kKiB;
+  format.segment_count = random.draw_between(96, 160);
+  format.max_request_size = random.draw_choice<uint64_t>({64, 256}) * kKiB;
+
+  EngineOptions& engine = options.engine;
+  engine.reconnect_grace = random.draw_choice<Duration>({1ms, 5ms, 20ms});
+  engine.checkpoint_interval = random.draw_choice<Duration>({2ms, 5ms, 10ms});
+  engine.min_hedge_delay = random.draw_choice<Duration>({200us, 2ms});
+  engine.group_commit_delay = random.draw_choice<Duration>({0us, 100us, 1ms});
+  engine.destage_delay = random.draw_choice<Duration>({0ms, 5ms, 40ms});
+  engine.max_mirrored_block_count = random.draw_choice<uint32_t>({1, 4, 16});
+  engine.destage_batch_row_count = random.draw_choice<uint32_t>({4, 16, 128});
+  if (random.draw_one_in(4)) engine.max_dirty_bytes = 2 * format.max_request_size;
+  if (random.draw_one_in(4)) engine.max_journal_bytes = 8 * format.max_request_size;
+  engine.rebuild_window_size = random.draw_choice<uint64_t>({16, 32, 128}) * kKiB;
+  engine.pacer.max_bytes_per_second = random.draw_choice<uint64_t>({0, 2'000'000, 8'000'000});
+  return options;
+}
+
+class RandomRun {
+ public:
+  explicit RandomRun(Cluster& cluster) : cluster_(cluster) {}
+
+  Task<> run() {
+    cluster_.start_controller();
+    TaskGroup observers;
+    observers.spawn(monitor_.run());
+    observers.spawn(injector_.run_operator());
+    TaskGroup load;
+    load.spawn(workload_.run());
+    co_await sleep_for(scheduler_.get_random().draw_duration({}, 400ms));
+    co_await injector_.inject_faults(scheduler_.get_random().draw_between(kMinFaultCount, 2 * kMinFaultCount));
+    for (int round = 0; round < 8 && workload_.get_successful_request_count() < kMinRequestCount * 2 / 3; ++round) {
+      co_await injector_.inject_faults(2);
+    }
+    scheduler_.trace("the faults have ended");
+    co_await wait_until_healthy();
+    while (workload_.get_successful_request_count() < kMinRequestCount) co_await sleep_for(10ms);
+    workload_.stop();
+    co_await load.join();
+    co_await wait_until_healthy();
+    injector_.stop();
+    monitor_.stop();
+    co_await observers.join();
+    co_await verify_set(*monitor_.get_active_node());
+  }
+
+ private:
+  Task<> wait_until_healthy() {
+    const TimePoint deadline = get_time() + 20s;
+    while (monitor_.count_lost_members() > 0 || monitor_.get_active_node() == nullptr ||
+           monitor_.get_status().state != SetState::kHealthy) {
+      if (get_time() > deadline) {
+        scheduler_.fail("the set does not become healthy after the faults have ended: {}", describe_nodes());
+      }
+      co_await sleep_for(10ms);
+    }
+  }
+
+  std::string describe_nodes() {
+    std::string text;
+    for (const Node* node : cluster_.get_running_nodes()) {
+      text += fmt::format("host {}: {}; ", node->host, describe_status(node->controller->get_status()));
+    }
+    return text;
+  }
+
+  std::vector<std::string> get_member_addresses() {
+    std::vector<std::string> addresses;
+    for (const MemberStatus& member : monitor_.get_status().members) addresses.push_back(member.address);
+    return addresses;
+  }
+
+  Task<> verify_set(Node& node) {
+    for (Node* standby : cluster_.get_running_nodes()) {
+      if (standby != &node) cluster_.crash_controller(*standby);
+    }
+    if (scheduler_.get_random().draw_one_in(2)) co_await workload_.verify_volumes(node);
+    co_await cluster_.stop_and_check_parity(node, get_member_addresses());
+    Node* const degraded_node = co_await cluster_.start_without_p_disks(get_member_addresses());
+    co_await workload_.verify_volumes(*degraded_node);
+    cluster_.crash_controller(*degraded_node);
+  }
+
+  Cluster& cluster_;
+  Scheduler& scheduler_ = cluster_.get_scheduler();
+  Monitor monitor_{cluster_};
+  Workload workload_{cluster_, monitor_};
+  FaultInjector injector_{cluster_, monitor_, workload_};
+};
+
+}  // namespace
+
+RunReport run_seed(uint64_t seed, bool is_tracing) {
+  ClusterOptions options = draw_options(seed);
+  options.is_tracing = is_tracing;
+  Cluster cluster(options);
+  Scheduler& scheduler = cluster.get_scheduler();
+  const std::string geometry = fmt::format("{}+{}", options.format.data_count, options.format.parity_count);
+  scheduler.trace("geometry {}", geometry);
+  cluster.format_disks();
+  const TimePoint start_time = scheduler.get_time();
+  RandomRun run(cluster);
+  scheduler.run_task(run.run(), 200s);
+  ++scheduler.get_counters()["geometry." + geometry];
+  scheduler.get_counters()["simulated_milliseconds"] = (scheduler.get_time() - start_time) / 1ms;
+  return {scheduler.get_counters(), scheduler.get_event_hash()};
+}
+
+}  // namespace ecvol::simulator

@@ -1,0 +1,31 @@
+#include "simulator/random_run.h"
+
+#include <gtest/gtest.h>
+
+namespace ecvol::simulator {
+namespace {
+
+constexpr uint64_t kSeedsPerTest = 8;
+
+// The parameter is the first seed.
+class RandomRunTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomRunTest, KeepsEveryPromise) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    EXPECT_GE(run_seed(seed).counters["requests.successful"], kMinRequestCount) << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FixedSeeds, RandomRunTest, testing::Range<uint64_t>(0, 4 * kSeedsPerTest, kSeedsPerTest));
+
+TEST(DeterminismTest, SeedReproducesItsRun) {
+  for (uint64_t seed = 100; seed < 103; ++seed) {
+    const RunReport first_report = run_seed(seed);
+    const RunReport second_report = run_seed(seed);
+    EXPECT_EQ(first_report.event_hash, second_report.event_hash) << "seed " << seed;
+    EXPECT_EQ(first_report.counters, second_report.counters) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

@@ -1,0 +1,234 @@
+// Rebuild failures that other RAID implementations have had.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+constexpr uint64_t kSeedCount = 6;
+
+uint64_t get_checkpoint_bytes(const SetStatus& status, uint32_t index) {
+  const MemberStatus& member = status.members[index];
+  return member.rebuild ? member.rebuild->checkpoint_bytes : 0;
+}
+
+void wait_for_half_rebuild(TestSet& set, uint32_t index) {
+  const uint64_t half_size = set.get_cluster().get_layout().stripe_area_size / 2;
+  set.wait_until([&](const SetStatus& status) { return get_checkpoint_bytes(status, index) >= half_size; });
+}
+
+SimulatedDisk::DelayFunction delay_home_writes(TestSet& set, TrafficClass traffic_class, Duration max_delay) {
+  return [&set, traffic_class, max_delay](const OperationInfo& operation) {
+    if (!operation.is_write() || operation.traffic_class != traffic_class || !set.is_in_stripe_area(operation)) {
+      return Duration();
+    }
+    return set.get_scheduler().get_random().draw_duration(max_delay / 2, max_delay);
+  };
+}
+
+TEST(RebuildTest, DegradedWriteInFlightAtTheStartReachesTheReplacement) {
+  for (uint32_t index = 0; index < 5; ++index) {
+    TestSet set(3, 2, index);
+    VolumeModel& volume = set.create_full_volume();
+    set.remove_member(index);
+    for (uint32_t other = 0; other < 5; ++other) {
+      set.get_disk(other).set_delay_function(delay_home_writes(set, TrafficClass::kDestage, 60ms));
+    }
+    for (const uint64_t block : {0, 3, 4, 9}) ASSERT_TRUE(set.write_blocks(volume, block).ok());
+    set.run_for(10ms);
+    set.replace_member(index);
+    set.verify_set();
+  }
+}
+
+TEST(RebuildTest, DelayedWindowNeverOverwritesNewerData) {
+  for (uint64_t seed = 0; seed < 4 * kSeedCount; ++seed) {
+    ClusterOptions options = make_cluster_options(2 + seed % 2, 1 + seed % 2, seed);
+    options.stripe_area_size = 128 * kKiB;
+    options.engine.destage_delay = {};
+    TestSet set(options);
+    set.create_full_volume();
+    set.remove_member(1);
+    set.start_load();
+    set.replace_member(1).set_delay_function(delay_home_writes(set, TrafficClass::kBulk, 20ms));
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    set.verify_set();
+  }
+}
+
+TEST(RebuildTest, CheckpointIsNeverAheadOfFlushedData) {
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(3, 2, seed), 300ms));
+    set.create_full_volume();
+    set.remove_member(2);
+    set.replace_member(2).set_delay_function([](const OperationInfo& operation) {
+      return operation.operation == DiskOperation::kFlush ? Duration(15ms) : Duration();
+    });
+    while (set.get_status().members[2].rebuild) {
+      set.run_for(set.get_scheduler().get_random().draw_duration(20ms, 60ms));
+      const uint64_t checkpoint_bytes = get_checkpoint_bytes(set.get_status(), 2);
+      set.crash_and_discard_caches();
+      set.restart_controller();
+      if (set.get_status().members[2].rebuild) EXPECT_GE(get_checkpoint_bytes(set.get_status(), 2), checkpoint_bytes);
+    }
+    set.verify_set();
+  }
+}
+
+TEST(RebuildTest, ResumesAfterRestartWithLateDisks) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 2s));
+  set.create_full_volume();
+  set.remove_member(0);
+  set.replace_member(0);
+  wait_for_half_rebuild(set, 0);
+  const uint64_t checkpoint_bytes = get_checkpoint_bytes(set.get_status(), 0);
+  set.crash_controller();
+  for (const uint32_t index : {0, 3}) set.get_disk(index).power_off();
+  set.restart_controller();
+  set.run_for(15s);
+  for (const uint32_t index : {0, 3}) set.get_disk(index).power_on();
+  set.wait_for_member_state(0, MemberState::kRebuilding);
+  uint64_t decoded_bytes = 0;
+  set.wait_until([&](const SetStatus& status) {
+    const std::optional<RebuildStatus>& rebuild = status.members[0].rebuild;
+    if (!rebuild) return true;
+    EXPECT_GE(rebuild->checkpoint_bytes, checkpoint_bytes);
+    decoded_bytes = rebuild->decoded_bytes;
+    return false;
+  });
+  EXPECT_LE(decoded_bytes, set.get_cluster().get_layout().stripe_area_size - checkpoint_bytes);
+  set.verify_set();
+}
+
+TEST(RebuildTest, FlappingDiskNeverRestartsTheRebuild) {
+  for (const uint32_t flapping_index : {0, 1}) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 1s));
+    set.create_full_volume();
+    set.remove_member(0);
+    set.replace_member(0);
+    set.start_load();
+    uint64_t checkpoint_bytes = 0;
+    for (int count = 0; count < 500 && set.get_status().members[0].rebuild; ++count) {
+      EXPECT_GE(get_checkpoint_bytes(set.get_status(), 0), checkpoint_bytes);
+      checkpoint_bytes = get_checkpoint_bytes(set.get_status(), 0);
+      set.get_disk(flapping_index).power_off();
+      set.run_for(20ms);
+      set.get_disk(flapping_index).power_on();
+      set.run_for(100ms);
+    }
+    EXPECT_FALSE(set.get_status().members[0].rebuild.has_value());
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    set.verify_set();
+  }
+}
+
+TEST(RebuildTest, SecondReplacementAtCompletionIsRebuiltToo) {
+  for (const bool is_empty : {false, true}) {
+    for (Duration delay = 0ms; delay < 30ms; delay += 3ms) {
+      TestSet set(3, 2);
+      if (!is_empty) set.create_full_volume();
+      set.remove_member(1);
+      set.remove_member(3);
+      set.replace_member(1);
+      set.run_for(delay);
+      set.replace_member(3);
+      set.wait_for_state(SetState::kHealthy);
+      EXPECT_EQ(set.get_status().tolerated_failure_count, 2);
+      set.verify_set();
+    }
+  }
+}
+
+TEST(RebuildTest, SecondFailureKeepsTheFirstCursor) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 1s));
+  set.create_full_volume();
+  set.remove_member(5);
+  set.replace_member(5);
+  set.start_load();
+  wait_for_half_rebuild(set, 5);
+  const uint64_t checkpoint_bytes = get_checkpoint_bytes(set.get_status(), 5);
+  set.remove_member(2);
+  set.replace_member(2);
+  EXPECT_GE(get_checkpoint_bytes(set.get_status(), 5), checkpoint_bytes);
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.verify_set();
+}
+
+TEST(RebuildTest, ReplacementThatDiesOrFillsUpCanBeReplaced) {
+  for (const bool is_full : {false, true}) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(2, 1), 500ms));
+    set.create_full_volume();
+    set.remove_member(1);
+    SimulatedDisk& replacement = set.replace_member(1);
+    set.start_load();
+    wait_for_half_rebuild(set, 1);
+    is_full ? replacement.set_full(true) : replacement.power_off();
+    set.run_for(1s);
+    EXPECT_NE(set.get_status().state, SetState::kHealthy);
+    set.replace_member(1);
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    set.verify_set();
+  }
+}
+
+TEST(RebuildTest, CopyOfWorkingDiskNeverLowersRedundancy) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 300ms));
+  set.create_full_volume();
+  set.start_load();
+  SimulatedDisk& old_disk = set.get_disk(2);
+  const std::string address = set.get_cluster().get_address(set.replace_member(2));
+  set.wait_until([&](const SetStatus& status) {
+    EXPECT_EQ(status.tolerated_failure_count, 2) << describe_status(status);
+    return status.members[2].address == address;
+  });
+  old_disk.power_off();
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.verify_set();
+}
+
+TEST(RebuildTest, SpareReplacesAbsentDiskAfterTheTimeout) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  const std::string address = set.get_cluster().add_disk();
+  ASSERT_TRUE(set.call(set.get_controller().add_spare(address)).ok());
+  set.restart_controller();
+  set.remove_member(4);
+  set.run_for(set.get_cluster().get_options().engine.spare_timeout / 2);
+  EXPECT_EQ(set.get_status().spare_addresses, std::vector{address});
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set.get_status().members[4].address, address);
+  EXPECT_TRUE(set.get_status().spare_addresses.empty());
+  set.remove_member(0);
+  set.remove_member(1);
+  set.verify_volumes();
+}
+
+// The times are virtual, so the limits do not depend on the machine.
+TEST(RebuildTest, NeitherTenantsNorRebuildStarve) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.stripe_area_size = 3 * kMiB;
+  options.format.max_volume_count = 300;
+  options.format.extent_stripe_count = 1;
+  options.engine.pacer = {.min_bytes_per_second = 10'000'000, .latency_goal = 1us};
+  TestSet set(options);
+  for (int index = 0; index < 300; ++index) {
+    set.fill_volume(set.create_volume(fmt::format("volume{}", index), set.get_status().extent_bytes));
+  }
+  set.remove_member(3);
+  set.start_load(8, {});
+  set.replace_member(3);
+  const TimePoint start_time = set.get_scheduler().get_time();
+  set.wait_for_state(SetState::kHealthy);
+  const double floor_seconds = static_cast<double>(options.stripe_area_size) / 10'000'000;
+  EXPECT_LT(to_seconds(set.get_scheduler().get_time() - start_time), 1.5 * floor_seconds);
+  const TestSet::LoadReport report = set.stop_load();
+  EXPECT_EQ(report.error_count, 0);
+  EXPECT_LT(report.max_latency, options.engine.absence_timeout);
+  set.verify_set();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

@@ -1,0 +1,127 @@
+// A disk that uses every freedom of the contract in disk/disk.h, and fails the run when its user breaks the contract.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "disk/disk.h"
+#include "simulator/disk_media.h"
+#include "simulator/scheduler.h"
+
+namespace ecvol::simulator {
+
+// Identifies a process that opens connections.
+using HostId = uint32_t;
+
+// Messages over a blocked direction are held until it opens, as TCP retransmits them.
+enum class LinkState : uint8_t { kOpen, kCutOff, kRepliesBlocked };
+
+struct OperationInfo {
+  HostId host = 0;
+  TrafficClass traffic_class = TrafficClass::kForeground;
+  DiskOperation operation = DiskOperation::kRead;
+  uint64_t first_block = 0;
+  uint64_t block_count = 0;
+
+  bool is_write() const { return operation == DiskOperation::kWrite || operation == DiskOperation::kWriteZeroes; }
+};
+
+class SimulatedDisk {
+ public:
+  // Called after an operation has executed and before its reply is sent. It may inject faults.
+  using Observer = std::function<void(SimulatedDisk&, const OperationInfo&)>;
+  // Returns the time by which an operation is delayed before it executes.
+  using DelayFunction = std::function<Duration(const OperationInfo&)>;
+
+  SimulatedDisk(Scheduler& scheduler, std::string name, uint64_t size, Duration latency);
+  ~SimulatedDisk();
+
+  const std::string& get_name() const { return name_; }
+  DiskMedia& get_media() { return media_; }
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_host(HostId host, DiskConnectOptions options);
+
+  // Drops the connections, and keeps, drops or tears each volatile write. Connections are refused until power_on().
+  void power_off();
+  void power_on() { is_powered_ = true; }
+  // Restarts the disk with the content of `image`, which is blank if `image` is empty, and with no reservation.
+  void restore_image(const DiskImage& image);
+  // Drops each connection with probability 1 / `one_in`. Its writes may execute later.
+  void reset_connections(uint64_t one_in = 1);
+  // Drops the connections of `host` and refuses new ones.
+  void ban_host(HostId host);
+  void set_paused(bool is_paused);
+  void set_link_state(HostId host, LinkState state);
+  // While the disk is full, writes to unallocated blocks fail with kResourceExhausted.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
+
+ private:
+  class Connection;
+  struct ConnectAttempt;
+  struct Session;
+  struct Operation;
+  using OperationPointer = std::shared_ptr<Operation>;
+  enum class Direction : uint8_t { kRequest, kReply };
+  struct Link {
+    LinkState state = LinkState::kOpen;
+    bool is_banned = false;
+  };
+
+  void send_message(HostId host, Direction direction, Duration delay, Callback callback);
+  void release_held_messages();
+  Result<std::shared_ptr<Session>> open_session(HostId host, const DiskConnectOptions& options, Executor& executor);
+  void submit_request(const std::shared_ptr<Session>& session, DiskRequest& request);
+  void validate_request(const Session& session, const DiskRequest& request);
+  void mark_write_outstanding(const OperationPointer& operation);
+  void receive_operation(const OperationPointer& operation);
+  Status execute_operation(Operation& operation);
+  Status execute_read(Operation& operation);
+  Status execute_write(Operation& operation);
+  void execute_flush(const Operation& operation);
+  void apply_write(Operation& operation, bool is_torn);
+  void post_completion(const OperationPointer& operation, Status status);
+  void complete_operation(Operation& operation, const Status& status);
+  void close_session(Session& session);
+  void break_session(const std::shared_ptr<Session>& session);
+  void abort_pending_writes();
+  void replace_reservation(uint64_t key);
+
+  Scheduler& scheduler_;
+  Random& random_;
+  const std::string name_;
+  const Duration latency_;
+  DiskMedia media_;
+  bool is_powered_ = true;
+  bool is_paused_ = false;
+  bool is_full_ = false;
+  uint64_t reservation_key_ = 0;
+  uint64_t reservation_serial_ = 0;
+  uint64_t power_cycle_count_ = 0;
+  uint64_t next_write_serial_ = 1;
+  std::map<HostId, Link> links_;
+  std::vector<Callback> held_messages_;
+  std::vector<std::shared_ptr<Session>> sessions_;
+  std::vector<OperationPointer> pending_writes_;  // Submitted under the current reservation and not yet executed.
+  std::vector<bool> has_outstanding_write_;       // By block, as far as the writer can know (invariant A4).
+  DelayFunction delay_function_;
+  Observer observer_;
+};
+
+// The disks by address.
+using AddressMap = std::map<std::string, SimulatedDisk*>;
+
+class SimulatedConnector final : public DiskConnector {
+ public:
+  SimulatedConnector(const AddressMap& disks, HostId host) : disks_(disks), host_(host) {}
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
+
+ private:
+  const AddressMap& disks_;
+  const HostId host_;
+};
+
+}  // namespace ecvol::simulator

@@ -1,0 +1,153 @@
+// The simulator finds bugs only if its disks really lose, tear and delay writes.
+#include "simulator/simulated_disk.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+
+namespace ecvol::simulator {
+namespace {
+
+enum class Content : uint8_t { kOld, kNew, kTorn };
+constexpr uint64_t kSeedCount = 200;
+
+struct BlockWrite final : DiskRequest {
+  explicit BlockWrite(bool is_durable = false) {
+    std::memset(block.data(), 1, kBlockSize);
+    operation = DiskOperation::kWrite;
+    force_unit_access = is_durable;
+    length = kBlockSize;
+    buffers = {&buffer, 1};
+  }
+  void complete(Status status) override { result = status; }
+
+  Block block = Block::allocate();
+  iovec buffer{block.data(), kBlockSize};
+  std::optional<Status> result;
+};
+
+struct Flush final : DiskRequest {
+  Flush() { operation = DiskOperation::kFlush; }
+  void complete(Status status) override { result = status; }
+  std::optional<Status> result;
+};
+
+class DiskUser {
+ public:
+  explicit DiskUser(uint64_t seed) : scheduler(seed) {}
+  ~DiskUser() {
+    execute([&] { connections_.clear(); });
+  }
+
+  DiskConnection& connect(DiskAccess access, uint64_t key = 1) {
+    return *connections_.emplace_back(
+        *scheduler.run_task(disk.connect_host(1, {.access = access, .reservation_key = key})));
+  }
+  // Calls `function` on the connections' executor and lets every message arrive.
+  void execute(Callback function) {
+    scheduler.get_main_executor().post(std::move(function));
+    scheduler.run_for(1s);
+  }
+  Content get_block_content() {
+    const uint8_t* const data = get_content(disk.get_media().get_block(0));
+    const uint64_t new_byte_count = std::count(data, data + kBlockSize, 1);
+    return new_byte_count == 0 ? Content::kOld : new_byte_count == kBlockSize ? Content::kNew : Content::kTorn;
+  }
+
+  Scheduler scheduler;
+  SimulatedDisk disk{scheduler, "disk", 16 * kBlockSize, 100us};
+
+ private:
+  std::vector<std::unique_ptr<DiskConnection>> connections_;
+};
+
+std::set<Content> collect_contents_after_power_loss(const std::function<void(DiskUser&, DiskConnection&)>& scenario) {
+  std::set<Content> contents;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    DiskUser user(seed);
+    scenario(user, user.connect(DiskAccess::kReserve));
+    user.disk.power_off();
+    contents.insert(user.get_block_content());
+  }
+  return contents;
+}
+
+TEST(SimulatedDiskTest, FlushOnAnotherConnectionLeavesWriteVolatile) {
+  const auto contents = collect_contents_after_power_loss([](DiskUser& user, DiskConnection& connection) {
+    DiskConnection& other_connection = user.connect(DiskAccess::kJoin);
+    BlockWrite write;
+    Flush flush;
+    user.execute([&] { connection.submit(write); });
+    user.execute([&] { other_connection.submit(flush); });
+  });
+  EXPECT_THAT(contents, testing::ElementsAre(Content::kOld, Content::kNew, Content::kTorn));
+}
+
+TEST(SimulatedDiskTest, FlushDoesNotCoverOutstandingWrite) {
+  const auto contents = collect_contents_after_power_loss([](DiskUser& user, DiskConnection& connection) {
+    BlockWrite write;
+    Flush flush;
+    user.execute([&] {
+      connection.submit(write);
+      connection.submit(flush);
+    });
+  });
+  EXPECT_THAT(contents, testing::Contains(Content::kOld));
+}
+
+TEST(SimulatedDiskTest, FlushedAndForcedWritesAreDurable) {
+  for (const bool is_forced : {false, true}) {
+    const auto contents = collect_contents_after_power_loss([&](DiskUser& user, DiskConnection& connection) {
+      BlockWrite write(is_forced);
+      Flush flush;
+      user.execute([&] { connection.submit(write); });
+      if (!is_forced) user.execute([&] { connection.submit(flush); });
+    });
+    EXPECT_THAT(contents, testing::ElementsAre(Content::kNew));
+  }
+}
+
+TEST(SimulatedDiskTest, WriteOfClosedConnectionMayExecuteLate) {
+  const auto contents = collect_contents_after_power_loss([](DiskUser& user, DiskConnection& connection) {
+    BlockWrite write(/*is_durable=*/true);
+    user.execute([&] {
+      connection.submit(write);
+      connection.close();
+    });
+    EXPECT_EQ(write.result->code(), ErrorCode::kUnavailable);
+  });
+  EXPECT_THAT(contents, testing::IsSupersetOf({Content::kOld, Content::kNew}));
+}
+
+TEST(SimulatedDiskTest, ReservationRejectsOlderConnections) {
+  DiskUser user(1);
+  DiskConnection& old_connection = user.connect(DiskAccess::kReserve, 1);
+  user.connect(DiskAccess::kReserve, 2);
+  BlockWrite write;
+  user.execute([&] { old_connection.submit(write); });
+  EXPECT_FALSE(write.result->ok());
+  EXPECT_EQ(user.get_block_content(), Content::kOld);
+}
+
+TEST(SimulatedDiskDeathTest, RepeatingLostWriteWithoutReservationFailsTheRun) {
+  const auto repeat_write = [](DiskAccess access) {
+    DiskUser user(1);
+    DiskConnection& connection = user.connect(DiskAccess::kReserve);
+    BlockWrite write;
+    user.execute([&] {
+      connection.submit(write);
+      connection.close();
+    });
+    DiskConnection& new_connection = user.connect(access);
+    user.execute([&] { new_connection.submit(write); });
+    return write.result->ok();
+  };
+  EXPECT_TRUE(repeat_write(DiskAccess::kReserve));
+  EXPECT_DEATH(repeat_write(DiskAccess::kJoin), "A4: two writes");
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

@@ -1,0 +1,137 @@
+#include "simulator/tenant.h"
+
+namespace ecvol::simulator {
+namespace {
+
+Status make_crash_error() {
+  return {ErrorCode::kAborted, "the controller has crashed"};
+}
+
+}  // namespace
+
+Tenant::Tenant(Cluster& cluster) : cluster_(cluster), scheduler_(cluster.get_scheduler()) {
+  cluster.add_crash_handler([this](const Node& node) {
+    for (const OutstandingWrite& write : outstanding_writes_) {
+      if (write.node != &node) continue;
+      for (const VolumeHistory::WriteId id : write.ids) write.volume->history.end_write(id, /*is_acknowledged=*/false);
+    }
+  });
+}
+
+VolumeModel& Tenant::add_volume(std::string name, uint64_t size) {
+  return volumes_.emplace_back(VolumeModel{std::move(name), size, VolumeHistory(volumes_.size())});
+}
+
+Task<Status> Tenant::send_request(Node& node, VolumeModel& volume, Request request) {
+  if (!node.is_running()) co_return make_crash_error();
+  ++node.call_count;
+  ++volume.request_count;
+  const Status status =
+      co_await run_on(*scheduler_.get_random().draw_element(node.executors), execute_request(node, volume, request));
+  --volume.request_count;
+  --node.call_count;
+  co_return status;
+}
+
+Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request request) {
+  std::shared_ptr<Volume> handle = node.open_volumes[volume.name];
+  if (handle == nullptr) {
+    Result<std::shared_ptr<Volume>> opened =
+        co_await cluster_.limit_duration(node, node.controller->open_volume(volume.name), 1);
+    if (node.is_crashed) co_return make_crash_error();
+    if (!opened.ok()) co_return opened.status();
+    node.open_volumes[volume.name] = handle = std::move(*opened);
+  }
+  Executor& origin = Executor::get_current();
+  if (!scheduler_.get_random().draw_one_in(4)) co_await switch_to(handle->get_executor());
+  Status status;
+  if (request.type == RequestType::kRead) {
+    status = co_await execute_read(node, volume, *handle, request);
+  } else {
+    status = co_await execute_write(node, volume, *handle, request);
+  }
+  if (status.code() == ErrorCode::kAborted && node.open_volumes[volume.name] == handle) {
+    node.open_volumes.erase(volume.name);
+  }
+  co_await switch_to(origin);
+  co_return status;
+}
+
+Task<Status> Tenant::execute_read(Node& node, VolumeModel& volume, Volume& handle, Request request) {
+  std::vector<uint8_t> buffer(request.length, 0xa5);
+  const VolumeHistory::LogicalTime start_time = volume.history.begin_read();
+  scheduler_.trace("host {} read {} {}+{} starts at {}", node.host, volume.name, request.offset, request.length,
+                   start_time);
+  const Status status = co_await cluster_.limit_duration(node, handle.read_bytes(request.offset, buffer), 1);
+  if (node.is_crashed) co_return make_crash_error();
+  scheduler_.trace("host {} read {} from {} ends: {}", node.host, volume.name, start_time, status.ToString());
+  if (!status.ok()) co_return status;
+  if (const Status verdict = volume.history.end_read(start_time, request.offset, buffer); !verdict.ok()) {
+    scheduler_.fail("P2: volume {} on host {}: {}", volume.name, node.host, get_message(verdict));
+  }
+  co_return status;
+}
+
+Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request) {
+  // Overlapping writes have a defined order only if they start on one executor.
+  while (Executor* const executor = find_conflicting_executor(node, volume, request)) {
+    co_await switch_to(*executor);
+    if (find_conflicting_executor(node, volume, request) != nullptr) co_await sleep_for(1ms);
+  }
+  if (node.is_crashed) co_return make_crash_error();
+  const auto write = outstanding_writes_.insert(
+      outstanding_writes_.end(), {&node, &volume, &Executor::get_current(), request, begin_write(volume, request)});
+  scheduler_.trace("host {} {} {} {}+{} starts as {}", node.host,
+                   request.type == RequestType::kWrite ? "write" : "zero", volume.name, request.offset, request.length,
+                   write->ids.front());
+  Status status;
+  if (request.type == RequestType::kWrite) {
+    const std::vector<uint8_t> payload = volume.history.make_payload(write->ids.front());
+    status = co_await cluster_.limit_duration(node, handle.write_bytes(request.offset, payload), 1);
+  } else {
+    const uint64_t part_count = divide_rounding_up(request.length, cluster_.get_options().format.max_request_size);
+    status = co_await cluster_.limit_duration(node, handle.write_zeroes(request.offset, request.length), part_count);
+  }
+  if (node.is_crashed) status = make_crash_error();
+  scheduler_.trace("host {} write {} {} ends: {}", node.host, volume.name, write->ids.front(), status.ToString());
+  for (const VolumeHistory::WriteId id : write->ids) volume.history.end_write(id, status.ok());
+  outstanding_writes_.erase(write);
+  co_return status;
+}
+
+Executor* Tenant::find_conflicting_executor(const Node& node, const VolumeModel& volume, Request request) const {
+  for (const OutstandingWrite& write : outstanding_writes_) {
+    if (write.node == &node && write.volume == &volume && write.executor != &Executor::get_current() &&
+        write.request.offset < request.offset + request.length &&
+        request.offset < write.request.offset + write.request.length) {
+      return write.executor;
+    }
+  }
+  return nullptr;
+}
+
+std::vector<VolumeHistory::WriteId> Tenant::begin_write(VolumeModel& volume, Request request) const {
+  const WriteContent content = request.type == RequestType::kWrite ? WriteContent::kPattern : WriteContent::kZeros;
+  if (request.length <= cluster_.get_options().format.max_request_size) {
+    return {volume.history.begin_write(request.offset, request.length, content)};
+  }
+  // A longer request is atomic only per block.
+  std::vector<VolumeHistory::WriteId> ids;
+  for (uint64_t offset = request.offset, end = request.offset + request.length; offset < end;) {
+    const uint64_t length = std::min(end - offset, kBlockSize - offset % kBlockSize);
+    ids.push_back(volume.history.begin_write(offset, length, content));
+    offset += length;
+  }
+  return ids;
+}
+
+Task<Status> Tenant::verify_volume(Node& node, VolumeModel& volume) {
+  const uint64_t max_length = cluster_.get_options().format.max_request_size;
+  for (uint64_t offset = 0; offset < volume.size; offset += max_length) {
+    const Request request{RequestType::kRead, offset, std::min(max_length, volume.size - offset)};
+    ECVOL_CO_RETURN_IF_ERROR(co_await send_request(node, volume, request));
+  }
+  co_return Status();
+}
+
+}  // namespace ecvol::simulator

@@ -1,0 +1,58 @@
+// Sends reads and writes to controllers and checks every answer against the volume's history.
+#pragma once
+
+#include <list>
+
+#include "simulator/cluster.h"
+#include "simulator/volume_history.h"
+
+namespace ecvol::simulator {
+
+enum class RequestType : uint8_t { kRead, kWrite, kWriteZeroes };
+
+struct Request {
+  RequestType type = RequestType::kRead;
+  uint64_t offset = 0;  // The offset and the end are cell boundaries.
+  uint64_t length = 0;
+};
+
+struct VolumeModel {
+  std::string name;
+  uint64_t size = 0;
+  VolumeHistory history;
+  uint32_t request_count = 0;  // Requests in progress.
+};
+
+class Tenant {
+ public:
+  explicit Tenant(Cluster& cluster);
+
+  // Starts the history of a volume that reads as zeros. The model lives as long as the tenant.
+  VolumeModel& add_volume(std::string name, uint64_t size);
+  // Opens the volume on `node` if necessary. A wrong answer or a late one fails the run; an error is returned.
+  Task<Status> send_request(Node& node, VolumeModel& volume, Request request);
+  // Reads the whole volume and returns the first error.
+  Task<Status> verify_volume(Node& node, VolumeModel& volume);
+
+ private:
+  struct OutstandingWrite {
+    Node* node;
+    VolumeModel* volume;
+    Executor* executor;
+    Request request;
+    std::vector<VolumeHistory::WriteId> ids;
+  };
+
+  Task<Status> execute_request(Node& node, VolumeModel& volume, Request request);
+  Task<Status> execute_read(Node& node, VolumeModel& volume, Volume& handle, Request request);
+  Task<Status> execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request);
+  Executor* find_conflicting_executor(const Node& node, const VolumeModel& volume, Request request) const;
+  std::vector<VolumeHistory::WriteId> begin_write(VolumeModel& volume, Request request) const;
+
+  Cluster& cluster_;
+  Scheduler& scheduler_;
+  std::deque<VolumeModel> volumes_;
+  std::list<OutstandingWrite> outstanding_writes_;
+};
+
+}  // namespace ecvol::simulator

@@ -1,0 +1,61 @@
+// The oracle for promises P1 to P3: decides which contents a read of one volume may return.
+//
+// Writes that overlap must take effect in the order of begin_write(). Their offsets are cell boundaries, so that every
+// cell has one list of versions. A write becomes visible when it is acknowledged or when a read returns part of it, and
+// is excluded when a read that started after its failure returns an older version.
+#pragma once
+
+#include <array>
+#include <limits>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/status.h"
+
+namespace ecvol::simulator {
+
+// Offsets in a block. They include an aligned sector and boundaries with no alignment.
+inline constexpr std::array<uint64_t, 5> kCellBoundaries = {0, 13, 512, 3001, kBlockSize};
+
+enum class WriteContent : uint8_t { kPattern, kZeros };
+
+class VolumeHistory {
+ public:
+  using WriteId = uint32_t;
+  using LogicalTime = uint64_t;
+
+  // Volumes with different values of `salt` never hold the same pattern.
+  explicit VolumeHistory(uint64_t salt) : salt_(salt) {}
+
+  WriteId begin_write(uint64_t offset, uint64_t length, WriteContent content);
+  std::vector<uint8_t> make_payload(WriteId id) const;
+  // A write that is not acknowledged has failed, or its controller has crashed.
+  void end_write(WriteId id, bool is_acknowledged);
+
+  LogicalTime begin_read() { return ++time_; }
+  // Fails if `data` breaks a promise. `offset` and the end of `data` are cell boundaries.
+  Status end_read(LogicalTime start_time, uint64_t offset, Bytes data);
+
+ private:
+  static constexpr LogicalTime kNever = std::numeric_limits<LogicalTime>::max();
+  struct Write {
+    uint64_t offset;
+    uint64_t length;
+    WriteContent content;
+    LogicalTime visible_time = kNever;
+    LogicalTime failure_time = kNever;
+    bool is_excluded = false;
+  };
+
+  const uint8_t* get_expected_bytes(WriteId id, uint64_t offset) const;
+  Status check_cell(LogicalTime start_time, uint64_t offset, Bytes data);
+  std::string describe_cell(uint64_t offset, Bytes data) const;
+
+  uint64_t salt_;
+  LogicalTime time_ = 0;
+  // Write 0 is the volume's initial content.
+  std::vector<Write> writes_{{0, kNever, WriteContent::kZeros, 0}};
+  std::vector<std::vector<WriteId>> block_writes_;  // By block, oldest first.
+};
+
+}  // namespace ecvol::simulator

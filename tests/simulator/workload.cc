@@ -1,0 +1,184 @@
+#include "simulator/workload.h"
+
+#include <algorithm>
+
+namespace ecvol::simulator {
+namespace {
+
+constexpr uint64_t kMaxVolumeCount = 5;
+constexpr uint32_t kMaxRequestsPerNode = 48;
+constexpr Duration kMeanRequestInterval = 1200us;
+
+bool is_undecided(const Status& status) {
+  return status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kAborted;
+}
+
+}  // namespace
+
+Workload::Workload(Cluster& cluster, Monitor& monitor)
+    : cluster_(cluster),
+      scheduler_(cluster.get_scheduler()),
+      random_(scheduler_.get_random()),
+      monitor_(monitor),
+      tenant_(cluster),
+      hot_block_count_(random_.draw_choice<uint64_t>({2, 8, 32, 1024})),
+      max_burst_size_(random_.draw_choice<uint64_t>({2, 8, 40})),
+      read_percent_(random_.draw_choice<uint64_t>({20, 40, 60})),
+      large_request_percent_(random_.draw_choice<uint64_t>({1, 3, 10})) {}
+
+Task<> Workload::run() {
+  TaskGroup generators;
+  generators.spawn(generate_volume_operations());
+  generators.spawn(generate_requests());
+  co_await generators.join();
+  co_await requests_.join();
+}
+
+Task<> Workload::generate_requests() {
+  while (!is_stopped_) {
+    const uint64_t burst_size = random_.draw_between(1, max_burst_size_);
+    co_await sleep_for(random_.draw_duration({}, 2 * burst_size * kMeanRequestInterval));
+    const std::vector<Node*> nodes = monitor_.get_claiming_nodes();
+    for (uint64_t count = 0; count < burst_size && suspension_count_ == 0 && !volumes_.empty() && !nodes.empty();
+         ++count) {
+      Node& node = *random_.draw_element(nodes);
+      VolumeModel& volume = *random_.draw_element(volumes_);
+      if (node.call_count < kMaxRequestsPerNode) requests_.spawn(send_request(node, volume, draw_request(volume)));
+      if (random_.draw_one_in(3)) co_await sleep_for(random_.draw_duration({}, 300us));
+    }
+  }
+}
+
+Request Workload::draw_request(const VolumeModel& volume) {
+  RequestType type = RequestType::kRead;
+  if (random_.draw_below(100) >= read_percent_) {
+    type = random_.draw_one_in(8) ? RequestType::kWriteZeroes : RequestType::kWrite;
+  }
+  const uint64_t volume_block_count = volume.size / kBlockSize;
+  const uint64_t first_block =
+      random_.draw_below(random_.draw_one_in(2) ? std::min(hot_block_count_, volume_block_count) : volume_block_count);
+  uint64_t block_count = random_.draw_one_in(3) ? random_.draw_between(2, 6) : 1;
+  if (random_.draw_below(100) < large_request_percent_) {
+    const uint64_t max_block_count = cluster_.get_options().format.max_request_size / kBlockSize;
+    block_count = random_.draw_one_in(4) ? max_block_count : random_.draw_between(1, max_block_count);
+    if (type == RequestType::kWriteZeroes && random_.draw_one_in(2)) block_count *= 3;
+  }
+  block_count = std::min(block_count, volume_block_count - first_block);
+  uint64_t first_cell = 0;
+  uint64_t end_cell = kCellBoundaries.size() - 1;
+  if (random_.draw_one_in(5)) {
+    first_cell = random_.draw_below(end_cell);
+    end_cell = random_.draw_between(block_count == 1 ? first_cell + 1 : 1, end_cell);
+  }
+  const uint64_t offset = first_block * kBlockSize + kCellBoundaries[first_cell];
+  return {type, offset, (first_block + block_count - 1) * kBlockSize + kCellBoundaries[end_cell] - offset};
+}
+
+Task<> Workload::send_request(Node& node, VolumeModel& volume, Request request) {
+  const TimePoint start_time = get_time();
+  const Status status = co_await tenant_.send_request(node, volume, request);
+  ++scheduler_.get_counters()[status.ok() ? "requests.successful" : "requests.failed"];
+  if (status.ok()) {
+    ++successful_request_count_;
+  } else {
+    check_error(node, status, start_time);
+  }
+}
+
+void Workload::check_error(const Node& node, const Status& status, TimePoint start_time) {
+  if (is_undecided(status) && monitor_.was_outage_since(start_time)) return;
+  if (status.code() == ErrorCode::kAborted && &node != monitor_.get_active_node()) return;
+  scheduler_.fail("P4: a request to host {} from {} s ago failed with {} members lost: {}; status: {}", node.host,
+                  to_seconds(get_time() - start_time), monitor_.count_lost_members(), status.ToString(),
+                  describe_status(monitor_.get_status()));
+}
+
+Task<> Workload::generate_volume_operations() {
+  const auto max_interval = random_.draw_choice<Duration>({100ms, 400ms, 1s});
+  while (!is_stopped_) {
+    co_await sleep_for(random_.draw_duration({}, volumes_.size() < 2 ? 10ms : max_interval));
+    if (suspension_count_ > 0 || is_stopped_) continue;
+    is_volume_operation_running_ = true;
+    const uint64_t choice = random_.draw_below(4);
+    if (volumes_.empty() || (choice < 2 && volumes_.size() < kMaxVolumeCount)) {
+      co_await create_volume();
+    } else if (choice == 2) {
+      co_await resize_volume();
+    } else {
+      co_await delete_volume();
+    }
+    is_volume_operation_running_ = false;
+  }
+}
+
+uint64_t Workload::draw_growth() {
+  return kBlockSize * random_.draw_between(1, monitor_.get_status().capacity_bytes / kBlockSize / 3);
+}
+
+Task<> Workload::create_volume() {
+  std::string name;
+  do {
+    name = fmt::format("volume{}", random_.draw_below(kMaxVolumeCount + 1));
+  } while (std::ranges::count(volumes_, name, &VolumeModel::name) > 0);
+  const uint64_t size = draw_growth();
+  const Status status = co_await repeat_until_decided(
+      fmt::format("create {} size={}", name, size),
+      [&](Controller& controller) { return controller.create_volume(name, size); }, ErrorCode::kAlreadyExists);
+  if (status.ok()) volumes_.push_back(&tenant_.add_volume(name, size));
+}
+
+Task<> Workload::resize_volume() {
+  VolumeModel& volume = *random_.draw_element(volumes_);
+  const uint64_t size = volume.size + draw_growth();
+  const Status status = co_await repeat_until_decided(
+      fmt::format("resize {} size={}", volume.name, size),
+      [&](Controller& controller) { return controller.resize_volume(volume.name, size); }, ErrorCode::kOk);
+  if (status.ok()) volume.size = size;
+}
+
+Task<> Workload::delete_volume() {
+  VolumeModel* const volume = random_.draw_element(volumes_);
+  std::erase(volumes_, volume);
+  while (volume->request_count > 0) co_await sleep_for(1ms);
+  for (Node* node : cluster_.get_running_nodes()) node->open_volumes.erase(volume->name);
+  const Status status = co_await repeat_until_decided(
+      "delete " + volume->name, [&](Controller& controller) { return controller.delete_volume(volume->name); },
+      ErrorCode::kNotFound);
+  if (!status.ok()) scheduler_.fail("delete_volume failed: {}", status.ToString());
+}
+
+// Returns OK or kResourceExhausted. `repetition_code` is the answer if an earlier, undecided attempt took effect.
+Task<Status> Workload::repeat_until_decided(std::string description, VolumeOperation operation,
+                                            ErrorCode repetition_code) {
+  for (bool was_attempted = false;; co_await sleep_for(5ms)) {
+    Node* const node = monitor_.get_active_node();
+    if (node == nullptr) continue;
+    const TimePoint start_time = get_time();
+    scheduler_.trace("host {} {} starts", node->host, description);
+    const Status status = co_await cluster_.call_node(*node, operation(*node->controller));
+    scheduler_.trace("host {} {} ends: {}", node->host, description, status.ToString());
+    if (status.code() == ErrorCode::kResourceExhausted) co_return status;
+    if (status.ok() || (was_attempted && status.code() == repetition_code)) break;
+    check_error(*node, status, start_time);
+    was_attempted = true;
+  }
+  ++scheduler_.get_counters()["volumes." + description.substr(0, description.find(' '))];
+  co_return Status();
+}
+
+Task<> Workload::verify_volumes(Node& node) {
+  const Result<std::vector<VolumeInfo>> infos = co_await cluster_.call_node(node, node.controller->list_volumes());
+  if (!infos.ok()) scheduler_.fail("list_volumes failed: {}", infos.status().ToString());
+  if (infos->size() != volumes_.size())
+    scheduler_.fail("{} volumes exist, expected {}", infos->size(), volumes_.size());
+  for (VolumeModel* volume : volumes_) {
+    const auto info = std::ranges::find(*infos, volume->name, &VolumeInfo::name);
+    if (info == infos->end() || info->size_bytes != volume->size) {
+      scheduler_.fail("volume {} with size {} is not listed", volume->name, volume->size);
+    }
+    const Status status = co_await tenant_.verify_volume(node, *volume);
+    if (!status.ok()) scheduler_.fail("P1: volume {} is unreadable: {}", volume->name, status.ToString());
+  }
+}
+
+}  // namespace ecvol::simulator
