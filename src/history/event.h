@@ -1,0 +1,130 @@
+// The events of a client history, and their text form: one event per line, in time order.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/executor.h"
+#include "base/status.h"
+
+namespace ecvol::history {
+
+// Requests are aligned to this size, and each sector of written data describes itself.
+inline constexpr uint64_t kHistorySectorSize = 512;
+
+// Time since the recording began, on the recorder's monotonic clock.
+using Timestamp = Duration;
+
+// What a read found in a sector: the ID of the write that produced it, or one of the values below.
+using SectorValue = int64_t;
+inline constexpr SectorValue kZeroSector = 0;
+inline constexpr SectorValue kCorruptSector = -1;  // Not the data of any write.
+inline constexpr SectorValue kForeignSector = -2;  // Intact data of another volume, offset or recording.
+
+struct SectorRun {
+  uint64_t sector_count = 0;
+  SectorValue value = kZeroSector;
+  bool operator==(const SectorRun&) const = default;
+};
+
+enum class RequestType : uint8_t { kRead, kWrite, kWriteZeroes };
+
+enum class Outcome : uint8_t {
+  kSuccess,
+  kError,         // The server replied with an error.
+  kDisconnected,  // The server closed the connection or died.
+  kAbandoned,     // The client closed the connection, so the server may execute the request at any later time.
+};
+
+// Injected faults that change what the promises require.
+enum class Condition : uint8_t {
+  kExcessLoss,         // More than p members are unreachable, rebuilding or catching up.
+  kExcessUnreachable,  // More than p members are unreachable.
+  kControllerDown,     // No controller can serve: each is dead, paused or cut off.
+  kControllerPaused,   // Some controller is paused.
+};
+
+// Declares a volume whose first `size` bytes are zero.
+struct VolumeEvent {
+  uint32_t volume_index = 0;
+  uint64_t size = 0;
+  std::string name;
+};
+
+// While the load runs, the volume's clients send writes continuously.
+struct LoadEvent {
+  uint32_t volume_index = 0;
+  bool is_running = false;
+};
+
+// Recorded before the request is sent. IDs are positive and increase.
+struct RequestEvent {
+  int64_t request_id = 0;
+  RequestType type = RequestType::kRead;
+  uint32_t volume_index = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint32_t address_index = 0;
+  uint64_t connection_id = 0;
+};
+
+// Recorded after the reply is received.
+struct ReplyEvent {
+  int64_t request_id = 0;
+  Outcome outcome = Outcome::kSuccess;
+  std::vector<SectorRun> runs{};  // For a successful read.
+};
+
+// The result of reading a whole volume, with retries.
+struct ReadBackEvent {
+  uint32_t volume_index = 0;
+  uint64_t unreadable_bytes = 0;
+};
+
+struct ConditionEvent {
+  Condition condition = Condition::kExcessLoss;
+  bool is_present = false;
+};
+
+// A member's disk was emptied, rolled back or replaced, so its rebuild may start from zero once.
+struct DiskResetEvent {
+  uint32_t member_index = 0;
+};
+
+struct RebuildSample {
+  uint32_t member_index = 0;
+  std::string disk_id;
+  uint64_t checkpoint_bytes = 0;
+};
+
+// The status of a controller that reports itself as active.
+struct StatusEvent {
+  uint64_t term = 0;
+  bool has_excess_loss = false;
+  uint32_t in_sync_mask = 0;  // Bit i: member i is in sync and is not being copied.
+  std::vector<RebuildSample> rebuilds;
+};
+
+// Free text for the reader, such as the description of a fault.
+struct NoteEvent {
+  std::string text;
+};
+
+using EventBody = std::variant<VolumeEvent, LoadEvent, RequestEvent, ReplyEvent, ReadBackEvent, ConditionEvent,
+                               DiskResetEvent, StatusEvent, NoteEvent>;
+
+struct HistoryEvent {
+  Timestamp time{};
+  EventBody body;
+};
+
+// The line without its timestamp and line feed.
+std::string format_event_body(const EventBody& body);
+Result<HistoryEvent> parse_event(std::string_view line);
+// For example "12.345678 s".
+std::string format_timestamp(Timestamp time);
+
+}  // namespace ecvol::history
