@@ -1,0 +1,41 @@
+"""Short runs of `ecvol-bench campaign`. docs/fault-campaign.md describes the long ones."""
+
+import json
+
+import pytest
+
+from harness import BIN_DIRECTORY, check_logs, run_program
+
+BENCH = BIN_DIRECTORY / "ecvol-bench"
+
+
+def run_campaign(directory, *arguments):
+    result = run_program(BENCH, "campaign", directory, "--json", "--volumes", 2, "--rate", 200, "--disk-size", "128MiB",
+                         "--max-request-size", "8MiB", *arguments, expected_status=None, timeout=900)
+    print(result.stderr)
+    check_logs(directory.glob("controller*.log"))
+    assert result.returncode == 0, result.stdout
+    assert not directory.exists()
+    return json.loads(result.stdout)
+
+
+@pytest.mark.parametrize("seed, data, parity", [(1, 4, 2), (2, 2, 1)])
+def test_random_faults_keep_every_promise(work_directory, seed, data, parity):
+    report = run_campaign(work_directory / "campaign", "--faults", 25, "--seed", seed, "--data", data, "--parity",
+                          parity)
+    statistics = report["history"]["statistics"]
+    assert report["fault_count"] >= 25
+    assert statistics["writes"] > 0 and statistics["reads"] > 0 and statistics["volume_read_backs"] >= 4
+
+
+def test_capped_rebuild_resumes_after_crashes(work_directory):
+    report = run_campaign(work_directory / "campaign", "--rebuild-duration", "20s")
+    assert report["fault_counts"]["active_controller_kill"] > 0
+    assert report["history"]["statistics"]["rebuilds_resumed_in_new_term"] > 0
+
+
+def test_directory_with_files_is_refused(work_directory):
+    (work_directory / "data").write_text("kept")
+    result = run_program(BENCH, "campaign", work_directory, expected_status=2)
+    assert str(work_directory) in result.stderr
+    assert [path.name for path in work_directory.iterdir()] == ["data"]

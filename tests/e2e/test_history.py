@@ -1,0 +1,141 @@
+"""`ecvol-bench history` against a small NBD server that has a chosen defect."""
+
+import json
+import socket
+import socketserver
+import struct
+import threading
+from contextlib import contextmanager, suppress
+
+import pytest
+
+from harness import BIN_DIRECTORY, MIB, run_program
+
+BENCH = BIN_DIRECTORY / "ecvol-bench"
+VOLUME_SIZE = 4 * MIB
+NBD_OPT_GO, NBD_REP_ACK, NBD_REP_INFO, NBD_REP_ERR_UNSUP = 7, 1, 3, 2**31 + 1
+NBD_CMD_READ, NBD_CMD_WRITE = 0, 1
+TRANSMISSION_FLAGS = 1 | 1 << 6  # NBD_FLAG_HAS_FLAGS and NBD_FLAG_SEND_WRITE_ZEROES.
+WRITES_PER_CRASH = 100
+
+
+class DefectiveServer(socketserver.ThreadingTCPServer):
+    """Serves one volume from memory, and regularly closes a connection in the middle of a write."""
+
+    daemon_threads = True
+
+    def __init__(self, defect):
+        super().__init__(("127.0.0.1", 0), NbdHandler)
+        self.defect = defect
+        self.content = bytearray(VOLUME_SIZE)
+        self.snapshot = bytes(VOLUME_SIZE)
+        self.write_count = 0
+        self.lock = threading.Lock()
+
+    def read_bytes(self, offset, length):
+        content = self.snapshot if self.defect == "stale" else self.content
+        return bytes(content[offset:offset + length])
+
+    def write_bytes(self, offset, data):
+        self.write_count += 1
+        if self.write_count % 20 == 0:
+            if self.defect == "lost" and self.write_count % WRITES_PER_CRASH == 0:
+                self.content[:] = self.snapshot
+            self.snapshot = bytes(self.content)
+        crashes = self.write_count % WRITES_PER_CRASH == 0 or (self.defect != "stale" and 8192 <= len(data) <= 16384)
+        if crashes and self.defect == "torn":
+            data = data[:len(data) // 1024 * 512]
+        self.content[offset:offset + len(data)] = data
+        if crashes:
+            raise ConnectionAbortedError
+
+
+class NbdHandler(socketserver.StreamRequestHandler):
+    disable_nagle_algorithm = True
+
+    def receive_fields(self, layout):
+        return struct.unpack(layout, self.rfile.read(struct.calcsize(layout)))
+
+    def send_option_reply(self, option, reply_type, payload=b""):
+        self.wfile.write(struct.pack(">QIII", 0x3E889045565A9, option, reply_type, len(payload)) + payload)
+
+    def negotiate_export(self):
+        self.wfile.write(b"NBDMAGICIHAVEOPT" + struct.pack(">H", 1))
+        self.receive_fields(">I")
+        while True:
+            _, option, length = self.receive_fields(">QII")
+            self.rfile.read(length)
+            if option == NBD_OPT_GO:
+                self.send_option_reply(option, NBD_REP_INFO, struct.pack(">HQH", 0, VOLUME_SIZE, TRANSMISSION_FLAGS))
+                self.send_option_reply(option, NBD_REP_ACK)
+                return
+            self.send_option_reply(option, NBD_REP_ERR_UNSUP)
+
+    def serve_request(self):
+        _, _, command, cookie, offset, length = self.receive_fields(">IHHQQI")
+        data = self.receive_fields(f"{length}s")[0] if command == NBD_CMD_WRITE else bytes(length)
+        with self.server.lock:
+            if command == NBD_CMD_READ:
+                data = self.server.read_bytes(offset, length)
+            else:
+                self.server.write_bytes(offset, data)
+        self.wfile.write(struct.pack(">IIQ", 0x67446698, 0, cookie) + (data if command == NBD_CMD_READ else b""))
+
+    def handle(self):
+        with suppress(ConnectionError, struct.error):
+            self.negotiate_export()
+            while True:
+                self.serve_request()
+
+
+@contextmanager
+def run_server(defect):
+    with DefectiveServer(defect) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def record_history(path, port, *arguments, **keywords):
+    return run_program(BENCH, "history", "record", path, "--address", f"127.0.0.1:{port}", "--volume", "a",
+                       *arguments, **keywords)
+
+
+@pytest.mark.parametrize("defect, expected_violation", [
+    ("none", None), ("lost", "P1 lost_write"), ("torn", "P2 torn_write"), ("stale", "P3 stale_read")])
+def test_recorded_history_reveals_defect(tmp_path, defect, expected_violation):
+    with run_server(defect) as server:
+        record_history(tmp_path / "history", server.server_address[1], "--duration", "3s", "--rate", 1000, "--fill",
+                       "--read-back")
+    result = run_program(BENCH, "history", "check", tmp_path / "history", "--json",
+                         expected_status=1 if expected_violation else 0)
+    report = json.loads(result.stdout)
+    assert report["statistics"]["requests_disconnected"] > 0
+    assert report["statistics"]["volume_read_backs"] == 1
+    assert expected_violation is None or expected_violation in report["violation_counts"]
+
+
+def test_volume_with_data_is_refused_without_overwrite(tmp_path):
+    with run_server("none") as server:
+        server.content[-4:] = b"data"
+        result = record_history(tmp_path / "history", server.server_address[1], expected_status=2)
+        assert "volume a holds data" in result.stderr
+        assert server.write_count == 0 and not (tmp_path / "history").exists()
+        record_history(tmp_path / "history", server.server_address[1], "--overwrite", "--duration", "0.1s",
+                       "--read-back")
+    run_program(BENCH, "history", "check", tmp_path / "history")
+
+
+def test_existing_history_is_not_overwritten(tmp_path):
+    (tmp_path / "history").write_text("kept")
+    with run_server("none") as server:
+        result = record_history(tmp_path / "history", server.server_address[1], expected_status=2)
+    assert "already exists" in result.stderr and (tmp_path / "history").read_text() == "kept"
+
+
+def test_unreachable_server_is_reported(tmp_path):
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        result = record_history(tmp_path / "history", unused_socket.getsockname()[1], "--timeout", "0.5s",
+                                expected_status=2)
+    assert "cannot open volume a" in result.stderr
