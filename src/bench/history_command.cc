@@ -70,7 +70,7 @@ Result<int> record_history(RecordArguments arguments) {
   ECVOL_RETURN_IF_ERROR(history::validate_workload(arguments.client.workload));
   const auto writer = history::HistoryWriter::create_file(arguments.path);
   if (!writer.ok()) return writer.status();
-  if (const Status status = record_events(**writer, arguments); !status.ok()) {
+  if (Status status = record_events(**writer, arguments); !status.ok()) {
     std::error_code error;
     std::filesystem::remove(arguments.path, error);
     return status;

@@ -51,6 +51,7 @@ class DefectiveServer(socketserver.ThreadingTCPServer):
 
 
 class NbdHandler(socketserver.StreamRequestHandler):
+    server: DefectiveServer
     disable_nagle_algorithm = True
 
     def receive_fields(self, layout):
