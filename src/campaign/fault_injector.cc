@@ -28,6 +28,15 @@ Status rename_file(const fs::path& source, const fs::path& destination) {
   return check_file_error(error, source);
 }
 
+// Either file may be missing.
+Status exchange_files(const fs::path& first, const fs::path& second) {
+  const fs::path temporary = first.string() + ".swap";
+  for (const auto& [source, destination] : {std::pair{first, temporary}, {second, first}, {temporary, second}}) {
+    if (fs::exists(source)) ECVOL_RETURN_IF_ERROR(rename_file(source, destination));
+  }
+  return Status{};
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed)
@@ -99,6 +108,7 @@ Status FaultInjector::run_step() {
       {0, 8, &FaultInjector::disconnect_excess_disks},
       {0, 4, &FaultInjector::disconnect_disks_in_turn},
       {4, 3, &FaultInjector::slow_disk},
+      {2, 2, &FaultInjector::fill_disk},
       {5, 0, &FaultInjector::add_media_errors},
       {8, 6, &FaultInjector::reset_random_disk},
       {3, 3, &FaultInjector::swap_disks},
@@ -108,7 +118,6 @@ Status FaultInjector::run_step() {
       {2, 2, &FaultInjector::start_scrub},
       {20, 14, &FaultInjector::kill_controller},
       {5, 4, &FaultInjector::pause_controller},
-      {0, 4, &FaultInjector::cut_controller},
       {0, 10, &FaultInjector::cut_power},
   });
   std::vector<uint32_t> weights;
@@ -141,7 +150,7 @@ Status FaultInjector::finish_episode() {
     return make_error(ErrorCode::kDataLoss, "the scrub found inconsistent parity: {}", format_json(status->scrub));
   }
   for (const ClusterNode& disk : std::exchange(damaged_disks_, {})) {
-    ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, "clear-media-errors").status());
+    ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, "clear").status());
   }
   // A later rebuild or scrub would overwrite the evidence of wrong parity.
   if (!draw_chance(25)) return Status{};
@@ -207,6 +216,15 @@ Status FaultInjector::slow_disk() {
   return testbed_.set_node_fault(disk, NodeFault::kSlow, latency);
 }
 
+Status FaultInjector::fill_disk() {
+  const size_t member_index = draw_member();
+  const ClusterNode& disk = draw_disk(member_index);
+  if (testbed_.get_node_fault(disk) != NodeFault::kNone) return Status{};
+  testbed_.get_members()[member_index].is_suspect = true;
+  testbed_.log_fault("disk_no_space", fmt::format("{} (member {})", disk.name, member_index));
+  return testbed_.set_node_fault(disk, NodeFault::kFull);
+}
+
 // The ranges lie anywhere on the disk, the superblocks and the journal included.
 Status FaultInjector::add_media_errors() {
   const size_t member_index = draw_member();
@@ -252,16 +270,15 @@ Status FaultInjector::swap_disks() {
   const size_t second_index = draw_member();
   const ClusterNode& first = get_newest_disk(first_index);
   const ClusterNode& second = get_newest_disk(second_index);
-  if (first_index == second_index || !fs::exists(first.file_path) || !fs::exists(second.file_path)) return Status{};
+  if (first_index == second_index) return Status{};
   members[second_index].is_suspect = true;
   testbed_.log_fault("disk_swap", fmt::format("{} (member {}) and {} (member {})", first.name, first_index, second.name,
                                               second_index));
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(first, NodeFault::kKilled));
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(second, NodeFault::kKilled));
-  const fs::path temporary_path = testbed_.get_cluster().get_directory() / "swap";
-  ECVOL_RETURN_IF_ERROR(rename_file(first.file_path, temporary_path));
-  ECVOL_RETURN_IF_ERROR(rename_file(second.file_path, first.file_path));
-  ECVOL_RETURN_IF_ERROR(rename_file(temporary_path, second.file_path));
+  for (const char* suffix : {"", ".reservation"}) {
+    ECVOL_RETURN_IF_ERROR(exchange_files(first.file_path.string() + suffix, second.file_path.string() + suffix));
+  }
   std::swap(members[first_index].disk_indexes.back(), members[second_index].disk_indexes.back());
   ECVOL_RETURN_IF_ERROR(restore_node(first));
   return restore_node(second);
@@ -330,9 +347,6 @@ Status FaultInjector::disturb_controller(NodeFault fault) {
     sleep_randomly(200ms);
   }
   has_paused_controller_ = has_paused_controller_ || fault == NodeFault::kPaused;
-  if (fault == NodeFault::kCut) {
-    for (Member& member : testbed_.get_members()) member.is_suspect = true;
-  }
   testbed_.log_fault(fmt::format("{}_controller_{}", controller.ok() ? "active" : "inactive", get_fault_name(fault)),
                      node.name);
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, fault));

@@ -40,6 +40,7 @@ class FaultInjector {
   Status disconnect_excess_disks();
   Status disconnect_disks_in_turn();
   Status slow_disk();
+  Status fill_disk();
   Status add_media_errors();
   Status reset_disk(size_t member_index);
   Status reset_random_disk();
@@ -52,7 +53,6 @@ class FaultInjector {
   Status disturb_controller(NodeFault fault);
   Status kill_controller() { return disturb_controller(NodeFault::kKilled); }
   Status pause_controller() { return disturb_controller(NodeFault::kPaused); }
-  Status cut_controller() { return disturb_controller(NodeFault::kCut); }
   Status cut_power();
 
   Testbed& testbed_;

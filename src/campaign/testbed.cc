@@ -71,6 +71,8 @@ Status Testbed::apply_node_fault(const ClusterNode& node, NodeFault previous_fau
       return is_restoring ? cluster_.heal_node(node) : cluster_.cut_node(node);
     case NodeFault::kSlow:
       return cluster_.send_disk_command(node, fmt::format("latency {}us", latency / 1us)).status();
+    case NodeFault::kFull:
+      return cluster_.send_disk_command(node, is_restoring ? "no-space off" : "no-space on").status();
   }
   return Status{};
 }
@@ -109,8 +111,7 @@ Result<ActiveController> Testbed::find_active_controller() const {
   std::optional<ActiveController> active_controller;
   std::string reasons;
   for (const ClusterNode& node : cluster_.get_controllers()) {
-    const NodeStatus process = cluster_.get_node_status(node);
-    if (process.state != NodeState::kRunning || process.is_cut) continue;
+    if (cluster_.get_node_status(node).state != NodeState::kRunning) continue;
     const Result<SetStatus> status = AdminClient(node.socket_path, kStatusTimeout).get_status();
     if (!status.ok() || !status->is_active || status->state == SetState::kRecovering) {
       reasons += fmt::format("; {}: {}", node.name, status.ok() ? status->reason : get_message(status.status()));
@@ -195,18 +196,18 @@ Testbed::Conditions Testbed::compute_conditions() const {
     bool is_unreachable = true;
     for (const size_t disk_index : member.disk_indexes) {
       const NodeFault fault = get_node_fault(get_disk(disk_index));
-      is_unreachable = is_unreachable && fault != NodeFault::kNone && fault != NodeFault::kSlow;
+      is_unreachable =
+          is_unreachable && (fault == NodeFault::kKilled || fault == NodeFault::kPaused || fault == NodeFault::kCut);
       has_faulty_member = has_faulty_member || fault != NodeFault::kNone;
     }
     unreachable_count += is_unreachable ? 1 : 0;
   }
-  const auto has_controller_with = [&](NodeFault fault) {
-    return std::any_of(cluster_.get_controllers().begin(), cluster_.get_controllers().end(),
-                       [&](const ClusterNode& node) { return get_node_fault(node) == fault; });
-  };
-  // In the order of history::Condition. A controller that is cut off has lost every member.
-  return {(count_suspects() > get_parity_count() && has_faulty_member) || has_controller_with(NodeFault::kCut),
-          unreachable_count > get_parity_count(), !has_working_controller(), has_controller_with(NodeFault::kPaused)};
+  const bool has_paused_controller =
+      std::any_of(cluster_.get_controllers().begin(), cluster_.get_controllers().end(),
+                  [&](const ClusterNode& node) { return get_node_fault(node) == NodeFault::kPaused; });
+  // In the order of history::Condition.
+  return {count_suspects() > get_parity_count() && has_faulty_member, unreachable_count > get_parity_count(),
+          !has_working_controller(), has_paused_controller};
 }
 
 // The recorded period of a condition that excuses failures contains the real one. That of kExcessUnreachable, which

@@ -13,7 +13,7 @@
 
 namespace ecvol::campaign {
 
-enum class NodeFault : uint8_t { kNone, kKilled, kPaused, kCut, kSlow };
+enum class NodeFault : uint8_t { kNone, kKilled, kPaused, kCut, kSlow, kFull };
 
 struct Member {
   // Indexes of the disks that may hold this member. The last one is the newest replacement.
@@ -46,7 +46,8 @@ class Testbed {
   NodeFault get_node_fault(const ClusterNode& node) const;
   std::vector<ClusterNode> list_nodes() const;
   std::vector<ClusterNode> list_faulty_nodes() const;
-  // A faulty node can only be killed or restored (kNone). `latency` is for kSlow.
+  // A faulty node can only be killed or restored (kNone), and a controller only killed or paused.
+  // `latency` is for kSlow.
   Status set_node_fault(const ClusterNode& node, NodeFault fault, Duration latency = {});
   Status kill_all_nodes();
   // SIGTERM to every controller, which must record a clean stop.

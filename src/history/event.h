@@ -43,7 +43,7 @@ enum class Outcome : uint8_t {
 enum class Condition : uint8_t {
   kExcessLoss,         // More than p members are unreachable, rebuilding or catching up.
   kExcessUnreachable,  // More than p members are unreachable.
-  kControllerDown,     // No controller can serve: each is dead, paused or cut off.
+  kControllerDown,     // No controller can serve: each is dead or paused.
   kControllerPaused,   // Some controller is paused.
 };
 
