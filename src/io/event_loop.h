@@ -2,6 +2,9 @@
 //
 // One iteration handles I/O events, then expired timers, then the callbacks posted so far, and finally the batch
 // handlers, which send everything that the iteration produced.
+//
+// Sockets are watched with epoll: an io_uring poll keeps a killed process's sockets open for several milliseconds,
+// which delays failure detection and makes an immediate restart fail to bind (journal/transport.md).
 #pragma once
 
 #include <atomic>
@@ -22,9 +25,9 @@ struct io_uring_sqe;
 namespace ecvol {
 
 struct EventLoopOptions {
-  // The longest busy wait before the thread sleeps. The loop polls only while recent waits were shorter than this, so
-  // an idle loop uses no CPU. Waking a sleeping thread costs about 40 us of latency in a virtual machine. Zero never
-  // polls.
+  // The longest busy wait before the thread sleeps. The loop polls only while most recent polls found work, or for a
+  // timer that is this close, so an idle loop uses no CPU. Waking a sleeping thread costs about 40 us of latency and 20
+  // us of CPU in a virtual machine. Zero never polls.
   Duration max_poll_duration = 50us;
 };
 
@@ -93,9 +96,11 @@ class EventLoop final : public Executor {
   Status initialize();
   bool has_ready_work() const;
   void wait_for_events();
-  int sleep_for_events(TimePoint deadline);
-  int collect_events(Duration timeout);
-  void dispatch_events(int event_count);
+  bool should_poll();
+  bool poll_for_events(TimePoint deadline);
+  void sleep_for_events(TimePoint deadline);
+  bool collect_events();
+  void dispatch_events();
   void submit_operations();
   void complete_operations();
   void run_timers();
@@ -112,13 +117,15 @@ class EventLoop final : public Executor {
   std::vector<Callback> local_callbacks_;
   std::vector<Callback> running_callbacks_;
   std::vector<BatchHandler*> batch_handlers_;
-  Duration mean_wait_duration_;
+  int poll_credit_ = 0;
+  uint32_t skipped_poll_count_ = 0;
   bool is_stopped_ = false;
 
   alignas(64) std::mutex remote_mutex_;
   std::vector<Callback> remote_callbacks_;
   std::atomic<bool> has_remote_callbacks_ = false;
   std::atomic<bool> is_sleeping_ = false;
+  std::atomic<int> active_waker_count_ = 0;
 };
 
 enum class SchedulingPolicy : uint8_t {

@@ -10,19 +10,11 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "io/socket.h"
+#include "nbd/protocol.h"
 
 namespace ecvol {
 
-// The values are those of the protocol.
-enum class NbdCommand : uint16_t {
-  kRead = 0,
-  kWrite = 1,
-  kDisconnect = 2,
-  kFlush = 3,
-  kTrim = 4,
-  kWriteZeroes = 6,
-  kBlockStatus = 7,
-};
+using NbdCommand = nbd::Command;
 
 // The request, its iovec array and the buffers stay valid until complete() is called.
 struct NbdRequest {

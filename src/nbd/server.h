@@ -8,17 +8,9 @@
 #include "io/event_loop.h"
 #include "io/socket.h"
 #include "nbd/export.h"
+#include "nbd/tls.h"
 
 namespace ecvol {
-
-// STARTTLS is offered if psk_file or certificate_file is set.
-struct NbdTlsOptions {
-  std::string psk_file;          // Lines of USER:HEX_KEY, as psktool writes and QEMU reads them.
-  std::string certificate_file;  // The server's X.509 certificate chain and key, in PEM format.
-  std::string key_file;
-  std::string ca_file;       // If set, an X.509 client must present a certificate that this authority signed.
-  bool is_required = false;  // Refuses every option before STARTTLS with NBD_REP_ERR_TLS_REQD.
-};
 
 struct NbdServerOptions {
   NbdTlsOptions tls;
@@ -26,6 +18,8 @@ struct NbdServerOptions {
   Duration handshake_timeout = 10s;
   // Closes a connection that takes longer to send one write payload or to receive one reply.
   Duration transfer_timeout = 60s;
+  // A connection yields its event loop after it has received or sent this much. A request counts as at least 2 KiB.
+  uint64_t max_bytes_per_turn = 128 * kKiB;
   // A connection at one of the following limits is not read until requests finish.
   size_t max_requests_per_connection = 1024;
   // Payload memory. Each connection may always use guaranteed_bytes_per_connection, whatever the others hold; what it

@@ -1,0 +1,18 @@
+// How a connection to an ecvol-disk process states its access and traffic class: in the NBD export name.
+//
+//   read-only/CLASS    reserve/CLASS/KEY    join/CLASS/KEY
+//
+// CLASS is foreground, destage or bulk, and KEY is the reservation key in decimal.
+#pragma once
+
+#include <string>
+
+#include "disk/disk.h"
+
+namespace ecvol {
+
+std::string format_export_name(const DiskConnectOptions& options);
+// The result has the default timeout.
+Result<DiskConnectOptions> parse_export_name(const std::string& name);
+
+}  // namespace ecvol

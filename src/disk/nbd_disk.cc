@@ -1,0 +1,67 @@
+#include "disk/nbd_disk.h"
+
+#include "disk/export_name.h"
+#include "nbd/client.h"
+
+namespace ecvol {
+namespace {
+
+NbdCommand get_command(DiskOperation operation) {
+  switch (operation) {
+    case DiskOperation::kRead:
+      return NbdCommand::kRead;
+    case DiskOperation::kWrite:
+      return NbdCommand::kWrite;
+    case DiskOperation::kWriteZeroes:
+      return NbdCommand::kWriteZeroes;
+    case DiskOperation::kFlush:
+      break;
+  }
+  return NbdCommand::kFlush;
+}
+
+// Deletes itself on completion, which may come after the connection is destroyed.
+class ForwardedRequest final : public NbdRequest {
+ public:
+  explicit ForwardedRequest(DiskRequest& request) : request_(request) {
+    command = get_command(request.operation);
+    if (command == NbdCommand::kFlush) return;
+    ECVOL_CHECK(request.length <= (command == NbdCommand::kWriteZeroes ? kMaxDiskZeroSize : kMaxDiskTransferSize));
+    force_unit_access = request.force_unit_access;
+    offset = request.offset;
+    length = request.length;
+    buffers = request.buffers;
+  }
+
+  void complete(Status status) override {
+    DiskRequest& request = request_;
+    delete this;
+    request.complete(std::move(status));
+  }
+
+ private:
+  DiskRequest& request_;
+};
+
+class NbdDiskConnection final : public DiskConnection {
+ public:
+  explicit NbdDiskConnection(std::unique_ptr<NbdClient> client) : client_(std::move(client)) {}
+  uint64_t get_size() const override { return client_->get_size(); }
+  void submit(DiskRequest& request) override { client_->submit(*new ForwardedRequest(request)); }
+  void close() override { client_->close(); }
+
+ private:
+  std::unique_ptr<NbdClient> client_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options) {
+  Result<std::unique_ptr<NbdClient>> client = co_await NbdClient::connect(
+      std::move(address), {.export_name = format_export_name(options), .timeout = options.timeout});
+  if (client.ok()) co_return std::make_unique<NbdDiskConnection>(std::move(*client));
+  if (client.status().code() != ErrorCode::kNotFound) co_return client.status();
+  co_return make_error(ErrorCode::kUnavailable, "not a usable ecvol-disk process: {}", get_message(client.status()));
+}
+
+}  // namespace ecvol

@@ -1,0 +1,20 @@
+#include "disk/system_connector.h"
+
+#include "disk/nbd_disk.h"
+
+namespace ecvol {
+
+Task<Result<std::unique_ptr<DiskConnection>>> SystemDiskConnector::connect_disk(std::string address,
+                                                                                DiskConnectOptions options) {
+  constexpr std::string_view kNbdScheme = "nbd://";
+  if (!address.starts_with(kNbdScheme)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "invalid disk '{}': expected nbd://HOST:PORT", address);
+  }
+  if (address.ends_with('/')) address.pop_back();
+  const Result<HostPort> host_port =
+      parse_host_port(std::string_view(address).substr(std::min(kNbdScheme.size(), address.size())));
+  if (!host_port.ok()) co_return host_port.status();
+  co_return co_await connect_nbd_disk(*host_port, options);
+}
+
+}  // namespace ecvol

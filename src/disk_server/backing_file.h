@@ -1,0 +1,49 @@
+// The sparse file that holds a disk's content.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/buffer.h"
+#include "io/file_descriptor.h"
+
+namespace ecvol {
+
+// Thread-safe and blocking. A full file system is kResourceExhausted, and any other I/O error is kDataLoss.
+class BackingFile {
+ public:
+  // Locks the file against other ecvol-disk processes. A missing or empty file gets `size`; any other must have it
+  // already. Without `size`, the file must exist.
+  static Result<std::unique_ptr<BackingFile>> open_file(const std::string& path, std::optional<uint64_t> size);
+
+  uint64_t get_size() const { return size_; }
+  int get_descriptor() const { return descriptor_.get(); }
+  // True if open_file() found no content.
+  bool is_new() const { return is_new_; }
+  bool is_on_tmpfs() const { return is_on_tmpfs_; }
+
+  Status read_bytes(uint64_t offset, MutableBytes buffer) const;
+  Status write_bytes(uint64_t offset, Bytes data) const;
+  Status sync_data() const;
+  // The first offset at or after `offset` that is not in a hole, or the file's size.
+  uint64_t find_data(uint64_t offset) const;
+  // Allocates the holes without changing the content.
+  Status preallocate() const;
+
+ private:
+  BackingFile() = default;
+  Status initialize_size(std::optional<uint64_t> size);
+  Status make_io_error(std::string_view operation, uint64_t offset) const;
+
+  std::string path_;
+  FileDescriptor descriptor_;
+  uint64_t size_ = 0;
+  bool is_new_ = false;
+  bool is_on_tmpfs_ = false;
+};
+
+// Makes the directory entry of `path` durable.
+Status sync_parent_directory(const std::string& path);
+
+}  // namespace ecvol

@@ -1,0 +1,45 @@
+// A blocking client of the control socket of ecvol-disk. Faults last until they are removed or the process ends.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/executor.h"
+#include "base/status.h"
+
+namespace ecvol {
+
+// Fails with kUnavailable if the disk does not answer within `timeout`, and with kInvalidArgument if it refuses.
+class DiskControlClient {
+ public:
+  explicit DiskControlClient(std::string socket_path, Duration timeout = 10s)
+      : socket_path_(std::move(socket_path)), timeout_(timeout) {}
+
+  // Returns the reply's text. "status" describes the disk and its faults.
+  Result<std::string> send_command(std::string_view command) const;
+
+  // "cut" and "heal". While the disk is cut off, its connections stay open and nothing is received or sent.
+  Status set_cut(bool is_cut) const { return send_command(is_cut ? "cut" : "heal").status(); }
+  // "latency DURATION": delays every completion.
+  Status set_extra_latency(Duration latency) const {
+    return send_command(fmt::format("latency {}us", latency / 1us)).status();
+  }
+  // "media-error OFFSET LENGTH": reads that overlap the range fail with EIO. A write heals the bytes that it covers.
+  Status add_media_error(uint64_t offset, uint64_t length) const {
+    return send_command(fmt::format("media-error {} {}", offset, length)).status();
+  }
+  // "no-space on|off": writes fail with ENOSPC.
+  Status set_no_space(bool is_full) const { return send_command(is_full ? "no-space on" : "no-space off").status(); }
+  // "clear": removes all faults.
+  Status clear_faults() const { return send_command("clear").status(); }
+
+ private:
+  std::string socket_path_;
+  Duration timeout_;
+};
+
+// The framing of commands and replies. Receiving blocks.
+Status send_control_line(int socket, std::string_view line);
+Result<std::string> receive_control_line(int socket, Duration timeout);
+
+}  // namespace ecvol

@@ -1,0 +1,289 @@
+#include "io/event_loop.h"
+
+#include <liburing.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <span>
+
+namespace ecvol {
+namespace {
+
+constexpr unsigned kRingEntryCount = 256;
+constexpr unsigned kCompletionEntryCount = 2048;
+constexpr int kMaxPollCredit = 8;
+// Without credit, one wait in this many still polls, to detect that the load has risen.
+constexpr uint32_t kPollProbeInterval = 16;
+// A sleeping thread resumes about 25 us after its timeout in a virtual machine, so its timeout is this much earlier.
+constexpr Duration kTimerAdvance = 20us;
+
+thread_local EventLoop* running_loop = nullptr;
+
+}  // namespace
+
+struct EventLoop::KernelState {
+  ~KernelState() {
+    if (has_ring) io_uring_queue_exit(&ring);
+  }
+
+  Status add_descriptor(int descriptor, uint32_t event_mask) const {
+    epoll_event event{.events = event_mask, .data = {.fd = descriptor}};
+    if (epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
+    return make_system_error(ErrorCode::kUnavailable, errno, fmt::format("cannot watch descriptor {}", descriptor));
+  }
+
+  std::span<epoll_event> get_events() { return std::span(events).first(std::max(event_count, 0)); }
+
+  FileDescriptor epoll;
+  FileDescriptor wakeup;  // An edge-triggered eventfd, which never needs to be read.
+  io_uring ring{};
+  bool has_ring = false;
+  std::array<epoll_event, 256> events{};
+  int event_count = 0;
+};
+
+EventLoop::EventLoop(EventLoopOptions options)
+    : options_(options), kernel_(std::make_unique<KernelState>()), random_generator_([] {
+        std::random_device device;
+        return uint64_t{device()} << 32 | device();
+      }()) {}
+
+EventLoop::~EventLoop() {
+  // The post() whose callback led to this destruction may not have returned yet.
+  while (active_waker_count_.load() > 0) std::this_thread::yield();
+  // A pending callback may own an object whose destructor uses this loop.
+  while (timers_.get_next_deadline() != kNoDeadline) timers_.pop_timer();
+  while (!local_callbacks_.empty() || !remote_callbacks_.empty()) {
+    std::exchange(local_callbacks_, {});
+    std::exchange(remote_callbacks_, {});
+  }
+}
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create(EventLoopOptions options) {
+  std::unique_ptr<EventLoop> loop(new EventLoop(options));
+  ECVOL_RETURN_IF_ERROR(loop->initialize());
+  return loop;
+}
+
+Status EventLoop::initialize() {
+  // sendfile() has no MSG_NOSIGNAL.
+  static std::once_flag signal_flag;
+  std::call_once(signal_flag, [] { std::signal(SIGPIPE, SIG_IGN); });
+
+  io_uring_params parameters{.cq_entries = kCompletionEntryCount, .flags = IORING_SETUP_CQSIZE};
+  if (const int result = io_uring_queue_init_params(kRingEntryCount, &kernel_->ring, &parameters); result < 0) {
+    const bool is_disabled = result == -EPERM || result == -EACCES || result == -ENOSYS;
+    return make_system_error(ErrorCode::kFailedPrecondition, -result,
+                             is_disabled
+                                 ? "io_uring is disabled on this system; check the sysctl "
+                                   "kernel.io_uring_disabled and the container's seccomp profile"
+                                 : "cannot create an io_uring; check the limits on locked memory and open files");
+  }
+  kernel_->has_ring = true;
+  kernel_->epoll = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  if (kernel_->epoll) kernel_->wakeup = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!kernel_->wakeup) return make_system_error(ErrorCode::kResourceExhausted, errno, "cannot create an event loop");
+  ECVOL_RETURN_IF_ERROR(kernel_->add_descriptor(kernel_->wakeup.get(), EPOLLIN | EPOLLET));
+  return kernel_->add_descriptor(kernel_->ring.ring_fd, EPOLLIN);
+}
+
+EventLoop& EventLoop::get_current() {
+  ECVOL_CHECK(running_loop != nullptr);
+  return *running_loop;
+}
+
+void EventLoop::run() {
+  ECVOL_CHECK(running_loop == nullptr);
+  running_loop = this;
+  Executor::set_current(this);
+  prctl(PR_SET_TIMERSLACK, 1UL);
+  is_stopped_ = false;
+  while (!is_stopped_) {
+    wait_for_events();
+    dispatch_events();
+    complete_operations();
+    run_timers();
+    run_callbacks();
+    run_batch_handlers();
+    submit_operations();
+  }
+  Executor::set_current(nullptr);
+  running_loop = nullptr;
+}
+
+void EventLoop::stop() {
+  post([this] { is_stopped_ = true; });
+}
+
+void EventLoop::post(Callback callback) {
+  if (running_loop == this) {
+    local_callbacks_.push_back(std::move(callback));
+    return;
+  }
+  {
+    const std::lock_guard lock(remote_mutex_);
+    remote_callbacks_.push_back(std::move(callback));
+    if (remote_callbacks_.size() > 1) return;
+    has_remote_callbacks_.store(true);
+    if (!is_sleeping_.load()) return;
+    active_waker_count_.fetch_add(1);
+  }
+  // Outside the mutex, because the woken thread may preempt this one and needs the mutex at once.
+  eventfd_write(kernel_->wakeup.get(), 1);
+  active_waker_count_.fetch_sub(1);
+}
+
+TimerId EventLoop::start_timer(TimePoint deadline, Callback callback) {
+  return timers_.add_timer(deadline, std::move(callback));
+}
+
+Status EventLoop::watch_descriptor(int descriptor, DescriptorWatcher& watcher) {
+  ECVOL_RETURN_IF_ERROR(kernel_->add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET));
+  if (std::ssize(watchers_) <= descriptor) watchers_.resize(descriptor + 1);
+  watchers_[descriptor] = &watcher;
+  return {};
+}
+
+void EventLoop::unwatch_descriptor(int descriptor) {
+  epoll_ctl(kernel_->epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  if (descriptor < std::ssize(watchers_)) watchers_[descriptor] = nullptr;
+  // The descriptor's number may be reused before the collected events have been dispatched.
+  for (epoll_event& event : kernel_->get_events()) {
+    if (event.data.fd == descriptor) event.events = 0;
+  }
+}
+
+void EventLoop::schedule_batch(BatchHandler& handler) {
+  if (!std::exchange(handler.is_scheduled_, true)) batch_handlers_.push_back(&handler);
+}
+
+void EventLoop::cancel_batch(BatchHandler& handler) {
+  if (std::exchange(handler.is_scheduled_, false)) *std::ranges::find(batch_handlers_, &handler) = nullptr;
+}
+
+io_uring_sqe* EventLoop::prepare_operation(RingOperation& operation) {
+  io_uring_sqe* entry = nullptr;
+  while ((entry = io_uring_get_sqe(&kernel_->ring)) == nullptr) submit_operations();
+  io_uring_sqe_set_data(entry, &operation);
+  return entry;
+}
+
+bool EventLoop::has_ready_work() const {
+  return !local_callbacks_.empty() || !batch_handlers_.empty() || has_remote_callbacks_.load() ||
+         io_uring_sq_ready(&kernel_->ring) > 0;
+}
+
+void EventLoop::wait_for_events() {
+  if (has_ready_work()) {
+    collect_events();
+    return;
+  }
+  const TimePoint timer_deadline = timers_.get_next_deadline();
+  const TimePoint poll_deadline = get_time() + options_.max_poll_duration;
+  if (timer_deadline <= poll_deadline) {
+    poll_for_events(timer_deadline);
+    return;
+  }
+  if (should_poll()) {
+    const bool has_found_work = poll_for_events(poll_deadline);
+    poll_credit_ = std::clamp(poll_credit_ + (has_found_work ? 1 : -1), 0, kMaxPollCredit);
+    if (has_found_work) return;
+  }
+  sleep_for_events(timer_deadline);
+}
+
+bool EventLoop::should_poll() {
+  if (options_.max_poll_duration <= 0ns) return false;
+  return poll_credit_ > 0 || ++skipped_poll_count_ % kPollProbeInterval == 0;
+}
+
+bool EventLoop::poll_for_events(TimePoint deadline) {
+  do {
+    if (collect_events() || has_remote_callbacks_.load()) return true;
+  } while (get_time() < deadline);
+  return false;
+}
+
+void EventLoop::sleep_for_events(TimePoint deadline) {
+  timespec timeout{};
+  if (deadline != kNoDeadline) {
+    const Duration duration =
+        std::max(deadline - get_time() - std::min(kTimerAdvance, options_.max_poll_duration), 0ns);
+    timeout = {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
+  }
+  // post() sets has_remote_callbacks_ and then reads is_sleeping_, so one of the two threads sees the other's store.
+  is_sleeping_.store(true);
+  if (!has_remote_callbacks_.load()) {
+    kernel_->event_count = epoll_pwait2(kernel_->epoll.get(), kernel_->events.data(), kernel_->events.size(),
+                                        deadline == kNoDeadline ? nullptr : &timeout, nullptr);
+    ECVOL_CHECK(kernel_->event_count >= 0 || errno == EINTR);
+  }
+  is_sleeping_.store(false, std::memory_order_relaxed);
+}
+
+bool EventLoop::collect_events() {
+  kernel_->event_count = epoll_wait(kernel_->epoll.get(), kernel_->events.data(), kernel_->events.size(), 0);
+  return kernel_->event_count > 0;
+}
+
+void EventLoop::dispatch_events() {
+  for (const epoll_event& event : kernel_->get_events()) {
+    const int descriptor = event.data.fd;
+    if (event.events != 0 && descriptor < std::ssize(watchers_) && watchers_[descriptor] != nullptr) {
+      watchers_[descriptor]->handle_events(event.events);
+    }
+  }
+  kernel_->event_count = 0;
+}
+
+void EventLoop::submit_operations() {
+  if (io_uring_sq_ready(&kernel_->ring) == 0) return;
+  // After a transient error the entries stay queued, and has_ready_work() keeps the loop awake to repeat the call.
+  const int result = io_uring_submit(&kernel_->ring);
+  ECVOL_CHECK(result >= 0 || result == -EAGAIN || result == -EBUSY || result == -EINTR);
+}
+
+void EventLoop::complete_operations() {
+  io_uring_cqe* entry = nullptr;
+  while (io_uring_peek_cqe(&kernel_->ring, &entry) == 0) {
+    auto* const operation = static_cast<RingOperation*>(io_uring_cqe_get_data(entry));
+    const int result = entry->res;
+    io_uring_cqe_seen(&kernel_->ring, entry);
+    operation->complete_operation(result);
+  }
+}
+
+void EventLoop::run_timers() {
+  if (timers_.get_next_deadline() == kNoDeadline) return;
+  const TimePoint now = get_time();
+  while (timers_.get_next_deadline() <= now) timers_.pop_timer()();
+}
+
+void EventLoop::run_callbacks() {
+  running_callbacks_.swap(local_callbacks_);
+  if (has_remote_callbacks_.load()) {
+    const std::lock_guard lock(remote_mutex_);
+    std::ranges::move(remote_callbacks_, std::back_inserter(running_callbacks_));
+    remote_callbacks_.clear();
+    has_remote_callbacks_.store(false, std::memory_order_relaxed);
+  }
+  for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
+  running_callbacks_.clear();
+}
+
+void EventLoop::run_batch_handlers() {
+  const size_t handler_count = batch_handlers_.size();
+  for (size_t index = 0; index < handler_count; ++index) {
+    if (BatchHandler* const handler = std::exchange(batch_handlers_[index], nullptr)) {
+      handler->is_scheduled_ = false;
+      handler->process_batch();
+    }
+  }
+  batch_handlers_.erase(batch_handlers_.begin(), batch_handlers_.begin() + handler_count);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,76 @@
+#include <fmt/ranges.h>
+#include <pthread.h>
+#include <sched.h>
+
+#include <csignal>
+
+#include "io/event_loop.h"
+
+namespace ecvol {
+namespace {
+
+constexpr size_t kMaxThreadNameLength = 15;
+
+// The new thread inherits a mask that blocks every signal except those of faults and profilers.
+std::thread start_thread_without_signals(EventLoop& loop) {
+  sigset_t blocked_signals;
+  sigset_t previous_signals;
+  sigfillset(&blocked_signals);
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGPROF}) sigdelset(&blocked_signals, signal);
+  pthread_sigmask(SIG_BLOCK, &blocked_signals, &previous_signals);
+  std::thread thread([&loop] { loop.run(); });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+Status set_affinity(pthread_t thread, const std::vector<int>& cpus) {
+  if (cpus.empty()) return {};
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  for (const int cpu : cpus) CPU_SET(cpu, &mask);
+  const int error_number = pthread_setaffinity_np(thread, sizeof(mask), &mask);
+  if (error_number == 0) return {};
+  return make_system_error(ErrorCode::kInvalidArgument, error_number, fmt::format("cannot run on CPUs {}", cpus));
+}
+
+Status set_scheduling_policy(pthread_t thread, SchedulingPolicy policy) {
+  if (policy == SchedulingPolicy::kNormal) return {};
+  const sched_param parameters{};
+  const int error_number =
+      pthread_setschedparam(thread, policy == SchedulingPolicy::kIdle ? SCHED_IDLE : SCHED_BATCH, &parameters);
+  if (error_number == 0) return {};
+  return make_system_error(ErrorCode::kFailedPrecondition, error_number, "cannot set the scheduling policy");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EventLoopThread>> EventLoopThread::start(EventLoopThreadOptions options) {
+  Result<std::unique_ptr<EventLoop>> loop = EventLoop::create(options.loop);
+  if (!loop.ok()) return loop.status();
+  std::unique_ptr<EventLoopThread> thread(new EventLoopThread);
+  thread->loop_ = std::move(*loop);
+  thread->thread_ = start_thread_without_signals(*thread->loop_);
+  const pthread_t handle = thread->thread_.native_handle();
+  pthread_setname_np(handle, options.name.substr(0, kMaxThreadNameLength).c_str());
+  ECVOL_RETURN_IF_ERROR(set_affinity(handle, options.cpus));
+  ECVOL_RETURN_IF_ERROR(set_scheduling_policy(handle, options.scheduling_policy));
+  return thread;
+}
+
+void EventLoopThread::stop() {
+  if (!thread_.joinable()) return;
+  loop_->stop();
+  thread_.join();
+}
+
+std::vector<int> get_allowed_cpus() {
+  cpu_set_t mask;
+  ECVOL_CHECK(sched_getaffinity(0, sizeof(mask), &mask) == 0);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+}  // namespace ecvol

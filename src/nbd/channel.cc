@@ -1,0 +1,243 @@
+#include "nbd/channel.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace ecvol::nbd {
+namespace {
+
+constexpr size_t kMaxReceiveBufferCount = 256;
+
+}  // namespace
+
+Channel::Channel(FileDescriptor socket, const std::atomic<bool>* is_suspended)
+    : socket_(std::move(socket)), is_suspended_(is_suspended) {}
+
+Status Channel::attach() {
+  EventLoop& loop = EventLoop::get_current();
+  ECVOL_RETURN_IF_ERROR(loop.watch_descriptor(socket_.get(), *this));
+  loop_ = &loop;
+  return {};
+}
+
+void Channel::detach() {
+  if (loop_ != nullptr) std::exchange(loop_, nullptr)->unwatch_descriptor(socket_.get());
+}
+
+void Channel::close() {
+  if (!socket_) return;
+  if (tls_ != nullptr && is_writable()) {
+    tls_->append_close_notification();
+    send_ciphertext();
+  }
+  detach();
+  socket_ = {};
+  read_ahead_ = {};
+  read_ahead_buffer_ = {};
+}
+
+void Channel::reset() {
+  const linger no_linger{.l_onoff = 1, .l_linger = 0};
+  if (socket_) setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &no_linger, sizeof(no_linger));
+  close();
+}
+
+bool Channel::poll_peer_closed() const {
+  pollfd entry{.fd = socket_.get(), .events = POLLRDHUP};
+  return poll(&entry, 1, 0) > 0;
+}
+
+void Channel::handle_events(uint32_t events) {
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) has_peer_closed_ = true;
+  if (((events & EPOLLIN) != 0 || has_peer_closed_) && !is_input_finished_) is_readable_ = true;
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) is_writable_ = true;
+  watcher_->handle_events(events);
+}
+
+size_t Channel::receive(std::span<const iovec> buffers, size_t offset, size_t max_length, size_t read_ahead_length) {
+  if (!is_readable()) return 0;
+  std::array<iovec, kMaxReceiveBufferCount + 1> targets;
+  size_t target_count = 0;
+  size_t length = 0;
+  bool is_truncated = false;
+  for (const iovec& buffer : buffers) {
+    if (offset >= buffer.iov_len) {
+      offset -= buffer.iov_len;
+      continue;
+    }
+    const size_t part_length =
+        target_count < kMaxReceiveBufferCount ? std::min(buffer.iov_len - offset, max_length - length) : 0;
+    if (part_length > 0) targets[target_count++] = {static_cast<uint8_t*>(buffer.iov_base) + offset, part_length};
+    length += part_length;
+    is_truncated = offset + part_length < buffer.iov_len;
+    if (is_truncated) break;
+    offset = 0;
+  }
+  if (length == 0) return 0;
+  if (!read_ahead_.empty()) return copy_read_ahead(std::span(targets).first(target_count));
+  if (tls_ != nullptr) return decrypt_input(targets[0]);
+  return receive_plaintext(std::span(targets).first(target_count + 1), length, is_truncated ? 0 : read_ahead_length);
+}
+
+size_t Channel::copy_read_ahead(std::span<const iovec> buffers) {
+  size_t total_length = 0;
+  for (const iovec& buffer : buffers) {
+    const size_t length = std::min(buffer.iov_len, read_ahead_.size());
+    std::memcpy(buffer.iov_base, read_ahead_.data(), length);
+    read_ahead_ = read_ahead_.subspan(length);
+    total_length += length;
+    if (read_ahead_.empty()) {
+      read_ahead_buffer_ = {};
+      break;
+    }
+  }
+  return total_length;
+}
+
+// The last element of `buffers` is reserved for the read-ahead buffer; the others hold `length` bytes.
+size_t Channel::receive_plaintext(std::span<iovec> buffers, size_t length, size_t read_ahead_length) {
+  PayloadBuffer extra_buffer(read_ahead_length);
+  buffers.back() = make_iovec(extra_buffer.get_bytes());
+  const size_t received_length = receive_from_socket(buffers, length + read_ahead_length);
+  if (received_length <= length) return received_length;
+  read_ahead_buffer_ = std::move(extra_buffer);
+  read_ahead_ = read_ahead_buffer_.get_bytes().first(received_length - length);
+  return length;
+}
+
+size_t Channel::receive_from_socket(std::span<iovec> buffers, size_t length) {
+  msghdr message{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
+  const ssize_t result = recvmsg(socket_.get(), &message, 0);
+  if (result > 0) {
+    // A short read has emptied the socket, and more data raises an event. The end of the stream may have raised its own
+    // already, and TLS may hold decrypted data.
+    if (static_cast<size_t>(result) < length && !has_peer_closed_ && tls_ == nullptr) is_readable_ = false;
+    return result;
+  }
+  if (result < 0 && errno == EINTR) return 0;
+  is_readable_ = false;
+  if (result == 0) {
+    is_input_finished_ = has_peer_closed_ = true;
+  } else if (errno != EAGAIN) {
+    has_failed_ = true;
+  }
+  return 0;
+}
+
+size_t Channel::receive_ciphertext(MutableBytes buffer) {
+  iovec target = make_iovec(buffer);
+  return receive_from_socket({&target, 1}, buffer.size());
+}
+
+size_t Channel::decrypt_input(const iovec& buffer) {
+  const std::optional<size_t> length = tls_->decrypt({static_cast<uint8_t*>(buffer.iov_base), buffer.iov_len});
+  if (length) return *length;
+  is_readable_ = false;
+  is_input_finished_ = true;
+  return 0;
+}
+
+bool Channel::peek_input_end(MutableBytes buffer) const {
+  int queued_length = 0;
+  if (tls_ != nullptr || ioctl(socket_.get(), FIONREAD, &queued_length) != 0) return false;
+  const size_t total_length = read_ahead_.size() + queued_length;
+  if (total_length < buffer.size() || total_length > kMiB) return false;
+  const PayloadBuffer input(total_length);
+  uint8_t* const queued_start = std::ranges::copy(read_ahead_, input.get_bytes().data()).out;
+  if (queued_length > 0 && recv(socket_.get(), queued_start, queued_length, MSG_PEEK) != queued_length) return false;
+  std::ranges::copy(input.get_bytes().last(buffer.size()), buffer.begin());
+  return true;
+}
+
+size_t Channel::send(std::span<const iovec> buffers, bool has_more) {
+  if (tls_ == nullptr) return send_to_socket(buffers, has_more);
+  send_ciphertext();
+  if (!is_writable() || has_unsent_ciphertext()) return 0;
+  const std::optional<size_t> length = tls_->encrypt(buffers);
+  if (!length) has_failed_ = true;
+  send_ciphertext();
+  return length.value_or(0);
+}
+
+void Channel::send_ciphertext() {
+  while (has_unsent_ciphertext() && is_writable()) {
+    std::vector<uint8_t>& output = tls_->get_output();
+    const iovec buffer = make_iovec(output);
+    output.erase(output.begin(), output.begin() + send_to_socket({&buffer, 1}, false));
+  }
+}
+
+size_t Channel::send_to_socket(std::span<const iovec> buffers, bool has_more) {
+  if (!is_writable()) return 0;
+  const msghdr message{.msg_iov = const_cast<iovec*>(buffers.data()), .msg_iovlen = buffers.size()};
+  return handle_send_result(sendmsg(socket_.get(), &message, MSG_NOSIGNAL | (has_more ? MSG_MORE : 0)));
+}
+
+size_t Channel::send_file(int file, uint64_t offset, size_t length) {
+  if (!is_writable()) return 0;
+  off_t position = offset;
+  return handle_send_result(sendfile(socket_.get(), file, &position, length));
+}
+
+size_t Channel::handle_send_result(ssize_t result) {
+  if (result > 0) return result;
+  if (result < 0 && errno == EAGAIN) {
+    is_writable_ = false;
+  } else if (result == 0 || errno != EINTR) {
+    has_failed_ = true;
+  }
+  return 0;
+}
+
+Status Channel::check_usable(TimePoint deadline) const {
+  if (!is_open() || is_input_finished()) return {ErrorCode::kUnavailable, "connection closed during the NBD handshake"};
+  if (get_time() >= deadline) return {ErrorCode::kUnavailable, "timeout during the NBD handshake"};
+  return {};
+}
+
+Task<Status> Channel::receive_all(MutableBytes buffer, TimePoint deadline) {
+  const iovec target = make_iovec(buffer);
+  size_t offset = 0;
+  while ((offset += receive({&target, 1}, offset, buffer.size(), 0)) < buffer.size()) {
+    ECVOL_CO_RETURN_IF_ERROR(check_usable(deadline));
+    co_await handshake_waiter_.wait_for_event(is_readable() ? get_time() + 1ns : deadline);
+  }
+  co_return Status();
+}
+
+Task<Status> Channel::send_all(Bytes data, TimePoint deadline) {
+  while (true) {
+    const iovec source = make_iovec(data);
+    if (!data.empty()) data = data.subspan(send({&source, 1}, false));
+    send_ciphertext();
+    if (data.empty() && !has_unsent_ciphertext()) co_return Status();
+    ECVOL_CO_RETURN_IF_ERROR(check_usable(deadline));
+    co_await handshake_waiter_.wait_for_event(is_writable() ? get_time() + 1ns : deadline);
+  }
+}
+
+Task<Result<std::optional<std::string>>> Channel::accept_tls(std::shared_ptr<const TlsCredentials> credentials,
+                                                             TimePoint deadline) {
+  Result<std::unique_ptr<TlsSession>> session = TlsSession::create(std::move(credentials), *this);
+  if (!session.ok()) co_return session.status();
+  tls_ = std::move(*session);
+  while (true) {
+    ECVOL_CO_RETURN_IF_ERROR(check_usable(deadline));
+    const Result<bool> is_complete = is_readable() ? tls_->continue_handshake() : false;
+    const Status send_status = co_await send_all({}, deadline);
+    if (!is_complete.ok()) co_return is_complete.status();
+    ECVOL_CO_RETURN_IF_ERROR(send_status);
+    if (*is_complete) co_return tls_->get_identity();
+    ECVOL_CO_RETURN_IF_ERROR(check_usable(deadline));
+    co_await handshake_waiter_.wait_for_event(is_readable() ? get_time() + 1ns : deadline);
+  }
+}
+
+}  // namespace ecvol::nbd

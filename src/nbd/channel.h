@@ -1,0 +1,100 @@
+// A non-blocking byte stream over a socket, with read-ahead and optional TLS.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <atomic>
+#include <span>
+
+#include "base/task.h"
+#include "io/readiness_waiter.h"
+#include "nbd/payload_buffer.h"
+#include "nbd/tls.h"
+
+namespace ecvol::nbd {
+
+inline iovec make_iovec(Bytes bytes) {
+  return {const_cast<uint8_t*>(bytes.data()), bytes.size()};
+}
+
+// It tracks readiness, so that no system call is spent on learning that the socket is empty or full.
+class Channel final : private DescriptorWatcher, private CiphertextSource {
+ public:
+  // While `*is_suspended` is set, the channel is neither readable nor writable.
+  explicit Channel(FileDescriptor socket, const std::atomic<bool>* is_suspended = nullptr);
+  ~Channel() override { close(); }
+
+  // Receives events on the current EventLoop until detach().
+  Status attach();
+  void detach();
+  // Events go to `watcher` from now on, instead of the handshake operations.
+  void set_watcher(DescriptorWatcher& watcher) { watcher_ = &watcher; }
+  // Makes the watcher or the waiting operation check the channel's state again.
+  void notify_watcher() { watcher_->handle_events(0); }
+  void close();
+  // Also discards the data that the kernel has not sent yet.
+  void reset();
+
+  // False after close(), and after an error of the socket.
+  bool is_open() const { return socket_ && !has_failed_; }
+  // The peer has closed its sending side. Input may still be buffered.
+  bool has_peer_closed() const { return has_peer_closed_ && !is_suspended(); }
+  // The same, but asks the kernel instead of relying on the events so far.
+  bool poll_peer_closed() const;
+  bool is_input_finished() const { return is_input_finished_ && read_ahead_.empty(); }
+  bool is_readable() const { return is_open() && !is_suspended() && (is_readable_ || !read_ahead_.empty()); }
+  bool is_writable() const { return is_open() && !is_suspended() && is_writable_; }
+  bool is_suspended() const { return is_suspended_ != nullptr && is_suspended_->load(); }
+  bool is_encrypted() const { return tls_ != nullptr; }
+  bool has_unsent_ciphertext() const { return tls_ != nullptr && !tls_->get_output().empty(); }
+
+  // Receives into `buffers`, after their first `offset` bytes, and returns the number of bytes: at most `max_length`,
+  // and zero if none are available. The same system call buffers up to `read_ahead_length` bytes that follow.
+  size_t receive(std::span<const iovec> buffers, size_t offset, size_t max_length, size_t read_ahead_length);
+  // Copies the last bytes of the unread input to `buffer`. Fails under TLS, or if more than 1 MiB is unread.
+  bool peek_input_end(MutableBytes buffer) const;
+  // Return the number of bytes accepted. `has_more` delays a partial packet.
+  size_t send(std::span<const iovec> buffers, bool has_more);
+  size_t send_file(int file, uint64_t offset, size_t length);
+  void send_ciphertext();
+
+  // For the handshake. They never read ahead, and fail with kUnavailable, at the latest at `deadline`.
+  Task<Status> receive_all(MutableBytes buffer, TimePoint deadline);
+  Task<Status> send_all(Bytes data, TimePoint deadline);
+  // Returns the client's identity.
+  Task<Result<std::optional<std::string>>> accept_tls(std::shared_ptr<const TlsCredentials> credentials,
+                                                      TimePoint deadline);
+
+ private:
+  void handle_events(uint32_t events) override;
+  size_t receive_ciphertext(MutableBytes buffer) override;
+  size_t copy_read_ahead(std::span<const iovec> buffers);
+  size_t receive_plaintext(std::span<iovec> buffers, size_t length, size_t read_ahead_length);
+  size_t receive_from_socket(std::span<iovec> buffers, size_t length);
+  size_t decrypt_input(const iovec& buffer);
+  size_t send_to_socket(std::span<const iovec> buffers, bool has_more);
+  size_t handle_send_result(ssize_t result);
+  Status check_usable(TimePoint deadline) const;
+
+  FileDescriptor socket_;
+  const std::atomic<bool>* is_suspended_;
+  EventLoop* loop_ = nullptr;
+  ReadinessWaiter handshake_waiter_;
+  DescriptorWatcher* watcher_ = &handshake_waiter_;
+  std::unique_ptr<TlsSession> tls_;
+  PayloadBuffer read_ahead_buffer_;  // Held only while read_ahead_ is not empty, so an idle connection has none.
+  Bytes read_ahead_;
+  bool is_readable_ = true;
+  bool is_writable_ = true;
+  bool has_peer_closed_ = false;
+  bool is_input_finished_ = false;
+  bool has_failed_ = false;
+};
+
+// How far to read ahead after a payload of `payload_length` bytes. Small messages are received many at a time and
+// copied out; between large ones only the next header is buffered, so that their payloads are not copied.
+constexpr size_t choose_read_ahead_length(size_t payload_length, size_t header_length) {
+  return payload_length >= 64 * kKiB ? header_length : 128 * kKiB;
+}
+
+}  // namespace ecvol::nbd

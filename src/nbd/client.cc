@@ -1,0 +1,276 @@
+#include "nbd/client.h"
+
+#include <deque>
+
+#include "nbd/client_handshake.h"
+#include "nbd/output_queue.h"
+
+namespace ecvol {
+namespace {
+
+// A connection yields its event loop after it has received or sent this much.
+constexpr size_t kMaxBytesPerTurn = kMiB;
+
+Status decode_error(uint32_t error) {
+  switch (error) {
+    case 0:
+      return {};
+    case nbd::kErrorIo:
+      return {ErrorCode::kDataLoss, "the NBD server replied EIO (input/output error)"};
+    case nbd::kErrorNoSpace:
+      return {ErrorCode::kResourceExhausted, "the NBD server replied ENOSPC (no space left)"};
+    case nbd::kErrorPermission:
+      return {ErrorCode::kPermissionDenied, "the NBD server replied EPERM (operation not permitted)"};
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "the NBD server replied with error {}", error);
+  }
+}
+
+bool has_valid_buffers(const NbdRequest& request) {
+  if (request.command != NbdCommand::kRead && request.command != NbdCommand::kWrite) return true;
+  uint64_t length = 0;
+  for (const iovec& buffer : request.buffers) length += buffer.iov_len;
+  return length == request.length;
+}
+
+}  // namespace
+
+// Shared with the callbacks that run after the NbdClient is destroyed.
+class NbdClient::Connection final : public std::enable_shared_from_this<Connection>,
+                                    private DescriptorWatcher,
+                                    private BatchHandler {
+ public:
+  explicit Connection(FileDescriptor socket) : channel_(std::move(socket)) {}
+
+  Task<Status> negotiate(std::string export_name, TimePoint deadline) {
+    ECVOL_CO_RETURN_IF_ERROR(channel_.attach());
+    const Result<nbd::ExportDescription> description =
+        co_await nbd::request_export(channel_, std::move(export_name), deadline);
+    if (!description.ok()) co_return description.status();
+    description_ = *description;
+    channel_.set_watcher(*this);
+    loop_.schedule_batch(*this);
+    co_return Status();
+  }
+
+  const nbd::ExportDescription& get_description() const { return description_; }
+  bool is_connected() const { return failure_.ok(); }
+
+  void submit(NbdRequest& request) {
+    ECVOL_CHECK(has_valid_buffers(request));
+    if (!failure_.ok()) {
+      post_failure(request);
+      return;
+    }
+    Slot& slot = allocate_slot();
+    slot.request = &request;
+    slot.header.flags = request.force_unit_access ? nbd::kCmdFlagFua : 0;
+    slot.header.type = static_cast<uint16_t>(request.command);
+    slot.header.offset = request.offset;
+    slot.header.length = request.length;
+    output_.append_bytes(nbd::make_iovec(nbd::view_bytes(slot.header)));
+    if (request.command == NbdCommand::kWrite) {
+      for (const iovec& buffer : request.buffers) output_.append_bytes(buffer);
+    }
+    slot.output_end_position = output_.get_end_position();
+    loop_.schedule_batch(*this);
+  }
+
+  void close(std::string_view reason) {
+    if (!failure_.ok()) return;
+    failure_ = make_error(ErrorCode::kUnavailable, "{}", reason);
+    if (free_slot_indexes_.size() == slots_.size()) {
+      const nbd::RequestHeader header{.type = static_cast<uint16_t>(NbdCommand::kDisconnect)};
+      const iovec buffer = nbd::make_iovec(nbd::view_bytes(header));
+      channel_.send({&buffer, 1}, false);
+      channel_.close();
+    } else {
+      channel_.reset();  // Abandoned writes that are still in the socket's buffer must not reach the server.
+    }
+    loop_.cancel_batch(*this);
+    output_.clear();
+    for (Slot& slot : slots_) {
+      if (slot.request != nullptr) post_failure(*std::exchange(slot.request, nullptr));
+    }
+  }
+
+ private:
+  // A request's cookie is its slot's index, with a serial number in the upper half.
+  struct Slot {
+    nbd::RequestHeader header;
+    NbdRequest* request = nullptr;
+    uint64_t output_end_position = 0;
+  };
+
+  Slot& allocate_slot() {
+    if (free_slot_indexes_.empty()) {
+      free_slot_indexes_.push_back(slots_.size());
+      slots_.emplace_back();
+    }
+    const uint32_t index = free_slot_indexes_.back();
+    free_slot_indexes_.pop_back();
+    slots_[index].header.cookie = uint64_t{++request_serial_} << 32 | index;
+    return slots_[index];
+  }
+
+  void post_failure(NbdRequest& request) {
+    loop_.post([&request, status = failure_] { request.complete(status); });
+  }
+
+  void handle_events(uint32_t /*events*/) override {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    receive_replies();
+    finish_turn();
+  }
+
+  void process_batch() override {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    receive_replies();
+    output_.send_to(channel_, kMaxBytesPerTurn);
+    finish_turn();
+  }
+
+  void finish_turn() {
+    if (!channel_.is_open() || channel_.is_input_finished()) {
+      close("the connection to the NBD server was lost");
+    } else if (channel_.is_readable() || (channel_.is_writable() && !output_.is_empty())) {
+      loop_.schedule_batch(*this);
+    } else {
+      loop_.cancel_batch(*this);
+    }
+  }
+
+  void receive_replies() {
+    size_t total_length = 0;
+    while (total_length < kMaxBytesPerTurn && channel_.is_readable()) {
+      total_length += payload_slot_ == nullptr ? receive_header() : receive_payload();
+    }
+  }
+
+  size_t receive_header() {
+    const iovec buffer = nbd::make_iovec(nbd::view_mutable_bytes(reply_));
+    const size_t length = channel_.receive({&buffer, 1}, received_length_, sizeof(reply_), read_ahead_length_);
+    received_length_ += length;
+    if (received_length_ == sizeof(reply_)) handle_header();
+    return length;
+  }
+
+  void handle_header() {
+    received_length_ = 0;
+    const auto index = static_cast<uint32_t>(reply_.cookie);
+    Slot* const slot = index < slots_.size() ? &slots_[index] : nullptr;
+    if (reply_.magic != nbd::kSimpleReplyMagic || slot == nullptr || slot->request == nullptr ||
+        slot->header.cookie != reply_.cookie || slot->output_end_position > output_.get_sent_position()) {
+      close("the NBD server sent a reply that matches no request");
+    } else if (reply_.error == 0 && slot->request->command == NbdCommand::kRead && slot->request->length > 0) {
+      payload_slot_ = slot;
+      read_ahead_length_ = nbd::choose_read_ahead_length(slot->request->length, sizeof(reply_));
+    } else {
+      // Replies without a payload come in runs as well.
+      read_ahead_length_ = std::max<size_t>(read_ahead_length_, kBlockSize);
+      complete_request(*slot);
+    }
+  }
+
+  size_t receive_payload() {
+    const NbdRequest& request = *payload_slot_->request;
+    const size_t length = channel_.receive(request.buffers, received_length_, kMaxBytesPerTurn, read_ahead_length_);
+    received_length_ += length;
+    if (received_length_ == request.length) {
+      received_length_ = 0;
+      complete_request(*std::exchange(payload_slot_, nullptr));
+    }
+    return length;
+  }
+
+  void complete_request(Slot& slot) {
+    free_slot_indexes_.push_back(static_cast<uint32_t>(slot.header.cookie));
+    std::exchange(slot.request, nullptr)->complete(decode_error(reply_.error));
+  }
+
+  EventLoop& loop_ = EventLoop::get_current();
+  nbd::Channel channel_;
+  nbd::ExportDescription description_;
+  Status failure_;
+  nbd::OutputQueue output_;
+  std::deque<Slot> slots_;  // Never moves its elements, whose headers are in output_.
+  std::vector<uint32_t> free_slot_indexes_;
+  uint32_t request_serial_ = 0;
+
+  nbd::SimpleReplyHeader reply_;
+  Slot* payload_slot_ = nullptr;  // The read whose payload is being received.
+  size_t received_length_ = 0;    // Of the header or of the payload.
+  size_t read_ahead_length_ = nbd::choose_read_ahead_length(0, 0);
+};
+
+NbdClient::NbdClient(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+
+NbdClient::~NbdClient() {
+  close();
+}
+
+Task<Result<std::unique_ptr<NbdClient>>> NbdClient::connect(HostPort address, NbdClientOptions options) {
+  const TimePoint deadline = get_time() + options.timeout;
+  Result<FileDescriptor> socket = co_await connect_to(address, deadline);
+  if (!socket.ok()) co_return socket.status();
+  options.timeout = deadline - get_time();
+  Result<std::unique_ptr<NbdClient>> client = co_await negotiate(std::move(*socket), std::move(options));
+  if (client.ok()) co_return client;
+  co_return make_error(client.status().code(), "{}: {}", format_host_port(address), get_message(client.status()));
+}
+
+Task<Result<std::unique_ptr<NbdClient>>> NbdClient::negotiate(FileDescriptor socket, NbdClientOptions options) {
+  auto connection = std::make_shared<Connection>(std::move(socket));
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await connection->negotiate(std::move(options.export_name), get_time() + options.timeout));
+  co_return std::unique_ptr<NbdClient>(new NbdClient(std::move(connection)));
+}
+
+uint64_t NbdClient::get_size() const {
+  return connection_->get_description().size;
+}
+
+bool NbdClient::is_read_only() const {
+  return (connection_->get_description().flags & nbd::kFlagReadOnly) != 0;
+}
+
+bool NbdClient::is_connected() const {
+  return connection_->is_connected();
+}
+
+void NbdClient::submit(NbdRequest& request) {
+  connection_->submit(request);
+}
+
+void NbdClient::close() {
+  connection_->close("the NBD connection is closed");
+}
+
+Task<Status> execute_request(NbdClient& client, NbdCommand command, uint64_t offset, uint32_t length,
+                             const void* buffer, bool force_unit_access) {
+  struct AwaitedRequest final : NbdRequest, std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) {
+      continuation = handle;
+      client->submit(*this);
+    }
+    void complete(Status status) override {
+      result = std::move(status);
+      continuation.resume();
+    }
+    NbdClient* client = nullptr;
+    std::coroutine_handle<> continuation;
+    Status result;
+  };
+  const iovec payload{const_cast<void*>(buffer), length};
+  AwaitedRequest request;
+  request.client = &client;
+  request.command = command;
+  request.force_unit_access = force_unit_access;
+  request.offset = offset;
+  request.length = length;
+  if (buffer != nullptr) request.buffers = {&payload, 1};
+  co_await request;
+  co_return std::move(request.result);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,283 @@
+#include "nbd/server.h"
+
+#include <absl/container/btree_map.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <list>
+
+#include "io/acceptor.h"
+#include "nbd/transmission.h"
+
+namespace ecvol {
+namespace {
+
+enum class StopMode : uint8_t { kNone, kDrain, kClose };
+
+// The part of a connection that other threads can reach. It moves from the handshake loop to the export's loop.
+struct Connection : std::enable_shared_from_this<Connection> {
+  Connection(FileDescriptor socket, const std::atomic<bool>& is_suspended)
+      : channel(std::move(socket), &is_suspended) {}
+
+  // Thread-safe. Makes the connection act on stop_mode and on changes of the server's state. It does nothing while the
+  // connection is between two loops, because it checks both when it arrives.
+  void post_notification() {
+    EventLoop* const target = loop.load();
+    if (target == nullptr) return;
+    target->post([self = shared_from_this(), target] {
+      if (self->loop.load() != target) return;
+      self->apply_stop_mode();
+      self->channel.notify_watcher();
+    });
+  }
+
+  void apply_stop_mode() {
+    const StopMode mode = stop_mode.load();
+    if (mode == StopMode::kNone) return;
+    if (transmission == nullptr) {
+      channel.close();
+    } else if (mode == StopMode::kDrain) {
+      transmission->stop_receiving();
+    } else {
+      transmission->close();
+    }
+  }
+
+  std::atomic<EventLoop*> loop = nullptr;
+  std::atomic<StopMode> stop_mode = StopMode::kNone;
+  // Used on `loop` only.
+  nbd::Channel channel;
+  nbd::Transmission* transmission = nullptr;
+  // Guarded by the server's mutex.
+  std::optional<NbdConnectionInfo> info;  // Set after the handshake.
+  bool is_read_only = false;
+};
+
+NbdClientInfo describe_peer(int socket) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  getpeername(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+  return {.peer_address = address.storage.ss_family == AF_UNIX ? "unix socket" : format_address(address),
+          .is_loopback = is_loopback(address)};
+}
+
+}  // namespace
+
+class NbdServer::Implementation {
+ public:
+  // Selects connections by their serial number, which increases in the order of acceptance.
+  using ConnectionFilter = std::function<bool(uint64_t serial, const Connection&)>;
+
+  Implementation(EventLoop& handshake_loop, NbdExportProvider& provider, NbdServerOptions options,
+                 std::shared_ptr<const nbd::TlsCredentials> tls_credentials)
+      : handshake_loop_(handshake_loop),
+        provider_(provider),
+        options_(std::move(options)),
+        tls_credentials_(std::move(tls_credentials)),
+        memory_budget_(options_.max_total_bytes, options_.max_bytes_per_export) {}
+
+  void add_listener(Listener listener) {
+    handshake_loop_.post([this, listener = std::move(listener)]() mutable {
+      if (is_draining_) return;
+      acceptors_.emplace_back(std::move(listener), [this](FileDescriptor socket) { serve_socket(std::move(socket)); });
+    });
+  }
+
+  void add_connection(FileDescriptor socket) {
+    handshake_loop_.post([this, socket = std::move(socket)]() mutable {
+      if (!is_draining_) serve_socket(std::move(socket));
+    });
+  }
+
+  std::vector<NbdConnectionInfo> list_connections() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<NbdConnectionInfo> infos;
+    for (const auto& [serial, connection] : connections_) {
+      if (connection->info) infos.push_back(*connection->info);
+    }
+    return infos;
+  }
+
+  // Returns when the selected connections have ended, or at `deadline`.
+  Task<> stop_connections(ConnectionFilter filter, StopMode mode, TimePoint deadline = kNoDeadline) {
+    std::vector<uint64_t> serials;
+    {
+      const std::lock_guard lock(mutex_);
+      for (const auto& [serial, connection] : connections_) {
+        if (!filter(serial, *connection)) continue;
+        serials.push_back(serial);
+        connection->stop_mode.store(std::max(connection->stop_mode.load(), mode));
+        connection->post_notification();
+      }
+    }
+    co_await connection_ended_.wait_until(
+        [this, &serials] {
+          const std::lock_guard lock(mutex_);
+          while (!serials.empty() && !connections_.contains(serials.back())) serials.pop_back();
+          return serials.empty();
+        },
+        deadline);
+  }
+
+  Task<> drain(Duration timeout) {
+    // Runs after the listeners and connections that were added before.
+    Executor& origin = Executor::get_current();
+    co_await switch_to(handshake_loop_);
+    is_draining_ = true;
+    acceptors_.clear();
+    const ConnectionFilter select_all = [](uint64_t, const Connection&) { return true; };
+    co_await stop_connections(select_all, StopMode::kDrain, get_time() + timeout);
+    co_await stop_connections(select_all, StopMode::kClose);
+    co_await switch_to(origin);
+  }
+
+  void set_traffic_suspended(bool is_suspended) {
+    is_suspended_.store(is_suspended);
+    const std::lock_guard lock(mutex_);
+    for (const auto& [serial, connection] : connections_) connection->post_notification();
+  }
+
+ private:
+  DetachedTask serve_socket(FileDescriptor socket) {
+    configure_stream_socket(socket.get());
+    const NbdClientInfo client = describe_peer(socket.get());
+    const auto connection = std::make_shared<Connection>(std::move(socket), is_suspended_);
+    const uint64_t serial = next_serial_++;
+    if (!register_connection(serial, connection)) {
+      spdlog::debug("refusing the NBD connection of {}: max_connection_count={} is reached", client.peer_address,
+                    options_.max_connection_count);
+      co_return;
+    }
+    if (Result<nbd::Session> session = co_await negotiate(*connection, client); session.ok()) {
+      co_await transmit(serial, *connection, *session);
+    } else {
+      spdlog::debug("the NBD handshake of {} ended: {}", client.peer_address, get_message(session.status()));
+      connection->channel.close();
+    }
+    // The server may be destroyed as soon as the mutex is released.
+    const std::lock_guard lock(mutex_);
+    connections_.erase(serial);
+    connection_ended_.notify_all();
+  }
+
+  // At the limit, the oldest unfinished handshake makes room, so that idle sockets cannot lock clients out.
+  bool register_connection(uint64_t serial, const std::shared_ptr<Connection>& connection) {
+    const std::lock_guard lock(mutex_);
+    if (connections_.size() >= options_.max_connection_count) {
+      const auto oldest = std::ranges::find_if(connections_, [](const auto& entry) {
+        return !entry.second->info && entry.second->stop_mode.load() == StopMode::kNone;
+      });
+      if (oldest == connections_.end()) return false;
+      oldest->second->stop_mode.store(StopMode::kClose);
+      oldest->second->post_notification();
+    }
+    connection->loop.store(&handshake_loop_);
+    connections_.emplace(serial, connection);
+    return true;
+  }
+
+  Task<Result<nbd::Session>> negotiate(Connection& connection, NbdClientInfo client) {
+    Result<nbd::Session> session;
+    if (const Status status = connection.channel.attach(); status.ok()) {
+      session = co_await nbd::negotiate_session(connection.channel, std::move(client),
+                                                {.provider = &provider_,
+                                                 .tls_credentials = tls_credentials_,
+                                                 .is_tls_required = options_.tls.is_required,
+                                                 .deadline = get_time() + options_.handshake_timeout});
+    } else {
+      session = status;
+    }
+    connection.loop.store(nullptr);
+    connection.channel.detach();
+    co_return session;
+  }
+
+  Task<> transmit(uint64_t serial, Connection& connection, const nbd::Session& session) {
+    {
+      const std::lock_guard lock(mutex_);
+      connection.info = {.export_name = session.export_name, .client = session.client};
+      connection.is_read_only = session.export_handle->get_properties().is_read_only;
+    }
+    co_await switch_to(session.export_handle->get_executor());
+    nbd::Transmission transmission(
+        connection.channel, session,
+        {.options = options_,
+         .memory_budget = memory_budget_,
+         .post_notification = [&connection] { connection.post_notification(); },
+         .close_older_connections = [this, serial,
+                                     &session] { return close_older_writers(serial, session.export_name); }});
+    connection.transmission = &transmission;
+    connection.loop.store(&EventLoop::get_current());
+    connection.apply_stop_mode();
+    co_await transmission.run();
+    connection.loop.store(nullptr);
+  }
+
+  Task<> close_older_writers(uint64_t writer_serial, const std::string& export_name) {
+    return stop_connections(
+        [writer_serial, &export_name](uint64_t serial, const Connection& connection) {
+          return serial < writer_serial && connection.info && connection.info->export_name == export_name &&
+                 !connection.is_read_only;
+        },
+        StopMode::kClose);
+  }
+
+  EventLoop& handshake_loop_;
+  NbdExportProvider& provider_;
+  const NbdServerOptions options_;
+  const std::shared_ptr<const nbd::TlsCredentials> tls_credentials_;
+  nbd::MemoryBudget memory_budget_;
+  std::atomic<bool> is_suspended_ = false;
+
+  // Used on the handshake loop only.
+  std::list<Acceptor> acceptors_;
+  bool is_draining_ = false;
+  uint64_t next_serial_ = 0;
+
+  mutable std::mutex mutex_;
+  absl::btree_map<uint64_t, std::shared_ptr<Connection>> connections_;
+  Notifier connection_ended_;
+};
+
+NbdServer::NbdServer(std::unique_ptr<Implementation> implementation) : implementation_(std::move(implementation)) {}
+
+NbdServer::~NbdServer() = default;
+
+Result<std::unique_ptr<NbdServer>> NbdServer::create(EventLoop& handshake_loop, NbdExportProvider& provider,
+                                                     NbdServerOptions options) {
+  ECVOL_CHECK(std::min({options.max_bytes_per_connection, options.max_bytes_per_export, options.max_total_bytes}) >=
+              kNbdMaxPayloadSize);
+  Result<std::shared_ptr<const nbd::TlsCredentials>> credentials = nbd::load_tls_credentials(options.tls);
+  if (!credentials.ok()) return credentials.status();
+  return std::unique_ptr<NbdServer>(
+      new NbdServer(std::make_unique<Implementation>(handshake_loop, provider, std::move(options), *credentials)));
+}
+
+void NbdServer::add_listener(Listener listener) {
+  implementation_->add_listener(std::move(listener));
+}
+
+void NbdServer::add_connection(FileDescriptor socket) {
+  implementation_->add_connection(std::move(socket));
+}
+
+std::vector<NbdConnectionInfo> NbdServer::list_connections() const {
+  return implementation_->list_connections();
+}
+
+Task<> NbdServer::close_connections(std::optional<std::string> export_name) {
+  return implementation_->stop_connections(
+      [name = std::move(export_name)](uint64_t, const Connection& connection) {
+        return !name || (connection.info && connection.info->export_name == *name);
+      },
+      StopMode::kClose);
+}
+
+Task<> NbdServer::drain(Duration timeout) {
+  return implementation_->drain(timeout);
+}
+
+void NbdServer::set_traffic_suspended(bool is_suspended) {
+  implementation_->set_traffic_suspended(is_suspended);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,230 @@
+#include "nbd/server_handshake.h"
+
+#include "nbd/protocol.h"
+
+namespace ecvol::nbd {
+namespace {
+
+constexpr size_t kExportNamePaddingLength = 124;
+
+// Runs `task`, which may finish on another executor, and returns to the caller's.
+template <typename T>
+Task<T> await_and_return(Task<T> task) {
+  Executor& origin = Executor::get_current();
+  T result = co_await task;
+  co_await switch_to(origin);
+  co_return result;
+}
+
+// Option handlers append their replies to output_, and return an error to end the connection after those are sent.
+class Handshake {
+ public:
+  Handshake(Channel& channel, NbdClientInfo client, HandshakeOptions options)
+      : channel_(channel), options_(std::move(options)), session_{.client = std::move(client)} {}
+
+  Task<Result<Session>> run() {
+    ECVOL_CO_RETURN_IF_ERROR(co_await exchange_flags());
+    while (session_.export_handle == nullptr) {
+      ECVOL_CO_RETURN_IF_ERROR(co_await receive_option());
+      const Status status = co_await handle_option();
+      ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
+      ECVOL_CO_RETURN_IF_ERROR(status);
+    }
+    co_return std::move(session_);
+  }
+
+ private:
+  Task<Status> exchange_flags() {
+    constexpr uint16_t kSupportedFlags = kFlagFixedNewstyle | kFlagNoZeroes;
+    output_ = encode_messages(Greeting{.flags = kSupportedFlags});
+    ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
+    ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
+    if ((client_flags_ & ~uint32_t{kSupportedFlags}) == 0) co_return Status();
+    co_return make_error(ErrorCode::kInvalidArgument, "unknown client flags {:#x}", uint32_t{client_flags_});
+  }
+
+  Task<Status> receive_option() {
+    // A client that pipelines options never makes the channel wait.
+    co_await yield_execution();
+    if (get_time() >= options_.deadline) co_return Status(ErrorCode::kUnavailable, "timeout during the NBD handshake");
+    OptionHeader header;
+    ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(header), options_.deadline));
+    if (header.magic != kOptionMagic || header.length > kMaxOptionLength) {
+      co_return make_error(ErrorCode::kInvalidArgument, "malformed option: magic={:#x} length={}",
+                           uint64_t{header.magic}, uint32_t{header.length});
+    }
+    option_ = header.option;
+    data_.resize(header.length);
+    co_return co_await channel_.receive_all(view_mutable_bytes(data_), options_.deadline);
+  }
+
+  Task<Status> send_output() {
+    const std::string output = std::exchange(output_, {});
+    co_return co_await channel_.send_all(view_bytes(output), options_.deadline);
+  }
+
+  void add_reply(uint32_t type, std::string_view payload = {}) {
+    output_ += encode_messages(OptionReplyHeader{.option = option_, .type = type, .length = payload.size()});
+    output_ += payload;
+  }
+
+  // The last reply to an option after which the handshake continues.
+  Status add_final_reply(uint32_t type, std::string_view payload = {}) {
+    add_reply(type, payload);
+    return {};
+  }
+
+  Status add_provider_error(const Status& error) {
+    if (error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kAborted) return error;
+    return add_final_reply(error.code() == ErrorCode::kPermissionDenied ? kRepErrPolicy : kRepErrUnknown,
+                           get_message(error).substr(0, kMaxStringLength));
+  }
+
+  Task<Status> handle_option() {
+    if (options_.is_tls_required && !channel_.is_encrypted() && option_ != kOptStartTls && option_ != kOptAbort) {
+      // NBD_OPT_EXPORT_NAME has no error reply.
+      if (option_ == kOptExportName) co_return Status(ErrorCode::kPermissionDenied, "the client did not start TLS");
+      co_return add_final_reply(kRepErrTlsReqd, "this server requires TLS");
+    }
+    const bool takes_no_data = option_ == kOptList || option_ == kOptStartTls || option_ == kOptStructuredReply;
+    if (takes_no_data && !data_.empty()) co_return add_final_reply(kRepErrInvalid, "this option takes no data");
+    switch (option_) {
+      case kOptExportName:
+        co_return co_await handle_export_name();
+      case kOptAbort:
+        add_reply(kRepAck);
+        co_return Status(ErrorCode::kCancelled, "the client ended the handshake");
+      case kOptList:
+        co_return co_await handle_list();
+      case kOptStartTls:
+        co_return co_await handle_start_tls();
+      case kOptInfo:
+      case kOptGo:
+        co_return co_await handle_info_or_go();
+      case kOptStructuredReply:
+        session_.uses_structured_replies = true;
+        co_return add_final_reply(kRepAck);
+      case kOptListMetaContext:
+      case kOptSetMetaContext:
+        co_return handle_meta_context();
+      default:
+        co_return add_final_reply(kRepErrUnsup, fmt::format("option {} is not supported", option_));
+    }
+  }
+
+  Task<Status> handle_list() {
+    const Result<std::vector<std::string>> names =
+        co_await await_and_return(options_.provider->list_exports(session_.client));
+    if (!names.ok()) co_return add_provider_error(names.status());
+    for (const std::string& name : *names) add_reply(kRepServer, encode_string(name));
+    co_return add_final_reply(kRepAck);
+  }
+
+  Task<Status> handle_start_tls() {
+    if (options_.tls_credentials == nullptr)
+      co_return add_final_reply(kRepErrPolicy, "TLS is not configured on this server");
+    if (channel_.is_encrypted()) co_return add_final_reply(kRepErrInvalid, "TLS is already active");
+    add_reply(kRepAck);
+    ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
+    Result<std::optional<std::string>> identity =
+        co_await channel_.accept_tls(options_.tls_credentials, options_.deadline);
+    if (!identity.ok()) co_return identity.status();
+    session_.client.identity = std::move(*identity);
+    // Nothing that was negotiated in plain text may carry over.
+    session_.uses_structured_replies = false;
+    allocation_export_name_.reset();
+    co_return Status();
+  }
+
+  Status handle_meta_context() {
+    const bool is_list = option_ == kOptListMetaContext;
+    if (!is_list) allocation_export_name_.reset();
+    FieldReader reader(data_);
+    const std::string name = reader.read_string();
+    const uint32_t query_count = reader.read_field<Uint32>();
+    bool is_match = is_list && query_count == 0;
+    for (uint32_t index = 0; index < query_count && reader.is_valid(); ++index) {
+      const std::string query = reader.read_string();
+      is_match = is_match || query == kAllocationContext || (is_list && query == "base:");
+    }
+    if (!reader.is_complete()) return add_final_reply(kRepErrInvalid, "malformed metadata context query");
+    if (!is_list && !session_.uses_structured_replies) {
+      return add_final_reply(kRepErrInvalid, "metadata contexts need structured replies");
+    }
+    if (is_match) {
+      add_reply(kRepMetaContext,
+                encode_messages(Uint32(is_list ? 0 : kAllocationContextId)).append(kAllocationContext));
+      if (!is_list) allocation_export_name_ = name;
+    }
+    return add_final_reply(kRepAck);
+  }
+
+  Task<Status> handle_export_name() {
+    if (data_.size() > kMaxStringLength) co_return Status(ErrorCode::kInvalidArgument, "the export name is too long");
+    Result<std::shared_ptr<NbdExport>> handle = co_await open_export(data_);
+    if (!handle.ok()) co_return handle.status();
+    output_ = encode_messages(describe_export(**handle));
+    if ((client_flags_ & kFlagNoZeroes) == 0) output_.append(kExportNamePaddingLength, '\0');
+    select_export(data_, std::move(*handle));
+    co_return Status();
+  }
+
+  Task<Status> handle_info_or_go() {
+    FieldReader reader(data_);
+    const std::string name = reader.read_string();
+    bool is_name_requested = false;
+    for (uint16_t count = reader.read_field<Uint16>(); count > 0 && reader.is_valid(); --count) {
+      if (reader.read_field<Uint16>() == kInfoName) is_name_requested = true;
+    }
+    if (!reader.is_complete())
+      co_return add_final_reply(kRepErrInvalid, "malformed export name or information requests");
+    Result<std::shared_ptr<NbdExport>> handle = co_await open_export(name);
+    if (!handle.ok()) co_return add_provider_error(handle.status());
+    add_reply(kRepInfo, encode_messages(Uint16(kInfoExport), describe_export(**handle)));
+    add_reply(kRepInfo,
+              encode_messages(Uint16(kInfoBlockSize), Uint32(1), Uint32(kBlockSize), Uint32(kNbdMaxPayloadSize)));
+    if (is_name_requested) add_reply(kRepInfo, encode_messages(Uint16(kInfoName)) + name);
+    if (option_ == kOptGo) select_export(name, std::move(*handle));
+    co_return add_final_reply(kRepAck);
+  }
+
+  Task<Result<std::shared_ptr<NbdExport>>> open_export(std::string name) {
+    // Opening can have effects, such as a reservation, which a client that has given up no longer expects.
+    if (channel_.poll_peer_closed()) co_return Status(ErrorCode::kUnavailable, "the client closed the connection");
+    co_return co_await await_and_return(options_.provider->open_export(
+        {.name = std::move(name), .client = session_.client, .is_query = option_ == kOptInfo}));
+  }
+
+  ExportDescription describe_export(const NbdExport& handle) const {
+    const NbdExportProperties properties = handle.get_properties();
+    uint16_t flags = kFlagHasFlags | kFlagSendFlush | kFlagSendFua;
+    flags |= properties.is_read_only ? kFlagReadOnly : kFlagSendTrim | kFlagSendWriteZeroes;
+    if (session_.uses_structured_replies) flags |= kFlagSendDf;
+    if (properties.supports_multiple_connections && !properties.is_single_writer) flags |= kFlagCanMultiConn;
+    return {.size = handle.get_size(), .flags = flags};
+  }
+
+  void select_export(const std::string& name, std::shared_ptr<NbdExport> handle) {
+    session_.export_name = name;
+    session_.export_handle = std::move(handle);
+    session_.has_allocation_context = allocation_export_name_ == name;
+  }
+
+  Channel& channel_;
+  const HandshakeOptions options_;
+  Session session_;
+  Uint32 client_flags_;
+  std::optional<std::string> allocation_export_name_;  // The export for which base:allocation was selected.
+  uint32_t option_ = 0;
+  std::string data_;
+  std::string output_;
+};
+
+}  // namespace
+
+Task<Result<Session>> negotiate_session(Channel& channel, NbdClientInfo client, HandshakeOptions options) {
+  Handshake handshake(channel, std::move(client), std::move(options));
+  co_return co_await handshake.run();
+}
+
+}  // namespace ecvol::nbd

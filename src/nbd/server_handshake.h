@@ -1,0 +1,28 @@
+// The server's side of fixed newstyle negotiation.
+#pragma once
+
+#include "nbd/channel.h"
+#include "nbd/export.h"
+
+namespace ecvol::nbd {
+
+// What a handshake agreed on.
+struct Session {
+  std::string export_name;
+  std::shared_ptr<NbdExport> export_handle;
+  NbdClientInfo client;
+  bool uses_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+struct HandshakeOptions {
+  NbdExportProvider* provider = nullptr;
+  std::shared_ptr<const TlsCredentials> tls_credentials;  // Null if TLS is not offered.
+  bool is_tls_required = false;
+  TimePoint deadline;
+};
+
+// Returns when the client enters the transmission phase. After an error the connection must be closed.
+Task<Result<Session>> negotiate_session(Channel& channel, NbdClientInfo client, HandshakeOptions options);
+
+}  // namespace ecvol::nbd

@@ -1,0 +1,179 @@
+#include "nbd/server_request.h"
+
+#include <algorithm>
+
+namespace ecvol::nbd {
+namespace {
+
+constexpr size_t kMaxDescriptorCount = 2048;
+
+Task<Status> complete_immediately() {
+  co_return Status();
+}
+
+}  // namespace
+
+ServerRequest::ServerRequest(const RequestHeader& header, const Session& session, bool can_send_file)
+    : header_(header), session_(session), error_(validate_header()) {
+  if (can_send_file && !is_rejected() && header.get_command() == Command::kRead && header.length > 0) {
+    read_descriptor_ = session.export_handle->get_read_descriptor(header.offset, header.length);
+  }
+}
+
+bool ServerRequest::modifies_export() const {
+  const Command command = header_.get_command();
+  return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
+}
+
+uint16_t ServerRequest::get_allowed_flags() const {
+  switch (header_.get_command()) {
+    case Command::kRead:
+      return kCmdFlagFua | (session_.uses_structured_replies ? kCmdFlagDf : 0);
+    case Command::kWriteZeroes:
+      return kCmdFlagFua | kCmdFlagNoHole;
+    case Command::kBlockStatus:
+      return kCmdFlagFua | kCmdFlagReqOne;
+    default:
+      return kCmdFlagFua;
+  }
+}
+
+// Returns the protocol's error value, or zero.
+uint32_t ServerRequest::validate_header() const {
+  if ((header_.flags & ~get_allowed_flags()) != 0) return kErrorInvalid;
+  if (modifies_export() && session_.export_handle->get_properties().is_read_only) return kErrorPermission;
+  const uint64_t size = session_.export_handle->get_size();
+  const bool is_in_range = header_.offset <= size && header_.length <= size - header_.offset;
+  const bool fits_payload = header_.length <= kNbdMaxPayloadSize;
+  switch (header_.get_command()) {
+    case Command::kRead:
+      return is_in_range && fits_payload ? 0 : kErrorInvalid;
+    case Command::kWrite:
+      if (!fits_payload) return kErrorInvalid;
+      [[fallthrough]];
+    case Command::kWriteZeroes:
+      return is_in_range ? 0 : kErrorNoSpace;
+    case Command::kTrim:
+      return is_in_range ? 0 : kErrorInvalid;
+    case Command::kFlush:
+      return 0;
+    case Command::kBlockStatus:
+      return is_in_range && header_.length > 0 && session_.has_allocation_context ? 0 : kErrorInvalid;
+    default:
+      return kErrorInvalid;
+  }
+}
+
+size_t ServerRequest::get_buffer_size() const {
+  if (is_rejected() || read_descriptor_) return 0;
+  switch (header_.get_command()) {
+    case Command::kRead:
+    case Command::kWrite:
+      return header_.length;
+    case Command::kBlockStatus:
+      return kMaxDescriptorCount * sizeof(BlockDescriptor);
+    default:
+      return 0;
+  }
+}
+
+Task<Status> ServerRequest::execute() {
+  NbdExport& target = *session_.export_handle;
+  const bool force_unit_access = (header_.flags & kCmdFlagFua) != 0;
+  if (header_.get_command() == Command::kFlush) return target.flush_writes();
+  if (header_.length == 0) return complete_immediately();
+  switch (header_.get_command()) {
+    case Command::kRead:
+      if (read_descriptor_) return target.prepare_file_read(header_.offset, header_.length);
+      return target.read_bytes(header_.offset, get_buffer());
+    case Command::kWrite:
+      return target.write_bytes(header_.offset, get_buffer(), force_unit_access);
+    case Command::kBlockStatus:
+      return query_allocation();
+    default:
+      return target.write_zeroes(header_.offset, header_.length, force_unit_access);
+  }
+}
+
+Task<Status> ServerRequest::query_allocation() {
+  const Result<std::vector<NbdExtent>> extents =
+      co_await session_.export_handle->get_allocation(header_.offset, header_.length);
+  if (!extents.ok()) co_return extents.status();
+  const size_t max_count = (header_.flags & kCmdFlagReqOne) != 0 ? 1 : kMaxDescriptorCount;
+  auto* const descriptors = reinterpret_cast<BlockDescriptor*>(get_buffer().data());
+  uint32_t remaining_length = header_.length;
+  for (const NbdExtent& extent : *extents) {
+    const uint32_t length = std::min<uint64_t>(extent.length, remaining_length);
+    const uint32_t state = extent.is_allocated ? 0 : kStateHole | kStateZero;
+    if (length == 0) continue;
+    if (descriptor_count_ == 0 || descriptors[descriptor_count_ - 1].state != state) {
+      if (descriptor_count_ == max_count) break;
+      descriptors[descriptor_count_++] = {.length = 0, .state = state};
+    }
+    descriptors[descriptor_count_ - 1].length = descriptors[descriptor_count_ - 1].length + length;
+    remaining_length -= length;
+  }
+  // "Allocated" is always a safe answer.
+  if (descriptor_count_ == 0) descriptors[descriptor_count_++] = {.length = header_.length, .state = 0};
+  co_return Status();
+}
+
+void ServerRequest::set_result(const Status& status) {
+  switch (status.code()) {
+    case ErrorCode::kOk:
+      break;
+    case ErrorCode::kResourceExhausted:
+      error_ = kErrorNoSpace;
+      break;
+    case ErrorCode::kPermissionDenied:
+      error_ = kErrorPermission;
+      break;
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kOutOfRange:
+      error_ = kErrorInvalid;
+      break;
+    default:
+      error_ = kErrorIo;
+  }
+}
+
+template <WireMessage... T>
+void ServerRequest::append_reply_header(OutputQueue& output, const T&... fields) {
+  static_assert((sizeof(T) + ...) <= sizeof(reply_header_));
+  uint8_t* end = reply_header_.data();
+  ((end = std::ranges::copy(view_bytes(fields), end).out), ...);
+  output.append_bytes(make_iovec({reply_header_.data(), end}));
+}
+
+// The only chunk of a structured reply: `fields`, followed by `data_length` bytes that the caller appends.
+template <WireMessage... T>
+void ServerRequest::append_chunk_header(OutputQueue& output, uint16_t type, size_t data_length, const T&... fields) {
+  const uint32_t length = (data_length + ... + sizeof(T));
+  append_reply_header(output, StructuredReplyHeader{.type = type, .cookie = header_.cookie, .length = length},
+                      fields...);
+}
+
+void ServerRequest::append_reply(OutputQueue& output) {
+  const bool is_read = header_.get_command() == Command::kRead;
+  if (!session_.uses_structured_replies || !(is_read || header_.get_command() == Command::kBlockStatus)) {
+    append_reply_header(output, SimpleReplyHeader{.error = error_, .cookie = header_.cookie});
+  } else if (error_ != 0) {
+    append_chunk_header(output, kReplyTypeError, 0, Uint32(error_), /* message length */ Uint16(0));
+  } else if (!is_read) {
+    const Bytes descriptors = get_buffer().first(descriptor_count_ * sizeof(BlockDescriptor));
+    append_chunk_header(output, kReplyTypeBlockStatus, descriptors.size(), Uint32(kAllocationContextId));
+    output.append_bytes(make_iovec(descriptors));
+  } else if (header_.length == 0) {
+    append_chunk_header(output, kReplyTypeNone, 0);
+  } else {
+    append_chunk_header(output, kReplyTypeOffsetData, header_.length, header_.offset);
+  }
+  if (!is_read || error_ != 0) return;
+  if (read_descriptor_) {
+    output.append_file(*read_descriptor_, header_.offset, header_.length);
+  } else {
+    output.append_bytes(make_iovec(get_buffer()));
+  }
+}
+
+}  // namespace ecvol::nbd

@@ -1,0 +1,48 @@
+// One request on the server: its validation, its execution on an export, and its reply.
+#pragma once
+
+#include "nbd/output_queue.h"
+#include "nbd/protocol.h"
+#include "nbd/server_handshake.h"
+
+namespace ecvol::nbd {
+
+class ServerRequest {
+ public:
+  ServerRequest(const RequestHeader& header, const Session& session, bool can_send_file);
+
+  // A rejected request needs no execution; its reply is an error.
+  bool is_rejected() const { return error_ != 0; }
+  bool modifies_export() const;
+  // The bytes that follow the header, which must be consumed even if the request is rejected.
+  uint32_t get_payload_length() const {
+    return header_.get_command() == Command::kWrite ? uint32_t{header_.length} : 0;
+  }
+  size_t get_buffer_size() const;
+  void allocate_buffer() { buffer_ = PayloadBuffer(get_buffer_size()); }
+  MutableBytes get_buffer() const { return buffer_.get_bytes(); }
+
+  Task<Status> execute();
+  void set_result(const Status& status);
+  // The request must live until the queue has sent the reply.
+  void append_reply(OutputQueue& output);
+
+ private:
+  uint32_t validate_header() const;
+  uint16_t get_allowed_flags() const;
+  Task<Status> query_allocation();
+  template <WireMessage... T>
+  void append_reply_header(OutputQueue& output, const T&... fields);
+  template <WireMessage... T>
+  void append_chunk_header(OutputQueue& output, uint16_t type, size_t data_length, const T&... fields);
+
+  const RequestHeader header_;
+  const Session& session_;
+  uint32_t error_;
+  std::optional<int> read_descriptor_;
+  PayloadBuffer buffer_;
+  size_t descriptor_count_ = 0;  // Of a block status reply, in buffer_.
+  std::array<uint8_t, sizeof(StructuredReplyHeader) + sizeof(Uint64)> reply_header_{};
+};
+
+}  // namespace ecvol::nbd

@@ -1,0 +1,71 @@
+// The server side of TLS, on GnuTLS.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/status.h"
+
+struct gnutls_session_int;
+
+namespace ecvol {
+
+// STARTTLS is offered if psk_file or certificate_file is set.
+struct NbdTlsOptions {
+  std::string psk_file;          // Lines of USER:HEX_KEY, as psktool writes and QEMU reads them.
+  std::string certificate_file;  // The server's X.509 certificate chain and key, in PEM format.
+  std::string key_file;
+  std::string ca_file;       // If set, an X.509 client must present a certificate that this authority signed.
+  bool is_required = false;  // Refuses every option before STARTTLS with NBD_REP_ERR_TLS_REQD.
+};
+
+namespace nbd {
+
+// Immutable and shared by all sessions.
+struct TlsCredentials;
+
+// Returns null if `options` enables no TLS.
+Result<std::shared_ptr<const TlsCredentials>> load_tls_credentials(const NbdTlsOptions& options);
+
+class CiphertextSource {
+ public:
+  virtual ~CiphertextSource() = default;
+  // Returns the number of bytes received, which is zero if none are available.
+  virtual size_t receive_ciphertext(MutableBytes buffer) = 0;
+};
+
+// Never blocks: it reads from a CiphertextSource, and leaves the sending of get_output() to the caller.
+class TlsSession {
+ public:
+  static Result<std::unique_ptr<TlsSession>> create(std::shared_ptr<const TlsCredentials> credentials,
+                                                    CiphertextSource& source);
+  ~TlsSession();
+
+  // Returns true when the handshake is complete, and false if it needs more input.
+  Result<bool> continue_handshake();
+  // The authenticated PSK user name, or the common name of the verified client certificate.
+  std::optional<std::string> get_identity() const;
+  // Returns the number of plaintext bytes, which may be zero, or nothing at the end of the stream and after an error.
+  std::optional<size_t> decrypt(MutableBytes buffer);
+  // Appends the records for a prefix of `buffers` to the output and returns its length, or nothing after an error.
+  std::optional<size_t> encrypt(std::span<const iovec> buffers);
+  void append_close_notification();
+  std::vector<uint8_t>& get_output() { return output_; }
+
+ private:
+  TlsSession(std::shared_ptr<const TlsCredentials> credentials, CiphertextSource& source);
+  Status initialize();
+
+  std::shared_ptr<const TlsCredentials> credentials_;
+  CiphertextSource& source_;
+  gnutls_session_int* session_ = nullptr;
+  std::vector<uint8_t> output_;
+};
+
+}  // namespace nbd
+}  // namespace ecvol
