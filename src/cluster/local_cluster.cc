@@ -114,7 +114,7 @@ std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) co
   };
   if (node.kind == NodeKind::kDisk) {
     append({get_program_path("ecvol-disk"), "--file", node.file_path, "--size", std::to_string(options_.disk_size)});
-    append({"--listen", node.listen_address, "--control-socket", node.socket_path, "--profile", options_.disk_profile});
+    append({"--listen", node.listen_address, "--control", node.socket_path, "--profile", options_.disk_profile});
     if (options_.has_volatile_cache) append({"--volatile-cache"});
     append(options_.disk_arguments);
     return command;
