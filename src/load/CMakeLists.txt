@@ -1,1 +1,1 @@
-ecvol_add_library(load ecvol_base)
+ecvol_add_library(load ecvol_nbd)

@@ -29,6 +29,7 @@ enum class InitialContent : uint8_t {
 
 struct LoadOptions {
   std::string address;                    // HOST:PORT of the NBD server.
+  std::string standby_address;            // Optional. Connection attempts alternate between the two addresses.
   std::vector<std::string> volume_names;  // Each volume gets one connection, on one thread.
   uint32_t thread_count = 1;
   std::vector<int> cpus;    // Thread i runs on cpus[i % cpus.size()]. Empty inherits the affinity mask.
