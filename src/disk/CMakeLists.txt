@@ -1,1 +1,1 @@
-ecvol_add_library(disk ecvol_nbd)
+ecvol_add_library(disk ecvol_block_device ecvol_nbd)

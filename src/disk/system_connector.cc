@@ -6,9 +6,11 @@ namespace ecvol {
 
 Task<Result<std::unique_ptr<DiskConnection>>> SystemDiskConnector::connect_disk(std::string address,
                                                                                 DiskConnectOptions options) {
+  if (address.starts_with('/')) co_return co_await block_device_connector_.connect_disk(address, options);
   constexpr std::string_view kNbdScheme = "nbd://";
   if (!address.starts_with(kNbdScheme)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "invalid disk '{}': expected nbd://HOST:PORT", address);
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "invalid disk '{}': expected nbd://HOST:PORT or the absolute path of a block device", address);
   }
   if (address.ends_with('/')) address.pop_back();
   const Result<HostPort> host_port =

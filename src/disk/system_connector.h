@@ -1,6 +1,7 @@
 // Connects to real disks.
 #pragma once
 
+#include "block_device/block_device_connector.h"
 #include "disk/disk.h"
 
 namespace ecvol {
@@ -10,6 +11,9 @@ namespace ecvol {
 class SystemDiskConnector final : public DiskConnector {
  public:
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
+
+ private:
+  BlockDeviceConnector block_device_connector_;
 };
 
 }  // namespace ecvol

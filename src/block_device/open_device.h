@@ -1,0 +1,50 @@
+// Descriptors of local block devices, and the reservation that an exclusive descriptor carries.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "base/notifier.h"
+#include "io/file_descriptor.h"
+
+namespace ecvol {
+
+// The same for every name of one device. Fails with kUnavailable if `path` does not exist, and with kInvalidArgument if
+// it is not a block device.
+Result<dev_t> get_device_number(const std::string& path);
+
+// An O_DIRECT descriptor that connections on any thread share. Each reservation starts a new generation, and only
+// requests of the current generation reach the device. Thread-safe.
+class OpenDevice {
+ public:
+  // Blocks. A writable device is opened with O_EXCL, and fails with kPermissionDenied while something else holds it.
+  static Result<std::shared_ptr<OpenDevice>> open_device(const std::string& path, dev_t device_number,
+                                                         bool is_writable);
+  OpenDevice(FileDescriptor descriptor, uint64_t size) : descriptor_(std::move(descriptor)), size_(size) {}
+
+  int get_descriptor() const { return descriptor_.get(); }
+  uint64_t get_size() const { return size_; }
+
+  // Returns the new generation, once no request of an older one is in the kernel.
+  Task<Result<uint64_t>> replace_reservation(uint64_t key, TimePoint deadline);
+  // Returns the current generation if `key` holds the reservation.
+  Result<uint64_t> join_reservation(uint64_t key);
+
+  // Returns false if `generation` was replaced. Otherwise the caller must call end_request().
+  bool begin_request(uint64_t generation);
+  void end_request(uint64_t generation);
+
+ private:
+  const FileDescriptor descriptor_;
+  const uint64_t size_;
+  std::mutex mutex_;  // Guards `key_`, and changes of `generation_`.
+  uint64_t key_ = 0;  // Zero until the older generations have drained, so that nothing joins before then.
+  std::atomic<uint64_t> generation_ = 0;
+  std::atomic<uint64_t> request_count_ = 0;
+  Notifier drain_notifier_;
+};
+
+}  // namespace ecvol
