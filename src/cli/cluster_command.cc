@@ -28,6 +28,7 @@ struct NodeVerb {
 
 constexpr NodeVerb kNodeVerbs[] = {
     {"kill", "Kill a node with SIGKILL", &LocalCluster::kill_node},
+    {"stop", "Stop a node cleanly with SIGTERM", &LocalCluster::stop_node},
     {"pause", "Pause a node with SIGSTOP", &LocalCluster::pause_node},
     {"resume", "Resume a paused node", &LocalCluster::resume_node},
     {"cut", "Drop the traffic between a node and the other nodes", &LocalCluster::cut_node},

@@ -138,18 +138,13 @@ Status LocalCluster::destroy_cluster() const {
   Status status;
   for (const ClusterNode& node : list_nodes()) status.Update(kill_node(node));
   ECVOL_RETURN_IF_ERROR(status);
-  std::vector<fs::path> paths;
   for (const ClusterNode& node : list_nodes()) {
     for (const char* extension : {".img", ".img.reservation", ".sock", ".log", ".pid", ".cut", ".lock"}) {
-      paths.push_back(get_node_path(node, extension));
+      ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
     }
   }
-  paths.push_back(directory_ / kConfigurationName);
+  ECVOL_RETURN_IF_ERROR(remove_file(directory_ / kConfigurationName));
   std::error_code error;
-  for (const fs::path& path : paths) {
-    fs::remove(path, error);
-    if (error) return make_error(ErrorCode::kUnavailable, "cannot remove '{}': {}", path.string(), error.message());
-  }
   fs::remove(directory_, error);  // Fails, as intended, if the directory holds other files.
   return {};
 }

@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "admin/client.h"
-#include "cluster/control_client.h"
 #include "cluster/process.h"
 #include "cluster/text_file.h"
+#include "disk_server/control_client.h"
 #include "io/file_descriptor.h"
 
 namespace ecvol {
@@ -21,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStopTimeout = 120s;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
@@ -152,7 +153,7 @@ Status LocalCluster::wait_until_ready(const ClusterNode& node) const {
     if (state == NodeState::kStopped) {
       return make_error(ErrorCode::kAborted, "{} ended while starting: {}", node.name, read_last_line(node.log_path));
     }
-    if (node.kind == NodeKind::kDisk) return exchange_line(node.socket_path, "status").status();
+    if (node.kind == NodeKind::kDisk) return send_controller_cuts(node);
     return AdminClient(node.socket_path, kStatusTimeout).get_status_json().status();
   });
 }
@@ -175,14 +176,15 @@ Status LocalCluster::kill_node(const ClusterNode& node) const {
   return make_error(ErrorCode::kDeadlineExceeded, "{} (process {}) did not end", node.name, process->get_id());
 }
 
-Status LocalCluster::stop_node(const ClusterNode& node, Duration timeout) const {
+Status LocalCluster::stop_node(const ClusterNode& node) const {
   const std::optional<Process> process = find_process(node);
   if (!process) return {};
   ECVOL_RETURN_IF_ERROR(process->send_signal(SIGTERM));
   ECVOL_RETURN_IF_ERROR(process->send_signal(SIGCONT));
-  if (process->wait_for_exit(timeout)) return {};
+  if (process->wait_for_exit(kStopTimeout)) return {};
   ECVOL_RETURN_IF_ERROR(kill_node(node));
-  return make_error(ErrorCode::kDeadlineExceeded, "{} was killed {} s after SIGTERM", node.name, to_seconds(timeout));
+  return make_error(ErrorCode::kDeadlineExceeded, "{} was killed {} s after SIGTERM", node.name,
+                    to_seconds(kStopTimeout));
 }
 
 Status LocalCluster::restart_node(const ClusterNode& node) const {
@@ -205,36 +207,53 @@ Status LocalCluster::pause_node(const ClusterNode& node) const {
 }
 
 Status LocalCluster::resume_node(const ClusterNode& node) const {
-  return set_paused(node, false);
+  ECVOL_RETURN_IF_ERROR(set_paused(node, false));
+  return node.kind == NodeKind::kDisk ? send_controller_cuts(node) : Status();
+}
+
+// A controller is cut off at the disks, which learn its process id now, or when they start or resume.
+Status LocalCluster::send_controller_cuts(const ClusterNode& disk) const {
+  std::vector<int> process_ids;
+  for (const ClusterNode& controller : controllers_) {
+    if (const NodeStatus status = get_node_status(controller); status.is_cut) process_ids.push_back(status.process_id);
+  }
+  return DiskControlClient(disk.socket_path).set_cut_processes(process_ids);
+}
+
+Status LocalCluster::set_cut(const ClusterNode& node, bool is_cut) const {
+  if (node.kind == NodeKind::kDisk && find_process(node)) {
+    ECVOL_RETURN_IF_ERROR(send_disk_command(node, is_cut ? "cut" : "heal").status());
+  }
+  const fs::path marker_path = get_node_path(node, ".cut");
+  ECVOL_RETURN_IF_ERROR(is_cut ? replace_text_file(marker_path, "") : remove_file(marker_path));
+  if (node.kind == NodeKind::kDisk) return {};
+  for (const ClusterNode& disk : disks_) {
+    if (get_node_status(disk).state == NodeState::kRunning) ECVOL_RETURN_IF_ERROR(send_controller_cuts(disk));
+  }
+  return {};
 }
 
 Status LocalCluster::cut_node(const ClusterNode& node) const {
-  if (!find_process(node)) return make_not_running_error(node);
-  ECVOL_RETURN_IF_ERROR(send_disk_command(node, "cut").status());
-  return replace_text_file(get_node_path(node, ".cut"), "");
+  return find_process(node) ? set_cut(node, true) : make_not_running_error(node);
 }
 
 Status LocalCluster::heal_node(const ClusterNode& node) const {
-  if (find_process(node)) ECVOL_RETURN_IF_ERROR(send_disk_command(node, "heal").status());
-  std::error_code error;
-  fs::remove(get_node_path(node, ".cut"), error);
-  return error ? make_system_error(ErrorCode::kUnavailable, error.value(), "cannot heal " + node.name) : Status();
+  return set_cut(node, false);
 }
 
 Status LocalCluster::erase_disk(const ClusterNode& disk) const {
   if (disk.kind != NodeKind::kDisk) return make_error(ErrorCode::kInvalidArgument, "{} is not a disk", disk.name);
   ECVOL_RETURN_IF_ERROR(kill_node(disk));
-  std::error_code error;
-  fs::remove(disk.file_path, error);
-  return error ? make_system_error(ErrorCode::kUnavailable, error.value(), disk.file_path.string()) : Status();
+  return remove_file(disk.file_path);
 }
 
 Result<std::string> LocalCluster::send_disk_command(const ClusterNode& disk, std::string_view command) const {
   if (disk.kind != NodeKind::kDisk) return make_error(ErrorCode::kInvalidArgument, "{} is not a disk", disk.name);
-  if (get_node_status(disk).state != NodeState::kRunning) return make_not_running_error(disk);
-  Result<std::string> reply = exchange_line(disk.socket_path, command);
-  if (!reply.ok() || !reply->starts_with("error")) return reply;
-  return make_error(ErrorCode::kInvalidArgument, "{}: {}", disk.name, *reply);
+  if (const NodeState state = get_node_status(disk).state; state != NodeState::kRunning) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is {}", disk.name,
+                      state == NodeState::kPaused ? "paused" : "not running");
+  }
+  return DiskControlClient(disk.socket_path).send_command(command);
 }
 
 Status LocalCluster::start_cluster() const {

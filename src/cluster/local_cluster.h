@@ -84,8 +84,8 @@ class LocalCluster {
   Status start_node(const ClusterNode& node) const;
   // SIGKILL, which is a power cut for a disk with a volatile cache. Returns once the process has ended.
   Status kill_node(const ClusterNode& node) const;
-  // SIGTERM, which drains a controller. After `timeout` the node is killed and the result is an error.
-  Status stop_node(const ClusterNode& node, Duration timeout = 60s) const;
+  // SIGTERM, which drains a controller. After two minutes the node is killed and the result is an error.
+  Status stop_node(const ClusterNode& node) const;
   // kill_node(), then start_node(). The new process is neither paused nor cut.
   Status restart_node(const ClusterNode& node) const;
   Status pause_node(const ClusterNode& node) const;
@@ -123,6 +123,8 @@ class LocalCluster {
   Status launch_node(const ClusterNode& node) const;
   Status wait_until_ready(const ClusterNode& node) const;
   Status start_nodes(const std::vector<ClusterNode>& nodes) const;
+  Status set_cut(const ClusterNode& node, bool is_cut) const;
+  Status send_controller_cuts(const ClusterNode& disk) const;
   Status set_paused(const ClusterNode& node, bool is_paused) const;
 
   std::filesystem::path directory_;

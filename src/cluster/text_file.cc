@@ -21,4 +21,9 @@ Status replace_text_file(const std::filesystem::path& path, const std::string& t
   return make_error(ErrorCode::kUnavailable, "cannot write '{}': {}", path.string(), std::strerror(errno));
 }
 
+Status remove_file(const std::filesystem::path& path) {
+  if (std::remove(path.c_str()) == 0 || errno == ENOENT) return {};
+  return make_error(ErrorCode::kUnavailable, "cannot remove '{}': {}", path.string(), std::strerror(errno));
+}
+
 }  // namespace ecvol

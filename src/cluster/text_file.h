@@ -12,5 +12,7 @@ namespace ecvol {
 std::string read_text_file(const std::filesystem::path& path);
 // A concurrent reader sees the old or the new content.
 Status replace_text_file(const std::filesystem::path& path, const std::string& text);
+// Succeeds if the file does not exist.
+Status remove_file(const std::filesystem::path& path);
 
 }  // namespace ecvol

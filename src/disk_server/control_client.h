@@ -1,8 +1,11 @@
 // A blocking client of the control socket of ecvol-disk. Faults last until they are removed or the process ends.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/executor.h"
 #include "base/status.h"
@@ -20,6 +23,10 @@ class DiskControlClient {
 
   // "cut" and "heal". While the disk is cut off, its connections stay open and nothing is received or sent.
   Status set_cut(bool is_cut) const { return send_command(is_cut ? "cut" : "heal").status(); }
+  // "cut-processes [PID...]": cuts off exactly the listed local clients, and no others.
+  Status set_cut_processes(const std::vector<int>& process_ids) const {
+    return send_command(fmt::format("cut-processes {}", fmt::join(process_ids, " "))).status();
+  }
   // "latency DURATION": delays every completion.
   Status set_extra_latency(Duration latency) const {
     return send_command(fmt::format("latency {}us", latency / 1us)).status();

@@ -1,12 +1,14 @@
 #include "disk_server/control_server.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <poll.h>
 
 #include "base/units.h"
 #include "disk_server/control_client.h"
+#include "disk_server/peer_process.h"
 
 namespace ecvol {
 namespace {
@@ -62,6 +64,8 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
   if (is_command("status", 0)) return format_status();
   if (is_command("cut", 0) || is_command("heal", 0)) {
     set_cut(words[0] == "cut");
+  } else if (!words.empty() && words[0] == "cut-processes") {
+    ECVOL_RETURN_IF_ERROR(set_cut_processes(std::span(words).subspan(1)));
   } else if (is_command("latency", 1)) {
     ECVOL_RETURN_IF_ERROR(set_latency(words[1]));
   } else if (is_command("media-error", 2)) {
@@ -72,11 +76,12 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     device_.faults.extra_latency.store(0ns);
     device_.faults.is_full.store(false);
     device_.faults.media_errors.remove_range(0, device_.file->get_size());
+    cut_process_ids_.clear();
     set_cut(false);
   } else {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid command '{}': expected status, cut, heal, latency DURATION, media-error OFFSET LENGTH, "
-                      "no-space on|off or clear",
+                      "no-space on|off, cut-processes [PID...] or clear",
                       absl::CHexEscape(absl::StrJoin(words, " ")));
   }
   return "";
@@ -84,7 +89,21 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
 
 void DiskControlServer::set_cut(bool is_cut) {
   is_cut_ = is_cut;
-  nbd_server_.set_traffic_suspended(is_cut);
+  nbd_server_.set_traffic_suspended(is_cut, [process_ids = cut_process_ids_](const auto& local, const auto& peer) {
+    return is_peer_in_processes(local, peer, process_ids);
+  });
+}
+
+Status DiskControlServer::set_cut_processes(std::span<const std::string> words) {
+  std::vector<int> process_ids;
+  for (const std::string& word : words) {
+    if (!absl::SimpleAtoi(word, &process_ids.emplace_back())) {
+      return make_error(ErrorCode::kInvalidArgument, "invalid process id '{}'", absl::CHexEscape(word));
+    }
+  }
+  cut_process_ids_ = std::move(process_ids);
+  set_cut(is_cut_);
+  return {};
 }
 
 Status DiskControlServer::set_latency(const std::string& text) {

@@ -22,6 +22,7 @@ class DiskControlServer {
   void serve_connections();
   Result<std::string> execute_command(const std::vector<std::string>& words);
   void set_cut(bool is_cut);
+  Status set_cut_processes(std::span<const std::string> words);
   Status set_latency(const std::string& text);
   Status add_media_error(const std::string& offset_text, const std::string& length_text);
   std::string format_status() const;
@@ -30,6 +31,7 @@ class DiskControlServer {
   DiskDevice& device_;
   NbdServer& nbd_server_;
   bool is_cut_ = false;
+  std::vector<int> cut_process_ids_;
   std::thread thread_;
 };
 

@@ -14,10 +14,18 @@ namespace {
 
 enum class StopMode : uint8_t { kNone, kDrain, kClose };
 
+SocketAddress query_address(int socket, decltype(getsockname)* query) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  query(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+  return address;
+}
+
 // The part of a connection that other threads can reach. It moves from the handshake loop to the export's loop.
 struct Connection : std::enable_shared_from_this<Connection> {
-  Connection(FileDescriptor socket, const std::atomic<bool>& is_suspended)
-      : channel(std::move(socket), &is_suspended) {}
+  explicit Connection(FileDescriptor socket)
+      : local_address(query_address(socket.get(), getsockname)),
+        peer_address(query_address(socket.get(), getpeername)),
+        channel(std::move(socket), &is_suspended) {}
 
   // Thread-safe. Makes the connection act on stop_mode and on changes of the server's state. It does nothing while the
   // connection is between two loops, because it checks both when it arrives.
@@ -43,6 +51,9 @@ struct Connection : std::enable_shared_from_this<Connection> {
     }
   }
 
+  const SocketAddress local_address;
+  const SocketAddress peer_address;
+  std::atomic<bool> is_suspended = false;
   std::atomic<EventLoop*> loop = nullptr;
   std::atomic<StopMode> stop_mode = StopMode::kNone;
   // Used on `loop` only.
@@ -53,9 +64,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
   bool is_read_only = false;
 };
 
-NbdClientInfo describe_peer(int socket) {
-  SocketAddress address{.length = sizeof(sockaddr_storage)};
-  getpeername(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+NbdClientInfo describe_peer(const SocketAddress& address) {
   return {.peer_address = address.storage.ss_family == AF_UNIX ? "unix socket" : format_address(address),
           .is_loopback = is_loopback(address)};
 }
@@ -130,17 +139,27 @@ class NbdServer::Implementation {
     co_await switch_to(origin);
   }
 
-  void set_traffic_suspended(bool is_suspended) {
-    is_suspended_.store(is_suspended);
+  void set_traffic_suspended(bool is_suspended, NbdPeerFilter peer_filter) {
     const std::lock_guard lock(mutex_);
-    for (const auto& [serial, connection] : connections_) connection->post_notification();
+    is_suspended_ = is_suspended;
+    peer_filter_ = std::move(peer_filter);
+    for (const auto& [serial, connection] : connections_) {
+      update_suspension(*connection);
+      connection->post_notification();
+    }
   }
 
  private:
+  // Requires the mutex.
+  void update_suspension(Connection& connection) const {
+    connection.is_suspended =
+        is_suspended_ || (peer_filter_ && peer_filter_(connection.local_address, connection.peer_address));
+  }
+
   DetachedTask serve_socket(FileDescriptor socket) {
     configure_stream_socket(socket.get());
-    const NbdClientInfo client = describe_peer(socket.get());
-    const auto connection = std::make_shared<Connection>(std::move(socket), is_suspended_);
+    const auto connection = std::make_shared<Connection>(std::move(socket));
+    const NbdClientInfo client = describe_peer(connection->peer_address);
     const uint64_t serial = next_serial_++;
     if (!register_connection(serial, connection)) {
       spdlog::debug("refusing the NBD connection of {}: max_connection_count={} is reached", client.peer_address,
@@ -170,6 +189,7 @@ class NbdServer::Implementation {
       oldest->second->stop_mode.store(StopMode::kClose);
       oldest->second->post_notification();
     }
+    update_suspension(*connection);
     connection->loop.store(&handshake_loop_);
     connections_.emplace(serial, connection);
     return true;
@@ -226,7 +246,6 @@ class NbdServer::Implementation {
   const NbdServerOptions options_;
   const std::shared_ptr<const nbd::TlsCredentials> tls_credentials_;
   nbd::MemoryBudget memory_budget_;
-  std::atomic<bool> is_suspended_ = false;
 
   // Used on the handshake loop only.
   std::list<Acceptor> acceptors_;
@@ -234,6 +253,8 @@ class NbdServer::Implementation {
   uint64_t next_serial_ = 0;
 
   mutable std::mutex mutex_;
+  bool is_suspended_ = false;
+  NbdPeerFilter peer_filter_;
   absl::btree_map<uint64_t, std::shared_ptr<Connection>> connections_;
   Notifier connection_ended_;
 };
@@ -276,8 +297,8 @@ Task<> NbdServer::drain(Duration timeout) {
   return implementation_->drain(timeout);
 }
 
-void NbdServer::set_traffic_suspended(bool is_suspended) {
-  implementation_->set_traffic_suspended(is_suspended);
+void NbdServer::set_traffic_suspended(bool is_suspended, NbdPeerFilter peer_filter) {
+  implementation_->set_traffic_suspended(is_suspended, std::move(peer_filter));
 }
 
 }  // namespace ecvol

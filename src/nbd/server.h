@@ -1,6 +1,7 @@
 // An NBD server: fixed newstyle negotiation, STARTTLS, simple and structured replies, and base:allocation.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,6 +31,8 @@ struct NbdServerOptions {
   uint64_t max_total_bytes = kGiB;
 };
 
+using NbdPeerFilter = std::function<bool(const SocketAddress& local, const SocketAddress& peer)>;
+
 struct NbdConnectionInfo {
   std::string export_name;
   NbdClientInfo client;
@@ -57,7 +60,8 @@ class NbdServer {
   // remaining connections without replies. Returns when every export handle is released.
   Task<> drain(Duration timeout = 5s);
   // Fault injection: while suspended, connections stay open but nothing is received or sent, as in a network partition.
-  void set_traffic_suspended(bool is_suspended);
+  // A `peer_filter` also suspends the current and later connections that it selects.
+  void set_traffic_suspended(bool is_suspended, NbdPeerFilter peer_filter = nullptr);
 
  private:
   class Implementation;

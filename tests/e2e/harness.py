@@ -94,3 +94,34 @@ class Cluster:
         """Returns the volume's URI."""
         self.run_admin("volume", "create", name, "--size", size)
         return f"{self.uri}/{name}"
+
+    def start_slow_rebuild(self, index: int, disk_uri: str) -> int:
+        """Replaces a member at a rate that keeps it rebuilding for minutes. Returns its first checkpoint above zero."""
+        self.run_admin("rebuild", "tune", "--max-rate", "512KiB")
+        self.run_admin("disk", "replace", index, disk_uri)
+        return wait_until(lambda: self.get_status()["members"][index]["rebuild"]["checkpoint_bytes"], "a checkpoint")
+
+    def finish_rebuild(self) -> None:
+        self.run_admin("rebuild", "tune", "--max-rate", 0)
+        self.run_admin("rebuild", "wait", "--timeout", 240)
+
+    def empty_cache(self) -> None:
+        """Restarts the controller after its destage, so that later reads come from the disks."""
+        wait_until(lambda: self.get_status()["destage_backlog_bytes"] == 0, "an empty destage backlog")
+        self.run_verb("restart", "controller")
+        self.run_verb("up")
+
+    def check_parity(self) -> None:
+        """Stops the controllers cleanly and runs `ecvol check`."""
+        addresses = [member["address"] for member in self.get_status()["members"]]
+        for controller in reversed(self.controllers):
+            self.run_verb("stop", controller["name"])
+        run_ecvol("check", *addresses)
+
+
+def write_pattern(uri: str, value: int, size: int = 8 * MIB) -> None:
+    run_program("qemu-io", "-f", "raw", "-c", f"write -P {value} 0 {size}", uri)
+
+
+def verify_pattern(uri: str, value: int, size: int = 8 * MIB) -> None:
+    run_program("qemu-io", "-f", "raw", "-c", f"read -P {value} 0 {size}", uri)
