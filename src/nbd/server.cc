@@ -81,8 +81,16 @@ class NbdServer::Implementation {
       : handshake_loop_(handshake_loop),
         provider_(provider),
         options_(std::move(options)),
+        memory_budget_(options_.max_total_bytes, options_.max_bytes_per_export),
         tls_credentials_(std::move(tls_credentials)),
-        memory_budget_(options_.max_total_bytes, options_.max_bytes_per_export) {}
+        is_tls_required_(options_.tls.is_required) {}
+
+  void set_tls_credentials(std::shared_ptr<const nbd::TlsCredentials> credentials, bool is_required) {
+    handshake_loop_.post([this, credentials = std::move(credentials), is_required] {
+      tls_credentials_ = credentials;
+      is_tls_required_ = is_required;
+    });
+  }
 
   void add_listener(Listener listener) {
     handshake_loop_.post([this, listener = std::move(listener)]() mutable {
@@ -201,7 +209,7 @@ class NbdServer::Implementation {
       session = co_await nbd::negotiate_session(connection.channel, std::move(client),
                                                 {.provider = &provider_,
                                                  .tls_credentials = tls_credentials_,
-                                                 .is_tls_required = options_.tls.is_required,
+                                                 .is_tls_required = is_tls_required_,
                                                  .deadline = get_time() + options_.handshake_timeout});
     } else {
       session = status;
@@ -244,10 +252,11 @@ class NbdServer::Implementation {
   EventLoop& handshake_loop_;
   NbdExportProvider& provider_;
   const NbdServerOptions options_;
-  const std::shared_ptr<const nbd::TlsCredentials> tls_credentials_;
   nbd::MemoryBudget memory_budget_;
 
   // Used on the handshake loop only.
+  std::shared_ptr<const nbd::TlsCredentials> tls_credentials_;
+  bool is_tls_required_;
   std::list<Acceptor> acceptors_;
   bool is_draining_ = false;
   uint64_t next_serial_ = 0;
@@ -271,6 +280,12 @@ Result<std::unique_ptr<NbdServer>> NbdServer::create(EventLoop& handshake_loop, 
   if (!credentials.ok()) return credentials.status();
   return std::unique_ptr<NbdServer>(
       new NbdServer(std::make_unique<Implementation>(handshake_loop, provider, std::move(options), *credentials)));
+}
+
+Status NbdServer::set_tls_options(const NbdTlsOptions& options) {
+  Result<std::shared_ptr<const nbd::TlsCredentials>> credentials = nbd::load_tls_credentials(options);
+  if (credentials.ok()) implementation_->set_tls_credentials(*credentials, options.is_required);
+  return credentials.status();
 }
 
 void NbdServer::add_listener(Listener listener) {

@@ -47,6 +47,9 @@ class NbdServer {
                                                    NbdServerOptions options = {});
   ~NbdServer();
 
+  // Reads the files again, for connections that are accepted later. An error changes nothing.
+  Status set_tls_options(const NbdTlsOptions& options);
+
   void add_listener(Listener listener);
   // Serves a connected, non-blocking socket.
   void add_connection(FileDescriptor socket);
