@@ -1,5 +1,7 @@
 #include "admin/json.h"
 
+#include <absl/strings/ascii.h>
+
 #include <cmath>
 
 namespace ecvol {
@@ -18,6 +20,14 @@ namespace ecvol {
 
 std::string format_json(const Json& document, int indent) {
   return document.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
+std::string escape_control_characters(std::string_view text) {
+  std::string escaped;
+  for (const char character : text) {
+    escaped += absl::ascii_iscntrl(character) ? fmt::format("\\x{:02x}", character) : std::string(1, character);
+  }
+  return escaped;
 }
 
 Json encode_error(const Status& error) {

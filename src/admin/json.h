@@ -16,6 +16,9 @@ using Json = nlohmann::json;
 // Invalid UTF-8 is replaced. A negative `indent` gives one line.
 std::string format_json(const Json& document, int indent = -1);
 
+// For text that is written to a log or a terminal: a newline becomes "\x0a".
+std::string escape_control_characters(std::string_view text);
+
 // {"error": {"code": "NOT_FOUND", "message": "..."}}
 Json encode_error(const Status& error);
 Status decode_error(const Json& document);

@@ -20,12 +20,13 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Resul
 
 void CommandContext::print_result(const Json& document, const std::string& text) const {
   if (is_json || !text.empty()) fmt::print("{}\n", is_json ? format_json(document, 2) : text);
-  std::fflush(stdout);
+  // SIGPIPE is ignored, so a command that prints repeatedly has to notice a closed pipe here.
+  if (std::fflush(stdout) != 0) std::_Exit(kExitError);
 }
 
 void CommandContext::print_error(const Status& error) const {
   print_result(encode_error(error), "");
-  fmt::print(stderr, "ecvol: {}\n", get_message(error));
+  fmt::print(stderr, "ecvol: {}\n", escape_control_characters(get_message(error)));
 }
 
 CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& summary) {
@@ -38,7 +39,12 @@ CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDe
   command.footer("Example:\n  " + description.example);
   add_common_options(command, context);
   command.callback([&context, run_action = std::move(action)] {
-    const Status status = run_action();
+    Status status;
+    try {
+      status = run_action();
+    } catch (const Json::exception& exception) {
+      status = make_error(ErrorCode::kInternal, "unexpected JSON document: {}", exception.what());
+    }
     if (status.ok()) return;
     context.print_error(status);
     if (context.exit_code == kExitSuccess) context.exit_code = kExitError;
@@ -53,9 +59,24 @@ CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const Com
   return command;
 }
 
+CLI::App& add_request_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
+                              const std::string& operation, std::shared_ptr<Json> arguments,
+                              std::function<std::string(const Json&)> format_response) {
+  return add_admin_command(parent, context, description, [=, &context]() -> Status {
+    const Result<Json> response = context.make_client().send_request(operation, *arguments);
+    ECVOL_RETURN_IF_ERROR(response.status());
+    context.print_result(*response, format_response(*response));
+    return {};
+  });
+}
+
+std::shared_ptr<Json> make_arguments() {
+  return std::make_shared<Json>(Json::object());
+}
+
 void add_common_options(CLI::App& command, CommandContext& context) {
   command.add_flag_callback("--json", [&context] { context.is_json = true; }, "Print the result as JSON");
-  const auto store_timeout = [&context](Duration timeout) { context.timeout = timeout; };
+  const auto store_timeout = [&context](Duration timeout) { context.timeout = std::max<Duration>(timeout, 1ms); };
   add_duration_option(command, "--timeout", store_timeout,
                       "Fail after this time (default: 30s for a request, unlimited for a long operation)");
 }

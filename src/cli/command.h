@@ -48,6 +48,18 @@ CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDe
 // Also adds --socket.
 CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
                             CommandAction action);
+// Adds a command that sends one admin request. Its options fill `arguments`.
+CLI::App& add_request_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
+                              const std::string& operation, std::shared_ptr<Json> arguments,
+                              std::function<std::string(const Json&)> format_response);
+std::shared_ptr<Json> make_arguments();
+
+// Adds an option or a positional argument that sets (*arguments)[key].
+template <typename T>
+CLI::Option* add_request_option(CLI::App& command, const std::string& name, std::shared_ptr<Json> arguments,
+                                const std::string& key, const std::string& description) {
+  return command.add_option_function<T>(name, [=](const T& value) { (*arguments)[key] = value; }, description);
+}
 
 void add_common_options(CLI::App& command, CommandContext& context);
 CLI::Option* add_socket_option(CLI::App& command, CommandContext& context);

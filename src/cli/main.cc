@@ -1,6 +1,13 @@
 // ecvol: the operator's command line.
 #include "cli/cluster_command.h"
 #include "cli/command.h"
+#include "cli/completion_command.h"
+#include "cli/disk_command.h"
+#include "cli/fleet_command.h"
+#include "cli/offline_command.h"
+#include "cli/rebuild_command.h"
+#include "cli/status_command.h"
+#include "cli/volume_command.h"
 
 int main(int argument_count, char** arguments) {
   using namespace ecvol;
@@ -12,10 +19,24 @@ int main(int argument_count, char** arguments) {
   add_socket_option(app, context)->envname("ECVOL_SOCKET");
 
   // Each cli/<topic>_command.h declares one `void add_<topic>_commands(CLI::App&, CommandContext&)`.
+  add_status_commands(app, context);
+  add_volume_commands(app, context);
+  add_disk_commands(app, context);
+  add_rebuild_commands(app, context);
+#ifdef ECVOL_HAS_ENGINE
+  add_offline_commands(app, context);
+#endif
+  add_fleet_commands(app, context);
   add_cluster_commands(app, context);
+  add_completion_commands(app, context);
 
   try {
     app.parse(argument_count, arguments);
+  } catch (const CLI::RequiredError& error) {
+    // A misspelled command or option is the cause, where CLI11 would only report what is missing.
+    const std::vector<std::string> unknown_words = app.remaining(/*recurse=*/true);
+    unknown_words.empty() ? app.exit(error) : app.exit(CLI::ExtrasError(unknown_words));
+    return kExitUsage;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
   }

@@ -97,12 +97,12 @@ class Cluster:
 
     def start_slow_rebuild(self, index: int, disk_uri: str) -> int:
         """Replaces a member at a rate that keeps it rebuilding for minutes. Returns its first checkpoint above zero."""
-        self.run_admin("rebuild", "tune", "--max-rate", "512KiB")
+        self.run_admin("rebuild", "set", "--cap", "512KiB")
         self.run_admin("disk", "replace", index, disk_uri)
         return wait_until(lambda: self.get_status()["members"][index]["rebuild"]["checkpoint_bytes"], "a checkpoint")
 
     def finish_rebuild(self) -> None:
-        self.run_admin("rebuild", "tune", "--max-rate", 0)
+        self.run_admin("rebuild", "set", "--cap", 0)
         self.run_admin("rebuild", "wait", "--timeout", 240)
 
     def empty_cache(self) -> None:

@@ -1,0 +1,123 @@
+#include "cli/fleet_command.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include <atomic>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "admin/health.h"
+#include "base/units.h"
+#include "cli/text.h"
+
+namespace ecvol {
+namespace {
+
+constexpr Duration kDefaultFleetTimeout = 5s;
+constexpr size_t kMaxConcurrentRequestCount = 256;
+
+struct FleetOptions {
+  std::vector<std::string> endpoints;
+  std::string list_path;
+};
+
+Status read_endpoints(const std::string& path, std::vector<std::string>& endpoints) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    const absl::string_view endpoint = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
+    if (!endpoint.empty() && endpoint.front() != '#') endpoints.emplace_back(endpoint);
+  }
+  if (!file.eof()) return make_error(ErrorCode::kNotFound, "cannot read '{}': {}", path, std::strerror(errno));
+  return {};
+}
+
+std::vector<Result<SetStatus>> query_controllers(const std::vector<std::string>& endpoints, Duration timeout) {
+  std::vector<Result<SetStatus>> statuses(endpoints.size());
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> workers;
+  while (workers.size() < std::min(endpoints.size(), kMaxConcurrentRequestCount)) {
+    workers.emplace_back([&] {
+      for (size_t index = next_index++; index < endpoints.size(); index = next_index++) {
+        statuses[index] = AdminClient(endpoints[index], timeout).get_status();
+      }
+    });
+  }
+  workers.clear();
+  return statuses;
+}
+
+std::vector<std::string> format_row(const std::string& endpoint, const SetStatus& status) {
+  const HealthReport health = assess_health(status);
+  std::string detail = health.code == "OK" ? "" : health.summary;
+  for (const MemberStatus& member : status.members) {
+    if (!member.rebuild || !is_serving(status)) continue;
+    detail += fmt::format("{}member {} at {}, {} remaining", detail.empty() ? "" : "; ", member.index,
+                          format_percentage(member.rebuild->cursor_bytes, member.rebuild->total_bytes),
+                          format_duration(std::chrono::seconds(member.rebuild->eta_seconds)));
+  }
+  const auto if_serving = [&](const std::string& cell) { return is_serving(status) ? cell : "-"; };
+  return {endpoint,
+          status.set_uuid.empty() ? "-" : status.set_uuid.substr(0, 8),
+          get_name(status.state),
+          if_serving(fmt::format("{} of {}", status.tolerated_failure_count, status.parity_count)),
+          if_serving(std::to_string(status.volume_count)),
+          if_serving(format_size(status.free_bytes)),
+          detail};
+}
+
+// A standby is in order if the active controller of its set is listed too.
+bool is_fleet_healthy(const std::vector<Result<SetStatus>>& statuses) {
+  std::set<std::string> healthy_set_uuids;
+  for (const Result<SetStatus>& status : statuses) {
+    if (status.ok() && status->state == SetState::kHealthy) healthy_set_uuids.insert(status->set_uuid);
+  }
+  return std::ranges::all_of(
+      statuses, [&](const auto& status) { return status.ok() && healthy_set_uuids.contains(status->set_uuid); });
+}
+
+Status run_fleet_status(CommandContext& context, FleetOptions options) {
+  if (!options.list_path.empty()) ECVOL_RETURN_IF_ERROR(read_endpoints(options.list_path, options.endpoints));
+  if (options.endpoints.empty()) {
+    context.exit_code = kExitUsage;
+    return make_error(ErrorCode::kInvalidArgument, "no ENDPOINT is given, directly or through --file");
+  }
+  const auto statuses = query_controllers(options.endpoints, context.timeout.value_or(kDefaultFleetTimeout));
+  Json document = Json::array();
+  TableRows rows = {{"CONTROLLER", "SET", "STATE", "TOLERATES", "VOLUMES", "FREE", "DETAIL"}};
+  std::map<std::string, size_t> state_counts;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const std::string& endpoint = options.endpoints[index];
+    const Result<SetStatus>& status = statuses[index];
+    Json entry = status.ok() ? encode_status(*status) : encode_error(status.status());
+    entry["endpoint"] = endpoint;
+    entry.emplace("state", "unknown");
+    ++state_counts[entry["state"]];
+    document.push_back(std::move(entry));
+    rows.push_back(
+        status.ok() ? format_row(endpoint, *status)
+                    : std::vector<std::string>{endpoint, "-", "unknown", "-", "-", "-", get_message(status.status())});
+  }
+  std::string summary = format_count(statuses.size(), "controller");
+  for (const auto& [state, count] : state_counts) summary += fmt::format(", {} {}", count, state);
+  context.print_result(document, format_table(rows) + "\n\n" + summary);
+  if (!is_fleet_healthy(statuses)) context.exit_code = kExitError;
+  return {};
+}
+
+}  // namespace
+
+void add_fleet_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = add_command_group(app, "fleet", "Show many sets at once");
+  const auto options = std::make_shared<FleetOptions>();
+  CLI::App& command = add_command(group, context,
+                                  {"status", "Query controllers concurrently; exit with 0 only if every set is healthy",
+                                   "ecvol fleet status /run/ecvol/*.sock http://storage-2:9809"},
+                                  [&context, options] { return run_fleet_status(context, *options); });
+  command.add_option("ENDPOINT", options->endpoints, "An admin socket's path, or the URL of a monitoring listener");
+  command.add_option("--file", options->list_path, "A file with one endpoint on each line")->type_name("PATH");
+  command.get_option("--timeout")->description("Report a controller as unknown after this time (default: 5s)");
+}
+
+}  // namespace ecvol

@@ -1,0 +1,199 @@
+#include "cli/offline_command.h"
+
+#include <absl/strings/str_join.h>
+#include <unistd.h>
+
+#include "admin/disk_arguments.h"
+#include "admin/health.h"
+#include "base/units.h"
+#include "cli/text.h"
+#include "controller/offline.h"
+#include "disk/system_connector.h"
+#include "io/event_loop.h"
+
+namespace ecvol {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+struct OfflineOptions {
+  std::vector<std::string> addresses;
+  FormatOptions format;
+};
+
+// Prints to standard error: one line that is redrawn on a terminal, and otherwise a line every 5 s.
+class ProgressPrinter {
+ public:
+  ~ProgressPrinter() {
+    if (is_terminal_ && has_printed_) fmt::print(stderr, "\r\x1b[K");
+  }
+
+  void print_progress(uint64_t completed_bytes, uint64_t total_bytes) {
+    const TimePoint now = Clock::now();
+    if (now < next_print_time_ || completed_bytes == 0) return;
+    next_print_time_ = now + (is_terminal_ ? 200ms : 5s);
+    has_printed_ = true;
+    const double rate = static_cast<double>(completed_bytes) / to_seconds(now - start_time_);
+    const auto remaining_bytes = static_cast<double>(total_bytes - std::min(completed_bytes, total_bytes));
+    fmt::print(stderr, "{}{} of {}, {}, {} remaining{}", is_terminal_ ? "\r" : "",
+               format_progress(completed_bytes, total_bytes), format_size(total_bytes),
+               format_rate(static_cast<uint64_t>(rate)),
+               format_duration(std::chrono::seconds(static_cast<int64_t>(remaining_bytes / rate))),
+               is_terminal_ ? "\x1b[K" : "\n");
+  }
+
+ private:
+  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  const TimePoint start_time_ = Clock::now();
+  TimePoint next_print_time_ = start_time_ + 500ms;
+  bool has_printed_ = false;
+};
+
+// Awaits start_operation(connector, addresses, progress_handler) on an event loop. A timeout ends the process, because
+// the operations cannot be cancelled.
+template <typename Report, typename StartOperation>
+Result<Report> run_disk_operation(const CommandContext& context, std::vector<std::string> addresses,
+                                  StartOperation start_operation) {
+  for (std::string& address : addresses) address = resolve_disk_address(address);
+  SystemDiskConnector connector;
+  ProgressPrinter printer;
+  const Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start();
+  ECVOL_RETURN_IF_ERROR(thread.status());
+  const Duration timeout = context.timeout.value_or(kUnlimitedTimeout);
+  const TimePoint deadline = Clock::now() + timeout;
+  const auto run_task = [&](auto task) {
+    auto future = start_with_future((*thread)->get_loop(), std::move(task));
+    if (future.wait_until(deadline) == std::future_status::ready) return future.get();
+    context.print_error(make_error(ErrorCode::kDeadlineExceeded, "timeout after {} s", to_seconds(timeout)));
+    std::_Exit(kExitError);
+  };
+  run_task(wait_for_disks(connector, addresses));
+  return run_task(start_operation(connector, addresses, std::bind_front(&ProgressPrinter::print_progress, &printer)));
+}
+
+Status run_format(const CommandContext& context, const OfflineOptions& options) {
+  const Result<FormatReport> report = run_disk_operation<FormatReport>(
+      context, options.addresses, [&](DiskConnector& connector, const auto& addresses, ProgressHandler handler) {
+        return format_set(connector, addresses, options.format, std::move(handler));
+      });
+  ECVOL_RETURN_IF_ERROR(report.status());
+  context.print_result(
+      {{"set_uuid", report->set_uuid},
+       {"data_count", options.format.data_count},
+       {"parity_count", options.format.parity_count},
+       {"capacity_bytes", report->capacity_bytes}},
+      fmt::format("Created set {} ({}+{}) with {} for volumes.", report->set_uuid, options.format.data_count,
+                  options.format.parity_count, format_size(report->capacity_bytes)));
+  return {};
+}
+
+Status run_check(CommandContext& context, const OfflineOptions& options) {
+  const Result<CheckReport> report = run_disk_operation<CheckReport>(context, options.addresses, check_set);
+  ECVOL_RETURN_IF_ERROR(report.status());
+  std::string text = fmt::format("Checked {}: ", format_count(report->checked_row_count, "row"));
+  if (report->mismatched_row_count == 0) {
+    text += "every parity matches its data.";
+  } else {
+    text += fmt::format("{} mismatched. First rows: {}. Start ecvold and run `ecvol scrub start --wait`.",
+                        report->mismatched_row_count, absl::StrJoin(report->first_mismatched_rows, ", "));
+    context.exit_code = kExitError;
+  }
+  context.print_result({{"checked_row_count", report->checked_row_count},
+                        {"mismatched_row_count", report->mismatched_row_count},
+                        {"first_mismatched_rows", report->first_mismatched_rows}},
+                       text);
+  return {};
+}
+
+Json encode_description(const DiskDescription& disk) {
+  return {{"format_version", disk.format_version},
+          {"disk_uuid", disk.disk_uuid},
+          {"member_index", disk.member_index ? Json(*disk.member_index) : Json()},
+          {"promised_term", disk.promised_term},
+          {"checkpoint_sequence", disk.checkpoint_sequence},
+          {"is_stopped_cleanly", disk.is_stopped_cleanly},
+          {"strip_size", disk.strip_size},
+          {"journal_offset", disk.journal_offset},
+          {"journal_size", disk.journal_size},
+          {"stripe_area_offset", disk.stripe_area_offset},
+          {"stripe_area_size", disk.stripe_area_size},
+          {"set", disk.set}};
+}
+
+std::string format_description(const DiskDescription& disk) {
+  const SetStatus& set = disk.set;
+  const TableRows fields = {
+      {"format version:", std::to_string(disk.format_version)},
+      {"set:", fmt::format("{} ({}+{})", set.set_uuid, set.data_count, set.parity_count)},
+      {"disk:", disk.disk_uuid},
+      {"role:", disk.member_index ? fmt::format("member {}", *disk.member_index) : "not a member"},
+      {"checkpoint:", fmt::format("term {}, sequence {}", set.term, disk.checkpoint_sequence)},
+      {"promised term:", std::to_string(disk.promised_term)},
+      {"clean stop:", disk.is_stopped_cleanly ? "yes" : "no"},
+      {"strip size:", format_size(disk.strip_size)},
+      {"journal:", fmt::format("{} at offset {}", format_size(disk.journal_size), disk.journal_offset)},
+      {"stripe area:", fmt::format("{} at offset {}", format_size(disk.stripe_area_size), disk.stripe_area_offset)}};
+  TableRows members = {{"INDEX", "DISK", "UUID", "STATE", ""}};
+  for (const MemberStatus& member : set.members) {
+    const std::string progress = member.rebuild ? "rebuilt to " + format_percentage(member.rebuild->checkpoint_bytes,
+                                                                                    member.rebuild->total_bytes)
+                                                : "";
+    members.push_back(
+        {std::to_string(member.index), member.address, member.disk_uuid, get_name(member.state), progress});
+  }
+  for (const std::string& address : set.spare_addresses) members.push_back({"-", address, "", "spare"});
+  return format_table(fields) + "\n\n" + format_table(members, "  ");
+}
+
+Status run_examine(const CommandContext& context, const OfflineOptions& options) {
+  const Result<DiskDescription> disk = run_disk_operation<DiskDescription>(
+      context, options.addresses, [](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
+        return examine_disk(connector, addresses.front());
+      });
+  ECVOL_RETURN_IF_ERROR(disk.status());
+  context.print_result(encode_description(*disk), format_description(*disk));
+  return {};
+}
+
+// Tests shrink the on-disk structures with these. The empty group hides them from the help.
+void add_layout_options(CLI::App& command, FormatOptions& options) {
+  const auto add_size = [&](const std::string& name, uint64_t& field) {
+    add_size_option(command, name, [&field](uint64_t size) { field = size; }, "")->group("");
+  };
+  add_size("--strip-size", options.strip_size);
+  add_size("--segment-size", options.segment_size);
+  add_size("--state-log-size", options.state_log_size);
+  add_size("--max-request-size", options.max_request_size);
+  command.add_option("--extent-stripe-count", options.extent_stripe_count)->group("");
+  command.add_option("--segment-count", options.segment_count)->group("");
+  command.add_option("--max-volume-count", options.max_volume_count)->group("");
+}
+
+}  // namespace
+
+void add_offline_commands(CLI::App& app, CommandContext& context) {
+  const auto options = std::make_shared<OfflineOptions>();
+  const auto add_disk_arguments = [&](CLI::App& command) {
+    return command.add_option("DISK", options->addresses, "nbd://HOST:PORT, or the path of a block device")->required();
+  };
+
+  CLI::App& format = add_command(app, context,
+                                 {"format", "Create a set; member indexes follow the argument order",
+                                  "ecvol format --data 10 --parity 2 /dev/nvme{1..12}n1"},
+                                 [&context, options] { return run_format(context, *options); });
+  add_disk_arguments(format);
+  format.add_option("--data", options->format.data_count, "Data strips in a stripe (default: 10)");
+  format.add_option("--parity", options->format.parity_count, "Parity strips, or tolerated disk failures (default: 2)");
+  format.add_flag("--force", options->format.force, "Overwrite disks that hold a file system or another set");
+  add_layout_options(format, options->format);
+
+  add_disk_arguments(add_command(
+      app, context,
+      {"check", "Compare all parity with its data, read-only, after a clean stop", "ecvol check /dev/nvme{1..12}n1"},
+      [&context, options] { return run_check(context, *options); }));
+  add_disk_arguments(add_command(app, context, {"examine", "Print one disk's superblock", "ecvol examine /dev/nvme1n1"},
+                                 [&context, options] { return run_examine(context, *options); }))
+      ->expected(1);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,104 @@
+#include "cli/rebuild_command.h"
+
+#include <thread>
+
+#include "admin/health.h"
+#include "base/units.h"
+#include "cli/status_text.h"
+
+namespace ecvol {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// --timeout limits the whole wait, so each request of a wait has the default timeout.
+AdminClient make_poll_client(const CommandContext& context) {
+  return AdminClient(context.socket_path,
+                     std::clamp<Duration>(context.timeout.value_or(kDefaultAdminTimeout), 1s, kDefaultAdminTimeout));
+}
+
+Status run_rebuild_wait(const CommandContext& context) {
+  ECVOL_RETURN_IF_ERROR(make_poll_client(context).wait_for_rebuild(context.timeout.value_or(kUnlimitedTimeout)));
+  context.print_result({{"is_complete", true}}, "No member is rebuilding or catching up.");
+  return {};
+}
+
+Status wait_for_scrub(CommandContext& context) {
+  const Duration timeout = context.timeout.value_or(kUnlimitedTimeout);
+  const TimePoint deadline = Clock::now() + timeout;
+  const AdminClient client = make_poll_client(context);
+  while (true) {
+    const Result<SetStatus> status = client.get_status();
+    ECVOL_RETURN_IF_ERROR(status.status());
+    if (is_serving(*status) && status->scrub.state == ScrubState::kIdle) {
+      context.print_result(status->scrub, "Scrub " + format_scrub_status(status->scrub) + ".");
+      if (status->scrub.corrupt_row_count > 0) context.exit_code = kExitError;
+      return {};
+    }
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::kDeadlineExceeded, "timeout after {} s: the set is {} and the scrub is {}",
+                        to_seconds(timeout), get_name(status->state), get_name(status->scrub.state));
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+Status run_scrub_start(CommandContext& context, bool is_waiting) {
+  const Result<Json> response = context.make_client().send_request("scrub/start");
+  ECVOL_RETURN_IF_ERROR(response.status());
+  if (is_waiting) return wait_for_scrub(context);
+  context.print_result(*response, "Started a scrub.");
+  return {};
+}
+
+void add_pause_commands(CLI::App& group, CommandContext& context) {
+  const std::string& topic = group.get_name();
+  add_request_command(group, context, {"pause", "Pause the " + topic, fmt::format("ecvol {} pause", topic)},
+                      topic + "/pause", make_arguments(),
+                      [=](const Json&) { return fmt::format("Paused the {}.", topic); });
+  add_request_command(group, context, {"resume", "Resume a paused " + topic, fmt::format("ecvol {} resume", topic)},
+                      topic + "/resume", make_arguments(),
+                      [=](const Json&) { return fmt::format("Resumed the {}.", topic); });
+}
+
+void add_rebuild_set_command(CLI::App& group, CommandContext& context) {
+  const std::shared_ptr<Json> arguments = make_arguments();
+  CLI::App& command =
+      add_request_command(group, context,
+                          {"set", "Change the pacing until the controller restarts; without options, show it",
+                           "ecvol rebuild set --floor 500MB --cap 2GB --latency-goal 2ms"},
+                          "rebuild/set", arguments,
+                          [](const Json& response) { return format_pacer_options(response.get<PacerOptions>()); });
+  add_size_option(
+      command, "--floor", [=](uint64_t rate) { (*arguments)["min_bytes_per_second"] = rate; },
+      "Bytes per second that the rebuild keeps under any load");
+  add_size_option(
+      command, "--cap", [=](uint64_t rate) { (*arguments)["max_bytes_per_second"] = rate; },
+      "Maximum bytes per second, which overrides the floor; 0 is unlimited");
+  add_duration_option(
+      command, "--latency-goal", [=](Duration goal) { (*arguments)["latency_goal_seconds"] = to_seconds(goal); },
+      "The tenants' write p99 above which the rebuild slows down");
+}
+
+}  // namespace
+
+void add_rebuild_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& rebuild = add_command_group(app, "rebuild", "Wait for, pause and pace the rebuild");
+  add_admin_command(rebuild, context,
+                    {"wait", "Wait until no member is rebuilding or catching up", "ecvol rebuild wait --timeout 2h"},
+                    [&context] { return run_rebuild_wait(context); });
+  add_pause_commands(rebuild, context);
+  add_rebuild_set_command(rebuild, context);
+
+  CLI::App& scrub = add_command_group(app, "scrub", "Check and repair parity online");
+  const auto is_waiting = std::make_shared<bool>(false);
+  add_admin_command(scrub, context, {"start", "Start a scrub", "ecvol scrub start --wait"}, [&context, is_waiting] {
+    return run_scrub_start(context, *is_waiting);
+  }).add_flag("--wait", *is_waiting, "Continue as `scrub wait`");
+  add_admin_command(scrub, context,
+                    {"wait", "Wait for the scrub's end, and exit with 1 if it found corrupt rows", "ecvol scrub wait"},
+                    [&context] { return wait_for_scrub(context); });
+  add_pause_commands(scrub, context);
+}
+
+}  // namespace ecvol

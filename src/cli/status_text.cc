@@ -1,0 +1,124 @@
+#include "cli/status_text.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/health.h"
+#include "base/units.h"
+#include "cli/text.h"
+
+namespace ecvol {
+namespace {
+
+void append_field(std::string& text, std::string_view label, std::string_view value) {
+  text += fmt::format("{:>11} {}\n", label.empty() ? "" : fmt::format("{}:", label), escape_control_characters(value));
+}
+
+std::string describe_pacer_limit(const SetStatus& status) {
+  const std::map<std::string, std::string> descriptions = {
+      {"disks", "limited by the disks"},
+      {"latency", fmt::format("limited by the latency goal of {}", format_duration(status.pacer.latency_goal))},
+      {"backlog", "limited by the destage backlog"},
+      {"floor", fmt::format("held at the floor of {}", format_rate(status.pacer.min_bytes_per_second))},
+      {"cap", fmt::format("limited by the cap of {}", format_rate(status.pacer.max_bytes_per_second))}};
+  const auto entry = descriptions.find(status.pacer_limit);
+  return entry != descriptions.end() ? entry->second : status.pacer_limit;
+}
+
+std::string describe_rebuild_rate(const SetStatus& status, const MemberStatus& member) {
+  if (status.is_rebuild_paused) return "paused";
+  if (!member.is_reachable) return "waiting for the disk";
+  if (member.rebuild->bytes_per_second == 0) return "no progress at present";
+  return fmt::format("{}, {} remaining, {}", format_rate(member.rebuild->bytes_per_second),
+                     format_duration(std::chrono::seconds(member.rebuild->eta_seconds)), describe_pacer_limit(status));
+}
+
+void append_rebuild(std::string& text, const SetStatus& status, const MemberStatus& member) {
+  const RebuildStatus& rebuild = *member.rebuild;
+  append_field(text, member.incoming_address.empty() ? "rebuild" : "copy",
+               fmt::format("member {} {}", member.index, format_progress(rebuild.cursor_bytes, rebuild.total_bytes)));
+  append_field(text, "",
+               fmt::format("{} of {}, checkpoint at {}", format_size(rebuild.cursor_bytes),
+                           format_size(rebuild.total_bytes), format_size(rebuild.checkpoint_bytes)));
+  if (status.is_active) append_field(text, "", describe_rebuild_rate(status, member));
+}
+
+std::string describe_member(const MemberStatus& member) {
+  std::vector<std::string> notes;
+  if (!member.reason.empty()) notes.push_back(member.reason);
+  if (member.is_offline && member.reason.empty()) notes.emplace_back("taken offline by the operator");
+  if (!member.incoming_address.empty()) notes.push_back("being copied to " + member.incoming_address);
+  if (member.dirty_bytes > 0) notes.push_back(format_size(member.dirty_bytes) + " to catch up");
+  return fmt::format("{}", fmt::join(notes, "; "));
+}
+
+std::string format_members(const SetStatus& status) {
+  TableRows rows = {{"INDEX", "DISK", "STATE", "READ", "WRITTEN", "MEDIA ERRORS", "DISCONNECTS", ""}};
+  for (const MemberStatus& member : status.members) {
+    rows.push_back({std::to_string(member.index), member.address, get_name(member.state),
+                    format_size(member.read_bytes), format_size(member.written_bytes),
+                    std::to_string(member.media_error_count), std::to_string(member.disconnect_count),
+                    describe_member(member)});
+  }
+  for (const std::string& address : status.spare_addresses) rows.push_back({"-", address, "spare"});
+  return format_table(rows, "  ");
+}
+
+void append_resources(std::string& text, const SetStatus& status) {
+  append_field(text, "redundancy",
+               status.tolerated_failure_count == 0
+                   ? "none: no further disk failure is tolerated"
+                   : fmt::format("tolerates {}", format_count(status.tolerated_failure_count, "more disk failure")));
+  append_field(
+      text, "capacity",
+      fmt::format("{}, {} free{}, {}", format_size(status.capacity_bytes), format_size(status.free_bytes),
+                  status.freeing_bytes > 0 ? fmt::format(", {} being freed", format_size(status.freeing_bytes)) : "",
+                  format_count(status.volume_count, "volume")));
+  append_field(text, "backlog", format_size(status.destage_backlog_bytes) + " to destage");
+  append_field(text, "scrub", format_scrub_status(status.scrub));
+}
+
+}  // namespace
+
+std::string format_status(const SetStatus& status, const std::string& command_prefix) {
+  const HealthReport health = assess_health(status);
+  std::string text;
+  append_field(text, "set",
+               status.set_uuid.empty() ? "unknown: no superblock has been read"
+                                       : fmt::format("{} ({}+{}, term {})", status.set_uuid, status.data_count,
+                                                     status.parity_count, status.term));
+  append_field(text, "state", get_name(status.state));
+  append_field(text, "health", fmt::format("{}: {}", health.code, health.summary));
+  if (!health.action.empty())
+    append_field(text, "action", health.action + (health.command_arguments.empty() ? "." : ":"));
+  if (!health.command_arguments.empty()) append_field(text, "", command_prefix + " " + health.command_arguments);
+  if (is_serving(status)) append_resources(text, status);
+  for (const MemberStatus& member : status.members) {
+    if (member.rebuild) append_rebuild(text, status, member);
+  }
+  if (status.members.empty()) return text.substr(0, text.size() - 1);
+  return text + "\n" + format_members(status);
+}
+
+std::string format_pacer_options(const PacerOptions& options) {
+  return fmt::format("floor {}, cap {}, latency goal {}", format_rate(options.min_bytes_per_second),
+                     options.max_bytes_per_second == 0 ? "none" : format_rate(options.max_bytes_per_second),
+                     format_duration(options.latency_goal));
+}
+
+std::string format_scrub_status(const ScrubStatus& scrub) {
+  if (scrub.state == ScrubState::kIdle && scrub.completed_count == 0) return "never run";
+  const std::string findings = fmt::format("{} repaired, {}", format_count(scrub.repaired_block_count, "block"),
+                                           format_count(scrub.corrupt_row_count, "corrupt row"));
+  if (scrub.state != ScrubState::kIdle) {
+    return fmt::format("{} {}, {}", get_name(scrub.state), format_progress(scrub.cursor_bytes, scrub.total_bytes),
+                       findings);
+  }
+  const absl::Time start_time = absl::FromUnixSeconds(static_cast<int64_t>(scrub.start_unix_seconds));
+  return fmt::format("finished, started {}: {}",
+                     absl::FormatTime("%Y-%m-%d %H:%M UTC", start_time, absl::UTCTimeZone()), findings);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,160 @@
+#include "cli/volume_command.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/units.h"
+#include "cli/client_settings.h"
+#include "cli/text.h"
+
+namespace ecvol {
+namespace {
+
+struct ShowOptions {
+  std::string name;
+  std::string address;
+};
+
+std::string format_volume_list(const Json& response) {
+  TableRows rows = {{"NAME", "SIZE", "ALLOCATED", "CONNECTIONS"}};
+  for (const VolumeInfo& volume : response.get<std::vector<VolumeInfo>>()) {
+    rows.push_back({volume.name, format_size(volume.size_bytes), format_size(volume.allocated_bytes),
+                    std::to_string(volume.open_count)});
+  }
+  return format_table(rows);
+}
+
+Result<ExportLocation> locate_export(const Json& volume, const std::string& address_override) {
+  Result<HostPort> address =
+      parse_host_port(address_override.empty() ? volume.at("listen_address").get<std::string>() : address_override);
+  ECVOL_RETURN_IF_ERROR(address.status());
+  if (address->host == "0.0.0.0" || address->host == "::") {
+    char host_name[HOST_NAME_MAX + 1] = {};
+    gethostname(host_name, HOST_NAME_MAX);
+    address->host = host_name;
+  }
+  // An identity that may write is preferred.
+  const Json& identities = volume.at("identities");
+  const auto identity =
+      std::ranges::min_element(identities, {}, [](const Json& entry) { return entry["is_read_only"]; });
+  const bool has_identity = identity != identities.end();
+  return ExportLocation{.address = *address,
+                        .volume_name = volume.at("name"),
+                        .tls_mode = volume.at("tls_mode"),
+                        .identity = has_identity ? identity->at("name") : "IDENTITY",
+                        .is_read_only = (has_identity ? *identity : volume).at("is_read_only")};
+}
+
+std::string format_volume(const Json& volume) {
+  const uint64_t max_iops = volume.at("max_iops");
+  const uint64_t max_rate = volume.at("max_bytes_per_second");
+  TableRows rows = {{"name:", volume.at("name")},
+                    {"size:", fmt::format("{}, {} allocated", format_size(volume.at("size_bytes")),
+                                          format_size(volume.at("allocated_bytes")))},
+                    {"mode:", fmt::format("{}{}", volume.at("is_read_only") ? "read-only" : "read-write",
+                                          volume.at("is_single_writer") ? ", single writer" : "")},
+                    {"limits:", fmt::format("{} IOPS, {}", max_iops == 0 ? "unlimited" : std::to_string(max_iops),
+                                            max_rate == 0 ? "unlimited bandwidth" : format_rate(max_rate))},
+                    {"uri:", volume.at("uri")}};
+  for (const Json& identity : volume.at("identities")) {
+    rows.push_back(
+        {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});
+  }
+  for (const Json& connection : volume.at("connections")) {
+    const Json& identity = connection.at("identity");
+    rows.push_back({"client:", fmt::format("{} ({})", connection.at("peer_address").get<std::string>(),
+                                           identity.is_null() ? "anonymous" : identity.get<std::string>())});
+  }
+  const auto indent_lines = [](const std::string& text) { return "  " + absl::StrReplaceAll(text, {{"\n", "\n  "}}); };
+  return fmt::format("{}\n\nQEMU:\n{}\n\nlibvirt 9.2 or later:\n{}", format_table(rows),
+                     indent_lines(volume.at("qemu_arguments")), indent_lines(volume.at("libvirt_xml")));
+}
+
+Status run_volume_show(const CommandContext& context, const ShowOptions& options) {
+  Result<Json> volume = context.make_client().send_request("volume/show", {{"name", options.name}});
+  ECVOL_RETURN_IF_ERROR(volume.status());
+  const Result<ExportLocation> location = locate_export(*volume, options.address);
+  ECVOL_RETURN_IF_ERROR(location.status());
+  volume->update({{"uri", format_export_uri(*location)},
+                  {"qemu_arguments", format_qemu_arguments(*location)},
+                  {"libvirt_xml", format_libvirt_disk(*location)}});
+  context.print_result(*volume, format_volume(*volume));
+  return {};
+}
+
+std::string format_bad_blocks(const Json& response) {
+  if (response.empty()) return "No block is bad.";
+  TableRows rows = {{"VOLUME", "OFFSET", "MEMBER"}};
+  for (const BadBlock& block : response.get<std::vector<BadBlock>>()) {
+    rows.push_back({block.volume_name, std::to_string(block.offset), std::to_string(block.member_index)});
+  }
+  return format_table(rows);
+}
+
+void add_bad_block_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = add_command_group(app, "bad-block", "List and resolve blocks that read as an error");
+  const std::shared_ptr<Json> arguments = make_arguments();
+  CLI::App& list = add_request_command(group, context,
+                                       {"list", "List bad 4 KiB blocks by volume and offset", "ecvol bad-block list"},
+                                       "bad-block/list", arguments, format_bad_blocks);
+  add_request_option<uint32_t>(list, "-n,--count", arguments, "max_count", "Maximum number of blocks (default: 1000)");
+
+  CLI::App& resolve = add_request_command(
+      group, context,
+      {"resolve", "Choose a bad block's content and make it readable", "ecvol bad-block resolve db 4096 --use decoded"},
+      "bad-block/resolve", arguments, [](const Json&) { return "Resolved the block."; });
+  add_request_option<std::string>(resolve, "VOLUME", arguments, "volume_name", "The volume's name")->required();
+  add_size_option(
+      resolve, "OFFSET", [=](uint64_t offset) { (*arguments)["offset"] = offset; }, "The block's offset in the volume")
+      ->required();
+  add_request_option<std::string>(resolve, "--use", arguments, "use",
+                                  "stored: what the disk holds; decoded: what the other disks imply")
+      ->required()
+      ->check(CLI::IsMember({"stored", "decoded"}));
+}
+
+}  // namespace
+
+void add_volume_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = add_command_group(app, "volume", "Create, list, show, grow and delete volumes");
+  const std::shared_ptr<Json> arguments = make_arguments();
+  // `message` may refer to {name} and {size}.
+  const auto add_change_command = [&](const CommandDescription& description, const std::string& message) -> CLI::App& {
+    CLI::App& command =
+        add_request_command(group, context, description, "volume/" + description.name, arguments, [=](const Json&) {
+          return fmt::format(fmt::runtime(message), fmt::arg("name", arguments->value("name", "")),
+                             fmt::arg("size", format_size(arguments->value("size_bytes", uint64_t{0}))));
+        });
+    add_request_option<std::string>(command, "NAME", arguments, "name", "1 to 128 letters, digits, '.', '_' and '-'")
+        ->required();
+    return command;
+  };
+  const auto add_size = [&](CLI::App& command) {
+    const auto store_size = [=](uint64_t size) { (*arguments)["size_bytes"] = size; };
+    add_size_option(command, "--size", store_size, "A multiple of 4 KiB, such as 20GiB")->required();
+  };
+
+  add_size(add_change_command({"create", "Create a volume that reads as zeros", "ecvol volume create db --size 20GiB"},
+                              "Created volume {name} with {size}."));
+  add_request_command(group, context, {"list", "List the volumes", "ecvol volume list --json"}, "volume/list",
+                      make_arguments(), format_volume_list);
+
+  const auto show_options = std::make_shared<ShowOptions>();
+  CLI::App& show = add_admin_command(
+      group, context, {"show", "Show a volume's clients, URI, and QEMU and libvirt settings", "ecvol volume show db"},
+      [&context, show_options] { return run_volume_show(context, *show_options); });
+  show.add_option("NAME", show_options->name, "The volume's name")->required();
+  show.add_option("--address", show_options->address, "The address that clients use, such as a proxy's")
+      ->type_name("HOST:PORT");
+
+  add_size(add_change_command({"resize", "Grow a volume", "ecvol volume resize db --size 40GiB"},
+                              "Resized volume {name} to {size}. Clients see the new size when they reopen it."));
+  add_change_command({"delete", "Delete a volume that no client has open, and its data", "ecvol volume delete db"},
+                     "Deleted volume {name}.");
+  add_bad_block_commands(app, context);
+}
+
+}  // namespace ecvol
