@@ -1,0 +1,7 @@
+pkg_check_modules(daemon_libraries REQUIRED IMPORTED_TARGET libsystemd prometheus-cpp-core tomlplusplus)
+ecvol_add_library(daemon ecvol_admin ecvol_nbd PkgConfig::daemon_libraries)
+target_compile_definitions(ecvol_daemon PRIVATE ECVOL_VERSION="${PROJECT_VERSION}")
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/controller/CMakeLists.txt)
+  target_link_libraries(ecvol_daemon PUBLIC ecvol_controller ecvol_disk)
+  ecvol_add_program(ecvold ecvol_daemon CLI11::CLI11)
+endif()

@@ -1,0 +1,240 @@
+#include "daemon/admin_api.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ctime>
+
+#include "admin/disk_arguments.h"
+#include "admin/health.h"
+#include "daemon/http_server.h"
+#include "daemon/request_arguments.h"
+
+namespace ecvol {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The other connections remain for requests that are answered from memory.
+constexpr size_t kMaxRunningTaskCount = HttpServer::kMaxConnectionCount - 64;
+
+template <typename T>
+Result<Json> encode_result(const Result<T>& result) {
+  ECVOL_RETURN_IF_ERROR(result.status());
+  return Json(*result);
+}
+
+Json describe_connections(const NbdServer& server, const std::string& volume_name) {
+  Json connections = Json::array();
+  for (const NbdConnectionInfo& connection : server.list_connections()) {
+    if (connection.export_name != volume_name) continue;
+    const NbdClientInfo& client = connection.client;
+    connections.push_back(
+        {{"peer_address", client.peer_address}, {"identity", client.identity ? Json(*client.identity) : Json()}});
+  }
+  return connections;
+}
+
+Json describe_identities(const AccessPolicy& policy, const std::string& volume_name) {
+  Json identities = Json::array();
+  for (const auto& [name, rule] : policy.identities) {
+    const Result<NbdExportProperties> properties = policy.authorize_client({.identity = name}, volume_name);
+    if (properties.ok()) identities.push_back({{"name", name}, {"is_read_only", properties->is_read_only}});
+  }
+  return identities;
+}
+
+// The kind of TLS credentials that a client should use: "none", "psk" or "x509".
+std::string get_tls_mode(const NbdTlsOptions& tls) {
+  if (!has_tls(tls)) return "none";
+  return tls.psk_file.empty() ? "x509" : "psk";
+}
+
+}  // namespace
+
+AdminApi::AdminApi(AdminDependencies dependencies)
+    : dependencies_(std::move(dependencies)), controller_(dependencies_.controller) {
+  add_volume_operations();
+  add_disk_operations();
+  add_background_operations();
+  add_process_operations();
+}
+
+Result<Json> AdminApi::run_operation(const std::string& name, const std::string& body) {
+  const auto operation = operations_.find(name);
+  if (operation == operations_.end()) return make_error(ErrorCode::kUnimplemented, "unknown operation '{}'", name);
+  Json document = Json::parse(body.empty() ? "{}" : body, nullptr, /*allow_exceptions=*/false);
+  if (!document.is_object() || !std::ranges::all_of(document, &Json::is_primitive)) {
+    return make_error(ErrorCode::kInvalidArgument, "the request body is not a JSON object of scalar values");
+  }
+  RequestArguments arguments(name, std::move(document));
+  return operation->second(arguments);
+}
+
+// A script may send its first request as soon as the socket exists, while the takeover is still under way.
+Status AdminApi::wait_until_serving() const {
+  const Duration timeout = dependencies_.io_timeout;
+  const TimePoint deadline = Clock::now() + timeout;
+  while (true) {
+    const SetStatus status = controller_.get_status();
+    if (is_serving(status)) return {};
+    if (Clock::now() >= (status.state == SetState::kRecovering ? deadline : start_time_ + timeout)) {
+      return {ErrorCode::kAborted, assess_health(status).summary};
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+template <typename T>
+T AdminApi::run_task(const RequestArguments& arguments, Task<T> task) {
+  ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
+  const absl::Cleanup decrement_count = [this] { --running_task_count_; };
+  if (++running_task_count_ > kMaxRunningTaskCount) {
+    return make_error(ErrorCode::kUnavailable, "{} admin requests are already running", kMaxRunningTaskCount);
+  }
+  ECVOL_RETURN_IF_ERROR(wait_until_serving());
+  return start_with_future(dependencies_.executor, std::move(task)).get();
+}
+
+Result<Json> AdminApi::run_change(const RequestArguments& arguments, Task<Status> task) {
+  ECVOL_RETURN_IF_ERROR(run_task(arguments, std::move(task)));
+  dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
+  return Json{{"is_successful", true}};
+}
+
+Task<Status> AdminApi::run_when_reachable(std::string address, Task<Status> task) {
+  co_await wait_for_disks(dependencies_.connector, std::vector{address});
+  co_return co_await task;
+}
+
+void AdminApi::add_volume_operations() {
+  operations_["volume/list"] = [this](RequestArguments& arguments) {
+    return encode_result(run_task(arguments, controller_.list_volumes()));
+  };
+  operations_["volume/show"] = [this](RequestArguments& arguments) { return show_volume(arguments); };
+  operations_["volume/create"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.create_volume(arguments.read_value<std::string>("name"),
+                                                           arguments.read_value<uint64_t>("size_bytes")));
+  };
+  operations_["volume/resize"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.resize_volume(arguments.read_value<std::string>("name"),
+                                                           arguments.read_value<uint64_t>("size_bytes")));
+  };
+  operations_["volume/delete"] = [this](RequestArguments& arguments) {
+    const auto name = arguments.read_value<std::string>("name");
+    Result<Json> response = run_change(arguments, controller_.delete_volume(name));
+    if (response.ok()) dependencies_.export_provider.forget_volume(name);
+    return response;
+  };
+  operations_["bad-block/list"] = [this](RequestArguments& arguments) {
+    return encode_result(
+        run_task(arguments, controller_.list_bad_blocks(arguments.read_value<uint32_t>("max_count", 1000))));
+  };
+  operations_["bad-block/resolve"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const auto choice = arguments.read_value<std::string>("use");
+    Task<Status> task = controller_.resolve_bad_block(
+        arguments.read_value<std::string>("volume_name"), arguments.read_value<uint64_t>("offset"),
+        choice == "stored" ? BadBlockChoice::kStored : BadBlockChoice::kDecoded);
+    if (choice == "stored" || choice == "decoded") return run_change(arguments, std::move(task));
+    return make_error(ErrorCode::kInvalidArgument, "argument 'use' is '{}'; expected stored or decoded", choice);
+  };
+}
+
+Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
+  const auto name = arguments.read_value<std::string>("name");
+  const Result<std::vector<VolumeInfo>> volumes = run_task(arguments, controller_.list_volumes());
+  ECVOL_RETURN_IF_ERROR(volumes.status());
+  const auto volume = std::ranges::find(*volumes, name, &VolumeInfo::name);
+  if (volume == volumes->end()) return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
+  const std::shared_ptr<const AccessPolicy> access = dependencies_.export_provider.get_policy();
+  const VolumePolicy policy = access->get_volume_policy(name);
+  Json document = *volume;
+  document.update({{"is_read_only", policy.is_read_only},
+                   {"is_single_writer", policy.is_single_writer},
+                   {"max_iops", policy.limits.max_iops},
+                   {"max_bytes_per_second", policy.limits.max_bytes_per_second},
+                   {"listen_address", format_address(dependencies_.nbd_address)},
+                   {"tls_mode", get_tls_mode(dependencies_.get_tls_options())},
+                   {"identities", describe_identities(*access, name)},
+                   {"connections", describe_connections(dependencies_.nbd_server, name)}});
+  return document;
+}
+
+void AdminApi::add_disk_operations() {
+  operations_["disk/replace"] = [this](RequestArguments& arguments) {
+    const auto address = arguments.read_value<std::string>("address");
+    const Controller::ReplaceOptions options = {
+        .force = arguments.read_value<bool>("force", false),
+        .accept_data_loss = arguments.read_value<bool>("accept_data_loss", false)};
+    Task<Status> task = controller_.replace_disk(arguments.read_value<uint32_t>("index"), address, options);
+    return run_change(arguments, run_when_reachable(address, std::move(task)));
+  };
+  operations_["disk/offline"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.set_disk_offline(arguments.read_value<uint32_t>("index")));
+  };
+  operations_["disk/online"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.set_disk_online(arguments.read_value<uint32_t>("index"),
+                                                             arguments.read_value<std::string>("address", "")));
+  };
+  operations_["disk/add-spare"] = [this](RequestArguments& arguments) {
+    const auto address = arguments.read_value<std::string>("address");
+    return run_change(arguments, run_when_reachable(address, controller_.add_spare(address)));
+  };
+  operations_["disk/remove-spare"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.remove_spare(arguments.read_value<std::string>("address")));
+  };
+}
+
+void AdminApi::add_background_operations() {
+  for (const bool is_paused : {true, false}) {
+    const std::string verb = is_paused ? "pause" : "resume";
+    operations_["rebuild/" + verb] = [this, is_paused](RequestArguments& arguments) {
+      return run_change(arguments, controller_.set_rebuild_paused(is_paused));
+    };
+    operations_["scrub/" + verb] = [this, is_paused](RequestArguments& arguments) {
+      return run_change(arguments, controller_.set_scrub_paused(is_paused));
+    };
+  }
+  operations_["rebuild/set"] = [this](RequestArguments& arguments) { return set_pacer_options(arguments); };
+  operations_["scrub/start"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.start_scrub(std::time(nullptr)));
+  };
+}
+
+Result<Json> AdminApi::set_pacer_options(RequestArguments& arguments) {
+  const std::lock_guard lock(pacer_mutex_);
+  const PacerOptions previous = controller_.get_status().pacer;
+  PacerOptions options = {
+      .min_bytes_per_second = arguments.read_value<uint64_t>("min_bytes_per_second", previous.min_bytes_per_second),
+      .max_bytes_per_second = arguments.read_value<uint64_t>("max_bytes_per_second", previous.max_bytes_per_second)};
+  const auto goal_seconds = arguments.read_value<double>("latency_goal_seconds", to_seconds(previous.latency_goal));
+  ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
+  if (goal_seconds < 1e-6 || goal_seconds > 60) {
+    return make_error(ErrorCode::kInvalidArgument, "the latency goal of {} s is not between 1 us and 60 s",
+                      goal_seconds);
+  }
+  options.latency_goal = Duration(std::llround(goal_seconds * 1e9));
+  if (Json(options) != Json(previous)) {
+    ECVOL_RETURN_IF_ERROR(controller_.set_pacer_options(options));
+    dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
+  }
+  return Json(options);
+}
+
+void AdminApi::add_process_operations() {
+  operations_["event/list"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const auto after_sequence = arguments.read_value<uint64_t>("after_sequence", 0);
+    const auto max_count = arguments.read_value<uint64_t>("max_count", EventLog::kCapacity);
+    ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
+    return Json(dependencies_.event_log.list_events(after_sequence, max_count));
+  };
+  operations_["config/reload"] = [this](RequestArguments& arguments) -> Result<Json> {
+    ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
+    const Result<std::string> message = dependencies_.reload_configuration();
+    ECVOL_RETURN_IF_ERROR(message.status());
+    return Json{{"message", *message}};
+  };
+}
+
+}  // namespace ecvol

@@ -1,0 +1,62 @@
+// The operations of the admin API. docs/admin-api.md describes them.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "daemon/configuration.h"
+#include "daemon/event_log.h"
+#include "daemon/export_provider.h"
+
+namespace ecvol {
+
+class RequestArguments;
+
+struct AdminDependencies {
+  Controller& controller;
+  DiskConnector& connector;
+  ExportProvider& export_provider;
+  NbdServer& nbd_server;
+  EventLog& event_log;
+  Executor& executor;  // Awaits the controller's tasks.
+  Duration io_timeout;
+  SocketAddress nbd_address;
+  std::function<NbdTlsOptions()> get_tls_options;
+  std::function<Result<std::string>()> reload_configuration;
+};
+
+// Thread-safe. A call blocks its thread until the operation ends.
+class AdminApi {
+ public:
+  explicit AdminApi(AdminDependencies dependencies);
+
+  // `body` is a JSON object, or empty.
+  Result<Json> run_operation(const std::string& name, const std::string& body);
+
+ private:
+  using Operation = std::function<Result<Json>(RequestArguments&)>;
+
+  void add_volume_operations();
+  void add_disk_operations();
+  void add_background_operations();
+  void add_process_operations();
+  Result<Json> show_volume(RequestArguments& arguments);
+  Result<Json> set_pacer_options(RequestArguments& arguments);
+
+  // Validates `arguments`, waits for a controller that is starting, and then runs `task`.
+  template <typename T>
+  T run_task(const RequestArguments& arguments, Task<T> task);
+  // The same for a task that changes the set. Success is recorded in the event log.
+  Result<Json> run_change(const RequestArguments& arguments, Task<Status> task);
+  Task<Status> run_when_reachable(std::string address, Task<Status> task);
+  Status wait_until_serving() const;
+
+  const AdminDependencies dependencies_;
+  Controller& controller_;
+  const TimePoint start_time_ = std::chrono::steady_clock::now();
+  std::map<std::string, Operation> operations_;
+  std::atomic<size_t> running_task_count_ = 0;
+  std::mutex pacer_mutex_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,52 @@
+// The settings of ecvold. docs/configuration.md describes each key.
+#pragma once
+
+#include <spdlog/common.h>
+
+#include <string>
+#include <vector>
+
+#include "admin/client.h"
+#include "daemon/access_policy.h"
+#include "daemon/resources.h"
+#include "nbd/server.h"
+
+namespace ecvol {
+
+struct HookOptions {
+  std::string program;  // Empty runs no hook.
+  Duration timeout = 30s;
+};
+
+struct Configuration {
+  std::vector<std::string> disks;
+  std::string listen_address = "127.0.0.1:10809";
+  std::string socket_path = kDefaultAdminSocketPath;
+  std::string http_address;  // Empty disables the monitoring listener.
+  spdlog::level::level_enum log_level = spdlog::level::info;
+  HookOptions hook;
+  EngineOptions engine;
+  ResourceOptions resources;
+  NbdServerOptions nbd;
+  AccessPolicy access;
+};
+
+struct ConfigurationSource {
+  std::string file_path;               // Empty reads no file.
+  std::vector<std::string> overrides;  // KEY=VALUE, applied after the file.
+  std::vector<std::string> disks;      // If not empty, replaces the file's list.
+  ResourceOptions default_resources;
+};
+
+// An error names the file and line, the key and the value.
+Result<Configuration> load_configuration(const ConfigurationSource& source);
+// Every effective setting, as a configuration file.
+std::string format_configuration(Configuration configuration);
+// The keys that differ and that a reload does not apply.
+std::vector<std::string> list_keys_needing_restart(Configuration running, Configuration loaded);
+
+bool has_tls(const NbdTlsOptions& tls);
+// Whether a client can prove an identity.
+bool has_client_credentials(const NbdTlsOptions& tls);
+
+}  // namespace ecvol

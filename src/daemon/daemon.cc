@@ -1,0 +1,310 @@
+#include "daemon/daemon.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "admin/health.h"
+#include "base/task_group.h"
+#include "daemon/admin_api.h"
+#include "daemon/health_monitor.h"
+#include "daemon/http_server.h"
+#include "daemon/metrics.h"
+#include "daemon/service_notifier.h"
+#include "disk/system_connector.h"
+
+namespace ecvol {
+namespace {
+
+constexpr Duration kTickInterval = 100ms;
+
+sigset_t get_handled_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  return signals;
+}
+
+// Returns -1 after `timeout`, which is below one second.
+int wait_for_signal(Duration timeout) {
+  const sigset_t signals = get_handled_signals();
+  const timespec time = {.tv_sec = 0, .tv_nsec = timeout.count()};
+  return sigtimedwait(&signals, nullptr, &time);
+}
+
+Status add_error_context(const Status& status, std::string_view context) {
+  return make_error(status.code(), "{}: {}", context, get_message(status));
+}
+
+Result<Listener> listen_for_clients(const Configuration& configuration) {
+  const bool may_admit_remote_client =
+      configuration.access.anonymous == AnonymousAccess::kAll || has_client_credentials(configuration.nbd.tls);
+  const Result<HostPort> host_port = parse_host_port(configuration.listen_address);
+  ECVOL_RETURN_IF_ERROR(host_port.status());
+  const Result<std::vector<SocketAddress>> addresses = resolve_address(*host_port);
+  ECVOL_RETURN_IF_ERROR(addresses.status());
+  if (!may_admit_remote_client && !is_loopback(addresses->front())) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "listen address '{}' is not loopback, and clients have no credentials; set tls.psk_file or "
+                      "tls.ca_file, or pass --allow-remote to give every client access to every volume",
+                      configuration.listen_address);
+  }
+  return listen_on(addresses->front());
+}
+
+Result<Listener> listen_for_operators(const std::string& socket_path) {
+  std::error_code ignored_error;  // A missing directory makes listen_on() fail.
+  std::filesystem::create_directories(std::filesystem::path(socket_path).parent_path(), ignored_error);
+  const Result<SocketAddress> address = make_unix_address(socket_path);
+  Result<Listener> listener = address.ok() ? listen_on(*address) : address.status();
+  if (!listener.ok()) return add_error_context(listener.status(), "admin socket");
+  return listener;
+}
+
+class Daemon {
+ public:
+  Daemon(ConfigurationSource source, Configuration configuration)
+      : source_(std::move(source)), configuration_(std::move(configuration)) {}
+  ~Daemon();
+
+  // Nothing touches a disk unless every socket and file is usable.
+  Status start_services();
+  // Returns the signal's number.
+  int serve_until_signal();
+  Status stop_services(int signal_number);
+
+ private:
+  Status create_nbd_server();
+  void add_monitoring_routes(HttpServer& server);
+  void start_admin_server(Listener listener, const SocketAddress& nbd_address);
+  void handle_event(const Event& event);
+  void check_health();
+  NbdTlsOptions get_tls_options();
+  Result<std::string> reload_configuration();
+  Result<std::string> apply_configuration(const Configuration& loaded);
+  Task<Status> drain_and_stop();
+
+  const ConfigurationSource source_;
+  const Configuration configuration_;  // As at the start.
+  const uint64_t start_unix_seconds_ = std::time(nullptr);
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_configuration_loaded_ = true;
+  std::mutex reload_mutex_;
+  Configuration loaded_configuration_ = configuration_;  // As last loaded.
+
+  EventLog event_log_;
+  HookRunner hook_runner_{configuration_.hook, event_log_};
+  HealthMonitor health_monitor_{event_log_, hook_runner_, std::filesystem::absolute(configuration_.socket_path)};
+  DaemonThreads threads_;
+  SystemDiskConnector connector_;
+  TaskGroup closing_tasks_;
+  std::optional<Controller> controller_;
+  std::optional<ExportProvider> export_provider_;
+  std::unique_ptr<NbdServer> nbd_server_;
+  std::optional<AdminApi> admin_api_;
+  std::optional<ServiceNotifier> notifier_;
+  std::unique_ptr<HttpServer> admin_server_;
+  std::unique_ptr<HttpServer> monitoring_server_;
+  std::jthread pool_reserver_;
+};
+
+Daemon::~Daemon() {
+  // Requests to the HTTP servers need the event loops, and callbacks on the event loops need the other members.
+  if (admin_server_) unlink(configuration_.socket_path.c_str());
+  admin_server_.reset();
+  monitoring_server_.reset();
+  threads_.stop_threads();
+}
+
+Status Daemon::start_services() {
+  Result<Listener> nbd_listener = listen_for_clients(configuration_);
+  ECVOL_RETURN_IF_ERROR(nbd_listener.status());
+  Result<Listener> monitoring_listener = Listener();
+  if (!configuration_.http_address.empty()) {
+    monitoring_listener = listen_on(configuration_.http_address, /*allow_remote=*/true);
+    if (!monitoring_listener.ok()) return add_error_context(monitoring_listener.status(), "http_listen");
+  }
+  ECVOL_RETURN_IF_ERROR(threads_.start_threads(configuration_.resources));
+  const ControllerExecutors& executors = threads_.get_executors();
+  controller_.emplace(configuration_.engine, executors, connector_, configuration_.disks,
+                      [this](const Event& event) { handle_event(event); });
+  export_provider_.emplace(*controller_, configuration_.access);
+  ECVOL_RETURN_IF_ERROR(create_nbd_server());
+  Result<Listener> admin_listener = listen_for_operators(configuration_.socket_path);
+  ECVOL_RETURN_IF_ERROR(admin_listener.status());
+
+  const SocketAddress nbd_address = nbd_listener->address;
+  event_log_.record_event(
+      {EventSeverity::kInfo, "daemon_started",
+       fmt::format("ecvold {}: NBD on {}, admin socket {}, {}{} foreground, {} destage and {} rebuild threads",
+                   ECVOL_VERSION, format_address(nbd_address), configuration_.socket_path,
+                   monitoring_listener->socket ? "HTTP on " + format_address(monitoring_listener->address) + ", " : "",
+                   executors.foreground.size(), executors.destage.size(), executors.rebuild.size())});
+  pool_reserver_ = std::jthread(Block::reserve_pool, configuration_.resources.reserved_pool_bytes);
+  controller_->start();
+  nbd_server_->add_listener(*std::move(nbd_listener));
+  if (monitoring_listener->socket) {
+    monitoring_server_ = std::make_unique<HttpServer>();
+    add_monitoring_routes(*monitoring_server_);
+    monitoring_server_->start_serving(*std::move(monitoring_listener));
+  }
+  start_admin_server(*std::move(admin_listener), nbd_address);
+
+  std::vector<Executor*> watched_executors = executors.foreground;
+  watched_executors.push_back(executors.control);
+  notifier_.emplace(std::move(watched_executors), 4 * configuration_.engine.lease_duration);
+  return {};
+}
+
+Status Daemon::create_nbd_server() {
+  Result<std::unique_ptr<NbdServer>> server =
+      NbdServer::create(threads_.get_service_loop(), *export_provider_, configuration_.nbd);
+  ECVOL_RETURN_IF_ERROR(server.status());
+  nbd_server_ = *std::move(server);
+  return {};
+}
+
+// These routes change nothing, answer from memory, and name no volume.
+void Daemon::add_monitoring_routes(HttpServer& server) {
+  server.Get("/v1/status", [this](const httplib::Request&, httplib::Response& response) {
+    set_json_response(response, encode_status(controller_->get_status()));
+  });
+  // An unavailable set still answers 200: its controller is the only one that can serve it.
+  server.Get("/(active|health)", [this](const httplib::Request&, httplib::Response& response) {
+    const SetStatus status = controller_->get_status();
+    response.status = is_serving(status) && !is_stopping_ ? 200 : 503;
+    response.set_content((is_stopping_ ? "stopping" : get_name(status.state)) + "\n", "text/plain");
+  });
+  server.Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
+    const DaemonStatistics statistics = {.start_unix_seconds = start_unix_seconds_,
+                                         .connection_count = nbd_server_->list_connections().size(),
+                                         .refusal_count = export_provider_->get_refusal_count(),
+                                         .is_configuration_loaded = is_configuration_loaded_};
+    response.set_content(format_metrics(controller_->get_status(), controller_->get_latencies(), statistics),
+                         "text/plain; version=0.0.4; charset=utf-8");
+  });
+}
+
+void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_address) {
+  admin_api_.emplace(AdminDependencies{.controller = *controller_,
+                                       .connector = connector_,
+                                       .export_provider = *export_provider_,
+                                       .nbd_server = *nbd_server_,
+                                       .event_log = event_log_,
+                                       .executor = threads_.get_service_loop(),
+                                       .io_timeout = configuration_.engine.io_timeout,
+                                       .nbd_address = nbd_address,
+                                       .get_tls_options = [this] { return get_tls_options(); },
+                                       .reload_configuration = [this] { return reload_configuration(); }});
+  admin_server_ = std::make_unique<HttpServer>();
+  add_monitoring_routes(*admin_server_);
+  admin_server_->Post("/v1/(.{1,64})", [this](const httplib::Request& request, httplib::Response& response) {
+    set_json_response(response, admin_api_->run_operation(request.matches[1], request.body));
+  });
+  admin_server_->start_serving(std::move(listener));
+}
+
+void Daemon::handle_event(const Event& event) {
+  event_log_.record_event(event);
+  if (event.type == "state_changed") check_health();
+  if (event.type == "controller_deposed") {
+    closing_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections());
+  }
+}
+
+void Daemon::check_health() {
+  if (!is_stopping_) health_monitor_.check_health([this] { return controller_->get_status(); });
+}
+
+NbdTlsOptions Daemon::get_tls_options() {
+  const std::lock_guard lock(reload_mutex_);
+  return loaded_configuration_.nbd.tls;
+}
+
+Result<std::string> Daemon::reload_configuration() {
+  const std::lock_guard lock(reload_mutex_);
+  if (is_stopping_) return make_error(ErrorCode::kAborted, "the controller is stopping");
+  const Result<Configuration> loaded = load_configuration(source_);
+  Result<std::string> message = loaded.ok() ? apply_configuration(*loaded) : loaded.status();
+  is_configuration_loaded_ = message.ok();
+  if (message.ok()) {
+    event_log_.record_event({EventSeverity::kInfo, "configuration_reloaded", *message});
+    return message;
+  }
+  Status error = add_error_context(message.status(), "the previous configuration stays in effect");
+  event_log_.record_event({EventSeverity::kWarning, "reload_failed", get_message(error)});
+  return error;
+}
+
+Result<std::string> Daemon::apply_configuration(const Configuration& loaded) {
+  ECVOL_RETURN_IF_ERROR(nbd_server_->set_tls_options(loaded.nbd.tls));
+  // What `ecvol rebuild set` chose is kept unless the file's pacer settings have changed.
+  if (Json(loaded.engine.pacer) != Json(loaded_configuration_.engine.pacer)) {
+    ECVOL_RETURN_IF_ERROR(controller_->set_pacer_options(loaded.engine.pacer));
+  }
+  loaded_configuration_ = loaded;
+  spdlog::set_level(loaded.log_level);
+  hook_runner_.set_options(loaded.hook);
+  for (const std::string& name : export_provider_->set_policy(loaded.access)) {
+    closing_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections(name));
+  }
+  const std::vector<std::string> keys = list_keys_needing_restart(configuration_, loaded);
+  if (keys.empty()) return "reloaded the configuration";
+  return "reloaded the configuration; these changes need a restart: " + absl::StrJoin(keys, ", ");
+}
+
+int Daemon::serve_until_signal() {
+  while (true) {
+    check_health();
+    notifier_->report_status(controller_->get_status());
+    const int signal_number = wait_for_signal(kTickInterval);
+    if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
+    if (signal_number == SIGHUP) reload_configuration().IgnoreError();  // The outcome is in the event log.
+  }
+}
+
+Task<Status> Daemon::drain_and_stop() {
+  co_await nbd_server_->drain();
+  Status status = co_await controller_->stop(StopMode::kDrain);
+  co_await closing_tasks_.join();
+  co_return status;
+}
+
+Status Daemon::stop_services(int signal_number) {
+  {
+    const std::lock_guard lock(reload_mutex_);
+    is_stopping_ = true;
+    export_provider_->remove_limits();
+  }
+  event_log_.record_event(
+      {EventSeverity::kInfo, "daemon_stopping", fmt::format("draining after SIG{}", sigabbrev_np(signal_number))});
+  std::future<Status> result = start_with_future(threads_.get_service_loop(), drain_and_stop());
+  do {
+    notifier_->report_stopping(controller_->get_status());
+    if (wait_for_signal(Duration::zero()) == SIGINT) {
+      spdlog::warn("stopping at once after SIGINT; the next start replays the journal");
+      std::_Exit(EXIT_FAILURE);
+    }
+  } while (result.wait_for(kTickInterval) != std::future_status::ready);
+  const Status status = result.get();
+  if (!status.ok()) return add_error_context(status, "no clean stop was recorded; the next start replays the journal");
+  event_log_.record_event({EventSeverity::kInfo, "daemon_stopped", "stopped cleanly"});
+  return {};
+}
+
+}  // namespace
+
+Status run_daemon(ConfigurationSource source, Configuration configuration) {
+  // Every thread inherits the mask, so only wait_for_signal() receives these signals.
+  const sigset_t signals = get_handled_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  raise_descriptor_limit();
+  spdlog::set_level(configuration.log_level);
+  Daemon daemon(std::move(source), std::move(configuration));
+  ECVOL_RETURN_IF_ERROR(daemon.start_services());
+  return daemon.stop_services(daemon.serve_until_signal());
+}
+
+}  // namespace ecvol

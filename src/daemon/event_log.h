@@ -1,0 +1,37 @@
+// The recent events in memory, and their lines in the process's log.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "admin/json.h"
+
+namespace ecvol {
+
+// Thread-safe. A thread of its own writes the log, so that a blocked standard error never blocks the engine.
+class EventLog {
+ public:
+  static constexpr size_t kCapacity = 4096;
+
+  EventLog();
+  // Writes the remaining lines.
+  ~EventLog();
+
+  void record_event(const Event& event);
+  // The newest `max_count` events after `after_sequence`, oldest first.
+  std::vector<EventRecord> list_events(uint64_t after_sequence, size_t max_count) const;
+
+ private:
+  void write_lines();
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<EventRecord> records_;
+  uint64_t last_sequence_ = 0;
+  bool is_stopping_ = false;
+  std::thread writer_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,57 @@
+#include "daemon/rate_limiter.h"
+
+#include <algorithm>
+
+namespace ecvol {
+
+void RateLimiter::TokenBucket::add_tokens(Duration elapsed) {
+  const auto rate = static_cast<double>(tokens_per_second.load());
+  balance = rate == 0 ? 0 : std::min(balance + rate * to_seconds(elapsed), rate * to_seconds(kBurstDuration));
+}
+
+Duration RateLimiter::TokenBucket::get_delay() const {
+  const auto rate = static_cast<double>(tokens_per_second.load());
+  if (rate == 0 || balance >= 0) return Duration::zero();
+  const std::chrono::duration<double> delay(std::min(-balance / rate, to_seconds(kBurstDuration)));
+  return std::chrono::ceil<Duration>(delay);
+}
+
+void RateLimiter::set_limits(RateLimits limits) {
+  operations_.tokens_per_second = limits.max_iops;
+  bytes_.tokens_per_second = limits.max_bytes_per_second;
+  has_limits_ = limits.max_iops != 0 || limits.max_bytes_per_second != 0;
+}
+
+bool RateLimiter::try_take_tokens(uint64_t byte_count) {
+  const TimePoint now = get_time();
+  operations_.add_tokens(now - refill_time_);
+  bytes_.add_tokens(now - refill_time_);
+  refill_time_ = now;
+  if (operations_.balance < 0 || bytes_.balance < 0) return false;
+  operations_.balance -= 1;
+  bytes_.balance -= static_cast<double>(byte_count);
+  return true;
+}
+
+void RateLimiter::add_waiter(Waiter waiter) {
+  waiters_.push_back(waiter);
+  if (!has_timer_) start_timer();
+}
+
+void RateLimiter::start_timer() {
+  has_timer_ = true;
+  Executor::get_current().start_timer(get_time() + std::max(operations_.get_delay(), bytes_.get_delay()),
+                                      [self = shared_from_this()] { self->resume_waiters(); });
+}
+
+void RateLimiter::resume_waiters() {
+  while (!waiters_.empty() && try_take_tokens(waiters_.front().byte_count)) {
+    const std::coroutine_handle<> handle = waiters_.front().handle;
+    waiters_.pop_front();
+    handle.resume();
+  }
+  has_timer_ = false;
+  if (!waiters_.empty()) start_timer();
+}
+
+}  // namespace ecvol

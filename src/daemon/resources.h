@@ -1,0 +1,45 @@
+// How much of the machine a controller takes: its threads and its preallocated memory.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "controller/controller.h"
+#include "io/event_loop.h"
+
+namespace ecvol {
+
+struct ResourceOptions {
+  uint32_t foreground_thread_count = 1;
+  uint32_t destage_thread_count = 1;
+  uint32_t rebuild_thread_count = 1;
+  Duration foreground_poll_duration{};
+  Duration background_poll_duration{};
+  SchedulingPolicy destage_policy = SchedulingPolicy::kNormal;
+  SchedulingPolicy rebuild_policy = SchedulingPolicy::kNormal;
+  uint64_t reserved_pool_bytes = 0;
+};
+
+ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes);
+// From the affinity mask and the free memory.
+ResourceOptions choose_resources_for_machine();
+
+class DaemonThreads {
+ public:
+  ~DaemonThreads() { stop_threads(); }
+  Status start_threads(const ResourceOptions& options);
+  void stop_threads();
+
+  const ControllerExecutors& get_executors() const { return executors_; }
+  // Runs NBD handshakes and admin requests, so that a TLS handshake delays neither a lease renewal nor a tenant.
+  EventLoop& get_service_loop() const { return threads_.front()->get_loop(); }
+
+ private:
+  Status add_threads(const std::string& role, uint32_t count, Duration poll_duration, SchedulingPolicy policy,
+                     std::vector<Executor*>& executors);
+
+  std::vector<std::unique_ptr<EventLoopThread>> threads_;
+  ControllerExecutors executors_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,110 @@
+#include "daemon/configuration.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+namespace ecvol {
+namespace {
+
+using testing::HasSubstr;
+
+Result<Configuration> load_text(const std::string& text, std::vector<std::string> overrides = {}) {
+  const std::string path = fmt::format("{}ecvold-{}.toml", testing::TempDir(), getpid());
+  std::ofstream(path, std::ios::binary) << text;
+  Result<Configuration> configuration = load_configuration({.file_path = path, .overrides = std::move(overrides)});
+  std::filesystem::remove(path);
+  return configuration;
+}
+
+std::string get_load_error(const std::string& text, std::vector<std::string> overrides = {}) {
+  return get_message(load_text(text, std::move(overrides)).status());
+}
+
+constexpr const char* kExampleText = R"(
+disks = ["/dev/a", "/dev/b,c"]
+[engine]
+io_timeout = 2.5
+max_dirty_bytes = "64 mib"
+[tls]
+psk_file = "keys.psk"
+[identity."vm.example.org"]
+volumes = ["vm-*"]
+[volume."vm-*"]
+max_iops = 1_000
+)";
+
+TEST(ConfigurationTest, ReadsUnitsListsAndRules) {
+  const Result<Configuration> configuration = load_text(kExampleText);
+  ASSERT_TRUE(configuration.ok()) << configuration.status();
+  EXPECT_THAT(configuration->disks, testing::ElementsAre("/dev/a", "/dev/b,c"));
+  EXPECT_EQ(configuration->engine.io_timeout, 2500ms);
+  EXPECT_EQ(configuration->engine.max_dirty_bytes, 64 * kMiB);
+  EXPECT_TRUE(configuration->access.authorize_client({.identity = "vm.example.org"}, "vm-1").ok());
+  EXPECT_EQ(configuration->access.get_volume_policy("vm-1").limits.max_iops, 1000U);
+}
+
+TEST(ConfigurationTest, CommandLineOverridesTheFile) {
+  const Result<Configuration> configuration =
+      load_text(kExampleText, {"engine.io_timeout=1s", "volume.vm-*.max_iops=5"});
+  EXPECT_EQ(configuration->engine.io_timeout, 1s);
+  EXPECT_EQ(configuration->access.get_volume_policy("vm-1").limits.max_iops, 5U);
+}
+
+TEST(ConfigurationTest, PrintedConfigurationLoadsUnchanged) {
+  const std::string printed = format_configuration(*load_text(kExampleText));
+  EXPECT_THAT(printed, HasSubstr("io_timeout = \"2.5s\"\n"));
+  EXPECT_EQ(format_configuration(*load_text(printed)), printed);
+}
+
+TEST(ConfigurationTest, AcceptsByteOrderMarkAndCrlf) {
+  EXPECT_EQ(load_text("\xEF\xBB\xBF[engine]\r\n\r\nio_timeout = '3s'\r\n")->engine.io_timeout, 3s);
+}
+
+TEST(ConfigurationTest, CredentialsEndAnonymousAccessUnlessItIsExplicit) {
+  EXPECT_EQ(load_text("")->access.anonymous, AnonymousAccess::kLoopback);
+  EXPECT_EQ(load_text(kExampleText)->access.anonymous, AnonymousAccess::kNone);
+  EXPECT_EQ(load_text(kExampleText, {"access.anonymous=loopback"})->access.anonymous, AnonymousAccess::kLoopback);
+}
+
+TEST(ConfigurationTest, ErrorsNameTheLineKeyAndValue) {
+  EXPECT_THAT(get_load_error("[engine]\nio_timout = 1"), HasSubstr(":2: unknown key 'engine.io_timout'"));
+  EXPECT_THAT(get_load_error("io_timeout = 1"), HasSubstr("did you mean 'engine.io_timeout'?"));
+  EXPECT_THAT(get_load_error("[volume.a]\nreadonly = true"), HasSubstr("expected one of: read_only, "));
+  EXPECT_THAT(get_load_error("engine.io_timeout = 'soon'"), HasSubstr(":1: engine.io_timeout: duration 'soon'"));
+  EXPECT_THAT(get_load_error("engine.io_timeout = 4500"), HasSubstr("above the maximum of \"1h\""));
+  EXPECT_THAT(get_load_error("engine.rebuild_window_size = 5000"), HasSubstr("not a multiple of 4096"));
+  EXPECT_THAT(get_load_error("listen = ['a:1']"), HasSubstr("listen: the value is a list"));
+  EXPECT_THAT(get_load_error("[[volume]]\nmax_iops = 1"), HasSubstr("volume: expected a string"));
+  EXPECT_THAT(get_load_error("a = \n"), HasSubstr(":1: invalid TOML"));
+  EXPECT_THAT(get_load_error("", {"resources.destage_thread_count=0"}), HasSubstr("0 is below the minimum of 1"));
+  EXPECT_THAT(get_load_error("", {"listen"}), HasSubstr("'listen' is not KEY=VALUE"));
+}
+
+TEST(ConfigurationTest, RefusesContradictorySettings) {
+  EXPECT_THAT(get_load_error("identity.a.volumes = ['*']"), HasSubstr("identity rules need"));
+  EXPECT_THAT(get_load_error("tls.key_file = 'k'"), HasSubstr("tls.certificate_file"));
+  EXPECT_THAT(get_load_error("engine.checkpoint_interval = '1s'"), HasSubstr("engine.lease_duration"));
+}
+
+TEST(ConfigurationTest, ListsOnlyTheChangesThatNeedARestart) {
+  const Configuration changed =
+      *load_text("", {"engine.io_timeout=1", "pacer.latency_goal=2ms", "volume.a.max_iops=1"});
+  EXPECT_THAT(list_keys_needing_restart(*load_text(""), changed), testing::ElementsAre("engine.io_timeout"));
+}
+
+TEST(ResourcesTest, EveryMachineGetsEachKindOfThread) {
+  for (const size_t cpu_count : {1, 2, 26, 1024}) {
+    const ResourceOptions options = choose_resources(cpu_count, kGiB);
+    for (const uint32_t thread_count :
+         {options.foreground_thread_count, options.destage_thread_count, options.rebuild_thread_count}) {
+      EXPECT_GE(thread_count, 1U);
+      EXPECT_LE(thread_count, std::min<size_t>(cpu_count, 64));
+    }
+    EXPECT_LE(options.reserved_pool_bytes, kGiB / 16);
+  }
+}
+
+}  // namespace
+}  // namespace ecvol
