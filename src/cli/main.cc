@@ -2,6 +2,7 @@
 #include "cli/cluster_command.h"
 #include "cli/command.h"
 #include "cli/completion_command.h"
+#include "cli/demo_command.h"
 #include "cli/disk_command.h"
 #include "cli/fleet_command.h"
 #include "cli/offline_command.h"
@@ -28,6 +29,7 @@ int main(int argument_count, char** arguments) {
 #endif
   add_fleet_commands(app, context);
   add_cluster_commands(app, context);
+  add_demo_commands(app, context);
   add_completion_commands(app, context);
 
   try {
