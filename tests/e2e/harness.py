@@ -13,6 +13,9 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("ECVOL_BIN_DIR", REPOSITORY / "build/release/bin")).resolve()
 MIB = 1024 * 1024
+SLOW_REBUILD_RATE = "256KiB"
+# An argument of `ecvol cluster up` that keeps the rate of start_slow_rebuild() across controller restarts.
+SLOW_REBUILD = f"--controller-argument=--set=pacer.max_bytes_per_second={SLOW_REBUILD_RATE}"
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|check failed|terminate called", re.IGNORECASE)
 
 
@@ -97,7 +100,7 @@ class Cluster:
 
     def start_slow_rebuild(self, index: int, disk_uri: str) -> int:
         """Replaces a member at a rate that keeps it rebuilding for minutes. Returns its first checkpoint above zero."""
-        self.run_admin("rebuild", "set", "--cap", "512KiB")
+        self.run_admin("rebuild", "set", "--cap", SLOW_REBUILD_RATE)
         self.run_admin("disk", "replace", index, disk_uri)
         return wait_until(lambda: self.get_status()["members"][index]["rebuild"]["checkpoint_bytes"], "a checkpoint")
 
@@ -109,7 +112,7 @@ class Cluster:
         """Restarts the controller after its destage, so that later reads come from the disks."""
         wait_until(lambda: self.get_status()["destage_backlog_bytes"] == 0, "an empty destage backlog")
         self.run_verb("restart", "controller")
-        self.run_verb("up")
+        wait_until(lambda: self.get_status()["state"] not in ("standby", "recovering"), "the recovery")
 
     def check_parity(self) -> None:
         """Stops the controllers cleanly and runs `ecvol check`."""

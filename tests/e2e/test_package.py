@@ -1,0 +1,37 @@
+"""The Debian package, unpacked into a temporary directory."""
+
+import gzip
+
+import pytest
+
+from harness import BIN_DIRECTORY, run_program
+
+
+@pytest.fixture
+def package_root(work_directory):
+    run_program("cpack", "-G", "DEB", "--config", BIN_DIRECTORY.parent / "CPackConfig.cmake", "-B", work_directory)
+    [package] = work_directory.glob("*.deb")
+    assert "liburing" in run_program("dpkg-deb", "--field", package, "Depends").stdout
+    run_program("dpkg-deb", "--extract", package, work_directory / "root")
+    return work_directory / "root"
+
+
+def test_package_runs_a_set_and_documents_every_command(package_root, work_directory):
+    ecvol, cluster_directory = package_root / "usr/bin/ecvol", work_directory / "set"
+    run_program(ecvol, "cluster", "up", cluster_directory, "--data", 2, "--parity", 1, "--disk-size", "256MiB")
+    try:
+        run_program(ecvol, "--socket", cluster_directory / "controller0.sock", "health")
+    finally:
+        run_program(ecvol, "cluster", "down", cluster_directory, "--delete")
+    run_program(package_root / "usr/bin/ecvold", "--config", package_root / "usr/share/ecvol/ecvold.toml",
+                "--print-config")
+
+    pages = {path.name: gzip.decompress(path.read_bytes()).decode().replace("\\-", "-")
+             for path in (package_root / "usr/share/man/man1").iterdir()}
+    assert sorted(pages) == sorted(f"{path.name}.1.gz" for path in (package_root / "usr/bin").iterdir())
+    for text in ("ecvol disk replace", "--accept-data-loss", "ecvol cluster up", "--volatile-cache"):
+        assert text in pages["ecvol.1.gz"]
+    completion = 'source "$0"; COMP_WORDS=(ecvol disk repl); COMP_CWORD=2; _ecvol; echo "${COMPREPLY[@]}"'
+    script_path = package_root / "usr/share/bash-completion/completions/ecvol"
+    assert run_program("bash", "-c", completion, script_path).stdout == "replace\n"
+    assert (package_root / "usr/lib/systemd/system/ecvold@.service").is_file()
