@@ -1,0 +1,61 @@
+"""A QEMU guest whose disks are NBD exports and whose serial console runs guest-init."""
+
+import re
+import subprocess
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from harness import wait_until
+
+NBD_PROXY_HOST = "10.0.2.100"
+STATUS_PATTERN = re.compile(r"exit_status=(\d+)\n")
+
+
+def format_drive(uri: str) -> str:
+    """I/O errors reach the guest, where the test notices them."""
+    address = urlsplit(uri)
+    return (f"if=virtio,format=raw,discard=unmap,werror=report,rerror=report,file.driver=nbd,file.server.type=inet,"
+            f"file.server.host={address.hostname},file.server.port={address.port},file.export={address.path[1:]},"
+            f"file.reconnect-delay=60")
+
+
+class Guest:
+    """Boots from the first of `volume_uris`. Its network reaches only their NBD server, at NBD_PROXY_HOST."""
+
+    def __init__(self, directory: Path, volume_uris: list[str]) -> None:
+        directory.mkdir()
+        self.console_path = directory / "console"
+        self.second_serial_path = directory / "ttyS1"
+        self.console_offset = 0
+        forward = f"tcp:{NBD_PROXY_HOST}:10809-cmd:socat STDIO TCP:{urlsplit(volume_uris[0]).netloc}"
+        command = ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", "1024", "-nodefaults", "-no-reboot",
+                   "-display", "none", "-serial", "stdio", "-serial", f"file:{self.second_serial_path}",
+                   "-nic", f"user,model=virtio-net-pci,restrict=on,guestfwd={forward}"]
+        for uri in volume_uris:
+            command += ["-drive", format_drive(uri)]
+        with self.console_path.open("wb") as console:
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=console, stderr=console, bufsize=0)
+
+    def read_console(self) -> str:
+        return self.console_path.read_text(errors="replace")
+
+    def wait_for_command(self, description: str) -> str:
+        """Returns the output of the running command, or of the boot, and asserts that it succeeded."""
+        def find_status() -> re.Match[str] | None:
+            assert self.process.poll() is None, f"QEMU ended:\n{self.read_console()}"
+            return STATUS_PATTERN.search(self.read_console(), self.console_offset)
+
+        match = wait_until(find_status, description, timeout=600)
+        output = match.string[self.console_offset:match.start()].strip()
+        self.console_offset = match.end()
+        assert match[1] == "0", f"`{description}` exited with {match[1]}:\n{output}"
+        return output
+
+    def run_command(self, command: str) -> str:
+        assert self.process.stdin is not None
+        self.process.stdin.write(command.encode() + b"\n")
+        return self.wait_for_command(command)
+
+    def cut_power(self) -> None:
+        self.process.kill()
+        self.process.communicate()
