@@ -1,0 +1,36 @@
+# What is installed beside the programs, and the Debian package.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+# Installs the standard output of a command as `destination`/`name`. The command runs at installation, so that a build
+# of only the programs is enough for cpack.
+function(ecvol_install_output destination name)
+  list(JOIN ARGN "\" \"" command)
+  set(path ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  install(CODE "execute_process(COMMAND \"${command}\" OUTPUT_FILE \"${path}\" COMMAND_ERROR_IS_FATAL ANY)")
+  install(FILES ${path} DESTINATION ${destination})
+endfunction()
+
+foreach(program ecvol ecvold ecvol-disk ecvol-bench)
+  ecvol_install_output(${CMAKE_INSTALL_MANDIR}/man1 ${program}.1.gz ${Python3_EXECUTABLE}
+                       ${CMAKE_CURRENT_SOURCE_DIR}/generate_man_page.py $<TARGET_FILE:${program}>)
+endforeach()
+ecvol_install_output(${CMAKE_INSTALL_DATADIR}/bash-completion/completions ecvol $<TARGET_FILE:ecvol> completion bash)
+
+install(FILES ecvold.toml haproxy.cfg DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
+install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol/prometheus)
+install(DIRECTORY DESTINATION /etc/ecvol)
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "ecvol developers <root@localhost>")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Serves volumes over NBD from a Reed-Solomon array of local or remote disks,\nand rebuilds a lost disk while the volumes stay in use.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "haproxy, libnbd-bin, qemu-utils")
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+include(CPack)
