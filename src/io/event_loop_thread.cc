@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <csignal>
+#include <future>
 
 #include "io/event_loop.h"
 
@@ -12,13 +13,13 @@ namespace {
 constexpr size_t kMaxThreadNameLength = 15;
 
 // The new thread inherits a mask that blocks every signal except those of faults and profilers.
-std::thread start_thread_without_signals(EventLoop& loop) {
+std::thread start_thread_without_signals(Callback body) {
   sigset_t blocked_signals;
   sigset_t previous_signals;
   sigfillset(&blocked_signals);
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGPROF}) sigdelset(&blocked_signals, signal);
   pthread_sigmask(SIG_BLOCK, &blocked_signals, &previous_signals);
-  std::thread thread([&loop] { loop.run(); });
+  std::thread thread(std::move(body));
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return thread;
 }
@@ -45,11 +46,23 @@ Status set_scheduling_policy(pthread_t thread, SchedulingPolicy policy) {
 }  // namespace
 
 Result<std::unique_ptr<EventLoopThread>> EventLoopThread::start(EventLoopThreadOptions options) {
-  Result<std::unique_ptr<EventLoop>> loop = EventLoop::create(options.loop);
-  if (!loop.ok()) return loop.status();
+  // The new thread creates its loop, because closing an io_uring interrupts a system call of its creator with EINTR.
+  std::promise<Result<std::unique_ptr<EventLoop>>> creation;
+  std::future<Result<std::unique_ptr<EventLoop>>> creation_result = creation.get_future();
+  std::thread loop_thread = start_thread_without_signals([&options, creation = std::move(creation)]() mutable {
+    Result<std::unique_ptr<EventLoop>> new_loop = EventLoop::create(options.loop);
+    EventLoop* const runnable_loop = new_loop.ok() ? new_loop->get() : nullptr;
+    creation.set_value(std::move(new_loop));
+    if (runnable_loop != nullptr) runnable_loop->run();
+  });
+  Result<std::unique_ptr<EventLoop>> loop = creation_result.get();
+  if (!loop.ok()) {
+    loop_thread.join();
+    return loop.status();
+  }
   std::unique_ptr<EventLoopThread> thread(new EventLoopThread);
   thread->loop_ = std::move(*loop);
-  thread->thread_ = start_thread_without_signals(*thread->loop_);
+  thread->thread_ = std::move(loop_thread);
   const pthread_t handle = thread->thread_.native_handle();
   pthread_setname_np(handle, options.name.substr(0, kMaxThreadNameLength).c_str());
   ECVOL_RETURN_IF_ERROR(set_affinity(handle, options.cpus));

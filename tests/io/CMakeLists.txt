@@ -1,0 +1,1 @@
+ecvol_add_test(io ecvol_io)

@@ -1,0 +1,170 @@
+#include "nbd/client.h"
+
+#include <fcntl.h>
+
+#include <deque>
+
+#include "nbd/server_fixture.h"
+
+namespace ecvol::nbd {
+namespace {
+
+// Transfers `data` in buffers of `buffer_size` bytes.
+struct TestRequest final : NbdRequest {
+  TestRequest(Command request_command, uint64_t request_offset, std::string content, size_t buffer_size = SIZE_MAX)
+      : data(std::move(content)) {
+    for (size_t position = 0; position < data.size(); position += parts.back().iov_len) {
+      parts.push_back({&data[position], std::min(buffer_size, data.size() - position)});
+    }
+    command = request_command;
+    offset = request_offset;
+    length = data.size();
+    buffers = parts;
+  }
+  void complete(Status status) override {
+    if (on_complete) on_complete();
+    result.set_value(status.code());
+  }
+  ErrorCode wait_for_result() { return result.get_future().get(); }
+
+  std::string data;
+  std::vector<iovec> parts;
+  std::function<void()> on_complete;
+  std::promise<ErrorCode> result;
+};
+
+class ClientTest : public ServerFixture {
+ protected:
+  ~ClientTest() override {
+    loop.run_function([this] { client.reset(); });
+  }
+
+  Status connect_client(const std::string& name, Duration timeout = kTestTimeout) {
+    auto result = loop.run_task(NbdClient::connect({"127.0.0.1", get_port(address)}, {name, timeout}));
+    if (!result.ok()) return result.status();
+    client = std::move(*result);
+    return {};
+  }
+
+  // The test plays the server.
+  RawPeer connect_to_raw_server() {
+    int sockets[2];
+    ECVOL_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0 && fcntl(sockets[1], F_SETFL, O_NONBLOCK) == 0);
+    RawPeer peer{FileDescriptor(sockets[0])};
+    peer.send_bytes(encode_server_handshake(kGiB));
+    client = loop.run_task(NbdClient::negotiate(FileDescriptor(sockets[1]), {.timeout = kTestTimeout})).value();
+    peer.receive_message<Uint32>();
+    peer.receive_bytes(peer.receive_message<OptionHeader>().length);
+    return peer;
+  }
+
+  void submit_requests(std::deque<TestRequest>& requests) {
+    loop.run_function([&] {
+      for (TestRequest& request : requests) client->submit(request);
+    });
+  }
+
+  TestLoop loop;
+  std::unique_ptr<NbdClient> client;
+};
+
+TEST_F(ClientTest, PipelinesScatteredRequestsOfMixedSizes) {
+  start_server();
+  add_export("volume", 64 * kMiB);
+  ASSERT_TRUE(connect_client("volume").ok());
+  EXPECT_EQ(client->get_size(), 64 * kMiB);
+  std::mt19937_64 generator(1);
+  std::deque<TestRequest> writes;
+  std::deque<TestRequest> reads;
+  for (uint64_t offset = 0; writes.size() < 2000; offset += writes.back().length) {
+    const size_t length = 1 + generator() % (writes.size() % 100 == 0 ? 2 * kMiB : 9000);
+    writes.emplace_back(Command::kWrite, offset, make_random_bytes(length, offset), 500 + generator() % 4000);
+    reads.emplace_back(Command::kRead, offset, std::string(length, '\0'), 500 + generator() % 4000);
+  }
+  submit_requests(writes);
+  submit_requests(reads);
+  for (size_t index = 0; index < writes.size(); ++index) {
+    EXPECT_EQ(writes[index].wait_for_result(), ErrorCode::kOk);
+    EXPECT_EQ(reads[index].wait_for_result(), ErrorCode::kOk);
+    EXPECT_TRUE(reads[index].data == writes[index].data) << "index=" << index;
+  }
+}
+
+TEST_F(ClientTest, ReportsWhyTheHandshakeFailed) {
+  start_server();
+  add_export("private", kMiB, {}, "owner");
+  EXPECT_EQ(connect_client("missing").code(), ErrorCode::kNotFound);
+  EXPECT_EQ(connect_client("private").code(), ErrorCode::kPermissionDenied);
+  server->set_traffic_suspended(true);
+  EXPECT_EQ(connect_client("missing", 20ms).code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ClientTest, MatchesRepliesInAnyOrder) {
+  const RawPeer peer = connect_to_raw_server();
+  std::deque<TestRequest> requests;
+  for (int index = 0; index < 3; ++index) requests.emplace_back(Command::kRead, 0, "?");
+  submit_requests(requests);
+  const auto headers = peer.receive_message<std::array<RequestHeader, 3>>();
+  peer.send_bytes(encode_messages(SimpleReplyHeader{.cookie = headers[2].cookie}) + "c" +
+                  encode_messages(SimpleReplyHeader{.error = kErrorIo, .cookie = headers[1].cookie},
+                                  SimpleReplyHeader{.cookie = headers[0].cookie}) +
+                  "a");
+  EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(requests[1].wait_for_result(), ErrorCode::kDataLoss);
+  EXPECT_EQ(requests[2].wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(requests[0].data + requests[1].data + requests[2].data, "a?c");
+}
+
+TEST_F(ClientTest, FailsAReadWhosePayloadIsCutOff) {
+  const RawPeer peer = connect_to_raw_server();
+  std::deque<TestRequest> requests;
+  requests.emplace_back(Command::kRead, 0, "????");
+  submit_requests(requests);
+  peer.send_bytes(encode_messages(SimpleReplyHeader{.cookie = peer.receive_message<RequestHeader>().cookie}) + "ab");
+  peer.close_output();
+  EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ClientTest, RejectsAReplyToAWriteThatIsStillBeingSent) {
+  const RawPeer peer = connect_to_raw_server();
+  std::deque<TestRequest> requests;
+  requests.emplace_back(Command::kWrite, 0, std::string(16 * kMiB, 'x'));
+  submit_requests(requests);
+  peer.send_bytes(encode_messages(SimpleReplyHeader{.cookie = peer.receive_message<RequestHeader>().cookie}));
+  EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ClientTest, CompletionMayDestroyTheClient) {
+  const RawPeer peer = connect_to_raw_server();
+  std::deque<TestRequest> requests;
+  for (int index = 0; index < 2; ++index) requests.emplace_back(Command::kWrite, 0, "x");
+  requests[0].on_complete = [this] { client.reset(); };
+  submit_requests(requests);
+  std::string replies;
+  for (int index = 0; index < 2; ++index) {
+    replies += encode_messages(SimpleReplyHeader{.cookie = peer.receive_message<RequestHeader>().cookie});
+    peer.receive_bytes(1);
+  }
+  peer.send_bytes(replies);
+  EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(requests[1].wait_for_result(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ClientTest, CloseCompletesOutstandingAndLaterRequestsAfterItReturns) {
+  const RawPeer peer = connect_to_raw_server();
+  TestRequest outstanding(Command::kRead, 0, "?");
+  TestRequest later(Command::kRead, 0, "?");
+  bool has_returned = false;
+  outstanding.on_complete = later.on_complete = [&has_returned] { EXPECT_TRUE(has_returned); };
+  loop.run_function([&] {
+    client->submit(outstanding);
+    client->close();
+    client->submit(later);
+    has_returned = true;
+  });
+  EXPECT_EQ(outstanding.wait_for_result(), ErrorCode::kUnavailable);
+  EXPECT_EQ(later.wait_for_result(), ErrorCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace ecvol::nbd
