@@ -53,6 +53,7 @@ std::vector<std::string> format_row(const std::string& endpoint, const SetStatus
   std::string detail = health.code == "OK" ? "" : health.summary;
   for (const MemberStatus& member : status.members) {
     if (!member.rebuild || !is_serving(status)) continue;
+    if (health.code == "REBUILDING" && detail == health.summary) detail.clear();
     detail += fmt::format("{}member {} at {}, {} remaining", detail.empty() ? "" : "; ", member.index,
                           format_percentage(member.rebuild->cursor_bytes, member.rebuild->total_bytes),
                           format_duration(std::chrono::seconds(member.rebuild->eta_seconds)));

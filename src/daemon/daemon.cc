@@ -239,6 +239,11 @@ Result<std::string> Daemon::reload_configuration() {
 }
 
 Result<std::string> Daemon::apply_configuration(const Configuration& loaded) {
+  // A truncated file would otherwise disconnect every tenant and admit anonymous clients.
+  if (has_client_credentials(loaded.nbd.tls) != has_client_credentials(configuration_.nbd.tls)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "switching authentication (tls.psk_file, tls.ca_file) on or off needs a restart");
+  }
   ECVOL_RETURN_IF_ERROR(nbd_server_->set_tls_options(loaded.nbd.tls));
   // What `ecvol rebuild set` chose is kept unless the file's pacer settings have changed.
   if (Json(loaded.engine.pacer) != Json(loaded_configuration_.engine.pacer)) {

@@ -9,6 +9,10 @@ void RateLimiter::TokenBucket::add_tokens(Duration elapsed) {
   balance = rate == 0 ? 0 : std::min(balance + rate * to_seconds(elapsed), rate * to_seconds(kBurstDuration));
 }
 
+void RateLimiter::TokenBucket::take_tokens(uint64_t count) {
+  if (tokens_per_second.load() != 0) balance -= static_cast<double>(count);
+}
+
 Duration RateLimiter::TokenBucket::get_delay() const {
   const auto rate = static_cast<double>(tokens_per_second.load());
   if (rate == 0 || balance >= 0) return Duration::zero();
@@ -28,8 +32,8 @@ bool RateLimiter::try_take_tokens(uint64_t byte_count) {
   bytes_.add_tokens(now - refill_time_);
   refill_time_ = now;
   if (operations_.balance < 0 || bytes_.balance < 0) return false;
-  operations_.balance -= 1;
-  bytes_.balance -= static_cast<double>(byte_count);
+  operations_.take_tokens(1);
+  bytes_.take_tokens(byte_count);
   return true;
 }
 

@@ -39,6 +39,7 @@ class RateLimiter : public std::enable_shared_from_this<RateLimiter> {
   // A request passes while the balance is not negative and may leave a debt, so that one of any size can pass.
   struct TokenBucket {
     void add_tokens(Duration elapsed);
+    void take_tokens(uint64_t count);
     Duration get_delay() const;
 
     std::atomic<uint64_t> tokens_per_second = 0;

@@ -107,6 +107,14 @@ TEST_F(VolumeExportTest, NewRequestDoesNotOvertakeWaitingOnesAfterTheLimitIsRemo
   EXPECT_THAT(volume->offsets, testing::ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(VolumeExportTest, NewLimitDoesNotChargeForEarlierRequests) {
+  limiter->set_limits({.max_iops = 1000});
+  start_writes(1, kMiB);
+  limiter->set_limits({.max_bytes_per_second = 1});
+  start_writes(1);
+  EXPECT_EQ(volume->offsets.size(), 2U);
+}
+
 TEST_F(VolumeExportTest, RevocationStopsWaitingAndNewRequests) {
   limiter->set_limits({.max_iops = 1});
   start_writes(2);

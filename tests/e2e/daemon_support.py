@@ -28,9 +28,10 @@ def list_event_types(cluster: Cluster) -> list[str]:
     return [event["type"] for event in run_json(cluster, "events")]
 
 
-def start_configured_cluster(start_cluster: Callable[..., Cluster], path: Path, text: str) -> Cluster:
+def start_configured_cluster(start_cluster: Callable[..., Cluster], path: Path, text: str,
+                             *arguments: object) -> Cluster:
     path.write_text(text)
-    return start_cluster(f"--controller-argument=--config={path}")
+    return start_cluster(f"--controller-argument=--config={path}", *arguments)
 
 
 @contextmanager

@@ -8,7 +8,7 @@ import nbd
 import pytest
 
 from daemon_support import run_json, start_configured_cluster
-from harness import MIB, run_program, wait_until
+from harness import MIB, find_free_port, run_program, wait_until
 
 IDENTITY_RULES = """
 [identity.alice]
@@ -111,6 +111,14 @@ def test_reload_adds_and_revokes_access_without_disturbing_others(psk_cluster, w
     assert alice.pread(4096, 0) == BLOCK
 
 
+def test_reload_of_an_empty_file_does_not_remove_authentication(psk_cluster, work_directory):
+    client = connect_client(make_psk_uri(psk_cluster, "alice", "alice-db", work_directory / "keys.psk"))
+    (work_directory / "ecvold.toml").write_text("")
+    assert "needs a restart" in psk_cluster.run_admin("reload", expected_status=1).stderr
+    assert_refused(f"{psk_cluster.uri}/alice-db")
+    client.pwrite(BLOCK, 0)
+
+
 def create_certificate(directory, role, common_name, authority=None):
     """Writes ROLE-key.pem and ROLE-cert.pem. Without an `authority` directory the certificate is a self-signed CA."""
     directory.mkdir(exist_ok=True)
@@ -141,7 +149,7 @@ def test_certificate_identity_needs_the_configured_authority(start_cluster, work
 certificate_file = "{trusted}/server-cert.pem"
 key_file = "{trusted}/server-key.pem"
 ca_file = "{trusted}/ca-cert.pem"
-{IDENTITY_RULES}""")
+{IDENTITY_RULES}""", "--listen", f"127.0.0.1:{find_free_port()}")
     for name in ("alice-db", "bob-db"):
         cluster.create_volume(name, "4MiB")
 
