@@ -1,5 +1,6 @@
 #include "bench/report.h"
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -246,10 +247,10 @@ std::string format_report_summary(const BenchmarkReport& report) {
   for (const SummaryDetail detail :
        {SummaryDetail::kAllCores, SummaryDetail::kFirstCores, SummaryDetail::kTargets, SummaryDetail::kMisses}) {
     body = format_summary_body(report, detail);
-    if (body.size() <= max_body_length) return heading + body + verdict;
+    if (body.size() <= max_body_length) return absl::StrCat(heading, body, verdict);
   }
   body.erase(body.rfind('\n', max_body_length - 1) + 1);
-  return heading + body + verdict;
+  return absl::StrCat(heading, body, verdict);
 }
 
 }  // namespace ecvol
