@@ -189,6 +189,9 @@ Status BenchmarkSet::replace_member(uint32_t index) {
 
 Status BenchmarkSet::prepare_blank_disk() const {
   ECVOL_RETURN_IF_ERROR(overwrite_with_zeros(blank_disk_.file_path, cluster_.get_options().disk_size));
+  // A new drive has no reservation either.
+  std::error_code error;
+  std::filesystem::remove(blank_disk_.file_path.string() + ".reservation", error);
   return cluster_.start_node(blank_disk_);
 }
 
@@ -235,15 +238,18 @@ Status BenchmarkSet::create_volumes() const {
   const Result<SetStatus> status = wait_for_status("a healthy set", is_healthy);
   if (!status.ok()) return status.status();
   const auto covered_bytes = static_cast<uint64_t>(kVolumeCoverage * static_cast<double>(status->capacity_bytes)) + 1;
-  const uint64_t volume_size = round_up(divide_rounding_up(covered_bytes, setup_.volume_count), status->extent_bytes);
-  if (volume_size * setup_.volume_count > status->free_bytes) {
+  const uint64_t extent_count =
+      std::max<uint64_t>(divide_rounding_up(covered_bytes, status->extent_bytes), setup_.volume_count);
+  if (extent_count * status->extent_bytes > status->free_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "volume_count={} volumes of whole extents (extent_bytes={}) cannot cover 90% of free_bytes={}; "
+                      "volume_count={} volumes of at least extent_bytes={} exceed free_bytes={}; "
                       "use fewer volumes or larger disks",
                       setup_.volume_count, status->extent_bytes, status->free_bytes);
   }
   for (uint32_t index = 0; index < setup_.volume_count; ++index) {
     ECVOL_RETURN_IF_ERROR(check_not_interrupted());
+    // The sizes differ by at most one extent, and add up to `extent_count`.
+    const uint64_t volume_size = (extent_count + index) / setup_.volume_count * status->extent_bytes;
     ECVOL_RETURN_IF_ERROR(get_admin().create_volume(make_volume_name(index), volume_size));
   }
   return {};
