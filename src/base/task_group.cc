@@ -10,7 +10,7 @@ DetachedTask TaskGroup::run_task(std::shared_ptr<State> state, Executor* executo
     Task<> running = std::move(task);
     co_await running;
   }
-  if (state->task_count.fetch_sub(1) == 1) state->finished.notify_all();
+  state->leave();
 }
 
 Task<> TaskGroup::join() {

@@ -1,6 +1,8 @@
 // Concurrent tasks with a common end.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <memory>
 #include <vector>
@@ -18,8 +20,18 @@ class TaskGroup {
   size_t get_task_count() const { return state_->task_count.load(); }
   Task<> join();
 
+  // Makes join() wait for the caller, as for a spawned task, until the result is destroyed. The caller keeps the
+  // group alive.
+  [[nodiscard]] auto enter() {
+    state_->task_count.fetch_add(1);
+    return absl::Cleanup([state = state_.get()] { state->leave(); });
+  }
+
  private:
   struct State {
+    void leave() {
+      if (task_count.fetch_sub(1) == 1) finished.notify_all();
+    }
     std::atomic<size_t> task_count = 0;
     Notifier finished;
   };

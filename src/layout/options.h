@@ -16,7 +16,7 @@ struct FormatOptions {
   uint64_t strip_size = 64 * kKiB;
   uint32_t extent_stripe_count = 0;
   uint64_t segment_size = 0;   // At least 32 KiB.
-  uint32_t segment_count = 0;  // At least 64; each further lane needs 24.
+  uint32_t segment_count = 0;  // Raised to what one request of max_request_size needs. More allow more lanes.
   uint64_t state_log_size = 0;
   uint64_t max_request_size = 32 * kMiB;
   uint32_t max_volume_count = 4096;

@@ -1,0 +1,83 @@
+// The new content of every home block that an untrimmed intent covers.
+//
+// A destage publishes a row's new data and parity here in one step, and the home writes follow in the background.
+// Readers take these blocks instead of the disks', so nobody sees a row half destaged (A2), and a stalled home write
+// holds up neither reads nor the rebuild (R2). A version per block tells a reader that a block changed under its read.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "membership/validity.h"
+
+namespace ecvol {
+
+struct PositionBlock {
+  uint32_t position = 0;
+  Block block;  // In a RowUpdate, null for a parity that was omitted.
+};
+
+struct RowUpdate {
+  uint64_t row = 0;
+  absl::InlinedVector<PositionBlock, 3> blocks;
+};
+
+// What a reader has of one row.
+struct RowSnapshot {
+  uint64_t row = 0;
+  BitMask present;  // Positions.
+  std::array<Block, kMaxMemberCount> blocks;
+  std::array<uint32_t, kMaxMemberCount> versions;
+};
+
+// Thread-safe.
+class Overlay {
+ public:
+  Overlay(const Layout& layout, Validity& validity);
+
+  // `batch_id` identifies the entries for the two following methods.
+  void publish_row(const RowUpdate& update, uint64_t batch_id);
+  bool is_current(uint64_t row, uint32_t position, uint64_t batch_id) const;
+  void remove_row(uint64_t row, uint64_t batch_id);
+
+  // Drops the blocks that changed since they were read, and adds the overlay's. The result is one state of the row.
+  // Also stores the current versions, under which missing blocks may be read from the disks.
+  void refresh_snapshot(RowSnapshot& snapshot) const;
+  uint32_t get_version(uint64_t row, uint32_t position) const {
+    return versions_[get_version_index(row, position)].load();
+  }
+  absl::InlinedVector<PositionBlock, 3> get_blocks(uint64_t row) const;
+
+  // Marks the stored block unless it has changed since `version`, or is about to be overwritten.
+  bool try_mark_invalid(uint64_t row, uint32_t position, uint32_t version, RowMark mark);
+  // Makes readers of the row start again.
+  void invalidate_reads(uint64_t row);
+
+ private:
+  struct Entry {
+    PositionBlock content;
+    uint64_t batch_id = 0;
+  };
+  struct alignas(64) Shard {
+    mutable std::mutex mutex;
+    absl::flat_hash_map<uint64_t, absl::InlinedVector<Entry, 3>> rows;
+  };
+
+  Shard& get_shard(uint64_t row) const { return shards_[row % shards_.size()]; }
+  // Blocks share versions. A row's are in one cache line, and a collision only repeats a read.
+  size_t get_version_index(uint64_t row, uint32_t position) const {
+    return (row * layout_.get_member_count() + position) & (versions_.size() - 1);
+  }
+
+  const Layout& layout_;
+  Validity& validity_;
+  mutable std::vector<Shard> shards_;
+  std::vector<std::atomic<uint32_t>> versions_;
+};
+
+}  // namespace ecvol

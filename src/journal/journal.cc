@@ -1,0 +1,185 @@
+#include "journal/journal.h"
+
+#include <algorithm>
+
+namespace ecvol {
+
+Journal::Journal(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t index,
+                 const JournalState& state)
+    : context_(context),
+      sessions_(sessions),
+      space_(space),
+      channels_(channels),
+      index_(index),
+      committed_sequence_(state.start_sequence),
+      previous_term_(state.previous_term),
+      attempt_queues_(context.layout.get_member_count()),
+      next_member_(index % context.layout.get_member_count()) {
+  context.scope.watch(appended_);
+  context.scope.watch(committed_);
+}
+
+Task<> Journal::run() {
+  while (true) {
+    is_retry_idle_ = true;
+    if (!co_await context_.scope.wait_until(appended_, [this] { return !records_.empty(); })) co_return;
+    is_retry_idle_ = false;
+    co_await sleep_for(sessions_.has_quorum() ? std::min<Duration>(channels_.get_hedge_delay() / 2, 20ms) : 20ms);
+    const TimePoint now = get_time();
+    const BitMask responsive = channels_.get_responsive_members(now);
+    for (size_t index = 0; index < dispatched_count_; ++index) send_fragments(records_[index], responsive, now);
+  }
+}
+
+uint64_t Journal::append_record(RecordContent content, AppendOptions options, Callback on_commit) {
+  ECVOL_CHECK(content.payload.size() <= context_.layout.get_max_record_block_count());
+  const uint64_t sequence = get_next_sequence();
+  records_.push_back({.header = {.journal = index_,
+                                 .term = context_.term,
+                                 .sequence = sequence,
+                                 .previous_term = std::exchange(previous_term_, context_.term),
+                                 .record_block_count = static_cast<uint32_t>(content.payload.size()),
+                                 .descriptor = std::move(content.descriptor)},
+                      .blocks = std::move(content.payload),
+                      .options = options,
+                      .on_commit = std::move(on_commit)});
+  dispatch_records();
+  if (std::exchange(is_retry_idle_, false)) appended_.notify_all();
+  return sequence;
+}
+
+Task<std::optional<uint64_t>> Journal::commit_record(RecordContent content, AppendOptions options) {
+  const uint64_t sequence = append_record(std::move(content), options, [this] { committed_.notify_all(); });
+  if (!co_await context_.scope.wait_until(committed_, [&] { return committed_sequence_ > sequence; }))
+    co_return std::nullopt;
+  co_return sequence;
+}
+
+void Journal::dispatch_records() {
+  // Recovery copies the records that were in flight, and has one segment for them.
+  while (dispatched_count_ < records_.size() &&
+         dispatched_block_count_ + 1 + records_[dispatched_count_].header.record_block_count <=
+             context_.layout.segment_block_count) {
+    Record& record = records_[dispatched_count_++];
+    dispatched_block_count_ += 1 + record.header.record_block_count;
+    if (space_.get_head(index_) <= record.header.sequence) space_.set_head(index_, record.header.sequence + 1);
+    const TimePoint now = get_time();
+    const BitMask responsive = channels_.get_responsive_members(now);
+    encode_record(record, (responsive - sessions_.avoided_members.load()).get_count());
+    send_fragments(record, responsive, now);
+  }
+}
+
+void Journal::encode_record(Record& record, uint32_t preferred_count) {
+  const Layout& layout = context_.layout;
+  FragmentHeader& header = record.header;
+  header.complete_sequence = committed_sequence_;
+  header.width = 1;
+  if (header.record_block_count > (record.options.is_wide ? 0 : context_.options.max_mirrored_block_count)) {
+    // One responsive member stays unused, for a fragment that is late.
+    const uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
+                                          layout.get_min_wide_record_width(), layout.get_max_record_width());
+    header.width =
+        divide_rounding_up(header.record_block_count, divide_rounding_up(header.record_block_count, max_width));
+  }
+  (header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
+  record.blocks = encode_fragments(std::move(record.blocks), header.width, layout.parity_count);
+  record.fragments.resize(header.width + layout.parity_count);
+  for (uint32_t index = 0; index < record.fragments.size(); ++index) {
+    record.fragments[index].crc = header.width == 1 && index > 0
+                                      ? record.fragments[0].crc
+                                      : compute_payload_crc(record.get_fragment_blocks(index));
+  }
+}
+
+void Journal::send_fragments(Record& record, BitMask responsive, TimePoint now) {
+  if (context_.scope.is_stopped()) return;
+  const BitMask preferred = responsive - sessions_.avoided_members.load();
+  for (uint32_t index = 0; index < record.fragments.size(); ++index) {
+    const Fragment& fragment = record.fragments[index];
+    const bool is_outstanding = fragment.attempt_count != 0;
+    if (fragment.is_durable || (is_outstanding && now - fragment.attempt_time < channels_.get_hedge_delay())) continue;
+    const bool is_resend = fragment.attempt_time != TimePoint::min();
+    // A late fragment moves to an unresponsive member only if it has waited so long that its own member is probably
+    // hung.
+    const bool is_desperate = !is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay();
+    const bool is_sent =
+        try_send_fragment(record, index, preferred, now) ||
+        try_send_fragment(record, index, responsive - preferred, now) ||
+        (is_desperate && try_send_fragment(record, index, sessions_.get_connected_members() - responsive, now));
+    if (is_sent && is_resend) context_.counters.resent_fragments.add();
+  }
+}
+
+bool Journal::try_send_fragment(Record& record, uint32_t index, BitMask candidates, TimePoint now) {
+  const uint32_t member_count = context_.layout.get_member_count();
+  FragmentHeader& header = record.header;
+  candidates = candidates - record.used_members;
+  std::optional<FragmentPlacement> placement;
+  for (uint32_t step = 0; step < member_count && !placement && !candidates.is_empty(); ++step) {
+    const uint32_t member = (next_member_ + step) % member_count;
+    if (!candidates.contains(member)) continue;
+    placement = space_.place_fragment(member, index_, header.sequence, 1 + header.get_payload_block_count(),
+                                      record.options.segment_floor);
+  }
+  if (!placement) return false;
+  next_member_ = (placement->member + 1) % member_count;
+  record.used_members.insert(placement->member);
+  Fragment& fragment = record.fragments[index];
+  ++fragment.attempt_count;
+  fragment.attempt_time = now;
+
+  header.segment_nonce = placement->segment_nonce;
+  header.segment_head = placement->segment_head;
+  header.index = index;
+  header.payload_crc = fragment.crc;
+  MemberIo io{.operation = DiskOperation::kWrite, .force_unit_access = true, .offset = placement->offset};
+  io.add_block(encode_fragment_header(header, placement->disk_uuid, placement->offset));
+  for (const Block& block : record.get_fragment_blocks(index)) io.add_block(block);
+  Attempt& attempt = attempt_queues_[placement->member].attempts.emplace_back(header.sequence, index,
+                                                                              placement->session_id, std::nullopt);
+  channels_.submit(placement->member, placement->session_id, std::move(io),
+                   [this, &attempt, placement = *placement](const Status& status, MemberIo&) {
+                     space_.finish_write(placement);
+                     attempt.is_successful = status.ok();
+                     finish_attempts(placement.member);
+                   });
+  return true;
+}
+
+void Journal::finish_attempts(uint32_t member) {
+  AttemptQueue& queue = attempt_queues_[member];
+  while (!queue.attempts.empty() && queue.attempts.front().is_successful.has_value()) {
+    const Attempt attempt = queue.attempts.front();
+    queue.attempts.pop_front();
+    if (!*attempt.is_successful) queue.broken_session_id = attempt.session_id;
+    if (attempt.sequence < committed_sequence_) continue;
+    Record& record = records_[attempt.sequence - committed_sequence_];
+    Fragment& fragment = record.fragments[attempt.index];
+    --fragment.attempt_count;
+    if (attempt.session_id != queue.broken_session_id && !fragment.is_durable) {
+      fragment.is_durable = true;
+      ++record.durable_count;
+    } else {
+      record.used_members.erase(member);
+      const TimePoint now = get_time();
+      if (!fragment.is_durable) send_fragments(record, channels_.get_responsive_members(now), now);
+    }
+  }
+  commit_records();
+}
+
+void Journal::commit_records() {
+  while (dispatched_count_ > 0 && records_.front().durable_count == records_.front().fragments.size() &&
+         !context_.scope.is_stopped()) {
+    Callback on_commit = std::move(records_.front().on_commit);
+    dispatched_block_count_ -= 1 + records_.front().header.record_block_count;
+    --dispatched_count_;
+    records_.pop_front();
+    ++committed_sequence_;
+    on_commit();
+  }
+  dispatch_records();
+}
+
+}  // namespace ecvol

@@ -1,0 +1,2 @@
+find_package(roaring REQUIRED)
+ecvol_add_library(membership ecvol_layout roaring::roaring)

@@ -1,0 +1,185 @@
+#include "membership/channels.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+// A member that was late is avoided for this multiple of the latency that it showed.
+constexpr int kPenaltyFactor = 4;
+// A request may take this multiple of the absence timeout if other requests complete meanwhile.
+constexpr int kStarvationFactor = 4;
+
+}  // namespace
+
+Channels::Channels(Context& context, Sessions& sessions, DiskConnector& connector, Executor& executor,
+                   TrafficClass traffic_class)
+    : context_(context),
+      sessions_(sessions),
+      connector_(connector),
+      executor_(executor),
+      traffic_class_(traffic_class),
+      channels_(context.layout.get_slot_count()) {}
+
+Task<> Channels::run() {
+  const Duration period = context_.options.absence_timeout / 4;
+  while (true) {
+    const uint64_t ticket = sessions_.changed.get_ticket();
+    const bool is_stopped = context_.scope.is_stopped();
+    for (uint32_t slot = 0; slot < channels_.size(); ++slot) follow_session(slot);
+    if (is_stopped) co_return;
+    const TimePoint deadline = get_time() + period;
+    co_await sessions_.changed.wait(ticket, deadline);
+    end_silent_sessions(get_time(), get_time() > deadline + period);
+  }
+}
+
+void Channels::follow_session(uint32_t slot) {
+  Channel& channel = channels_[slot];
+  const bool is_stopped = context_.scope.is_stopped();
+  if (channel.session_id == (is_stopped ? kNoSession : sessions_.get_session_id(slot))) return;
+  Session session = is_stopped ? Session{} : sessions_.get_session(slot);
+  channel.connection.reset();
+  for (Request& request : channel.requests) {
+    if (!request.is_sent) fail_request(request);
+  }
+  channel.session_id = session.id;
+  channel.progress_time = get_time();
+  channel.penalty_end_time = {};
+  if (session.id != kNoSession)
+    context_.scope.get_tasks().spawn_on(executor_, connect_channel(slot, std::move(session)));
+}
+
+Task<> Channels::connect_channel(uint32_t slot, Session session) {
+  Result<std::unique_ptr<DiskConnection>> connection = co_await connector_.connect_disk(
+      session.address, {DiskAccess::kJoin, session.reservation_key, traffic_class_, context_.options.absence_timeout});
+  Channel& channel = channels_[slot];
+  if (channel.session_id != session.id) co_return;
+  if (!connection.ok()) {
+    sessions_.end_session(slot, session.id, get_message(connection.status()));
+    co_return;
+  }
+  channel.connection = *std::move(connection);
+  for (Request& request : channel.requests) {
+    if (!request.is_sent) send_request(request);
+  }
+}
+
+void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion) {
+  Channel& channel = channels_[slot];
+  follow_session(slot);
+  if (request_count_++ == 0) scope_entry_.emplace(context_.scope.get_tasks().enter());
+  if (spare_requests_.empty()) spare_requests_.emplace_back();
+  Request& request = spare_requests_.front();
+  request.position = spare_requests_.begin();
+  request.start_time = executor_.get_time();
+  if (channel.requests.empty()) channel.progress_time = request.start_time;
+  channel.requests.splice(channel.requests.end(), spare_requests_, request.position);
+  request.owner = this;
+  request.slot = slot;
+  request.session_id = session_id;
+  request.is_sent = false;
+  request.io = std::move(io);
+  request.completion = std::move(completion);
+  if (session_id == kNoSession || session_id != channel.session_id) {
+    fail_request(request);
+  } else if (channel.connection) {
+    send_request(request);
+  }
+}
+
+void Channels::send_request(Request& request) {
+  request.is_sent = true;
+  request.operation = request.io.operation;
+  request.force_unit_access = request.io.force_unit_access;
+  request.offset = request.io.offset;
+  request.length = request.io.length;
+  request.buffers = {request.io.buffers.data(), request.io.buffers.size()};
+  channels_[request.slot].connection->submit(request);
+}
+
+void Channels::fail_request(Request& request) {
+  request.is_sent = true;
+  executor_.post([&request] { request.complete(absl::UnavailableError("the disk is disconnected")); });
+}
+
+void Channels::finish_request(Request& request, const Status& status) {
+  Channel& channel = channels_[request.slot];
+  SlotStatistics& statistics = sessions_.get_statistics(request.slot);
+  const DiskOperation operation = request.io.operation;
+  const TimePoint now = executor_.get_time();
+  channel.progress_time = now;
+  if (status.ok()) {
+    const Duration latency = now - request.start_time;
+    const Duration hedge_delay = get_hedge_delay();
+    if (latency > hedge_delay) {
+      channel.penalty_end_time = now + std::min(kPenaltyFactor * latency, context_.options.absence_timeout);
+    }
+    mean_latency_ += (std::min(latency, hedge_delay) - mean_latency_) / 64;
+    if (operation == DiskOperation::kRead || operation == DiskOperation::kWrite) {
+      (operation == DiskOperation::kRead ? statistics.read_bytes : statistics.written_bytes)
+          .fetch_add(request.io.length, std::memory_order_relaxed);
+    }
+  } else if (operation == DiskOperation::kRead && absl::IsDataLoss(status)) {
+    ++statistics.media_error_count;
+    context_.counters.media_errors.add();
+  } else {
+    sessions_.end_session(request.slot, request.session_id, get_message(status));
+  }
+  MemberIo io = std::move(request.io);
+  Completion completion = std::move(request.completion);
+  spare_requests_.splice(spare_requests_.begin(), channel.requests, request.position);
+  completion(status, io);
+  if (--request_count_ == 0) scope_entry_.reset();
+}
+
+Task<Status> Channels::execute(uint32_t slot, SessionId session_id, MemberIo io) {
+  std::vector<MemberIo> ios;
+  ios.push_back(std::move(io));
+  co_return (co_await execute_all(slot, session_id, std::move(ios))).front();
+}
+
+Task<std::vector<Status>> Channels::execute_all(uint32_t slot, SessionId session_id, std::vector<MemberIo> ios) {
+  std::vector<Status> results(ios.size());
+  size_t remaining_count = ios.size();
+  Notifier finished;
+  for (size_t index = 0; index < ios.size(); ++index) {
+    submit(slot, session_id, std::move(ios[index]), [&, index](const Status& status, MemberIo&) {
+      results[index] = status;
+      if (--remaining_count == 0) finished.notify_all();
+    });
+  }
+  if (remaining_count != 0) co_await finished.wait(finished.get_ticket());
+  co_return results;
+}
+
+BitMask Channels::get_responsive_members(TimePoint now) const {
+  const TimePoint late_time = now - get_hedge_delay();
+  BitMask responsive;
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    const Channel& channel = channels_[member];
+    if (channel.connection && now >= channel.penalty_end_time &&
+        (channel.requests.empty() || channel.requests.front().start_time > late_time)) {
+      responsive.insert(member);
+    }
+  }
+  return responsive;
+}
+
+void Channels::end_silent_sessions(TimePoint now, bool was_paused) {
+  const Duration timeout = context_.options.absence_timeout;
+  for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
+    Channel& channel = channels_[slot];
+    if (channel.requests.empty()) continue;
+    if (was_paused) {
+      // The answers may be waiting in the socket.
+      channel.progress_time = now;
+      for (Request& request : channel.requests) request.start_time = now;
+    } else if (now - channel.progress_time > timeout ||
+               now - channel.requests.front().start_time > kStarvationFactor * timeout) {
+      sessions_.end_session(slot, channel.session_id, fmt::format("no answer in {} s", to_seconds(timeout)));
+    }
+  }
+}
+
+}  // namespace ecvol

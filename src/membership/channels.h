@@ -1,0 +1,96 @@
+// One thread's connections to the disks, for one class of traffic.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "disk/disk.h"
+#include "membership/sessions.h"
+
+namespace ecvol {
+
+struct MemberIo {
+  // Appends a block that the request keeps alive.
+  void add_block(Block block) {
+    add_buffer(block.get_bytes());
+    blocks.push_back(std::move(block));
+  }
+  void add_buffer(MutableBytes bytes) {
+    buffers.push_back({bytes.data(), bytes.size()});
+    length += bytes.size();
+  }
+
+  DiskOperation operation = DiskOperation::kRead;
+  bool force_unit_access = false;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  absl::InlinedVector<iovec, 2> buffers;
+  absl::InlinedVector<Block, 2> blocks;
+};
+
+// Belongs to one executor. It keeps one connection for each session, so a flush covers the earlier writes of the same
+// session (A3). Any error other than a media error in a read ends the session.
+class Channels {
+ public:
+  using Completion = absl::AnyInvocable<void(const Status&, MemberIo&)>;
+
+  Channels(Context& context, Sessions& sessions, DiskConnector& connector, Executor& executor,
+           TrafficClass traffic_class);
+  Executor& get_executor() const { return executor_; }
+  // Follows the sessions until the scope stops, then completes every request.
+  Task<> run();
+
+  // `completion` is never called inside submit(). The request fails if `session_id` has ended.
+  void submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion);
+  Task<Status> execute(uint32_t slot, SessionId session_id, MemberIo io);
+  Task<std::vector<Status>> execute_all(uint32_t slot, SessionId session_id, std::vector<MemberIo> ios);
+
+  // Connected members that have not been late recently.
+  BitMask get_responsive_members(TimePoint now) const;
+  // The time after which a request counts as late.
+  Duration get_hedge_delay() const { return std::max(context_.options.min_hedge_delay, 4 * mean_latency_); }
+
+ private:
+  struct Request final : DiskRequest {
+    void complete(Status status) override { owner->finish_request(*this, status); }
+    Channels* owner = nullptr;
+    uint32_t slot = 0;
+    SessionId session_id = kNoSession;
+    bool is_sent = false;
+    TimePoint start_time;
+    MemberIo io;
+    Completion completion;
+    std::list<Request>::iterator position;
+  };
+  struct Channel {
+    SessionId session_id = kNoSession;
+    std::unique_ptr<DiskConnection> connection;
+    std::list<Request> requests;  // In submission order.
+    TimePoint progress_time;
+    TimePoint penalty_end_time;
+  };
+
+  void follow_session(uint32_t slot);
+  Task<> connect_channel(uint32_t slot, Session session);
+  void send_request(Request& request);
+  void fail_request(Request& request);
+  void finish_request(Request& request, const Status& status);
+  void end_silent_sessions(TimePoint now, bool was_paused);
+
+  Context& context_;
+  Sessions& sessions_;
+  DiskConnector& connector_;
+  Executor& executor_;
+  const TrafficClass traffic_class_;
+  std::vector<Channel> channels_;
+  std::list<Request> spare_requests_;
+  Duration mean_latency_{};
+  size_t request_count_ = 0;
+  // Keeps the scope from ending while a request is outstanding.
+  std::optional<decltype(std::declval<TaskGroup>().enter())> scope_entry_;
+};
+
+}  // namespace ecvol

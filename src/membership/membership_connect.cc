@@ -1,0 +1,146 @@
+// Finds each member's disk by UUID, decides whether to believe it (M2), and runs its sessions (M4).
+#include <algorithm>
+
+#include "membership/membership.h"
+
+namespace ecvol {
+
+bool Membership::should_connect(uint32_t slot) const {
+  // A member that is neither complete nor recorded as out of sync was given up while p others were recorded.
+  return has_slot(slot) && !state_.slots[slot].is_offline && slots_[slot].identity_sequence == 0 &&
+         (state_.slots[slot].is_out_of_sync || validity_.get_cursor(slot) == layout_.get_row_count());
+}
+
+Task<> Membership::keep_connected(uint32_t slot) {
+  const EngineOptions& options = context_.options;
+  Slot& state = slots_[slot];
+  Duration retry_delay{};
+  while (co_await context_.scope.wait_until(sessions_.changed, [&] { return should_connect(slot); })) {
+    const Uuid disk_uuid = state_.slots[slot].disk_uuid;
+    const auto is_reassigned = [&] { return !should_connect(slot) || state_.slots[slot].disk_uuid != disk_uuid; };
+    const TimePoint start_time = get_time();
+    const Status status = co_await connect_slot(slot);
+    if (is_reassigned()) {
+      retry_delay = {};
+      continue;
+    }
+    if (!status.ok()) state.reason = get_message(status);
+    state.is_failed = !status.ok() && !absl::IsUnavailable(status);
+    state.failure_time = get_time();
+    // A disk that fails right after each reconnect must stay away for longer than the grace, so that it is recorded.
+    if (status.ok() && get_time() - start_time > 4 * options.absence_timeout) {
+      retry_delay = {};
+    } else {
+      const Duration limit =
+          status.ok() ? options.absence_timeout + 2 * options.reconnect_grace : options.lease_duration / 4;
+      retry_delay = std::min(std::max(2 * retry_delay, options.lease_duration / 64), limit);
+    }
+    co_await context_.scope.wait_until(sessions_.changed, is_reassigned, get_time() + retry_delay);
+  }
+}
+
+Task<Membership::Probe> Membership::probe_address(std::string address) {
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, context_.options.absence_timeout);
+  if (!disk.ok()) co_return Probe{address, absl::UnavailableError(disk.status().message())};
+  co_return Probe{address, co_await disk->read_superblock()};
+}
+
+Task<std::optional<Membership::Probe>> Membership::search_disk(uint32_t slot) {
+  std::vector<std::string> addresses = known_addresses_;
+  for (const MemberRecord& record : state_.slots) addresses.push_back(record.address);
+  std::ranges::sort(addresses);
+  addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
+  known_addresses_ = addresses;
+  std::erase(addresses, state_.slots[slot].address);
+  for (uint32_t other = 0; other < slots_.size(); ++other) std::erase(addresses, sessions_.get_session(other).address);
+
+  const Uuid disk_uuid = state_.slots[slot].disk_uuid;
+  std::vector<Task<Probe>> probes;
+  probes.reserve(addresses.size());
+  for (const std::string& address : addresses) probes.push_back(probe_address(address));
+  for (Probe& probe : co_await run_all(std::move(probes))) {
+    if (probe.superblock.ok() && probe.superblock->disk_uuid == disk_uuid) co_return std::move(probe);
+  }
+  co_return std::nullopt;
+}
+
+// Returns after the session, if there was one.
+Task<Status> Membership::connect_slot(uint32_t slot) {
+  const Uuid disk_uuid = state_.slots[slot].disk_uuid;
+  const auto is_reassigned = [&] { return !has_slot(slot) || state_.slots[slot].disk_uuid != disk_uuid; };
+  Probe probe = co_await probe_address(state_.slots[slot].address);
+  if (is_reassigned()) co_return Status{};
+  const bool is_unreachable = absl::IsUnavailable(probe.superblock.status());
+  if (!probe.superblock.ok() || probe.superblock->disk_uuid != disk_uuid) {
+    slots_[slot].failure_time = get_time();
+    if (is_unreachable) slots_[slot].reason = get_message(probe.superblock.status());
+    std::optional<Probe> found;
+    if (!is_unreachable || get_time() >= slots_[slot].next_search_time) {
+      found = co_await search_disk(slot);
+      slots_[slot].next_search_time = get_time() + context_.options.absence_timeout;
+    }
+    if (is_reassigned()) co_return Status{};
+    if (!found && is_unreachable) co_return probe.superblock.status();
+    if (!found) co_return co_await reclaim_disk(slot, false);
+    probe = *std::move(found);
+  }
+  ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
+  if (probe.superblock->checkpoint.id < state_.slots[slot].confirmed) {
+    state_.slots[slot].address = probe.address;
+    co_return co_await reclaim_disk(slot, true);
+  }
+  co_return co_await run_session(slot, probe.address);
+}
+
+Status Membership::check_term(const Superblock& superblock) {
+  if (superblock.set_uuid == set_uuid_ && superblock.promised_term > context_.term) context_.scope.stop();
+  return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
+}
+
+Task<Status> Membership::run_session(uint32_t slot, std::string address) {
+  const Uuid disk_uuid = state_.slots[slot].disk_uuid;
+  Result<DiskHandle> disk = co_await DiskHandle::reserve(connector_, address, context_.options.absence_timeout);
+  if (!disk.ok()) co_return disk.status();
+  // The disk may have changed between the probe and the reservation.
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  if (!superblock.ok()) co_return superblock.status();
+  ECVOL_CO_RETURN_IF_ERROR(check_term(*superblock));
+  const auto check_identity = [&]() -> Status {
+    if (should_connect(slot) && state_.slots[slot].disk_uuid == disk_uuid && superblock->disk_uuid == disk_uuid &&
+        superblock->checkpoint.id >= state_.slots[slot].confirmed) {
+      return {};
+    }
+    return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being connected", address);
+  };
+  ECVOL_CO_RETURN_IF_ERROR(check_identity());
+  if (disk->get_size() < layout_.get_required_disk_size()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {} bytes; the set needs {}", address,
+                         disk->get_size(), layout_.get_required_disk_size());
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
+  ECVOL_CO_RETURN_IF_ERROR(check_term(*superblock));
+  ECVOL_CO_RETURN_IF_ERROR(check_identity());
+
+  if (state_.slots[slot].address != address) {
+    context_.counters.moved_disks.add();
+    context_.emit_event(EventSeverity::kInfo, "member_moved", "member {} moved from {} to {}", slot,
+                        state_.slots[slot].address, address);
+    state_.slots[slot].address = address;
+  }
+  Slot& state = slots_[slot];
+  sessions_.start_session(slot,
+                          {.reservation_key = disk->get_reservation_key(), .address = address, .disk_uuid = disk_uuid});
+  state.disk = &*disk;
+  state.session_id = sessions_.get_session_id(slot);
+  state.is_failed = false;
+  co_await checkpointer_.write_checkpoints(slot, state.session_id, *disk, *std::move(superblock));
+  sessions_.end_session(slot, state.session_id, "the controller stopped");
+  state.disk = nullptr;
+  state.session_id = kNoSession;
+  state.disconnect_time = std::max(state.disconnect_time, get_time());
+  state.reason = sessions_.get_end_reason(slot);
+  sessions_.changed.notify_all();
+  co_return Status{};
+}
+
+}  // namespace ecvol

@@ -1,0 +1,50 @@
+#include "membership/sessions.h"
+
+namespace ecvol {
+
+Sessions::Sessions(Context& context, Validity& validity)
+    : context_(context), validity_(validity), slots_(context.layout.get_slot_count()) {
+  context.scope.watch(changed);
+}
+
+Session Sessions::get_session(uint32_t slot) const {
+  const std::lock_guard lock(mutex_);
+  return slots_[slot].session;
+}
+
+void Sessions::start_session(uint32_t slot, Session session) {
+  {
+    const std::lock_guard lock(mutex_);
+    // Rows stop becoming dirty before any write of the session can start.
+    validity_.set_connected(slot, true);
+    session.id = ++last_session_id_;
+    slots_[slot].session = std::move(session);
+    slots_[slot].session_id = last_session_id_;
+    connected_slots_ |= BitMask::make_single(slot).bits;
+  }
+  changed.notify_all();
+}
+
+void Sessions::end_session(uint32_t slot, SessionId session_id, const std::string& reason) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (session_id == kNoSession || get_session_id(slot) != session_id) return;
+    connected_slots_ &= ~BitMask::make_single(slot).bits;
+    slots_[slot].session_id = kNoSession;
+    slots_[slot].session = {};
+    slots_[slot].end_reason = reason;
+    validity_.set_connected(slot, false);
+  }
+  if (!context_.scope.is_stopped()) {
+    ++slots_[slot].statistics.disconnect_count;
+    context_.counters.disconnects.add();
+  }
+  changed.notify_all();
+}
+
+std::string Sessions::get_end_reason(uint32_t slot) const {
+  const std::lock_guard lock(mutex_);
+  return slots_[slot].end_reason;
+}
+
+}  // namespace ecvol

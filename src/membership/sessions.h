@@ -1,0 +1,78 @@
+// What the I/O threads know about the disks and the checkpoints.
+//
+// A session is one reservation of one disk, shared by the connections of all threads. It ends with the first lost
+// connection, timeout or write error. The next one starts with a new reservation, which aborts its writes (A4).
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+#include "membership/validity.h"
+
+namespace ecvol {
+
+using SessionId = uint64_t;
+inline constexpr SessionId kNoSession = 0;
+
+struct Session {
+  SessionId id = kNoSession;
+  uint64_t reservation_key = 0;
+  std::string address;
+  Uuid disk_uuid;
+};
+
+struct SlotStatistics {
+  std::atomic<uint64_t> read_bytes = 0;
+  std::atomic<uint64_t> written_bytes = 0;
+  std::atomic<uint64_t> media_error_count = 0;
+  std::atomic<uint64_t> disconnect_count = 0;
+};
+
+// Identifies one copy of a working member onto the incoming slot.
+struct IncomingCopy {
+  uint32_t serial = 0;  // Zero if there is none.
+  uint32_t member = 0;
+  bool operator==(const IncomingCopy&) const = default;
+};
+
+// Thread-safe.
+class Sessions {
+ public:
+  Sessions(Context& context, Validity& validity);
+
+  SessionId get_session_id(uint32_t slot) const { return slots_[slot].session_id.load(); }
+  Session get_session(uint32_t slot) const;
+  BitMask get_connected_members() const { return BitMask{connected_slots_.load()} & context_.layout.get_all_members(); }
+  bool has_quorum() const { return get_connected_members().get_count() >= context_.layout.data_count; }
+  void start_session(uint32_t slot, Session session);
+  // Does nothing if the session has ended.
+  void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
+  std::string get_end_reason(uint32_t slot) const;
+  SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
+
+  // Notified when a session starts or ends, and when a change of membership is committed.
+  Notifier changed;
+  // Members that get journal fragments only if there are too few others.
+  std::atomic<BitMask> avoided_members;
+  std::atomic<IncomingCopy> incoming_copy;
+
+ private:
+  struct alignas(64) Slot {
+    std::atomic<SessionId> session_id = kNoSession;
+    Session session;
+    std::string end_reason;
+    alignas(64) SlotStatistics statistics;
+  };
+
+  Context& context_;
+  Validity& validity_;
+  mutable std::mutex mutex_;
+  std::vector<Slot> slots_;
+  std::atomic<uint64_t> connected_slots_ = 0;
+  SessionId last_session_id_ = kNoSession;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,253 @@
+#include "membership/takeover.h"
+
+#include <algorithm>
+
+#include "base/archive.h"
+
+namespace ecvol {
+
+Assembly assemble_set(const std::vector<const Superblock*>& superblocks) {
+  std::map<Uuid, size_t> disk_counts;
+  for (const Superblock* superblock : superblocks) {
+    if (superblock != nullptr && superblock->has_checkpoint()) ++disk_counts[superblock->set_uuid];
+  }
+  Assembly assembly;
+  if (disk_counts.empty()) return assembly;
+  const Uuid set_uuid =
+      std::ranges::max_element(disk_counts, {}, [](const auto& entry) { return entry.second; })->first;
+  const auto is_in_set = [&](const Superblock* superblock) {
+    return superblock != nullptr && superblock->set_uuid == set_uuid && superblock->has_checkpoint();
+  };
+  for (const Superblock* superblock : superblocks) {
+    if (is_in_set(superblock) &&
+        (assembly.newest == nullptr || superblock->checkpoint.id > assembly.newest->checkpoint.id)) {
+      assembly.newest = superblock;
+    }
+  }
+  const Checkpoint& checkpoint = assembly.newest->checkpoint;
+  for (size_t index = 0; index < superblocks.size(); ++index) {
+    if (!is_in_set(superblocks[index])) continue;
+    const std::optional<uint32_t> slot = checkpoint.find_slot(superblocks[index]->disk_uuid);
+    // A disk that is older than what it once confirmed counts toward no quorum (M2).
+    if (slot && *slot < assembly.newest->layout.get_member_count() &&
+        superblocks[index]->checkpoint.id >= checkpoint.slots[*slot].confirmed) {
+      const auto [entry, is_new] = assembly.disk_by_member.emplace(*slot, index);
+      if (superblocks[index]->write_count > superblocks[entry->second]->write_count) entry->second = index;
+    }
+  }
+  return assembly;
+}
+
+Standby::Standby(const EngineOptions& options, DiskConnector& connector, std::vector<std::string> addresses,
+                 StatusHandler status_handler)
+    : options_(options),
+      connector_(connector),
+      addresses_(std::move(addresses)),
+      status_handler_(std::move(status_handler)) {
+  scope_.watch(observed_);
+}
+
+Task<std::optional<TakeoverResult>> Standby::wait_for_takeover() {
+  for (const std::string& address : addresses_) watch_address(address);
+  std::optional<TakeoverResult> takeover;
+  while (!scope_.is_stopped()) {
+    const uint64_t ticket = observed_.get_ticket();
+    std::vector<std::string> addresses = evaluate_observations();
+    if (addresses.empty()) {
+      co_await observed_.wait(ticket, get_time() + options_.lease_duration / 16);
+      continue;
+    }
+    Result<TakeoverResult> result = co_await take_over(std::move(addresses));
+    if (result.ok()) {
+      takeover = *std::move(result);
+      break;
+    }
+    status_handler_(nullptr, {}, !absl::IsPermissionDenied(result.status()),
+                    "takeover failed: " + get_message(result.status()));
+    // The random delay separates standbys that preempted each other.
+    co_await scope_.sleep_for(Duration(Executor::get_current().get_random() % options_.lease_duration.count()));
+  }
+  co_return takeover;
+}
+
+Task<> Standby::stop() {
+  scope_.stop();
+  return scope_.get_tasks().join();
+}
+
+void Standby::watch_address(const std::string& address) {
+  if (observations_.emplace(address, Observation{}).second) scope_.get_tasks().spawn(observe_disk(address));
+}
+
+Task<> Standby::observe_disk(std::string address) {
+  Observation& observation = observations_[address];
+  const Duration period = options_.lease_duration / 16;
+  do {
+    Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, options_.absence_timeout);
+    Status status = disk.status();
+    while (status.ok() && !scope_.is_stopped()) {
+      Result<Superblock> superblock = co_await disk->read_superblock();
+      status = superblock.status();
+      if (!status.ok()) break;
+      if (!observation.superblock || observation.superblock->write_count != superblock->write_count ||
+          observation.superblock->disk_uuid != superblock->disk_uuid) {
+        observation.change_time = get_time();
+      }
+      if (!observation.superblock) observation.first_read_time = get_time();
+      observation.superblock = *std::move(superblock);
+      observation.read_time = get_time();
+      if (!std::exchange(observation.is_probed, true)) observed_.notify_all();
+      co_await scope_.sleep_for(period);
+    }
+    observation = {.is_probed = true, .error = get_message(status)};
+    observed_.notify_all();
+  } while (co_await scope_.sleep_for(2 * period));
+}
+
+std::vector<std::string> Standby::evaluate_observations() {
+  std::vector<const Superblock*> superblocks;
+  std::vector<std::string> addresses;
+  std::string first_error;
+  for (const auto& [address, observation] : observations_) {
+    superblocks.push_back(observation.superblock ? &*observation.superblock : nullptr);
+    addresses.push_back(address);
+    if (first_error.empty() && !observation.error.empty()) first_error = "; " + observation.error;
+  }
+  const Assembly assembly = assemble_set(superblocks);
+  if (assembly.newest != nullptr) {
+    for (const MemberRecord& record : assembly.newest->checkpoint.slots) watch_address(record.address);
+  }
+  const bool is_probed = std::ranges::all_of(observations_, [](const auto& entry) { return entry.second.is_probed; });
+  if (assembly.newest == nullptr) {
+    if (is_probed) status_handler_(nullptr, {}, true, "no disk has a readable superblock" + first_error);
+    return {};
+  }
+
+  const Layout& layout = assembly.newest->layout;
+  const Checkpoint& checkpoint = assembly.newest->checkpoint;
+  BitMask reachable;
+  uint32_t silent_count = 0;
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    reachable.insert(member);
+    const Observation& observation = observations_[addresses[index]];
+    const Checkpoint& own = observation.superblock->checkpoint;
+    const Duration silence = observation.read_time - observation.change_time;
+    // A promise beyond the checkpoint's term shows a controller that is taking over.
+    const bool is_given_up =
+        observation.superblock->promised_term == own.id.term && own.id.term == checkpoint.id.term &&
+        (own.is_stopped || (!own.can_serve && get_time() - observation.first_read_time >= options_.lease_duration));
+    if (is_given_up || silence >= std::max(options_.lease_duration, Duration(checkpoint.lease_nanoseconds)))
+      ++silent_count;
+  }
+  if (reachable.get_count() < layout.data_count) {
+    if (is_probed) {
+      status_handler_(assembly.newest, reachable, true,
+                      fmt::format("{} of {} members are reachable and current, and {} are needed{}",
+                                  reachable.get_count(), layout.get_member_count(), layout.data_count, first_error));
+    }
+    return {};
+  }
+  // With more than p silent members, no checkpoint is reaching k.
+  if (silent_count <= layout.parity_count) {
+    status_handler_(assembly.newest, reachable, false,
+                    fmt::format("the controller of term {} holds the lease", checkpoint.id.term));
+    return {};
+  }
+  // The newest checkpoint may be on any disk that answers, so a disk is left out only after its probe failed.
+  if (!is_probed) return {};
+  std::vector<std::string> chosen;
+  for (const auto& [member, index] : assembly.disk_by_member) chosen.push_back(addresses[index]);
+  return chosen;
+}
+
+Task<Standby::Candidate> Standby::reserve_disk(std::string address) {
+  const Observation observation = observations_[address];
+  Candidate candidate;
+  Result<DiskHandle> disk = co_await DiskHandle::reserve(connector_, address, options_.absence_timeout);
+  candidate.error = disk.status();
+  if (!disk.ok()) co_return candidate;
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  candidate.error = superblock.status();
+  if (!superblock.ok()) co_return candidate;
+  const bool is_unchanged = observation.superblock && observation.superblock->disk_uuid == superblock->disk_uuid &&
+                            observation.superblock->write_count == superblock->write_count;
+  candidate.change_time = is_unchanged ? observation.change_time : get_time();
+  candidate.disk = *std::move(disk);
+  candidate.superblock = *std::move(superblock);
+  co_return candidate;
+}
+
+Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> addresses) {
+  std::vector<Task<Candidate>> reservations;
+  reservations.reserve(addresses.size());
+  for (const std::string& address : addresses) reservations.push_back(reserve_disk(address));
+  std::vector<Candidate> candidates = co_await run_all(std::move(reservations));
+  std::vector<const Superblock*> superblocks;
+  Status error = make_error(ErrorCode::kUnavailable, "too few members could be reserved");
+  for (const Candidate& candidate : candidates) {
+    superblocks.push_back(candidate.superblock ? &*candidate.superblock : nullptr);
+    if (!candidate.error.ok()) error = candidate.error;
+  }
+  const Assembly assembly = assemble_set(superblocks);
+  if (assembly.newest == nullptr || assembly.disk_by_member.size() < assembly.newest->layout.data_count)
+    co_return error;
+
+  TakeoverResult result{.newest = *assembly.newest, .old_lease_end_time = get_time()};
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    const Superblock& superblock = *candidates[index].superblock;
+    result.term = std::max(result.term, superblock.promised_term + 1);
+    // The old lease rests on a checkpoint that one of these disks confirmed, before it was last seen to change.
+    if (!superblock.checkpoint.is_stopped) {
+      result.old_lease_end_time = std::max(
+          result.old_lease_end_time, candidates[index].change_time + Duration(superblock.checkpoint.lease_nanoseconds));
+    }
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await load_state_log(candidates, result));
+
+  std::vector<Task<Status>> promises;
+  promises.reserve(assembly.disk_by_member.size());
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    promises.push_back(candidates[index].disk->write_promise(*candidates[index].superblock, result.term));
+  }
+  uint32_t promise_count = 0;
+  for (const Status& status : co_await run_all(std::move(promises))) {
+    if (status.ok()) ++promise_count;
+    if (!status.ok()) error = status;
+  }
+  if (promise_count < result.newest.layout.data_count) co_return error;
+
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    result.newest.checkpoint.slots[member].address = addresses[index];
+    result.reserved_members.insert(member);
+    result.reservations.push_back(*std::move(candidates[index].disk));
+  }
+  for (const auto& [address, observation] : observations_) result.addresses.push_back(address);
+  co_return result;
+}
+
+Task<Status> Standby::load_state_log(std::vector<Candidate>& candidates, TakeoverResult& result) {
+  Checkpoint& checkpoint = result.newest.checkpoint;
+  const AlignedBuffer buffer(round_up(checkpoint.state_log_length, kBlockSize));
+  const Bytes log = buffer.get_bytes().first(checkpoint.state_log_length);
+  for (Candidate& candidate : candidates) {
+    if (!candidate.superblock || candidate.superblock->set_uuid != result.newest.set_uuid) continue;
+    const uint64_t offset =
+        result.newest.layout.get_state_log_offset(candidate.superblock->uses_second_log_half ? 1 : 0);
+    const Status status = co_await candidate.disk->read_bytes(offset, buffer.get_bytes());
+    if (!status.ok() && !absl::IsDataLoss(status)) co_return status;
+    if (status.ok() && compute_crc32c(log) == checkpoint.state_log_crc) {
+      result.state_log.assign(log.begin(), log.end());
+      co_return Status{};
+    }
+  }
+  if (checkpoint.has_bad_blocks) {
+    co_return make_error(ErrorCode::kDataLoss, "no reachable member has a readable copy of the bad-block list");
+  }
+  // Without the dirty rows, every disk that may have some is rebuilt in full.
+  for (MemberRecord& record : checkpoint.slots) {
+    if (record.is_out_of_sync) record.cursor = 0;
+  }
+  co_return Status{};
+}
+
+}  // namespace ecvol

@@ -1,0 +1,79 @@
+// The standby's watch, and the steps that make it the only controller (M4, M5).
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+#include "membership/disk_handle.h"
+
+namespace ecvol {
+
+// The newest checkpoint among some disks, and which of those disks it vouches for.
+struct Assembly {
+  const Superblock* newest = nullptr;
+  std::map<uint32_t, size_t> disk_by_member;  // Indexes into the superblock list.
+};
+// Considers the set that most of `superblocks` belong to. Null entries are ignored.
+Assembly assemble_set(const std::vector<const Superblock*>& superblocks);
+
+struct TakeoverResult {
+  uint64_t term = 0;
+  Superblock newest;
+  std::vector<uint8_t> state_log;
+  BitMask reserved_members;
+  TimePoint old_lease_end_time;
+  std::vector<std::string> addresses;    // Every address that may hold a member.
+  std::vector<DiskHandle> reservations;  // Keep other processes off local devices until the sessions exist.
+};
+
+class Standby {
+ public:
+  // `newest` is null if no superblock is readable. `is_blocked` is false while another controller is active.
+  using StatusHandler =
+      std::function<void(const Superblock* newest, BitMask reachable, bool is_blocked, std::string reason)>;
+
+  Standby(const EngineOptions& options, DiskConnector& connector, std::vector<std::string> addresses,
+          StatusHandler status_handler);
+  // Returns nothing after stop().
+  Task<std::optional<TakeoverResult>> wait_for_takeover();
+  // Must complete before the standby is destroyed.
+  Task<> stop();
+
+ private:
+  struct Observation {
+    bool is_probed = false;
+    std::optional<Superblock> superblock;
+    std::string error;
+    TimePoint first_read_time;
+    TimePoint read_time;
+    TimePoint change_time;  // Since then the superblock has not been written.
+  };
+  struct Candidate {
+    Status error;
+    std::optional<DiskHandle> disk;
+    std::optional<Superblock> superblock;
+    TimePoint change_time;
+  };
+
+  void watch_address(const std::string& address);
+  Task<> observe_disk(std::string address);
+  // Returns the addresses to reserve, or none if it is not time to take over.
+  std::vector<std::string> evaluate_observations();
+  Task<Candidate> reserve_disk(std::string address);
+  Task<Result<TakeoverResult>> take_over(std::vector<std::string> addresses);
+  static Task<Status> load_state_log(std::vector<Candidate>& candidates, TakeoverResult& result);
+
+  const EngineOptions& options_;
+  DiskConnector& connector_;
+  std::vector<std::string> addresses_;
+  StatusHandler status_handler_;
+  std::map<std::string, Observation> observations_;
+  Scope scope_;
+  Notifier observed_;
+};
+
+}  // namespace ecvol
