@@ -31,7 +31,7 @@ Result<std::unique_ptr<BackingFile>> BackingFile::open_file(const std::string& p
     if (errno != EWOULDBLOCK) return make_system_error(ErrorCode::kUnavailable, errno, "cannot lock " + path);
     return make_error(ErrorCode::kFailedPrecondition, "'{}' is in use by another ecvol-disk process", path);
   }
-  if (const Status status = file->initialize_size(size); !status.ok()) {
+  if (Status status = file->initialize_size(size); !status.ok()) {
     if (!existed) unlink(path.c_str());
     return status;
   }

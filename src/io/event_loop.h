@@ -19,8 +19,7 @@
 #include "base/status.h"
 #include "io/file_descriptor.h"
 
-struct io_uring;
-struct io_uring_sqe;
+struct io_uring_sqe;  // NOLINT(readability-identifier-naming)
 
 namespace ecvol {
 

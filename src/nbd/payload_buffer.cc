@@ -1,7 +1,5 @@
 #include "nbd/payload_buffer.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -21,11 +19,8 @@ class BufferCache {
 
   AlignedBuffer take_buffer(size_t size) {
     std::vector<AlignedBuffer>& list = lists_[std::countr_zero(size)];
-    if (list.empty()) {
-      AlignedBuffer buffer(size);
-      if (size >= kMinLargeSize) madvise(buffer.data(), size, MADV_HUGEPAGE);
-      return buffer;
-    }
+    // Not in huge pages: faulting one in can stall the event loop for milliseconds.
+    if (list.empty()) return AlignedBuffer(size);
     AlignedBuffer buffer = std::move(list.back());
     list.pop_back();
     cached_bytes_ -= size;

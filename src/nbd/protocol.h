@@ -3,8 +3,6 @@
 
 #include <array>
 #include <concepts>
-#include <cstring>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -78,8 +76,7 @@ class FieldReader {
   template <WireMessage T>
   T read_field() {
     T field{};
-    const std::string_view bytes = read_bytes(sizeof(T));
-    if (is_valid_) std::memcpy(&field, bytes.data(), sizeof(T));
+    read_bytes(sizeof(T)).copy(reinterpret_cast<char*>(&field), sizeof(T));
     return field;
   }
   std::string read_string() {

@@ -1,0 +1,105 @@
+# Transport: event loop, NBD and the disk server
+
+The benchmark leaves about 50 µs of CPU per tenant request, and an unbatched loopback round trip costs about 70 µs in
+this virtual machine, most of it in sleeping and waking. So the transport is built to batch and to avoid wake-ups.
+
+All figures are from a shared 32-vCPU KVM guest (AMD EPYC, Linux 7.3) with a load average of 3 to 11. Unless stated, they
+come from `tests/disk_server/disk_benchmark.cc`, with three alternating runs of 1 s. None was taken with the engine running.
+
+## Sockets wait in epoll, not in io_uring
+
+The design asked for io_uring throughout. A pending io_uring request holds a reference to its socket, and the kernel
+tears a ring down asynchronously, so the sockets of a killed process stay open. Time from SIGKILL until the peer sees the
+end of the stream, in a small test program, 7 runs each:
+
+| The killed process waited in | Delay |
+|---|---|
+| epoll | 0.60-0.70 ms |
+| io_uring, multishot poll | 5.2-9.2 ms |
+| the same with `DEFER_TASKRUN` | 5.0-8.2 ms |
+
+The write latency that counts starts at the kill of a disk, and a listening socket that lingers would also refuse an
+immediate restart. Earlier microbenchmarks had found an io_uring wait no faster than epoll (97 against 94 µs per round
+trip). Sockets therefore use edge-triggered epoll and direct system calls, which also suits `sendfile` and TLS. Each loop
+keeps a ring for block devices. Submitting all sends of an iteration in one `io_uring_enter` was not built.
+
+A wrong guess: that it does not matter which thread creates the ring. Two tests failed when a blocking `recv` with
+`SO_RCVTIMEO` returned early on the thread that had created, and just closed, the rings of the previous test. They pass
+unchanged since each loop thread creates its own ring.
+
+## Polling
+
+A loop polls only while most of its recent polls found work, and otherwise probes once in 16 waits. The mean wait time was
+rejected as the criterion, without a measurement: a sleeping thread's own wake-up latency inflates it, so the loop would
+never return to polling. One 4 KiB FUA write in flight, `nvme` profile, polling client:
+
+| Disk | p50 | p99 | Disk CPU per write |
+|---|---|---|---|
+| `--poll 30us` (default) | 36, 36, 41 µs | 81, 65, 108 µs | 38, 37, 43 µs |
+| `--poll 0` | 151, 147, 151 µs | 225, 221, 294 µs | 72, 68, 72 µs |
+
+Sleeping costs more CPU than polling here, because the request and its timer each wake the thread. The default has not
+been tuned on a machine whose cores are all busy, where wake-ups are cheaper and polling displaces other work.
+
+## Completions of a batch are grouped
+
+The profile's timeline spaces the writes of a batch 5 µs apart, so a timer per request breaks the batch into many small
+replies. The profile allows late completions, so requests that arrive together complete together. Batches of 32 writes:
+
+| | CPU per write, client + disk | Batch p50 |
+|---|---|---|
+| A timer per request | 9.8, 9.8, 9.7 µs | 270, 258, 262 µs |
+| Grouped within 400 µs (chosen) | 8.3, 6.4, 7.8 µs | 360, 319, 360 µs |
+
+Destage is not latency-sensitive, so it takes the CPU gain. Foreground connections group only within 30 µs.
+
+## Receiving
+
+Small messages are received up to 128 KiB at a time into a per-thread buffer and copied out. After a payload of 64 KiB or
+more, only the next header is read ahead, so large payloads go straight to their buffers. A short read counts as an empty
+socket, which saves the call that would return `EAGAIN`. An idle connection holds no buffer: 2,000 connections added
+7.6 MiB to a process that held both ends.
+
+Tried and removed: `SO_RCVLOWAT` at the rest of a large payload (up to 512 KiB), to wake the receiver once per payload. A
+profile had shown about a quarter of the CPU time in sleeping and waking. It saved no CPU and cost throughput, because the
+receiver's copy no longer overlaps the sending. 1 MiB reads on two connections:
+
+| | GB/s | CPU per GB, client + disk |
+|---|---|---|
+| Without (chosen) | 3.47, 3.50, 3.64 | 0.46, 0.46, 0.44 s |
+| With | 3.14, 3.20, 3.29 | 0.47, 0.45, 0.44 s |
+
+## A flood of 32 MiB requests
+
+A test program timed the iterations of a server's loop while one connection kept four 32 MiB requests in flight to an
+export that does nothing. The p99 iteration took 33-52 µs for writes and 81-114 µs for reads, at 2.7-5.8 GB/s.
+
+A wrong guess: that large buffers should be in transparent huge pages. The first access to a huge page that the hypervisor
+has reclaimed stalls the loop. The longest iteration of the first flood was 7.6, 8.0 and 8.0 ms with huge pages, and 0.8,
+0.7 and 0.7 ms without. They were removed. Later floods reuse cached buffers; their longest iterations were 0.1-0.9 ms with
+and 0.2-2.8 ms without huge pages, which was not separated from preemption by other processes.
+
+## pwrite, not mmap
+
+`pwrite` holds the inode lock of a tmpfs file, so bulk writes are issued in 64 KiB pieces. Beside 6.8 GB/s of bulk writes
+without a profile, a 4 KiB write had a p99 of 122 µs against 112 µs alone (one run each), so the lock is not the limit.
+With the `nvme` profile and 2.4 GB/s of 256 KiB writes it was 294-360 µs, which includes the wait on the shared timeline.
+
+A mapping would save about 1 µs per small request. It was not built: a killed process unmaps its memory before it closes
+its sockets, SIGKILL during a copy would tear at less than 512 bytes, and a full file system would raise SIGBUS.
+
+## Distance from the limit
+
+The limit is a microbenchmark that does nothing but the system calls. CPU of both ends, medians:
+
+| | Limit | Transport |
+|---|---|---|
+| 4 KiB read in a batch of 1, 16, 64 | 75, 7.2, 4.1 µs | 74, 8.4, 4.4 µs |
+| 4 KiB write in a batch of 1, 16, 64 (the transport's with FUA) | 58, 6.7, 4.5 µs | 71, 8.8, 4.9 µs |
+| 1 MiB reads, 2 in flight per connection | 0.41 s/GB (with decoding) | 0.42 s/GB |
+| 1 MiB reads, 1 in flight, `nvme` profile | | 0.48 s/GB |
+| 256 KiB reads, 1 in flight, `nvme` profile | | 0.81 s/GB |
+
+In a profile of batched small requests, the largest items on the disk are the page cache lookup (20%) and the copies (16%);
+`malloc` and `free` are about 5%. The largest remaining gap depends on the caller: a bulk request that finds both threads
+asleep pays for three wake-ups, so bulk requests should be large and overlap.
