@@ -10,7 +10,6 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
       checkpointer(shared_checkpointer),
       overlay(context.layout, validity),
       extent_states_(context.layout.extent_count) {
-  context.scope.watch(damaged);
   context.scope.watch(zeroed_);
   // If the incoming disk has become the member, it needs these writes. Otherwise they are only repeated.
   const auto forward = [this](HomeWrites writes) {
@@ -119,7 +118,7 @@ void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, 
     context.emit_event(EventSeverity::kWarning, "media_error", "member {} cannot read the block at offset {}", member,
                        context.layout.get_row_offset(row));
   }
-  damaged.notify_all();
+  sessions.changed.notify_all();
 }
 
 }  // namespace ecvol

@@ -43,8 +43,6 @@ class Array {
   Checkpointer& checkpointer;
   Overlay overlay;
   RowLocks locks;
-  // Notified when a block is marked bad.
-  Notifier damaged;
 
  private:
   void distribute_writes(std::vector<HomeWrites> parts, Callback on_settled);

@@ -15,6 +15,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       : array_(array), layout_(array.context.layout), channels_(channels), rows_(std::move(rows)) {}
 
   Task<std::vector<RowRead>> run(RowReadOptions options) {
+    skips_lost_blocks_ = options.skips_lost_blocks;
     while (!array_.context.scope.is_stopped()) {
       const TimePoint now = get_time();
       ++round_;
@@ -70,6 +71,12 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   bool try_finish_row(RowRead& row) {
+    // Before the refresh: a write that clears the mark has then changed the version, too.
+    for (const uint32_t position : skips_lost_blocks_ ? row.first_choice : BitMask{}) {
+      if (array_.validity.has_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row))
+        row.lost.insert(position);
+    }
+    row.first_choice = row.first_choice - row.lost;
     array_.overlay.refresh_snapshot(row);
     if (!row.present.contains_all(row.first_choice) &&
         !(row.second_choice && row.present.contains_all(*row.second_choice))) {
@@ -170,6 +177,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   size_t max_merged_count_ = kMaxMergedBlockCount;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
+  bool skips_lost_blocks_ = false;
   bool is_finished_ = false;
   Notifier answered_;
 };

@@ -12,6 +12,7 @@ struct RowRead : RowSnapshot {
   BitMask first_choice;
   std::optional<BitMask> second_choice;
   bool is_successful = false;
+  BitMask lost;     // Positions that `skips_lost_blocks` removed from the first choice.
   BitMask pending;  // Internal: positions with an outstanding disk read.
 };
 
@@ -19,6 +20,7 @@ struct RowReadOptions {
   TimePoint deadline;
   // A tenant waits for disks to return. A destage gives up at once, because it holds rows that a repair may need.
   bool waits_for_members = false;
+  bool skips_lost_blocks = false;
 };
 
 // Runs on the executor of `channels`. Reads that are adjacent in `rows` and on a disk are merged. The blocks of a

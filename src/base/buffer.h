@@ -71,6 +71,8 @@ class Block {
 
   uint8_t* data() const { return data_; }
   MutableBytes get_bytes() const { return {data_, kBlockSize}; }
+  // Whether this is the only reference, so that the content may change.
+  bool is_unique() const { return get_reference_count().load(std::memory_order_acquire) == 1; }
   bool is_zero_block() const { return data_ == get_zero_block().data_; }
   explicit operator bool() const { return data_ != nullptr; }
 

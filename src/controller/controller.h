@@ -40,8 +40,7 @@ class Controller {
   // kDrain could not record a clean stop.
   Task<Status> stop(StopMode mode);
 
-  // These two need no executor and answer from memory. The status is at most 20 ms old, and reflects every completed
-  // operation.
+  // These two need no executor and answer from memory. The status reflects every completed operation.
   SetStatus get_status() const;
   LatencyStatus get_latencies() const;
 

@@ -18,7 +18,7 @@ uint64_t get_required_segment_count(const Layout& layout, uint32_t lane_count) {
   const uint64_t part_count =
       divide_rounding_up(layout.max_request_block_count + 1, layout.get_request_part_block_count());
   return 2 * SegmentFloors(lane_count).tenant_admission +
-         divide_rounding_up(layout.get_request_journal_block_count(part_count), layout.segment_block_count);
+         divide_rounding_up(part_count * layout.get_request_part_journal_block_count(), layout.segment_block_count);
 }
 
 bool are_unit_sizes_valid(const Layout& layout) {
@@ -29,10 +29,10 @@ bool are_unit_sizes_valid(const Layout& layout) {
 
 }  // namespace
 
-uint64_t Layout::get_request_journal_block_count(uint64_t part_count) const {
+uint64_t Layout::get_request_part_journal_block_count() const {
   const uint64_t fragment_block_count =
       1 + divide_rounding_up(get_request_part_block_count(), get_min_wide_record_width());
-  return divide_rounding_up(part_count * segment_block_count, segment_block_count / fragment_block_count);
+  return divide_rounding_up(segment_block_count, segment_block_count / fragment_block_count);
 }
 
 uint32_t Layout::get_max_lane_count() const {

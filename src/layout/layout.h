@@ -131,8 +131,9 @@ struct Layout {
   // A record never needs more than k members, so it can complete after any p failures.
   uint32_t get_max_record_width() const { return data_count - parity_count; }
   uint32_t get_min_wide_record_width() const { return std::max(1U, get_max_record_width() - 1); }
-  // The most journal blocks that `part_count` parts of a large request take on one member.
-  uint64_t get_request_journal_block_count(uint64_t part_count) const;
+  // The most journal blocks that one part of a large request takes on one member, with its share of a segment's unused
+  // end.
+  uint64_t get_request_part_journal_block_count() const;
   // Includes the catalog's lane.
   uint32_t get_max_lane_count() const;
 };

@@ -38,13 +38,14 @@ struct MemberRecord {
   CheckpointId confirmed;       // A disk whose own checkpoint is older is a stale copy (M2).
   uint64_t cursor = 0;          // Rows from here on are invalid.
   bool is_out_of_sync = false;  // Absent, catching up or rebuilding: one of the p of M3.
+  bool is_rebuilding = false;   // Out of sync since the cursor was reset.
   bool is_offline = false;      // By the operator's request.
   bool has_lost_fragments =
       false;  // The disk was replaced, and the tails have not passed the old one's fragments (J7).
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_offline,
-            self.has_lost_fragments);
+    archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_rebuilding,
+            self.is_offline, self.has_lost_fragments);
   }
 };
 

@@ -39,8 +39,7 @@ uint64_t Checkpointer::request_checkpoint(Urgency urgency) {
   return sequence;
 }
 
-Task<bool> Checkpointer::wait_until_settled(uint32_t slot, SessionId session_id, Urgency urgency) {
-  const uint64_t sequence = request_checkpoint(urgency);
+Task<bool> Checkpointer::wait_until_settled(uint32_t slot, SessionId session_id, uint64_t sequence) {
   co_await context_.scope.wait_until(slots_[slot].confirmed, [&] {
     return is_settled(slot, session_id, sequence) || sessions_.get_session_id(slot) != session_id;
   });

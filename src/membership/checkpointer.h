@@ -34,7 +34,7 @@ class Checkpointer {
   // Notified when the slot confirms a checkpoint or loses its session.
   Notifier& get_confirmation_notifier(uint32_t slot) { return slots_[slot].confirmed; }
   // Returns false if the session ends first.
-  Task<bool> wait_until_settled(uint32_t slot, SessionId session_id, Urgency urgency);
+  Task<bool> wait_until_settled(uint32_t slot, SessionId session_id, uint64_t sequence);
   // Makes everything done before this call durable (M1).
   Task<Status> commit_checkpoint(TimePoint deadline, Urgency urgency = Urgency::kNow);
   bool has_lease() const { return get_time() < lease_end_time_.load(); }

@@ -20,6 +20,7 @@ class DiskHandle {
   const std::string& get_address() const { return address_; }
   uint64_t get_size() const { return connection_->get_size(); }
   uint64_t get_reservation_key() const { return options_.reservation_key; }
+  void set_timeout(Duration timeout) { options_.timeout = timeout; }
   void close() { connection_->close(); }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);

@@ -89,6 +89,7 @@ Task<> Membership::supervise() {
 void Membership::update_slot(uint32_t slot) {
   MemberRecord& record = state_.slots[slot];
   Slot& state = slots_[slot];
+  record.is_rebuilding |= validity_.get_cursor(slot) < layout_.get_row_count();
   if (record.has_lost_fragments && is_in_service_ &&
       std::ranges::equal(committed_.journals, state.lost_fragment_heads, std::greater_equal<>(), &JournalState::tail)) {
     record.has_lost_fragments = false;
@@ -96,6 +97,7 @@ void Membership::update_slot(uint32_t slot) {
   if (sessions_.get_session_id(slot) != kNoSession) {
     if (record.is_out_of_sync && is_in_service_ && !record.has_lost_fragments && validity_.try_finish_sync(slot)) {
       record.is_out_of_sync = false;
+      record.is_rebuilding = false;
       state.out_of_sync_sequence = 0;
       checkpointer_.request_checkpoint(Urgency::kNow);
     }

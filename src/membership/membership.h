@@ -49,6 +49,8 @@ class Membership {
   void start_service();
   std::shared_ptr<const MembershipView> get_view() const;
 
+  // Members that are disconnected or out of sync.
+  BitMask get_lost_members() const;
   // Members that are neither connected nor known to be unreachable.
   BitMask get_undecided_members() const;
   BitMask get_members_with_lost_fragments() const;
@@ -94,7 +96,6 @@ class Membership {
   void handle_commit(const Checkpoint& checkpoint);
   void publish_view();
   BitMask get_out_of_sync_members() const;
-  BitMask get_lost_members() const;
   bool has_slot(uint32_t slot) const { return slot < state_.slots.size(); }
 
   // membership_connect.cc

@@ -106,6 +106,7 @@ void Membership::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address)
   record = {.disk_uuid = disk_uuid,
             .address = std::move(address),
             .is_out_of_sync = record.is_out_of_sync,
+            .is_rebuilding = true,
             .has_lost_fragments = slot < layout_.get_member_count()};
   if (slot == layout_.get_incoming_slot() || get_out_of_sync_members().get_count() < layout_.parity_count) {
     record_out_of_sync(slot);
@@ -136,7 +137,9 @@ Task<Status> Membership::replace_disk(uint32_t member, std::string address, bool
   ECVOL_CO_RETURN_IF_ERROR(co_await lock_changes());
   const absl::Cleanup unlock = [this] { unlock_changes(); };
   // A disk that died a moment ago may still look connected.
-  co_await checkpointer_.wait_until_settled(member, sessions_.get_session_id(member), Urgency::kNow);
+  if (const SessionId session_id = sessions_.get_session_id(member); session_id != kNoSession) {
+    co_await checkpointer_.wait_until_settled(member, session_id, checkpointer_.request_checkpoint(Urgency::kNow));
+  }
   const Probe probe = co_await probe_address(address);
   const auto is_connected = [&] { return sessions_.get_session_id(member) != kNoSession; };
   if (probe.superblock.ok() && probe.superblock->disk_uuid == state_.slots[member].disk_uuid &&

@@ -52,8 +52,10 @@ class Sessions {
   void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
   std::string get_end_reason(uint32_t slot) const;
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
+  const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
 
-  // Notified when a session starts or ends, and when a change of membership is committed.
+  // Notified when a session starts or ends, when a change of membership is committed, and when repair work appears or
+  // ends.
   Notifier changed;
   // Members that get journal fragments only if there are too few others.
   std::atomic<BitMask> avoided_members;

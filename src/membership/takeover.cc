@@ -62,7 +62,8 @@ Task<std::optional<TakeoverResult>> Standby::wait_for_takeover() {
       takeover = *std::move(result);
       break;
     }
-    status_handler_(nullptr, {}, !absl::IsPermissionDenied(result.status()),
+    status_handler_(nullptr, {},
+                    absl::IsPermissionDenied(result.status()) ? Condition::kWaitingForLease : Condition::kBlocked,
                     "takeover failed: " + get_message(result.status()));
     // The random delay separates standbys that preempted each other.
     co_await scope_.sleep_for(Duration(Executor::get_current().get_random() % options_.lease_duration.count()));
@@ -93,7 +94,7 @@ Task<> Standby::observe_disk(std::string address) {
           observation.superblock->disk_uuid != superblock->disk_uuid) {
         observation.change_time = get_time();
       }
-      if (!observation.superblock) observation.first_read_time = get_time();
+      if (!observation.superblock) observation.first_read_time = observation.change_time;
       observation.superblock = *std::move(superblock);
       observation.read_time = get_time();
       if (!std::exchange(observation.is_probed, true)) observed_.notify_all();
@@ -119,7 +120,7 @@ std::vector<std::string> Standby::evaluate_observations() {
   }
   const bool is_probed = std::ranges::all_of(observations_, [](const auto& entry) { return entry.second.is_probed; });
   if (assembly.newest == nullptr) {
-    if (is_probed) status_handler_(nullptr, {}, true, "no disk has a readable superblock" + first_error);
+    if (is_probed) status_handler_(nullptr, {}, Condition::kBlocked, "no disk has a readable superblock" + first_error);
     return {};
   }
 
@@ -127,11 +128,14 @@ std::vector<std::string> Standby::evaluate_observations() {
   const Checkpoint& checkpoint = assembly.newest->checkpoint;
   BitMask reachable;
   uint32_t silent_count = 0;
+  uint32_t advancing_count = 0;
   for (const auto& [member, index] : assembly.disk_by_member) {
     reachable.insert(member);
     const Observation& observation = observations_[addresses[index]];
     const Checkpoint& own = observation.superblock->checkpoint;
     const Duration silence = observation.read_time - observation.change_time;
+    if (observation.change_time > observation.first_read_time && silence < options_.lease_duration / 3)
+      ++advancing_count;
     // A promise beyond the checkpoint's term shows a controller that is taking over.
     const bool is_given_up =
         observation.superblock->promised_term == own.id.term && own.id.term == checkpoint.id.term &&
@@ -141,7 +145,7 @@ std::vector<std::string> Standby::evaluate_observations() {
   }
   if (reachable.get_count() < layout.data_count) {
     if (is_probed) {
-      status_handler_(assembly.newest, reachable, true,
+      status_handler_(assembly.newest, reachable, Condition::kBlocked,
                       fmt::format("{} of {} members are reachable and current, and {} are needed{}",
                                   reachable.get_count(), layout.get_member_count(), layout.data_count, first_error));
     }
@@ -149,7 +153,9 @@ std::vector<std::string> Standby::evaluate_observations() {
   }
   // With more than p silent members, no checkpoint is reaching k.
   if (silent_count <= layout.parity_count) {
-    status_handler_(assembly.newest, reachable, false,
+    status_handler_(assembly.newest, reachable,
+                    advancing_count >= layout.data_count - layout.parity_count ? Condition::kOtherControllerActive
+                                                                               : Condition::kWaitingForLease,
                     fmt::format("the controller of term {} holds the lease", checkpoint.id.term));
     return {};
   }

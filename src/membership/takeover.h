@@ -32,9 +32,10 @@ struct TakeoverResult {
 
 class Standby {
  public:
-  // `newest` is null if no superblock is readable. `is_blocked` is false while another controller is active.
+  enum class Condition : uint8_t { kWaitingForLease, kOtherControllerActive, kBlocked };
+  // `newest` is null if no superblock is readable.
   using StatusHandler =
-      std::function<void(const Superblock* newest, BitMask reachable, bool is_blocked, std::string reason)>;
+      std::function<void(const Superblock* newest, BitMask reachable, Condition condition, std::string reason)>;
 
   Standby(const EngineOptions& options, DiskConnector& connector, std::vector<std::string> addresses,
           StatusHandler status_handler);

@@ -1,0 +1,1 @@
+ecvol_add_library(cache ecvol_array ecvol_journal)

@@ -1,0 +1,57 @@
+// A data journal, an intent journal and a cache, which serve a group of volumes on one thread.
+#pragma once
+
+#include <vector>
+
+#include "cache/destager.h"
+#include "cache/replay.h"
+
+namespace ecvol {
+
+struct LaneSetup {
+  uint32_t index = 0;  // Lane 0 serves the catalog.
+  uint32_t lane_count = 0;
+  Channels* channels = nullptr;
+  std::vector<Channels*> destage_channels;
+};
+
+struct BlockReads {
+  std::vector<Block> blocks;  // Null where the read failed.
+  Status status;              // kDataLoss only if every failure is a bad block.
+};
+
+// Belongs to its executor.
+class Lane {
+ public:
+  Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSetup& setup, const JournalState& data_state,
+       const JournalState& intent_state);
+  Executor& get_executor() const { return channels_.get_executor(); }
+
+  // Makes the recovered records fully redundant (J5), and keeps them for start().
+  Task<Status> recover(RecoveredJournal data, RecoveredJournal intents);
+  // Replays the records and serves requests. The recovered journal states must be committed.
+  void start();
+
+  Task<BlockReads> read_blocks(std::span<const uint64_t> addresses, TimePoint deadline);
+  // The value of a bad block: as its member stores it, or as the other members decode it.
+  Task<Result<Block>> read_bad_block(uint64_t address, bool is_stored, TimePoint deadline);
+  WriteQueue& get_write_queue() { return write_queue_; }
+  Task<bool> wait_until_trimmed(TimePoint deadline) { return destager_.wait_until_trimmed(deadline); }
+
+ private:
+  Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
+
+  Array& array_;
+  Context& context_;
+  Channels& channels_;
+  Journal data_journal_;
+  Journal intent_journal_;
+  BlockCache cache_;
+  WriteQueue write_queue_;
+  Destager destager_;
+  const uint64_t recovered_intent_end_;
+  LaneReplay replay_;
+  DirtyAccount recovered_account_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,1 @@
+ecvol_add_library(controller ecvol_volume ecvol_rebuild)

@@ -1,0 +1,264 @@
+#include "controller/offline.h"
+
+#include <algorithm>
+#include <cstring>
+#include <deque>
+
+#include "controller/status_report.h"
+#include "membership/takeover.h"
+
+namespace ecvol {
+namespace {
+
+// A device may write zeros no faster than data.
+constexpr Duration kRequestTimeout = 60s;
+constexpr Duration kConnectTimeout = 5s;
+constexpr uint64_t kCheckRowCount = 256;
+constexpr size_t kMaxListedRowCount = 20;
+
+Task<Status> run_all_checked(std::vector<Task<Status>> tasks) {
+  Status result;
+  for (const Status& status : co_await run_all(std::move(tasks))) result.Update(status);
+  co_return result;
+}
+
+Task<Result<std::vector<DiskHandle>>> open_disks(DiskConnector& connector, const std::vector<std::string>& addresses,
+                                                 bool reserves) {
+  std::vector<Task<Result<DiskHandle>>> opens;
+  for (const std::string& address : addresses) {
+    if (std::ranges::count(addresses, address) > 1)
+      co_return make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice", address);
+    opens.push_back(reserves ? DiskHandle::reserve(connector, address, kConnectTimeout)
+                             : DiskHandle::open_read_only(connector, address, kConnectTimeout));
+  }
+  std::vector<DiskHandle> disks;
+  for (Result<DiskHandle>& disk : co_await run_all(std::move(opens))) {
+    if (!disk.ok()) co_return disk.status();
+    disk->set_timeout(kRequestTimeout);
+    disks.push_back(*std::move(disk));
+  }
+  co_return disks;
+}
+
+// Fails if a controller writes checkpoints to the disk.
+Task<Status> check_unused(DiskHandle& disk) {
+  const Result<Superblock> before = co_await disk.read_superblock();
+  if (!before.ok() || !before->has_checkpoint() || before->checkpoint.is_stopped) co_return Status{};
+  co_await sleep_for(std::min(Duration(before->checkpoint.lease_nanoseconds), kConnectTimeout));
+  const Result<Superblock> after = co_await disk.read_superblock();
+  if (!after.ok() || after->write_count == before->write_count) co_return Status{};
+  co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use by a running controller of set {}",
+                       disk.get_address(), after->set_uuid.to_string());
+}
+
+Task<Status> check_formattable(DiskHandle& disk, bool force) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_unused(disk));
+  co_return force ? Status{} : co_await disk.check_blank({});
+}
+
+// A disk under two names has lost its first reservation to the second, so a read on that connection fails.
+Task<Status> check_still_reserved(DiskHandle& disk) {
+  const AlignedBuffer block(kBlockSize);
+  const Status status = co_await disk.read_bytes(0, block.get_bytes());
+  if (status.ok() || absl::IsDataLoss(status)) co_return Status{};
+  co_return make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice under different names, or was lost: {}",
+                       disk.get_address(), get_message(status));
+}
+
+Task<Status> clear_disk(DiskHandle& disk, const Layout& layout, const std::function<void(uint64_t)>& add_progress) {
+  // The old superblocks go first, so that an interrupted format leaves no set.
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_zeroes(0, kStateLogOffset));
+  for (uint64_t offset = layout.get_row_offset(0); offset < layout.get_required_disk_size();
+       offset += kMaxDiskZeroSize) {
+    const uint64_t length = std::min(kMaxDiskZeroSize, layout.get_required_disk_size() - offset);
+    ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_zeroes(offset, length));
+    add_progress(length);
+  }
+  co_return Status{};
+}
+
+template <typename Function>
+Task<Status> run_on_each_disk(std::vector<DiskHandle>& disks, Function function) {
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(disks.size());
+  for (DiskHandle& disk : disks) tasks.push_back(function(disk));
+  return run_all_checked(std::move(tasks));
+}
+
+void compare_parity(const Layout& layout, RowRange rows, const std::vector<AlignedBuffer>& buffers,
+                    CheckReport& report) {
+  const ErasureCode code(layout.data_count, layout.parity_count);
+  const AlignedBuffer computed(layout.parity_count * kBlockSize);
+  for (uint64_t row = rows.begin; row < rows.end; ++row) {
+    CodewordBuffers stored;
+    CodewordBuffers expected;
+    for (const uint32_t position : layout.get_all_members()) {
+      stored[position] = buffers[layout.get_member(row, position)].data() + (row - rows.begin) * kBlockSize;
+      if (position >= layout.data_count)
+        expected[position] = computed.data() + (position - layout.data_count) * kBlockSize;
+    }
+    code.compute_positions(kBlockSize, layout.get_data_positions(), stored, layout.get_parity_positions(), expected);
+    bool is_equal = true;
+    for (const uint32_t position : layout.get_parity_positions())
+      is_equal &= std::memcmp(stored[position], expected[position], kBlockSize) == 0;
+    ++report.checked_row_count;
+    if (!is_equal && ++report.mismatched_row_count <= kMaxListedRowCount) report.first_mismatched_rows.push_back(row);
+  }
+}
+
+struct OpenDisk {
+  DiskHandle disk;
+  Superblock superblock;
+};
+
+Task<Result<OpenDisk>> open_with_superblock(DiskConnector& connector, std::string address) {
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, address, kConnectTimeout);
+  if (!disk.ok()) co_return disk.status();
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  if (!superblock.ok()) co_return superblock.status();
+  co_return OpenDisk{*std::move(disk), *std::move(superblock)};
+}
+
+// The members in index order, found at `addresses` or at the addresses that those disks record.
+Task<Result<std::vector<OpenDisk>>> open_stopped_set(DiskConnector& connector, std::vector<std::string> addresses) {
+  std::deque<OpenDisk> disks;
+  std::vector<const Superblock*> superblocks;
+  Status first_error;
+  Assembly assembly;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    Result<OpenDisk> disk = co_await open_with_superblock(connector, addresses[index]);
+    first_error.Update(disk.status());
+    if (disk.ok()) superblocks.push_back(&disks.emplace_back(*std::move(disk)).superblock);
+    assembly = assemble_set(superblocks);
+    if (index + 1 < addresses.size() || assembly.newest == nullptr) continue;
+    for (const uint32_t member : assembly.newest->layout.get_all_members()) {
+      const std::string& address = assembly.newest->checkpoint.slots[member].address;
+      if (!assembly.disk_by_member.contains(member) && std::ranges::count(addresses, address) == 0)
+        addresses.push_back(address);
+    }
+  }
+  if (assembly.newest == nullptr) co_return first_error.ok() ? absl::NotFoundError("no disk holds a set") : first_error;
+  const Checkpoint checkpoint = assembly.newest->checkpoint;
+  if (!checkpoint.is_stopped) {
+    co_return absl::FailedPreconditionError(
+        "the set is running, or was not stopped cleanly; start ecvold and stop it with SIGTERM");
+  }
+  std::vector<OpenDisk> members;
+  for (const uint32_t member : assembly.newest->layout.get_all_members()) {
+    if (!assembly.disk_by_member.contains(member) || checkpoint.slots[member].is_out_of_sync) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "member {} at {} is {}", member,
+                           checkpoint.slots[member].address,
+                           checkpoint.slots[member].is_out_of_sync ? "not in sync" : "unreachable or not current");
+    }
+    members.push_back(std::move(disks[assembly.disk_by_member[member]]));
+  }
+  co_return members;
+}
+
+}  // namespace
+
+Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std::string> addresses,
+                                      FormatOptions options, ProgressHandler progress_handler) {
+  ECVOL_CO_RETURN_IF_ERROR(validate_geometry(options.data_count, options.parity_count));
+  if (addresses.size() != options.data_count + options.parity_count) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a {}+{} set needs {} disks, and {} were given",
+                         options.data_count, options.parity_count, options.data_count + options.parity_count,
+                         addresses.size());
+  }
+  Result<std::vector<DiskHandle>> disks = co_await open_disks(connector, addresses, false);
+  if (!disks.ok()) co_return disks.status();
+  const DiskHandle& smallest = *std::ranges::min_element(*disks, {}, &DiskHandle::get_size);
+  const Result<Layout> layout = compute_layout(options, smallest.get_size());
+  if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await run_on_each_disk(*disks, [&](DiskHandle& disk) { return check_formattable(disk, options.force); }));
+  disks = co_await open_disks(connector, addresses, true);
+  if (!disks.ok()) co_return disks.status();
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(*disks, check_still_reserved));
+
+  uint64_t completed_bytes = 0;
+  const std::function<void(uint64_t)> add_progress = [&](uint64_t byte_count) {
+    if (progress_handler)
+      progress_handler(completed_bytes += byte_count, layout->get_row_count() * kBlockSize * disks->size());
+  };
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await run_on_each_disk(*disks, [&](DiskHandle& disk) { return clear_disk(disk, *layout, add_progress); }));
+
+  const CheckpointId id{1, 1};
+  Superblock superblock{.set_uuid = Uuid::generate(),
+                        .promised_term = id.term,
+                        .layout = *layout,
+                        .checkpoint = {.id = id, .is_stopped = true}};
+  superblock.checkpoint.journals.assign(4, {.term = id.term, .oldest_term = id.term});
+  for (const std::string& address : addresses) {
+    superblock.checkpoint.slots.push_back({Uuid::generate(), address, id, layout->get_row_count()});
+  }
+  for (size_t index = 0; index < disks->size(); ++index) {
+    superblock.disk_uuid = superblock.checkpoint.slots[index].disk_uuid;
+    for (int slot = 0; slot < 2; ++slot)
+      ECVOL_CO_RETURN_IF_ERROR(co_await (*disks)[index].write_superblock(superblock));
+  }
+  co_return FormatReport{superblock.set_uuid.to_string(), layout->get_capacity()};
+}
+
+Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::string> addresses,
+                                    ProgressHandler progress_handler) {
+  Result<std::vector<OpenDisk>> members = co_await open_stopped_set(connector, std::move(addresses));
+  if (!members.ok()) co_return members.status();
+  const Layout layout = members->front().superblock.layout;
+  std::vector<AlignedBuffer> buffers;
+  for (size_t index = 0; index < members->size(); ++index) buffers.emplace_back(kCheckRowCount * kBlockSize);
+  CheckReport report;
+  for (uint64_t row = 0; row < layout.get_row_count(); row += kCheckRowCount) {
+    const RowRange rows{row, std::min(layout.get_row_count(), row + kCheckRowCount)};
+    std::vector<Task<Status>> reads;
+    for (const uint32_t member : layout.get_all_members()) {
+      reads.push_back((*members)[member].disk.read_bytes(
+          layout.get_row_offset(row), buffers[member].get_bytes().first(rows.get_count() * kBlockSize)));
+    }
+    ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(reads)));
+    compare_parity(layout, rows, buffers, report);
+    if (progress_handler) progress_handler(rows.end * kBlockSize, layout.get_row_count() * kBlockSize);
+  }
+  for (OpenDisk& member : *members) {
+    const Result<Superblock> superblock = co_await member.disk.read_superblock();
+    if (!superblock.ok()) co_return superblock.status();
+    if (superblock->write_count != member.superblock.write_count) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "a controller wrote to disk {} during the check",
+                           member.disk.get_address());
+    }
+  }
+  co_return report;
+}
+
+Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string address) {
+  const Result<OpenDisk> disk = co_await open_with_superblock(connector, std::move(address));
+  if (!disk.ok()) co_return disk.status();
+  const Superblock& superblock = disk->superblock;
+  const Layout& layout = superblock.layout;
+  const Checkpoint& checkpoint = superblock.checkpoint;
+  std::optional<uint32_t> member_index = checkpoint.find_slot(superblock.disk_uuid);
+  if (member_index == layout.get_incoming_slot()) member_index = checkpoint.copied_member;
+  BitMask present_slots = BitMask::make_prefix(layout.get_slot_count());
+  for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
+    const MemberRecord& record = checkpoint.slots[slot];
+    if (record.is_out_of_sync && !record.is_rebuilding && superblock.disk_uuid != record.disk_uuid)
+      present_slots.erase(slot);
+  }
+  co_return DiskDescription{
+      .format_version = kFormatVersion,
+      .disk_uuid = superblock.disk_uuid.to_string(),
+      .member_index = member_index,
+      .promised_term = superblock.promised_term,
+      .checkpoint_sequence = checkpoint.id.sequence,
+      .is_stopped_cleanly = checkpoint.is_stopped,
+      .strip_size = layout.strip_block_count * kBlockSize,
+      .journal_offset = layout.get_segment_offset(0),
+      .journal_size = layout.get_segment_offset(layout.segment_count) - layout.get_segment_offset(0),
+      .stripe_area_offset = layout.get_row_offset(0),
+      .stripe_area_size = layout.get_row_count() * kBlockSize,
+      .set = describe_checkpoint(superblock.set_uuid, layout, superblock.has_checkpoint() ? checkpoint : Checkpoint{},
+                                 present_slots)};
+}
+
+}  // namespace ecvol

@@ -1,0 +1,13 @@
+// Derives a set's status from a checkpoint.
+#pragma once
+
+#include "controller/set_status.h"
+#include "layout/superblock.h"
+
+namespace ecvol {
+
+SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const Checkpoint& checkpoint,
+                              BitMask reachable_slots);
+const char* get_state_name(SetState state);
+
+}  // namespace ecvol

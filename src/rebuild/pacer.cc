@@ -1,0 +1,117 @@
+#include "rebuild/pacer.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+constexpr Duration kActiveInterval = 10ms;
+constexpr Duration kIdleInterval = 250ms;
+// Windows may start this much earlier than their turn, which makes up for late timers.
+constexpr Duration kMaxCredit = 1ms;
+constexpr double kInitialRate = 1e9;
+constexpr double kMinRate = 1e6;
+constexpr double kMaxRate = 1e11;
+constexpr double kSlowShare = 0.01;
+constexpr double kMinSampleCount = 50;
+constexpr uint64_t kIdleSampleCount = 2000;
+
+}  // namespace
+
+Pacer::Pacer(Context& context, const PacerSettings& settings, size_t max_window_count,
+             std::function<PacerInputs()> read_inputs)
+    : context_(context),
+      settings_(settings),
+      max_window_count_(max_window_count),
+      read_inputs_(std::move(read_inputs)),
+      rate_(kInitialRate) {
+  context.scope.watch(finished_);
+  context.scope.watch(started_);
+}
+
+double Pacer::get_rate() const {
+  const PacerOptions options = settings_.get_options();
+  const double rate = std::max(rate_, static_cast<double>(options.min_bytes_per_second));
+  return options.max_bytes_per_second != 0 ? std::min(rate, static_cast<double>(options.max_bytes_per_second)) : rate;
+}
+
+Task<bool> Pacer::start_window(uint64_t byte_count) {
+  if (waiter_count_++ == 0 && window_count_ == 0) started_.notify_all();
+  while (!context_.scope.is_stopped()) {
+    const uint64_t ticket = finished_.get_ticket();
+    const TimePoint now = get_time();
+    const TimePoint turn =
+        start_time_ + Duration(static_cast<int64_t>(1e9 * static_cast<double>(window_byte_count_) / get_rate()));
+    if (window_count_ >= max_window_count_) {
+      co_await finished_.wait(ticket, now + kActiveInterval);
+    } else if (now < turn) {
+      was_delayed_ = true;
+      co_await sleep_until(std::min(turn, now + kActiveInterval));
+    } else {
+      start_time_ = std::max(turn, now - kMaxCredit);
+      break;
+    }
+  }
+  --waiter_count_;
+  ++window_count_;
+  window_byte_count_ = byte_count;
+  interval_byte_count_ += byte_count;
+  co_return !context_.scope.is_stopped();
+}
+
+void Pacer::finish_window() {
+  --window_count_;
+  finished_.notify_all();
+}
+
+Task<> Pacer::run() {
+  const auto is_active = [this] { return window_count_ + waiter_count_ + interval_byte_count_ != 0; };
+  while (!context_.scope.is_stopped()) {
+    const TimePoint start_time = get_time();
+    const bool was_active = is_active();
+    if (was_active) {
+      interval_byte_count_ = 0;
+      co_await sleep_for(kActiveInterval);
+    } else {
+      co_await context_.scope.wait_until(started_, is_active, start_time + kIdleInterval);
+    }
+    PacerInputs inputs = read_inputs_();
+    const LatencyHistogram total = inputs.write_latencies;
+    inputs.write_latencies -= std::exchange(previous_latencies_, total);
+    if (was_active) {
+      adapt_rate(inputs, get_time() - start_time);
+    } else if ((idle_latencies_ += inputs.write_latencies).get_count() >= kIdleSampleCount) {
+      idle_p99_ = std::exchange(idle_latencies_, {}).get_quantile(0.99);
+    }
+  }
+}
+
+void Pacer::adapt_rate(const PacerInputs& inputs, Duration elapsed) {
+  const PacerOptions options = settings_.get_options();
+  // If tenants miss the goal without any rebuild, slowing the rebuild down cannot restore it.
+  Duration goal = std::max(options.latency_goal, idle_p99_ * 3 / 2);
+  if (!inputs.has_redundancy) goal *= 4;
+  const uint64_t count = inputs.write_latencies.get_count();
+  sample_count_ = sample_count_ * 0.75 + static_cast<double>(count);
+  slow_count_ = slow_count_ * 0.75 + static_cast<double>(count - inputs.write_latencies.count_at_most(goal));
+  const bool is_slow = slow_count_ > kSlowShare * std::max(sample_count_, kMinSampleCount) && count != 0;
+
+  const double achieved_rate = static_cast<double>(interval_byte_count_) / to_seconds(elapsed);
+  const bool is_backing_off = is_slow || (inputs.is_destage_behind && inputs.has_redundancy);
+  if (is_backing_off) {
+    rate_ = (was_delayed_ ? get_rate() : std::min(rate_, std::max(achieved_rate, rate_ / 2))) * 0.9;
+  } else if (was_delayed_) {
+    rate_ = get_rate() * (sample_count_ < kMinSampleCount ? 2 : 1.1);
+  }
+  rate_ = std::clamp(rate_, kMinRate, kMaxRate);
+
+  if (!std::exchange(was_delayed_, false)) {
+    limit_ = "disks";
+  } else if (get_rate() != rate_) {
+    limit_ = get_rate() == static_cast<double>(options.max_bytes_per_second) ? "cap" : "floor";
+  } else {
+    limit_ = inputs.is_destage_behind && !is_slow ? "backlog" : "latency";
+  }
+}
+
+}  // namespace ecvol

@@ -1,0 +1,76 @@
+// Gives rebuild, catch-up and scrub the disk time that tenants leave.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "base/latency_histogram.h"
+#include "membership/context.h"
+
+namespace ecvol {
+
+// Thread-safe, and kept across terms.
+class PacerSettings {
+ public:
+  explicit PacerSettings(PacerOptions options) : options_(options) {}
+  PacerOptions get_options() const {
+    const std::lock_guard lock(mutex_);
+    return options_;
+  }
+  void set_options(PacerOptions options) {
+    const std::lock_guard lock(mutex_);
+    options_ = options;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  PacerOptions options_;
+};
+
+struct PacerInputs {
+  LatencyHistogram write_latencies;  // Of small writes, since the controller started.
+  bool is_destage_behind = false;
+  bool has_redundancy = true;
+};
+
+// Belongs to the control thread, except for get_limit().
+class Pacer {
+ public:
+  Pacer(Context& context, const PacerSettings& settings, size_t max_window_count,
+        std::function<PacerInputs()> read_inputs);
+  // Adapts the rate until the scope stops.
+  Task<> run();
+
+  // Waits until a window may read `byte_count` bytes from each member. Returns false if the scope stops.
+  Task<bool> start_window(uint64_t byte_count);
+  void finish_window();
+  const char* get_limit() const { return limit_.load(); }
+
+ private:
+  void adapt_rate(const PacerInputs& inputs, Duration elapsed);
+  double get_rate() const;
+
+  Context& context_;
+  const PacerSettings& settings_;
+  const size_t max_window_count_;
+  const std::function<PacerInputs()> read_inputs_;
+
+  size_t window_count_ = 0;
+  size_t waiter_count_ = 0;
+  double rate_;                     // Bytes per second, before the floor and the cap.
+  TimePoint start_time_;            // Of the last window.
+  uint64_t window_byte_count_ = 0;  // Of the last window.
+  uint64_t interval_byte_count_ = 0;
+  bool was_delayed_ = false;
+  LatencyHistogram previous_latencies_;
+  LatencyHistogram idle_latencies_;  // Collected while no window runs.
+  Duration idle_p99_{};
+  double slow_count_ = 0;  // Both decay.
+  double sample_count_ = 0;
+  std::atomic<const char*> limit_ = "disks";
+  Notifier finished_;
+  Notifier started_;
+};
+
+}  // namespace ecvol

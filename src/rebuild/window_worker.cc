@@ -1,0 +1,38 @@
+#include "rebuild/window_worker.h"
+
+#include "rebuild/window.h"
+
+namespace ecvol {
+
+Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
+                                              std::optional<WindowTarget> target) {
+  co_await fence.wait_until_exclusive();
+  if (target && target->slot == target->member) {
+    // A destage may have replaced a bad block while the fence waited for it.
+    std::erase_if(rows,
+                  [&](uint64_t row) { return !array_.validity.get_invalid_members(row).contains(target->member); });
+    if (rows.empty()) co_return WindowResult{.is_successful = true};
+  }
+  AlignedBuffer buffer;
+  if (!spare_buffers_.empty()) {
+    buffer = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
+  Window window(array_, channels_, rows, target, buffer);
+  WindowResult result = co_await window.process();
+  spare_buffers_.push_back(std::move(buffer));
+  co_return result;
+}
+
+Task<WindowResult> WindowWorker::zero_range(RowLocks::Fence& fence, WindowTarget target) {
+  co_await fence.wait_until_exclusive();
+  const Status status =
+      co_await channels_.execute(target.slot, target.session_id,
+                                 {.operation = DiskOperation::kWriteZeroes,
+                                  .force_unit_access = true,
+                                  .offset = array_.context.layout.get_row_offset(fence.get_range().begin),
+                                  .length = fence.get_range().get_count() * kBlockSize});
+  co_return WindowResult{.is_successful = status.ok()};
+}
+
+}  // namespace ecvol

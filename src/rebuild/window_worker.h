@@ -1,0 +1,45 @@
+// Reads a fenced window from the members, verifies it, and writes one member's blocks.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "array/array.h"
+
+namespace ecvol {
+
+struct WindowTarget {
+  uint32_t slot = 0;
+  uint32_t member = 0;
+  SessionId session_id = kNoSession;
+};
+
+struct WindowResult {
+  bool is_successful = false;
+  std::vector<uint64_t> skipped_rows;  // Not decodable until a member returns.
+  uint64_t decoded_row_count = 0;
+  uint64_t repaired_block_count = 0;  // On members other than the target; marked for their own repair.
+  uint64_t corrupt_row_count = 0;
+};
+
+// Belongs to the executor of its channels.
+class WindowWorker {
+ public:
+  WindowWorker(Array& array, Channels& channels) : array_(array), channels_(channels) {}
+  Executor& get_executor() const { return channels_.get_executor(); }
+
+  // `rows` ascend and lie in the fence. Without a target, the rows are only verified. The writes are durable on
+  // success.
+  Task<WindowResult> process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
+                                  std::optional<WindowTarget> target);
+  Task<WindowResult> zero_range(RowLocks::Fence& fence, WindowTarget target);
+
+  size_t window_count = 0;  // Kept by the control thread, which gives the next window to the least busy worker.
+
+ private:
+  Array& array_;
+  Channels& channels_;
+  std::vector<AlignedBuffer> spare_buffers_;
+};
+
+}  // namespace ecvol
