@@ -1,6 +1,9 @@
 #include "simulator/cluster.h"
 
 #include <algorithm>
+#include <cstring>
+
+#include "layout/superblock.h"
 
 namespace ecvol::simulator {
 
@@ -26,7 +29,7 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .rebuild_window_size = 32 * kKiB}};
 }
 
-Cluster::Cluster(ClusterOptions options) : options_(options), scheduler_(options.seed, options.is_tracing) {
+Cluster::Cluster(ClusterOptions options) : options_(options), scheduler_(options.seed, options.is_tracing), superblock_slots_(2 * kSuperblockSlotSize) {
   for (uint32_t index = 0; index < get_member_count(); ++index) add_disk();
 }
 
@@ -38,8 +41,9 @@ Cluster::~Cluster() {
 }
 
 uint64_t Cluster::get_disk_size() const {
-  const FormatOptions& format = options_.format;
-  return format.segment_size * format.segment_count + 2 * format.state_log_size + kMiB + options_.stripe_area_size;
+  const Result<Layout> layout = compute_layout(options_.format, kGiB);
+  ECVOL_CHECK(layout.ok());
+  return layout->get_row_offset(0) + options_.stripe_area_size;
 }
 
 std::string Cluster::add_disk(uint64_t size) {
@@ -47,12 +51,30 @@ std::string Cluster::add_disk(uint64_t size) {
   SimulatedDisk& disk =
       disks_.emplace_back(scheduler_, name, size == 0 ? get_disk_size() : size, options_.disk_latency);
   disk.set_observer([this](SimulatedDisk& source, const OperationInfo& operation) {
+    check_checkpoint(source, operation);
     for (const SimulatedDisk::Observer& observer : observers_) observer(source, operation);
   });
   for (const Node& node : nodes_) {
     if (node.is_crashed) disk.ban_host(node.host);
   }
   return address_map_.emplace(fmt::format("nbd://{}:1", name), &disk).first->first;
+}
+
+void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation) {
+  if (operation.operation != DiskOperation::kWrite || operation.first_block >= kStateLogOffset / kBlockSize) return;
+  // Decoding is slow, and a committed checkpoint is written k times.
+  if (++superblock_write_count_ % options_.format.data_count != 0) return;
+  for (uint64_t index = 0; index < operation.block_count; ++index) {
+    std::memcpy(&superblock_slots_[index * kBlockSize],
+                get_content(disk.get_media().get_block(operation.first_block + index)), kBlockSize);
+  }
+  const Result<Superblock> superblock = decode_superblock_slots(superblock_slots_);
+  if (!superblock.ok() || !superblock->has_checkpoint()) return;
+  const auto members = std::span(superblock->checkpoint.slots).first(superblock->layout.get_member_count());
+  const auto out_of_sync_count = std::ranges::count(members, true, &MemberRecord::is_out_of_sync);
+  if (out_of_sync_count > superblock->layout.parity_count) {
+    scheduler_.fail("M3: a checkpoint on {} records {} members as out of sync", disk.get_name(), out_of_sync_count);
+  }
 }
 
 std::string Cluster::get_address(const SimulatedDisk& disk) const {

@@ -19,7 +19,7 @@ struct ClusterOptions {
   bool is_tracing = false;
   FormatOptions format;
   EngineOptions engine;
-  uint64_t stripe_area_size = 512 * kKiB;  // Approximate bytes of one member.
+  uint64_t stripe_area_size = 512 * kKiB;  // Bytes of one member.
   Duration disk_latency = 80us;
 };
 
@@ -111,6 +111,7 @@ class Cluster {
  private:
   TimePoint get_running_time(const Node& node) const;
   void check_duration(const Node& node, Duration duration, uint32_t timeout_count);
+  void check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation);
   ControllerExecutors create_executors(Node& node);
   Task<> end_process(Node& node, StopMode mode, std::shared_ptr<Status> result);
   void add_engine_counters(const Node& node);
@@ -126,6 +127,8 @@ class Cluster {
   std::vector<SimulatedDisk::Observer> observers_;
   std::vector<std::function<void(Node&)>> crash_handlers_;
   TaskGroup ending_processes_;
+  std::vector<uint8_t> superblock_slots_;
+  uint64_t superblock_write_count_ = 0;
 };
 
 // Whether the controller answers requests.
