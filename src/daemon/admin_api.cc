@@ -7,14 +7,11 @@
 #include <ctime>
 
 #include "admin/disk_arguments.h"
-#include "admin/health.h"
 #include "daemon/http_server.h"
 #include "daemon/request_arguments.h"
 
 namespace ecvol {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 // The other connections remain for requests that are answered from memory.
 constexpr size_t kMaxRunningTaskCount = HttpServer::kMaxConnectionCount - 64;
@@ -72,20 +69,6 @@ Result<Json> AdminApi::run_operation(const std::string& name, const std::string&
   return operation->second(arguments);
 }
 
-// A script may send its first request as soon as the socket exists, while the takeover is still under way.
-Status AdminApi::wait_until_serving() const {
-  const Duration timeout = dependencies_.io_timeout;
-  const TimePoint deadline = Clock::now() + timeout;
-  while (true) {
-    const SetStatus status = controller_.get_status();
-    if (is_serving(status)) return {};
-    if (Clock::now() >= (status.state == SetState::kRecovering ? deadline : start_time_ + timeout)) {
-      return {ErrorCode::kAborted, assess_health(status).summary};
-    }
-    std::this_thread::sleep_for(5ms);
-  }
-}
-
 template <typename T>
 T AdminApi::run_task(const RequestArguments& arguments, Task<T> task) {
   ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
@@ -93,7 +76,6 @@ T AdminApi::run_task(const RequestArguments& arguments, Task<T> task) {
   if (++running_task_count_ > kMaxRunningTaskCount) {
     return make_error(ErrorCode::kUnavailable, "{} admin requests are already running", kMaxRunningTaskCount);
   }
-  ECVOL_RETURN_IF_ERROR(wait_until_serving());
   return start_with_future(dependencies_.executor, std::move(task)).get();
 }
 

@@ -19,7 +19,6 @@ struct AdminDependencies {
   NbdServer& nbd_server;
   EventLog& event_log;
   Executor& executor;  // Awaits the controller's tasks.
-  Duration io_timeout;
   SocketAddress nbd_address;
   std::function<NbdTlsOptions()> get_tls_options;
   std::function<Result<std::string>()> reload_configuration;
@@ -43,17 +42,15 @@ class AdminApi {
   Result<Json> show_volume(RequestArguments& arguments);
   Result<Json> set_pacer_options(RequestArguments& arguments);
 
-  // Validates `arguments`, waits for a controller that is starting, and then runs `task`.
+  // Runs `task` if `arguments` are valid.
   template <typename T>
   T run_task(const RequestArguments& arguments, Task<T> task);
   // The same for a task that changes the set. Success is recorded in the event log.
   Result<Json> run_change(const RequestArguments& arguments, Task<Status> task);
   Task<Status> run_when_reachable(std::string address, Task<Status> task);
-  Status wait_until_serving() const;
 
   const AdminDependencies dependencies_;
   Controller& controller_;
-  const TimePoint start_time_ = std::chrono::steady_clock::now();
   std::map<std::string, Operation> operations_;
   std::atomic<size_t> running_task_count_ = 0;
   std::mutex pacer_mutex_;

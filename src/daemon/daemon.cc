@@ -194,7 +194,6 @@ void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_addr
                                        .nbd_server = *nbd_server_,
                                        .event_log = event_log_,
                                        .executor = threads_.get_service_loop(),
-                                       .io_timeout = configuration_.engine.io_timeout,
                                        .nbd_address = nbd_address,
                                        .get_tls_options = [this] { return get_tls_options(); },
                                        .reload_configuration = [this] { return reload_configuration(); }});

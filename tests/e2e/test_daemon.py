@@ -177,7 +177,7 @@ def test_standby_refuses_clients_and_deposed_controller_closes_them(start_cluste
     write_pattern(cluster.create_volume("db", "8MiB"), 8)
     assert [fetch_url(node["http_url"], "/active")[0] for node in (first, second)] == [200, 503]
     run_ecvol("--socket", second["socket"], "health", expected_status=3)
-    assert "not active" in run_ecvol("--socket", second["socket"], "volume", "list", expected_status=1).stderr
+    assert "standby" in run_ecvol("--socket", second["socket"], "volume", "list", expected_status=1).stderr
     with pytest.raises(nbd.Error):
         nbd.NBD().connect_uri(f"{second['uri']}/db")
 
