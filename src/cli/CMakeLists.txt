@@ -1,6 +1,2 @@
-ecvol_add_library(cli ecvol_admin ecvol_cluster ecvol_io ecvol_load CLI11::CLI11)
+ecvol_add_library(cli ecvol_admin ecvol_cluster ecvol_controller ecvol_disk ecvol_io ecvol_load CLI11::CLI11)
 ecvol_add_program(ecvol ecvol_cli)
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/controller/CMakeLists.txt)
-  target_link_libraries(ecvol_cli PUBLIC ecvol_controller ecvol_disk)
-  target_compile_definitions(ecvol PRIVATE ECVOL_HAS_ENGINE)
-endif()

@@ -24,9 +24,7 @@ int main(int argument_count, char** arguments) {
   add_volume_commands(app, context);
   add_disk_commands(app, context);
   add_rebuild_commands(app, context);
-#ifdef ECVOL_HAS_ENGINE
   add_offline_commands(app, context);
-#endif
   add_fleet_commands(app, context);
   add_cluster_commands(app, context);
   add_demo_commands(app, context);
