@@ -14,6 +14,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 ecvol_add_subdirectories(src)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   include(GoogleTest)
