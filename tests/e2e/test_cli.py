@@ -95,7 +95,7 @@ def test_rejected_requests_name_the_value_and_change_nothing(cluster):
     for arguments, expected_text in [
         (["volume", "create", "db", "--size", "4MiB"], "db"),
         (["volume", "create", "a/b", "--size", "4MiB"], "a/b"),
-        (["volume", "create", "a\nb", "--size", "4MiB"], r"a\x0ab"),
+        (["volume", "create", "a\nb", "--size", "4MiB"], r"a\nb"),
         (["volume", "create", "odd", "--size", "5000"], "5000"),
         (["volume", "create", "huge", "--size", "1TiB"], "huge"),
         (["volume", "resize", "db", "--size", "4MiB"], "db"),
