@@ -126,6 +126,10 @@ std::vector<std::string> Standby::evaluate_observations() {
 
   const Layout& layout = assembly.newest->layout;
   const Checkpoint& checkpoint = assembly.newest->checkpoint;
+  const auto is_advancing = [this](const Observation& observation) {
+    return observation.change_time > observation.first_read_time &&
+           observation.read_time - observation.change_time < options_.lease_duration / 3;
+  };
   BitMask reachable;
   uint32_t silent_count = 0;
   uint32_t advancing_count = 0;
@@ -134,8 +138,7 @@ std::vector<std::string> Standby::evaluate_observations() {
     const Observation& observation = observations_[addresses[index]];
     const Checkpoint& own = observation.superblock->checkpoint;
     const Duration silence = observation.read_time - observation.change_time;
-    if (observation.change_time > observation.first_read_time && silence < options_.lease_duration / 3)
-      ++advancing_count;
+    if (is_advancing(observation)) ++advancing_count;
     // A promise beyond the checkpoint's term shows a controller that is taking over.
     const bool is_given_up =
         observation.superblock->promised_term == own.id.term && own.id.term == checkpoint.id.term &&
@@ -143,8 +146,18 @@ std::vector<std::string> Standby::evaluate_observations() {
     if (is_given_up || silence >= std::max(options_.lease_duration, Duration(checkpoint.lease_nanoseconds)))
       ++silent_count;
   }
+  // The disks are read at different times, so under frequent checkpoints a current one can look like an older copy.
+  // That delays no takeover, and the status counts such a disk while it is being written.
+  BitMask live = reachable;
+  for (const auto& [address, observation] : observations_) {
+    const auto slot = observation.superblock ? checkpoint.find_slot(observation.superblock->disk_uuid) : std::nullopt;
+    if (slot && *slot < layout.get_member_count() && is_advancing(observation)) live.insert(*slot);
+  }
+  const std::string lease_reason = fmt::format("the controller of term {} holds the lease", checkpoint.id.term);
   if (reachable.get_count() < layout.data_count) {
-    if (is_probed) {
+    if (live.get_count() >= layout.data_count) {
+      status_handler_(assembly.newest, live, Condition::kOtherControllerActive, lease_reason);
+    } else if (is_probed) {
       status_handler_(assembly.newest, reachable, Condition::kBlocked,
                       fmt::format("{} of {} members are reachable and current, and {} are needed{}",
                                   reachable.get_count(), layout.get_member_count(), layout.data_count, first_error));
@@ -153,10 +166,10 @@ std::vector<std::string> Standby::evaluate_observations() {
   }
   // With more than p silent members, no checkpoint is reaching k.
   if (silent_count <= layout.parity_count) {
-    status_handler_(assembly.newest, reachable,
+    status_handler_(assembly.newest, live,
                     advancing_count >= layout.data_count - layout.parity_count ? Condition::kOtherControllerActive
                                                                                : Condition::kWaitingForLease,
-                    fmt::format("the controller of term {} holds the lease", checkpoint.id.term));
+                    lease_reason);
     return {};
   }
   // The newest checkpoint may be on any disk that answers, so a disk is left out only after its probe failed.

@@ -11,7 +11,8 @@ import nbd
 import pytest
 
 from daemon_support import fetch_url, list_event_types, run_daemon, run_json, start_configured_cluster
-from harness import BIN_DIRECTORY, REPOSITORY, run_ecvol, run_program, verify_pattern, wait_until, write_pattern
+from harness import (BIN_DIRECTORY, MIB, REPOSITORY, run_ecvol, run_program, verify_pattern, wait_until,
+                     write_pattern)
 
 ECVOLD = BIN_DIRECTORY / "ecvold"
 
@@ -169,6 +170,17 @@ def test_monitoring_listener_reports_the_set_and_accepts_no_change(cluster):
     assert int(samples['ecvol_request_duration_seconds_count{operation="write"}']) > 0
     assert fetch_url(url, "/active") == (200, "degraded\n")
     assert fetch_url(url, "/v1/rebuild/pause", "POST")[0] == 404
+
+
+def test_standby_raises_no_alarm_during_frequent_checkpoints(start_cluster):
+    cluster = start_cluster("--standby")
+    write_pattern(cluster.create_volume("db", "128MiB"), 1, 128 * MIB)
+    cluster.run_verb("kill", "disk3")
+    cluster.run_admin("rebuild", "set", "--cap", "16MiB")
+    cluster.run_admin("disk", "replace", 3, cluster.disks[6]["uri"])
+    cluster.run_admin("rebuild", "wait")
+    cluster.select_controller(1)
+    assert [event for event in run_json(cluster, "events") if event["severity"] == "critical"] == []
 
 
 def test_standby_refuses_clients_and_deposed_controller_closes_them(start_cluster):
