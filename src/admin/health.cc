@@ -77,6 +77,9 @@ HealthReport assess_health(const SetStatus& status) {
       status.tolerated_failure_count < status.parity_count || std::ranges::any_of(status.members, is_out_of_sync);
   HealthReport report =
       is_degraded ? assess_redundancy(status) : HealthReport{.code = "OK", .summary = "every member is in sync"};
+  for (const MemberStatus& member : status.members) {
+    if (!member.incoming_address.empty()) report.summary += fmt::format("; member {} is being copied", member.index);
+  }
   if (status.bad_block_count > 0) {
     report.summary =
         fmt::format("{} cannot be read; {}", format_count(status.bad_block_count, "block"), report.summary);

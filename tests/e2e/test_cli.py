@@ -97,7 +97,7 @@ def test_rejected_requests_name_the_value_and_change_nothing(cluster):
         (["volume", "create", "a/b", "--size", "4MiB"], "a/b"),
         (["volume", "create", "a\nb", "--size", "4MiB"], r"a\nb"),
         (["volume", "create", "odd", "--size", "5000"], "5000"),
-        (["volume", "create", "huge", "--size", "1TiB"], "huge"),
+        (["volume", "create", "huge", "--size", "1TiB"], "1099511627776"),
         (["volume", "resize", "db", "--size", "4MiB"], "db"),
         (["volume", "show", "missing"], "missing"),
         (["volume", "delete", "missing"], "missing"),

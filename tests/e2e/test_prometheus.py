@@ -1,7 +1,8 @@
-"""Scrapes an active and a standby controller with a real Prometheus. Run by scripts/test-prometheus."""
+"""Scrapes an active and a standby controller with a real Prometheus."""
 
 import json
 import re
+import shutil
 import subprocess
 import urllib.parse
 
@@ -11,6 +12,8 @@ from daemon_support import fetch_url
 from harness import REPOSITORY, find_free_port, wait_until, write_pattern
 
 RULES_PATH = REPOSITORY / "packaging/prometheus/alerts.yml"
+
+pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus; run scripts/test-prometheus")
 
 
 @pytest.fixture
