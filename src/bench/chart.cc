@@ -67,7 +67,7 @@ std::vector<double> make_linear_ticks(double max_value) {
 
 std::vector<double> make_latency_ticks(double max_ms) {
   std::vector<double> ticks = {0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10};
-  while (ticks.back() < max_ms) ticks.push_back(ticks.back() == 10 ? 50 : ticks.back() * 4);
+  while (ticks.back() < max_ms) ticks.push_back(ticks.back() * 10);
   return ticks;
 }
 

@@ -84,7 +84,11 @@ Measurement LoadSession::finish_load() {
   stop_threads();
   Measurement measurement{.timeline = timeline_};
   const LoadTotals totals = set_.get_generator().get_totals();
-  measurement.add_detail("dropped_request_count", totals.dropped_request_count - first_totals_.dropped_request_count);
+  for (const auto& [name, count] : {std::pair("failed_request_count", &LoadTotals::failed_request_count),
+                                    std::pair("dropped_request_count", &LoadTotals::dropped_request_count)}) {
+    const auto increase = static_cast<double>(totals.*count - first_totals_.*count);
+    measurement.metrics.push_back({.name = name, .value = increase, .target = require_at_most(0)});
+  }
   if (const Result<SetStatus> status = set_.get_admin().get_status(); status.ok()) {
     for (const auto& [name, value] : status->counters) {
       // A restarted controller counts from zero.

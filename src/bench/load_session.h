@@ -39,7 +39,7 @@ class LoadSession {
   double get_elapsed_seconds() const;
   std::vector<ProgressSample> copy_progress() const;
 
-  // Stops the load. The measurement has the timeline, the counters and the count of dropped requests.
+  // Stops the load. The measurement has the timeline, the counters and the counts of failed and dropped requests.
   Measurement finish_load();
   // These need finish_load().
   std::vector<RequestStatistics> get_volume_statistics(Phase phase) const;

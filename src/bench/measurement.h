@@ -29,7 +29,7 @@ struct Metric {
   std::string name;  // Ends with the unit.
   double value = 0;
   std::optional<Target> target;
-  bool is_in_summary = false;  // Always true with a target.
+  bool is_in_summary = false;  // A missed target is in the summary anyway.
 };
 
 // Times count from the start of the load. Latencies are those of the requests that completed in the interval.

@@ -55,11 +55,13 @@ std::optional<Headline> find_headline(const BenchmarkReport& report) {
   std::optional<Headline> headline;
   for (const ScenarioResult& result : report.scenarios) {
     if (result.scenario_name != kHeadlineScenarioName) continue;
-    if (!headline) headline = {HUGE_VAL, report.status.ok() && report.read_back_count > 0};
+    if (!headline)
+      headline = {HUGE_VAL,
+                  report.status.ok() && report.read_back_count > 0 && report.totals.failed_request_count == 0};
     for (const MetricSeries& series : collect_series(result)) {
       if (series.median.name == kHeadlineMetricName) {
         headline->gb_per_second = std::min(headline->gb_per_second, series.median.value);
-      } else if (series.is_missed() || (series.median.name == "dropped_request_count" && series.median.value > 0)) {
+      } else if (series.is_missed()) {
         headline->is_valid = false;
       }
     }
@@ -132,16 +134,19 @@ std::string format_core_counts(const std::map<std::string, double>& core_counts)
 
 enum class SummaryDetail : uint8_t { kAllCores, kFirstCores, kTargets, kMisses };
 
+bool is_listed(const MetricSeries& series, SummaryDetail detail) {
+  if (series.is_missed()) return true;
+  if (detail == SummaryDetail::kMisses || !series.median.is_in_summary) return false;
+  return detail != SummaryDetail::kTargets || series.median.target.has_value();
+}
+
 std::string format_summary_body(const BenchmarkReport& report, SummaryDetail detail) {
   std::string text;
   bool has_cores = false;
   for (const ScenarioResult& result : report.scenarios) {
     std::string line;
     for (const MetricSeries& series : collect_series(result)) {
-      const bool is_listed = detail == SummaryDetail::kMisses    ? series.is_missed()
-                             : detail == SummaryDetail::kTargets ? series.median.target.has_value()
-                                                                 : series.median.is_in_summary;
-      if (!is_listed) continue;
+      if (!is_listed(series, detail)) continue;
       line += fmt::format(" {}={}{}", series.median.name, format_number(series.median.value),
                           series.is_missed() ? "!" : "");
     }

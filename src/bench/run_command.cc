@@ -93,7 +93,7 @@ class BenchmarkRunner {
     if (!measurement.ok()) return measurement.status();
     report_.add_measurement(scenario.name, distribution, *std::move(measurement));
     if (scenario.set_usage != SetUsage::kShared) return {};
-    ECVOL_RETURN_IF_ERROR(check_load_totals(set_->get_generator().get_totals()));
+    ECVOL_RETURN_IF_ERROR(check_no_wrong_blocks(set_->get_generator().get_totals()));
     needs_read_back_ = true;
     return scenario.name == kHeadlineScenarioName ? read_back_volumes() : Status();
   }

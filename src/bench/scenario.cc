@@ -75,4 +75,8 @@ Status check_load_totals(const LoadTotals& totals) {
                     totals.failed_request_count, absl::StrJoin(totals.first_problems, "; "));
 }
 
+Status check_no_wrong_blocks(const LoadTotals& totals) {
+  return totals.wrong_block_count == 0 ? Status() : check_load_totals(totals);
+}
+
 }  // namespace ecvol

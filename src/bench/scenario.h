@@ -65,5 +65,7 @@ Result<Measurement> measure_large_set(const ScenarioContext& context);
 
 // Fails if a block was wrong or a request failed.
 Status check_load_totals(const LoadTotals& totals);
+// For scenarios that report failed requests as a missed target.
+Status check_no_wrong_blocks(const LoadTotals& totals);
 
 }  // namespace ecvol

@@ -231,7 +231,7 @@ Result<Measurement> measure_large_set(const ScenarioContext& context) {
   Result<SteadyResult> result = run_steady_load(**set, {setup.make_main_load(AccessPattern::kUniform)}, duration);
   if (!result.ok()) return result.status();
   if (!setup.skips_read_back) ECVOL_RETURN_IF_ERROR((*set)->read_back_degraded());
-  ECVOL_RETURN_IF_ERROR(check_load_totals((*set)->get_generator().get_totals()));
+  ECVOL_RETURN_IF_ERROR(check_no_wrong_blocks((*set)->get_generator().get_totals()));
   Measurement& measurement = result->measurement;
   measurement.add_detail("setup_seconds", setup_seconds);
   measurement.add_detail("load_seconds", to_seconds(duration));

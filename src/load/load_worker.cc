@@ -20,6 +20,7 @@ constexpr uint64_t kSweepBytesPerThread = 24 * kMiB;
 constexpr uint64_t kMaxSweepDepth = 256;
 constexpr Duration kReconnectInterval = 25ms;
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr uint64_t kMaxDescribedFailureCount = 1;
 
 size_t get_size_class(uint32_t length) {
   return std::bit_width(std::max<uint32_t>(length, kBlockSize) - 1);
@@ -326,7 +327,8 @@ void LoadWorker::record_result(const Request& request, const Status& status, Tim
   const auto& [range, is_write] = request.scheduled.request;
   if (is_write) volume.model.end_write(range, request.version, status.ok());
   if (!status.ok()) {
-    ++totals_.failed_request_count;
+    // Failures come in bursts, and must leave room for the description of a wrong block.
+    if (++totals_.failed_request_count > kMaxDescribedFailureCount) return;
     record_problem(fmt::format("volume={} offset={} length={}: {} failed: {}", options_.volume_names[volume.index],
                                range.offset, range.length, is_write ? "write" : "read", get_message(status)));
     return;

@@ -46,6 +46,7 @@ TEST(ReportTest, HeadlineNeedsTheLatencyTargetsAReadBackAndNoError) {
   EXPECT_FALSE(is_valid({.read_back_count = 1}, 1.1));
   EXPECT_FALSE(is_valid({.read_back_count = 1}, std::nan("")));
   EXPECT_FALSE(is_valid({.read_back_count = 0}, 0.5));
+  EXPECT_FALSE(is_valid({.totals = {.failed_request_count = 1}, .read_back_count = 1}, 0.5));
   EXPECT_FALSE(is_valid({.read_back_count = 1, .status = absl::DataLossError("wrong block")}, 0.5));
 }
 
