@@ -171,10 +171,13 @@ void Daemon::add_monitoring_routes(HttpServer& server) {
   server.Get("/v1/status", [this](const httplib::Request&, httplib::Response& response) {
     set_json_response(response, encode_status(controller_->get_status()));
   });
-  // An unavailable set still answers 200: its controller is the only one that can serve it.
+  // A controller that reaches more than p members answers 200 even if the set is unavailable: a takeover would have
+  // deposed it. One that reaches fewer has no lease, and may be cut off from a set that another controller serves.
   server.Get("/(active|health)", [this](const httplib::Request&, httplib::Response& response) {
     const SetStatus status = controller_->get_status();
-    response.status = is_serving(status) && !is_stopping_ ? 200 : 503;
+    const bool can_hold_lease =
+        std::ranges::count(status.members, true, &MemberStatus::is_reachable) > status.parity_count;
+    response.status = is_serving(status) && can_hold_lease && !is_stopping_ ? 200 : 503;
     response.set_content((is_stopping_ ? "stopping" : get_name(status.state)) + "\n", "text/plain");
   });
   server.Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
