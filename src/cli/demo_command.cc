@@ -171,10 +171,10 @@ class Demo {
   Status fill_volumes() {
     const uint64_t extent_count = set_.free_bytes / set_.extent_bytes;
     const uint64_t volume_count = std::clamp<uint64_t>(extent_count, 1, plan_.volume_count);
-    const uint64_t volume_size = extent_count / volume_count * set_.extent_bytes;
     LoadOptions options{.address = get_controller().listen_address, .thread_count = plan_.thread_count};
     for (uint64_t index = 0; index < volume_count; ++index) {
       options.volume_names.push_back(fmt::format("volume{}", index));
+      const uint64_t volume_size = (extent_count + index) / volume_count * set_.extent_bytes;
       ECVOL_RETURN_IF_ERROR(make_client().create_volume(options.volume_names.back(), volume_size));
     }
     Result<std::unique_ptr<LoadGenerator>> generator = LoadGenerator::connect(options);
@@ -182,7 +182,7 @@ class Demo {
     generator_ = *std::move(generator);
     const TimePoint start_time = Clock::now();
     ECVOL_RETURN_IF_ERROR(generator_->prefill_volumes());
-    print_detail(fmt::format("{} volumes of {} written in {:.1f} s", volume_count, format_size(volume_size),
+    print_detail(fmt::format("{} written to {} volumes in {:.1f} s", format_size(set_.free_bytes), volume_count,
                              to_seconds(Clock::now() - start_time)));
     return {};
   }
@@ -217,8 +217,9 @@ class Demo {
     ECVOL_RETURN_IF_ERROR(cluster_->wait_for_active_controller(get_step_timeout()).status());
     ECVOL_RETURN_IF_ERROR(refresh_status());
     const RebuildStatus after = get_rebuild().value_or(RebuildStatus{});
-    if (after.checkpoint_bytes < before.checkpoint_bytes) {
-      return make_error(ErrorCode::kDataLoss, "the rebuild did not resume: checkpoint_bytes={} after {}",
+    if (std::min(after.cursor_bytes, after.checkpoint_bytes) < before.checkpoint_bytes) {
+      return make_error(ErrorCode::kDataLoss,
+                        "the rebuild did not resume: cursor_bytes={} checkpoint_bytes={} after {}", after.cursor_bytes,
                         after.checkpoint_bytes, before.checkpoint_bytes);
     }
     print_detail(fmt::format("recovered after {:.2f} s; the rebuild resumed from {}",

@@ -9,6 +9,8 @@ import pytest
 from guest import NBD_PROXY_HOST, Guest
 from harness import SLOW_REBUILD, run_program, wait_until
 
+pytestmark = pytest.mark.skipif("ECVOL_GUEST_IMAGE" not in os.environ, reason="run through scripts/test-vm")
+
 AS_POSTGRES = "cd / && setpriv --reuid postgres --regid postgres --init-groups"
 START_DATABASE = f"{AS_POSTGRES} pg_ctl --pgdata /mnt/db --log /run/postgresql/log --timeout 500 start"
 # Prints each identifier to the second serial port after its transaction has committed.
