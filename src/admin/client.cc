@@ -3,18 +3,59 @@
 #include <httplib.h>
 
 #include <csignal>
-#include <set>
 #include <thread>
+
+#include "admin/health.h"
 
 namespace ecvol {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A status request costs about 0.2 ms of CPU. It is sent at the short interval only when the end is near.
-constexpr Duration kShortPollInterval = 2ms;
-constexpr Duration kLongPollInterval = 100ms;
-constexpr uint64_t kShortPollEtaSeconds = 5;
+// Remembers the members that were being synchronized, so that an abandoned rebuild does not pass for a complete one.
+class RebuildWatcher {
+ public:
+  // Returns what is still awaited, or an empty text.
+  Result<std::string> describe_pending_work(const SetStatus& status) {
+    if (!is_serving(status) || status.state == SetState::kUnavailable) {
+      return "the set's state is " + get_name(status.state);
+    }
+    std::string pending;
+    for (const MemberStatus& member : status.members) {
+      const bool is_syncing =
+          member.rebuild || member.state == MemberState::kRebuilding || member.state == MemberState::kCatchingUp;
+      if (is_syncing) incoming_addresses_[member.index] = member.incoming_address;
+      const auto entry = incoming_addresses_.find(member.index);
+      if (entry == incoming_addresses_.end()) continue;
+      if (member.state == MemberState::kFailed && member.incoming_address.empty()) {
+        return make_error(ErrorCode::kFailedPrecondition, "member {} failed before it was in sync: {}", member.index,
+                          member.reason);
+      }
+      if (is_syncing || member.state != MemberState::kInSync) {
+        pending = fmt::format("member {} is {}", member.index,
+                              member.incoming_address.empty() ? get_name(member.state) : "being copied");
+      } else if (!entry->second.empty() && entry->second != member.address) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the copy of member {} to {} was abandoned; {} is still in use", member.index, entry->second,
+                          member.address);
+      } else {
+        incoming_addresses_.erase(entry);
+      }
+    }
+    return pending;
+  }
+
+ private:
+  std::map<uint32_t, std::string> incoming_addresses_;  // By member index; empty unless a working disk is copied.
+};
+
+// Short only when the end is near, so that a wait of hours costs little CPU.
+Duration choose_poll_interval(const SetStatus& status) {
+  const bool is_end_distant = std::ranges::any_of(status.members, [&](const MemberStatus& member) {
+    return member.rebuild && (member.rebuild->eta_seconds > 5 || status.is_rebuild_paused || !member.is_reachable);
+  });
+  return is_end_distant ? 50ms : 2ms;
+}
 
 httplib::Client make_http_client(const std::string& endpoint, Duration timeout) {
   const bool is_url = endpoint.starts_with("http://");
@@ -102,33 +143,16 @@ Status AdminClient::replace_disk(uint32_t index, const std::string& address, boo
 Status AdminClient::wait_for_rebuild(Duration timeout) const {
   const TimePoint deadline = Clock::now() + timeout;
   const AdminClient poll_client(endpoint_, std::min(timeout_, std::max<Duration>(timeout, 1s)));
-  std::set<uint32_t> awaited_indexes;
+  RebuildWatcher watcher;
   while (true) {
     const Result<SetStatus> status = poll_client.get_status();
-    if (!status.ok()) return status.status();
-    std::string pending;
-    if (!status->is_active || status->state == SetState::kRecovering || status->state == SetState::kUnavailable) {
-      pending = fmt::format("the set's state is {}", get_name(status->state));
-    }
-    Duration interval = kShortPollInterval;
-    for (const MemberStatus& member : status->members) {
-      const bool is_syncing =
-          member.rebuild || member.state == MemberState::kRebuilding || member.state == MemberState::kCatchingUp;
-      if (is_syncing) awaited_indexes.insert(member.index);
-      if (!awaited_indexes.contains(member.index) || (!is_syncing && member.state == MemberState::kInSync)) continue;
-      if (member.state == MemberState::kFailed) {
-        return make_error(ErrorCode::kFailedPrecondition, "member {} failed before it was in sync: {}", member.index,
-                          member.reason);
-      }
-      pending = fmt::format("member {} is {}", member.index,
-                            member.incoming_address.empty() ? get_name(member.state) : "being copied");
-      if (member.rebuild && member.rebuild->eta_seconds > kShortPollEtaSeconds) interval = kLongPollInterval;
-    }
-    if (pending.empty()) return {};
+    ECVOL_RETURN_IF_ERROR(status.status());
+    const Result<std::string> pending = watcher.describe_pending_work(*status);
+    if (!pending.ok() || pending->empty()) return pending.status();
     if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::kDeadlineExceeded, "timeout after {} s: {}", to_seconds(timeout), pending);
+      return make_error(ErrorCode::kDeadlineExceeded, "timeout after {} s: {}", to_seconds(timeout), *pending);
     }
-    std::this_thread::sleep_until(std::min<TimePoint>(Clock::now() + interval, deadline));
+    std::this_thread::sleep_until(std::min<TimePoint>(Clock::now() + choose_poll_interval(*status), deadline));
   }
 }
 

@@ -32,7 +32,8 @@ class AdminClient {
   Status replace_disk(uint32_t index, const std::string& address, bool force = false,
                       bool accept_data_loss = false) const;
   // Succeeds when the controller is active, the set is available and no member is rebuilding or catching up. Fails with
-  // kDeadlineExceeded after `timeout`, and with kFailedPrecondition if a member that was rebuilding has failed.
+  // kDeadlineExceeded after `timeout`, and with kFailedPrecondition if a member that was rebuilding has failed or a
+  // copy was abandoned.
   Status wait_for_rebuild(Duration timeout) const;
 
  private:

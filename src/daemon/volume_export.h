@@ -35,7 +35,7 @@ class VolumeExport final : public NbdExport {
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
 
  private:
-  // Without a limit, the volume's own task is returned: the request costs two flag tests and no coroutine frame.
+  // Without a limit, the volume's own task is returned: the request costs three flag tests and no coroutine frame.
   template <typename StartRequest>
   Task<Status> admit_request(uint64_t byte_count, StartRequest start_request);
   template <typename StartRequest>

@@ -68,6 +68,16 @@ TEST(RebuildWaitTest, StandbyOrPauseIsNotCompletion) {
   EXPECT_EQ(wait_for_scripted_rebuild({paused}, 20ms).code(), ErrorCode::kDeadlineExceeded);
 }
 
+TEST(RebuildWaitTest, CopyIsCompleteOnlyWhenTheMemberHasTheNewDisk) {
+  SetStatus copying = make_healthy_status();
+  copying.members[1].incoming_address = "/dev/new";
+  copying.members[1].rebuild.emplace();
+  SetStatus finished = make_healthy_status();
+  EXPECT_EQ(wait_for_scripted_rebuild({copying, finished}, 60s).code(), ErrorCode::kFailedPrecondition);
+  finished.members[1].address = "/dev/new";
+  EXPECT_EQ(wait_for_scripted_rebuild({copying, finished}, 60s), Status());
+}
+
 TEST(RebuildWaitTest, LostReplacementIsNotCompletion) {
   SetStatus lost = make_healthy_status();
   lose_member(lost, 3);

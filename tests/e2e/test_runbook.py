@@ -1,0 +1,109 @@
+"""The procedures of docs/runbook.md, beyond the replacement of one disk."""
+
+import json
+import shlex
+import subprocess
+
+import nbd
+import pytest
+
+from daemon_support import run_json
+from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
+
+
+def wait_for_destage(cluster):
+    wait_until(lambda: cluster.get_status()["destage_backlog_bytes"] == 0, "an empty destage backlog")
+
+
+def test_two_disks_down(cluster):
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 1)
+    for index in (1, 2):
+        cluster.run_verb("kill", f"disk{index}")
+    wait_until(lambda: cluster.get_status()["tolerated_failure_count"] == 0, "two absent members")
+    assert run_json(cluster, "health", expected_status=1)["severity"] == "critical"
+    cluster.run_admin("disk", "offline", 0, expected_status=1)
+    write_pattern(uri, 2)
+    for index in (1, 2):
+        cluster.run_admin("disk", "replace", index, cluster.disks[5 + index]["uri"])
+    cluster.run_admin("rebuild", "wait", "--timeout", 240)
+    cluster.run_admin("health")
+    verify_pattern(uri, 2)
+
+
+def test_more_disks_down_than_parity(cluster):
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 1)
+    for index in range(3):
+        cluster.run_verb("kill", f"disk{index}")
+    cluster.wait_for_state("unavailable")
+    cluster.run_admin("disk", "replace", 0, cluster.disks[6]["uri"], "--accept-data-loss", expected_status=1)
+    cluster.run_verb("restart", "disk2")
+    cluster.wait_for_state("degraded")
+    verify_pattern(uri, 1)
+
+
+def test_accepting_data_loss_confines_it_to_listed_blocks(cluster):
+    intact_uri, damaged_uri = cluster.create_volume("intact", "8MiB"), cluster.create_volume("damaged", "8MiB")
+    for uri in (intact_uri, damaged_uri):
+        write_pattern(uri, 1)
+    wait_for_destage(cluster)
+    for index in (0, 1):
+        cluster.run_admin("disk", "offline", index)
+    write_pattern(damaged_uri, 2, MIB)
+    wait_for_destage(cluster)
+    cluster.run_admin("rebuild", "pause")
+    for index in (0, 1):
+        cluster.run_admin("disk", "online", index)
+    cluster.run_verb("kill", "disk2")
+    cluster.wait_for_state("unavailable")
+
+    replace_command = ["disk", "replace", 2, cluster.disks[6]["uri"]]
+    assert "--accept-data-loss" in cluster.run_admin(*replace_command, expected_status=1).stderr
+    cluster.run_admin(*replace_command, "--accept-data-loss")
+    cluster.run_admin("rebuild", "resume")
+    cluster.run_admin("rebuild", "wait", "--timeout", 60)
+    blocks = run_json(cluster, "bad-block", "list")
+    assert blocks and all(block["volume_name"] == "damaged" and block["offset"] < MIB for block in blocks)
+    verify_pattern(intact_uri, 1)
+    write_pattern(damaged_uri, 3)
+    wait_until(lambda: cluster.get_status()["bad_block_count"] == 0, "the overwritten blocks to be good")
+    verify_pattern(damaged_uri, 3)
+
+
+@pytest.mark.parametrize("choice, expected_value", [("decoded", 0x5A), ("stored", 0x11)])
+def test_corrupt_block_is_listed_and_resolved(cluster, choice, expected_value):
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 0x5A)
+    cluster.run_verb("stop", "controller0")
+    description = json.loads(run_ecvol("examine", cluster.disks[0]["uri"], "--json").stdout)
+    with open(cluster.disks[0]["file"], "r+b") as disk_file:
+        disk_file.seek(description["stripe_area_offset"])
+        block_offset = disk_file.read(32 * MIB).index(b"\x5a" * 4096)
+        disk_file.seek(description["stripe_area_offset"] + block_offset)
+        disk_file.write(b"\x11" * 4096)
+    cluster.run_verb("up")
+
+    assert run_json(cluster, "scrub", "start", "--wait", expected_status=1)["corrupt_row_count"] == 1
+    assert run_json(cluster, "health")["code"] == "BAD_BLOCKS"
+    [block] = run_json(cluster, "bad-block", "list")
+    assert (block["volume_name"], block["member_index"]) == ("db", 0)
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    with pytest.raises(nbd.Error):
+        client.pread(4096, block["offset"])
+    cluster.run_admin("bad-block", "resolve", "db", block["offset"], "--use", choice)
+    assert client.pread(4096, block["offset"]) == bytes([expected_value]) * 4096
+    wait_until(lambda: run_json(cluster, "health")["code"] == "OK", "the bad block to be cleared")
+    cluster.check_parity()
+
+
+def test_qemu_with_the_printed_settings_rides_out_an_upgrade(cluster):
+    cluster.create_volume("db", "8MiB")
+    words = shlex.split(run_json(cluster, "volume", "show", "db")["qemu_arguments"].replace("\\\n", ""))
+    commands = ["write -P 1 0 1M", "sleep 500", "write -P 2 1M 1M", "read -P 1 0 1M", "read -P 2 1M 1M"]
+    with subprocess.Popen(["qemu-io", "--image-opts", words[1], *(f"--cmd={command}" for command in commands)]) as qemu:
+        wait_until(lambda: run_json(cluster, "volume", "list")[0]["allocated_bytes"], "the first write")
+        cluster.run_verb("stop", "controller0")
+        cluster.run_verb("up")
+        assert qemu.wait(timeout=200) == 0
