@@ -65,6 +65,11 @@ Task<Status> VolumeState::confirm_authority(TimePoint deadline) {
   co_return check_range(0, 0, false);
 }
 
+Task<Status> VolumeState::confirm_error(Status error) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(context_.get_io_deadline()));
+  co_return error;
+}
+
 Task<Status> VolumeState::wait_for_failed_writes(RowRange blocks, TimePoint deadline) {
   // The write will commit when the disks return, so the old data is no answer (J8).
   const auto is_resolved = [&] {
@@ -76,7 +81,8 @@ Task<Status> VolumeState::wait_for_failed_writes(RowRange blocks, TimePoint dead
 }
 
 Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer) {
-  ECVOL_CO_RETURN_IF_ERROR(check_range(offset, buffer.size(), true));
+  if (const Status status = check_range(offset, buffer.size(), true); !status.ok())
+    co_return co_await confirm_error(status);
   const TimePoint start_time = get_time();
   const TimePoint deadline = start_time + context_.options.io_timeout;
   if (failed_count_ != 0) {
@@ -126,7 +132,7 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
 }
 
 Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t offset, uint64_t length) {
-  ECVOL_CO_RETURN_IF_ERROR(check_range(offset, length, false));
+  if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
   const uint64_t extent_size = extent_block_count_ * kBlockSize;
   std::vector<AllocationRun> runs;
   for (const uint64_t end = offset + length; offset < end;) {

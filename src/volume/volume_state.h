@@ -71,10 +71,13 @@ class VolumeState {
   uint64_t get_address(uint64_t block) const;
   // Waits for the lease, without which another controller may have changed the volume (M4).
   Task<Status> confirm_authority(TimePoint deadline);
+  // Returns `error`, unless it may rest on a size or a mapping that another controller has changed.
+  Task<Status> confirm_error(Status error);
   Task<Status> wait_for_failed_writes(RowRange blocks, TimePoint deadline);
   Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline);
 
-  Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source);
+  // The write is ordered before the entry at `position`.
+  Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
   Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint deadline);
   Task<Status> map_extents(RowRange blocks, TimePoint deadline);
   Task<> allocate_extent(uint32_t volume_extent);

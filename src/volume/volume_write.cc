@@ -14,34 +14,43 @@ constexpr size_t kCopyBlockCount = 64;
 }  // namespace
 
 Task<Status> VolumeState::write_bytes(uint64_t offset, Bytes data) {
-  return write_range(offset, data.size(), {.data = data.data()});
+  return write_range(offset, data.size(), {.data = data.data()}, entries_.end());
 }
 
 Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
-  ECVOL_CO_RETURN_IF_ERROR(check_range(offset, length, false));
+  if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
   const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
-  do {
+  if (length <= max_length) co_return co_await write_range(offset, length, {}, entries_.end());
+  // Later writes wait for this entry, so that no part overwrites them. The parts are listed before it.
+  const auto remainder = entries_.insert(
+      entries_.end(), {.blocks = {offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)}});
+  ++unqueued_count_;
+  const absl::Cleanup removal = [&] { remove_entry(remainder); };
+  while (length != 0) {
     const uint64_t part_length = length <= max_length ? length : max_length - offset % kBlockSize;
-    ECVOL_CO_RETURN_IF_ERROR(co_await write_range(offset, part_length, {}));
+    ECVOL_CO_RETURN_IF_ERROR(co_await write_range(offset, part_length, {}, remainder));
     offset += part_length;
     length -= part_length;
-    if (length != 0) co_await yield_execution();
-  } while (length != 0);
+    remainder->blocks.begin = offset / kBlockSize;
+    changed_.notify_all();
+    co_await yield_execution();
+  }
   co_return Status{};
 }
 
 Task<Status> VolumeState::resolve_bad_block(uint64_t offset, bool is_stored) {
-  return write_range(offset / kBlockSize * kBlockSize, kBlockSize, {.is_stored_value = is_stored});
+  return write_range(offset / kBlockSize * kBlockSize, kBlockSize, {.is_stored_value = is_stored}, entries_.end());
 }
 
-Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSource source) {
-  ECVOL_CO_RETURN_IF_ERROR(check_range(offset, length, true));
+Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSource source,
+                                      WriteEntries::iterator position) {
+  if (const Status status = check_range(offset, length, true); !status.ok()) co_return co_await confirm_error(status);
   if (length == 0) co_return Status{};
   const TimePoint start_time = get_time();
   const TimePoint deadline = start_time + context_.options.io_timeout;
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
-  const auto entry = entries_.insert(entries_.end(), {.blocks = blocks});
+  const auto entry = entries_.insert(position, {.blocks = blocks});
   ++unqueued_count_;
   absl::Cleanup removal = [&] { remove_entry(entry); };
 
