@@ -73,6 +73,7 @@ class Catalog {
   Task<> count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count);
 
   Task<Result<uint32_t>> allocate_extent(uint32_t volume_id, uint32_t volume_extent);
+  Task<> repair_bad_blocks();
   Task<bool> wait_until_trimmed(TimePoint deadline);
   Task<> free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume);
 

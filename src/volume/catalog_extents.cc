@@ -41,8 +41,25 @@ Task<Status> Catalog::load(TimePoint deadline) {
         "both copies of a catalog block are bad; unmapped ranges return errors, and volumes cannot be changed");
   }
   if (!freeing_extents.empty()) context_.scope.get_tasks().spawn(free_extents(std::move(freeing_extents), nullptr));
+  if (store_.is_complete()) context_.scope.get_tasks().spawn(repair_bad_blocks());
   update_totals();
   co_return Status{};
+}
+
+// No tenant overwrites a bad block of the catalog, whose content is in memory.
+Task<> Catalog::repair_bad_blocks() {
+  const RowRange rows{0, layout_.get_first_volume_extent() * layout_.get_extent_row_count()};
+  while (co_await context_.scope.sleep_for(context_.options.absence_timeout / 2) && !services_.is_closed) {
+    for (const uint32_t member : layout_.get_all_members()) {
+      for (const uint64_t row : array_.validity.list_marks(member, RowMark::kLost, rows, rows.end)) {
+        if (services_.is_closed) co_return;
+        if (!co_await store_.store_block(layout_.get_address({row, layout_.get_position(row, member)})) ||
+            !co_await catalog_lane_.wait_until_trimmed(kNoDeadline)) {
+          co_return;
+        }
+      }
+    }
+  }
 }
 
 Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t volume_extent) {

@@ -58,6 +58,7 @@ void CatalogStore::decode_block(uint64_t address, const Block& block) {
 }
 
 Block CatalogStore::encode_block(uint64_t address) const {
+  if (address >= layout_.get_catalog_block_count()) return Block::get_zero_block();
   if (address >= layout_.get_extent_map_block()) {
     const ExtentOwner* const first =
         &extent_owners[(address - layout_.get_extent_map_block()) * kExtentEntriesPerBlock];

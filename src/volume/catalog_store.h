@@ -35,6 +35,8 @@ class CatalogStore {
   // Both store the current content atomically and in call order, and return false if the scope stops.
   Task<bool> store_volume_entry(size_t index);
   Task<bool> store_extent_owner(uint32_t extent);
+  // Stores the block at `address`, which is in either copy.
+  Task<bool> store_block(uint64_t address) { return store_blocks({address % get_second_copy_address()}); }
 
   uint32_t last_volume_id = 0;
   std::vector<VolumeEntry> volume_entries;
