@@ -35,7 +35,8 @@ void HomeWriter::start() {
 
 void HomeWriter::enqueue_writes(HomeWrites writes) {
   queued_write_count_ += writes.writes.size();
-  queued_.push_back({.content = std::move(writes)});
+  queued_.push_back({.content = std::move(writes), .start_time = get_time()});
+  publish_lag();
   wake_.notify_all();
 }
 
@@ -93,7 +94,13 @@ Task<> HomeWriter::settle_items() {
 void HomeWriter::settle_front(std::deque<Item>& items) {
   Callback on_settled = std::move(items.front().content.on_settled);
   items.pop_front();
+  publish_lag();
   on_settled();
+}
+
+void HomeWriter::publish_lag() {
+  const std::deque<Item>& items = !flushed_.empty() ? flushed_ : !written_.empty() ? written_ : queued_;
+  sessions_.get_statistics(slot_).oldest_unsettled_time = items.empty() ? kNoDeadline : items.front().start_time;
 }
 
 void HomeWriter::restart_items(SessionId session_id) {
@@ -106,8 +113,10 @@ void HomeWriter::restart_items(SessionId session_id) {
   queued_write_count_ = 0;
   for (Item& item : queued_) {
     item.next_write = 0;
+    item.start_time = get_time();
     queued_write_count_ += item.content.writes.size();
   }
+  publish_lag();
 }
 
 void HomeWriter::forward_stale_items() {
@@ -116,6 +125,7 @@ void HomeWriter::forward_stale_items() {
     queued_write_count_ -= queued_.front().content.writes.size() - queued_.front().next_write;
     HomeWrites content = std::move(queued_.front().content);
     queued_.pop_front();
+    publish_lag();
     forward_(std::move(content));
   }
 }

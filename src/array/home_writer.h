@@ -41,6 +41,7 @@ class HomeWriter {
     HomeWrites content;
     size_t next_write = 0;
     uint64_t settle_sequence = 0;
+    TimePoint start_time;  // In the current session.
   };
 
   Task<> write_items();
@@ -53,6 +54,7 @@ class HomeWriter {
   void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write) const;
   void forward_stale_items();
   void settle_front(std::deque<Item>& items);
+  void publish_lag();
 
   Context& context_;
   Sessions& sessions_;

@@ -196,17 +196,17 @@ SetStatus ActiveSet::get_status() const {
   Checkpoint checkpoint = view->current;
   checkpoint.id.term = context_.term;
   checkpoint.scrub = view->committed.scrub;
-  BitMask connected;
+  BitMask connected = sessions_.has_quorum() ? view->switching_slots : BitMask{};
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     MemberRecord& record = checkpoint.slots[slot];
     if (sessions_.get_session_id(slot) != kNoSession) connected.insert(slot);
     // Progress counts once it is committed, and a loss at once.
     const bool is_committed = slot < committed_slots.size() && committed_slots[slot].disk_uuid == record.disk_uuid;
+    // A finished copy was complete before the switch.
+    if (!is_committed && !record.is_rebuilding) continue;
     record.cursor = is_committed ? committed_slots[slot].cursor : 0;
     record.is_out_of_sync |= !is_committed || committed_slots[slot].is_out_of_sync;
     record.is_rebuilding |= !is_committed || committed_slots[slot].is_rebuilding;
-    // A finished copy was complete before the switch.
-    if (!is_committed && !view->current.slots[slot].is_rebuilding) record.cursor = layout.get_row_count();
   }
   SetStatus status = describe_checkpoint(set_uuid_, layout, checkpoint, connected);
   status.is_active = true;

@@ -40,6 +40,7 @@ uint64_t Checkpointer::request_checkpoint(Urgency urgency) {
 }
 
 Task<bool> Checkpointer::wait_until_settled(uint32_t slot, SessionId session_id, uint64_t sequence) {
+  if (session_id == kNoSession) co_return false;
   co_await context_.scope.wait_until(slots_[slot].confirmed, [&] {
     return is_settled(slot, session_id, sequence) || sessions_.get_session_id(slot) != session_id;
   });

@@ -39,7 +39,11 @@ void Membership::start() {
   TaskGroup& tasks = context_.scope.get_tasks();
   tasks.spawn(checkpointer_.run({
       .build_checkpoint = [this] { return build_checkpoint(); },
-      .on_confirmation = [this](uint32_t slot, CheckpointId id) { state_.slots[slot].confirmed = id; },
+      .on_confirmation =
+          [this](uint32_t slot, CheckpointId id) {
+            state_.slots[slot].confirmed = id;
+            update_expendable_slots();
+          },
       .on_commit = [this](const Checkpoint& checkpoint) { handle_commit(checkpoint); },
   }));
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) tasks.spawn(keep_connected(slot));
@@ -71,6 +75,7 @@ Task<> Membership::supervise() {
     } else if (!quorum_time_) {
       quorum_time_ = get_time();
     }
+    evict_lagging_member();
     for (const uint32_t member : layout_.get_all_members()) update_slot(member);
     if (has_slot(layout_.get_incoming_slot())) try_finish_copy();
     BitMask avoided = get_out_of_sync_members();
@@ -82,7 +87,7 @@ Task<> Membership::supervise() {
     publish_view();
     const bool is_steady = get_lost_members().is_empty() && !has_slot(layout_.get_incoming_slot());
     co_await sessions_.changed.wait(
-        ticket, get_time() + (is_steady ? context_.options.absence_timeout : context_.options.checkpoint_interval));
+        ticket, get_time() + (is_steady ? context_.options.absence_timeout / 4 : context_.options.checkpoint_interval));
   }
 }
 
@@ -98,7 +103,7 @@ void Membership::update_slot(uint32_t slot) {
     if (record.is_out_of_sync && is_in_service_ && !record.has_lost_fragments && validity_.try_finish_sync(slot)) {
       record.is_out_of_sync = false;
       record.is_rebuilding = false;
-      state.out_of_sync_sequence = 0;
+      state.out_of_sync_sequence = state.expendable_sequence = 0;
       checkpointer_.request_checkpoint(Urgency::kNow);
     }
     return;
@@ -121,8 +126,50 @@ void Membership::update_slot(uint32_t slot) {
 void Membership::record_out_of_sync(uint32_t slot) {
   if (state_.slots[slot].is_out_of_sync) return;
   state_.slots[slot].is_out_of_sync = true;
+  slots_[slot].is_switching = false;
   ECVOL_CHECK(get_out_of_sync_members().get_count() <= layout_.parity_count);
   slots_[slot].out_of_sync_sequence = checkpointer_.request_checkpoint(Urgency::kNow);
+}
+
+// A commit alone may rest on members that are out of sync, while one that counts as in sync is dead. Rows that the
+// absent member then missed would be undecodable for good, although it only left for a moment.
+void Membership::update_expendable_slots() {
+  for (uint32_t slot = 0; slot < state_.slots.size(); ++slot) {
+    const CheckpointId id{context_.term, slots_[slot].expendable_sequence};
+    if (id.sequence == 0) continue;
+    const auto witness_count = std::ranges::count_if(
+        std::span(state_.slots).first(layout_.get_member_count()),
+        [&](const MemberRecord& record) { return !record.is_out_of_sync && record.confirmed >= id; });
+    if (witness_count < layout_.data_count && slot != layout_.get_incoming_slot()) continue;
+    slots_[slot].expendable_sequence = 0;
+    validity_.set_expendable(slot);
+    sessions_.changed.notify_all();
+  }
+}
+
+// A disk that answers just often enough to keep its session would hold the journal tails until writes time out.
+void Membership::evict_lagging_member() {
+  const Duration timeout = context_.options.absence_timeout;
+  const auto has_lag = [&](uint32_t slot, Duration lag) {
+    return sessions_.get_statistics(slot).oldest_unsettled_time.load() < get_time() - lag;
+  };
+  uint32_t prompt_count = 0;
+  for (const uint32_t member : sessions_.get_connected_members()) prompt_count += has_lag(member, timeout / 2) ? 0 : 1;
+  if (prompt_count < layout_.data_count) return;
+  for (uint32_t slot = 0; slot < state_.slots.size(); ++slot) {
+    const SessionId session_id = sessions_.get_session_id(slot);
+    if (session_id == kNoSession || !has_lag(slot, 3 * timeout / 2)) continue;
+    if (slot != layout_.get_incoming_slot()) {
+      if (!state_.slots[slot].is_out_of_sync && !check_failure_budget(slot).ok()) continue;
+      record_out_of_sync(slot);
+    }
+    slots_[slot].next_connect_time = get_time() + timeout;
+    sessions_.end_session(slot, session_id, fmt::format("writes take more than {} s", to_seconds(3 * timeout / 2)));
+    context_.counters.evictions.add();
+    context_.emit_event(EventSeverity::kWarning, "member_slow", "disk {} is too slow and is left out for {} s",
+                        state_.slots[slot].address, to_seconds(timeout));
+    return;
+  }
 }
 
 void Membership::try_finish_copy() {
@@ -159,6 +206,8 @@ void Membership::try_finish_copy() {
   }
   checkpointer_.forget_confirmations(member);
   validity_.set_omittable(member, false);
+  slots_[member].expendable_sequence = 0;
+  slots_[member].is_switching = !record.is_out_of_sync;
   validity_.reset_slot(member, layout_.get_row_count());
   slots_[member].identity_sequence = checkpointer_.request_checkpoint(Urgency::kNow);
   slots_[member].disconnect_time = get_time() + context_.options.absence_timeout;
@@ -176,7 +225,7 @@ void Membership::cancel_copy() {
   validity_.set_omittable(incoming, false);
   validity_.reset_slot(incoming, 0);
   checkpointer_.forget_confirmations(incoming);
-  slots_[incoming].out_of_sync_sequence = 0;
+  slots_[incoming].out_of_sync_sequence = slots_[incoming].expendable_sequence = 0;
   state_.slots.resize(layout_.get_member_count());
   checkpointer_.request_checkpoint(Urgency::kNow);
   sessions_.changed.notify_all();
@@ -194,7 +243,7 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
   for (uint32_t slot = 0; slot < state_.slots.size(); ++slot) {
     Slot& state = slots_[slot];
     if (state.out_of_sync_sequence != 0 && state.out_of_sync_sequence <= checkpoint.id.sequence) {
-      state.out_of_sync_sequence = 0;
+      state.expendable_sequence = std::exchange(state.out_of_sync_sequence, 0);
       validity_.set_omittable(slot, true);
       is_changed = true;
     }
@@ -203,6 +252,7 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
       is_changed = true;
     }
   }
+  update_expendable_slots();
   journals_.trim_journals(checkpoint.journals);
   const Checkpoint previous = std::exchange(committed_, checkpoint);
   publish_view();
@@ -220,6 +270,7 @@ void Membership::publish_view() {
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
     view->reasons.push_back(slots_[slot].reason);
     if (slots_[slot].is_failed) view->failed_slots.insert(slot);
+    if (slots_[slot].is_switching) view->switching_slots.insert(slot);
   }
   {
     const std::lock_guard lock(view_mutex_);

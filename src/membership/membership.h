@@ -1,7 +1,8 @@
 // Decides which disk is which member, and what each checkpoint records about it.
 //
 // A member that disconnects is recorded as out of sync while fewer than p others are (M3). Only after that record is
-// committed may writes to it be omitted. It is in sync again when it has missed no row and holds its share of the
+// committed may writes to it be omitted, and only after k members that are in sync have confirmed it may its valid rows
+// become dirty. It is in sync again when it has missed no row and holds its share of the
 // journal.
 //
 // The implementation is split by job: membership.cc (states and checkpoints), membership_connect.cc (finding disks and
@@ -35,6 +36,7 @@ struct MembershipView {
   Checkpoint committed;
   std::vector<std::string> reasons;  // By slot: why it is disconnected.
   BitMask failed_slots;              // Reachable, but unusable.
+  BitMask switching_slots{};  // Between the last session of a copied disk and the first attempt to connect its copy.
 };
 
 // Belongs to the control thread, except for get_view().
@@ -70,6 +72,7 @@ class Membership {
  private:
   struct Slot {
     uint64_t out_of_sync_sequence = 0;  // Writes may be omitted once this checkpoint is committed; 0 if not pending.
+    uint64_t expendable_sequence = 0;   // The same, once committed and until k members in sync have confirmed it.
     uint64_t identity_sequence = 0;     // The disk may be used once this checkpoint is committed (R3).
     std::vector<uint64_t> lost_fragment_heads;
     DiskHandle* disk = nullptr;  // Of the running session.
@@ -77,8 +80,10 @@ class Membership {
     TimePoint disconnect_time;
     std::optional<TimePoint> failure_time;  // Of the last session or attempt.
     TimePoint next_search_time;
+    TimePoint next_connect_time;  // After an eviction.
     std::string reason;
     bool is_failed = false;
+    bool is_switching = false;
     bool was_claimed_automatically = false;
   };
   struct Probe {
@@ -90,6 +95,8 @@ class Membership {
   Task<> supervise();
   void update_slot(uint32_t slot);
   void record_out_of_sync(uint32_t slot);
+  void update_expendable_slots();
+  void evict_lagging_member();
   void try_finish_copy();
   void cancel_copy();
   Checkpoint build_checkpoint();

@@ -26,6 +26,7 @@ Task<> Membership::keep_connected(uint32_t slot) {
     }
     if (!status.ok()) state.reason = get_message(status);
     state.is_failed = !status.ok() && !absl::IsUnavailable(status);
+    state.is_switching = false;
     state.failure_time = get_time();
     // A disk that fails right after each reconnect must stay away for longer than the grace, so that it is recorded.
     if (status.ok() && get_time() - start_time > 4 * options.absence_timeout) {
@@ -35,7 +36,8 @@ Task<> Membership::keep_connected(uint32_t slot) {
           status.ok() ? options.absence_timeout + 2 * options.reconnect_grace : options.lease_duration / 4;
       retry_delay = std::min(std::max(2 * retry_delay, options.lease_duration / 64), limit);
     }
-    co_await context_.scope.wait_until(sessions_.changed, is_reassigned, get_time() + retry_delay);
+    co_await context_.scope.wait_until(sessions_.changed, is_reassigned,
+                                       std::max(get_time() + retry_delay, state.next_connect_time));
   }
 }
 
@@ -132,7 +134,7 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
                           {.reservation_key = disk->get_reservation_key(), .address = address, .disk_uuid = disk_uuid});
   state.disk = &*disk;
   state.session_id = sessions_.get_session_id(slot);
-  state.is_failed = false;
+  state.is_failed = state.is_switching = false;
   co_await checkpointer_.write_checkpoints(slot, state.session_id, *disk, *std::move(superblock));
   sessions_.end_session(slot, state.session_id, "the controller stopped");
   state.disk = nullptr;

@@ -66,6 +66,11 @@ Task<Result<Uuid>> Membership::claim_new_disk(std::string address, bool force, s
   disk = co_await DiskHandle::reserve(connector_, address, context_.options.absence_timeout);
   if (!disk.ok()) co_return disk.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(*disk, force, expendable_uuid));
+  // The caller's failure budget must not count on a member that died a moment ago.
+  const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNow);
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    co_await checkpointer_.wait_until_settled(member, sessions_.get_session_id(member), sequence);
+  }
   // A controller that has been deposed, and does not know it yet, must not overwrite its successor's new disk.
   ECVOL_CO_RETURN_IF_ERROR(co_await checkpointer_.commit_checkpoint(context_.get_io_deadline()));
   const Result<Superblock> superblock = co_await disk->claim_disk(set_uuid_, layout_);
@@ -137,9 +142,8 @@ Task<Status> Membership::replace_disk(uint32_t member, std::string address, bool
   ECVOL_CO_RETURN_IF_ERROR(co_await lock_changes());
   const absl::Cleanup unlock = [this] { unlock_changes(); };
   // A disk that died a moment ago may still look connected.
-  if (const SessionId session_id = sessions_.get_session_id(member); session_id != kNoSession) {
-    co_await checkpointer_.wait_until_settled(member, session_id, checkpointer_.request_checkpoint(Urgency::kNow));
-  }
+  co_await checkpointer_.wait_until_settled(member, sessions_.get_session_id(member),
+                                            checkpointer_.request_checkpoint(Urgency::kNow));
   const Probe probe = co_await probe_address(address);
   const auto is_connected = [&] { return sessions_.get_session_id(member) != kNoSession; };
   if (probe.superblock.ok() && probe.superblock->disk_uuid == state_.slots[member].disk_uuid &&

@@ -17,6 +17,7 @@ void Sessions::start_session(uint32_t slot, Session session) {
     const std::lock_guard lock(mutex_);
     // Rows stop becoming dirty before any write of the session can start.
     validity_.set_connected(slot, true);
+    slots_[slot].statistics.oldest_unsettled_time = kNoDeadline;
     session.id = ++last_session_id_;
     slots_[slot].session = std::move(session);
     slots_[slot].session_id = last_session_id_;

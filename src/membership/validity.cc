@@ -58,7 +58,7 @@ bool Validity::try_omit(uint32_t slot, RowRange range) {
   Slot& state = slots_[slot];
   const std::lock_guard lock(state.mutex);
   if (!state.is_omittable) return false;
-  if (state.is_connected && range.end <= state.cursor &&
+  if ((state.is_connected || !state.is_expendable) && range.end <= state.cursor &&
       state.marks[to_index(RowMark::kDirty)].count_range(range) == 0) {
     return false;
   }
@@ -102,6 +102,12 @@ void Validity::set_connected(uint32_t slot, bool is_connected) {
 void Validity::set_omittable(uint32_t slot, bool is_omittable) {
   const std::lock_guard lock(slots_[slot].mutex);
   slots_[slot].is_omittable = is_omittable;
+  slots_[slot].is_expendable &= is_omittable;
+}
+
+void Validity::set_expendable(uint32_t slot) {
+  const std::lock_guard lock(slots_[slot].mutex);
+  slots_[slot].is_expendable = true;
 }
 
 bool Validity::try_finish_sync(uint32_t slot) {
@@ -109,6 +115,7 @@ bool Validity::try_finish_sync(uint32_t slot) {
   const std::lock_guard lock(state.mutex);
   if (state.cursor < layout_.get_row_count() || count_marks(slot, RowMark::kDirty) != 0) return false;
   state.is_omittable = false;
+  state.is_expendable = false;
   return true;
 }
 

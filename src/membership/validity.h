@@ -39,7 +39,8 @@ class Validity {
   void clear_damage(uint32_t slot, RowRange range);
 
   // Whether writes to `range` may be left out. If so, the rows are invalid afterwards. This needs a committed
-  // checkpoint that records the slot as out of sync, and either a disconnected disk or an invalid row in the range.
+  // checkpoint that records the slot as out of sync, and either an invalid row in the range, or a disconnected disk
+  // that is expendable.
   bool try_omit(uint32_t slot, RowRange range);
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
@@ -51,6 +52,8 @@ class Validity {
   // For the membership.
   void set_connected(uint32_t slot, bool is_connected);
   void set_omittable(uint32_t slot, bool is_omittable);
+  // Lets an omission invalidate a valid row, until omissions are forbidden.
+  void set_expendable(uint32_t slot);
   // Forbids omissions if the slot has missed no write.
   bool try_finish_sync(uint32_t slot);
   // Starts again from `cursor`, with no marks but kLost.
@@ -81,6 +84,7 @@ class Validity {
     std::vector<Change> changes;
     bool is_connected = false;
     bool is_omittable = false;
+    bool is_expendable = false;
   };
 
   static size_t to_index(RowMark mark) { return static_cast<size_t>(mark); }
