@@ -227,5 +227,16 @@ TEST(DataLossTest, AcceptingTheLossKeepsEveryDecodableBlock) {
   set.verify_set();
 }
 
+TEST(ScrubTest, CorruptCatalogBlockIsWrittenAgain) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  // The first row holds the catalog's header on member 0.
+  set.get_disk(0).get_media().corrupt_block(set.get_cluster().get_layout().stripe_area_offset / kBlockSize);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 1);
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

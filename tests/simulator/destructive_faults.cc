@@ -147,10 +147,13 @@ Task<> FaultInjector::corrupt_block() {
         co_await cluster_.call_node(node, node.controller->list_bad_blocks(9));
     if (!bad_blocks.ok() || bad_blocks->size() > 1) scheduler_.fail("one corrupt block is not listed as at most one");
     for (const BadBlock& block : *bad_blocks) {
+      if (block.volume_name.empty()) continue;  // The controller repairs the catalog by itself.
       co_await repeat_until_accepted("resolve", [&](Controller& controller) {
         return controller.resolve_bad_block(block.volume_name, block.offset, BadBlockChoice::kDecoded);
       });
     }
+    co_await wait_until_destaged();
+    co_await wait_until([&] { return monitor_.get_status().bad_block_count == 0; }, "the repair of the bad block");
     co_await wait_until_destaged();
     monitor_.set_bad_blocks_expected(false);
   }

@@ -179,7 +179,8 @@ Task<> FaultInjector::run_operator() {
         return time != replacement_times_.end() && time->second <= get_time();
       };
       if (is_due(member.incoming_address.empty() ? member.address : member.incoming_address) ||
-          (member.state == MemberState::kFailed && !monitor_.has_fault(cluster_.get_disk(member.address)))) {
+          (member.state == MemberState::kFailed &&
+           (latent_damage_count_ > 0 || !monitor_.has_fault(cluster_.get_disk(member.address))))) {
         co_await repair_member(member);
       }
     }

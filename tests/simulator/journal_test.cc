@@ -79,6 +79,7 @@ TEST(JournalTest, JournalThatCannotBeTrimmedFailsWritesAndRecovers) {
     }
     // A third member cannot be recorded as absent, so the destage waits for it.
     set.get_disk(2).power_off();
+    ASSERT_TRUE(set.write_blocks(volume, 256, 30).ok());
     Status status;
     for (uint64_t count = 0; count < 2000 && status.ok(); ++count)
       status = set.write_blocks(volume, count % 8 * 32, 32);
@@ -107,6 +108,30 @@ TEST(JournalTest, DirtyRowLogOverflowLosesNoRow) {
     set.get_disk(1).power_on();
     set.verify_set();
   }
+}
+
+TEST(JournalTest, LongZeroingKeepsItsOrderWithLaterWrites) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TestSet set(2, 1, seed);
+    VolumeModel& volume = set.create_full_volume();
+    set.start_request(volume, {RequestType::kWriteZeroes, 0, volume.size});
+    set.run_for(30us);
+    ASSERT_TRUE(set.write_blocks(volume, volume.size / kBlockSize - 1).ok());
+    set.verify_set();
+  }
+}
+
+TEST(JournalTest, SlowDiskDoesNotHoldTheTailsUntilWritesFail) {
+  ClusterOptions options = make_cluster_options(3, 2);
+  options.engine.max_journal_bytes = 512 * kKiB;
+  TestSet set(options);
+  set.create_full_volume();
+  set.get_disk(1).set_delay_function([&](const OperationInfo&) { return options.engine.absence_timeout * 9 / 10; });
+  set.start_load(8);
+  set.run_for(2s);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.get_disk(1).set_delay_function(nullptr);
+  set.verify_set();
 }
 
 }  // namespace

@@ -245,5 +245,37 @@ TEST(MembershipTest, DisksOnEachOthersAddressesAreRecognized) {
   set.verify_set();
 }
 
+TEST(MembershipTest, ShortOutageAfterUnnoticedDeathLosesNoRow) {
+  TestSet set(3, 2);
+  VolumeModel& volume = set.create_full_volume();
+  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+  set.remove_member(0);
+  set.replace_member(0);
+  // Member 2 is dead and still looks connected when member 1 leaves for a moment.
+  set.get_disk(2).set_paused(true);
+  set.get_disk(1).power_off();
+  set.start_request(volume, {RequestType::kWrite, 0, 30 * kBlockSize});
+  set.run_for(400ms);
+  set.get_disk(1).power_on();
+  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+  set.run_for(1s);
+  set.wait_for_member_state(1, MemberState::kInSync);
+  set.replace_member(2);
+  set.verify_set();
+}
+
+TEST(MembershipTest, DeposedControllerDoesNotRejectRequestsByAnOldSize) {
+  TestSet set(3, 2);
+  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  Node& old_node = set.get_node();
+  for (uint32_t index = 0; index < 5; ++index) set.get_disk(index).set_link_state(old_node.host, LinkState::kCutOff);
+  set.start_controller();
+  set.wait_for_state(SetState::kHealthy);
+  ASSERT_TRUE(set.call(set.get_controller().resize_volume("volume", 2 * kBlockSize)).ok());
+  set.select_node(old_node);
+  EXPECT_EQ(set.read_blocks(volume, 1).code(), ErrorCode::kUnavailable);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

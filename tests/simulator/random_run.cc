@@ -16,7 +16,7 @@ ClusterOptions draw_options(uint64_t seed) {
   FormatOptions& format = options.format;
   format.strip_size = random.draw_choice<uint64_t>({4, 8, 16}) * kKiB;
   format.extent_stripe_count = random.draw_between(1, 3);
-  format.segment_size = random.draw_choice<uint64_t>({32, 32, 64}) * kKiB;
+  format.segment_size = random.draw_choice<uint64_t>({32, 32, 64, 128}) * kKiB;
   format.segment_count = random.draw_between(96, 160);
   format.max_request_size = random.draw_choice<uint64_t>({64, 256}) * kKiB;
 

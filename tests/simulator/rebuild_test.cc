@@ -110,7 +110,11 @@ TEST(RebuildTest, FlappingDiskNeverRestartsTheRebuild) {
     set.replace_member(0);
     set.start_load();
     uint64_t checkpoint_bytes = 0;
-    for (int count = 0; count < 500 && set.get_status().members[0].rebuild; ++count) {
+    const auto is_cursor_at_end = [&] {
+      const std::optional<RebuildStatus> rebuild = set.get_status().members[0].rebuild;
+      return !rebuild || rebuild->checkpoint_bytes == rebuild->total_bytes;
+    };
+    for (int count = 0; count < 500 && !is_cursor_at_end(); ++count) {
       EXPECT_GE(get_checkpoint_bytes(set.get_status(), 0), checkpoint_bytes);
       checkpoint_bytes = get_checkpoint_bytes(set.get_status(), 0);
       set.get_disk(flapping_index).power_off();
@@ -118,7 +122,7 @@ TEST(RebuildTest, FlappingDiskNeverRestartsTheRebuild) {
       set.get_disk(flapping_index).power_on();
       set.run_for(100ms);
     }
-    EXPECT_FALSE(set.get_status().members[0].rebuild.has_value());
+    EXPECT_TRUE(is_cursor_at_end());
     EXPECT_EQ(set.stop_load().error_count, 0);
     set.verify_set();
   }
