@@ -9,6 +9,7 @@
 #include <set>
 
 #include "daemon/setting.h"
+#include "disk/system_connector.h"
 
 namespace ecvol {
 namespace {
@@ -235,6 +236,9 @@ Status validate_configuration(const Configuration& configuration) {
   };
   for (const auto& [is_violated, message] : violations) {
     if (is_violated) return {ErrorCode::kInvalidArgument, message};
+  }
+  for (const std::string& address : configuration.disks) {
+    if (!address.starts_with('/')) ECVOL_RETURN_IF_ERROR(parse_nbd_disk_address(address).status());
   }
   const std::string& program = configuration.hook.program;
   if (!program.empty() && access(program.c_str(), X_OK) != 0) {

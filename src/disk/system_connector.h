@@ -3,8 +3,12 @@
 
 #include "block_device/block_device_connector.h"
 #include "disk/disk.h"
+#include "io/socket.h"
 
 namespace ecvol {
+
+// For an address that is not an absolute path.
+Result<HostPort> parse_nbd_disk_address(std::string address);
 
 // An address is nbd://HOST:PORT for an ecvol-disk process, or the absolute path of a local block device.
 // connect_disk() must be awaited on an EventLoop.

@@ -181,6 +181,7 @@ def test_timeout_ends_a_request_to_a_paused_controller(cluster):
 def test_watch_prints_json_lines_and_ends_with_its_reader(cluster):
     command = [BIN_DIRECTORY / "ecvol", "--socket", cluster.socket, "status", "--watch", "--json", "--interval", "10ms"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout
         assert [json.loads(process.stdout.readline())["state"] for _ in range(3)] == ["healthy"] * 3
         process.stdout.close()
         assert process.wait(timeout=30) == 1

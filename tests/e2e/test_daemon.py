@@ -38,6 +38,7 @@ def test_every_configuration_key_is_documented():
     (["--set", "hook.program=missing-hook"], 2, "missing-hook"),
     (["--set", "tls.psk_file=missing.psk"], 1, "missing.psk"),
     (["--set", "listen=0.0.0.0:0"], 1, "--allow-remote"),
+    (["127.0.0.1:1"], 2, "invalid disk '127.0.0.1:1'"),
     (["--set", "listen=nonsense"], 2, "nonsense"),
 ])
 def test_bad_configuration_is_refused(work_directory, arguments, expected_status, expected_text):
