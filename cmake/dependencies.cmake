@@ -7,3 +7,10 @@ find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+
+# Buffers and coroutine frames are freed on other threads than they were allocated on, which glibc's allocator handles
+# slowly. The sanitizers need their own allocator.
+option(ECVOL_USE_MIMALLOC "Link the programs with mimalloc" OFF)
+if(ECVOL_USE_MIMALLOC)
+  find_package(mimalloc REQUIRED)
+endif()
