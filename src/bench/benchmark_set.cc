@@ -2,10 +2,8 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 
 #include <algorithm>
-#include <future>
 
 #include "base/units.h"
 #include "bench/interruption.h"
@@ -20,18 +18,6 @@ constexpr double kVolumeCoverage = 0.9;
 
 Status make_file_error(std::string_view operation, const std::filesystem::path& path) {
   return make_system_error(ErrorCode::kInternal, errno, fmt::format("cannot {} {}", operation, path.string()));
-}
-
-// Allocates every page without changing the content. fallocate() would leave tmpfs pages to be zeroed, and faulted in
-// by a hypervisor, on their first use.
-Status populate_file(const std::filesystem::path& path, uint64_t size) {
-  const FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file) return make_file_error("open", path);
-  void* const mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (mapping == MAP_FAILED) return make_file_error("map", path);
-  Status status = madvise(mapping, size, MADV_POPULATE_WRITE) == 0 ? Status() : make_file_error("preallocate", path);
-  munmap(mapping, size);
-  return status;
 }
 
 Status overwrite_with_zeros(const std::filesystem::path& path, uint64_t size) {
@@ -55,6 +41,7 @@ ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
                          .disk_profile = setup.disk_profile,
                          .cpus = setup.set_cpus,
                          .is_bound_to_parent = kind != SetKind::kPersistent};
+  if (kind != SetKind::kSparse) options.disk_arguments.emplace_back("--preallocate");
   for (const std::string& setting : setup.controller_settings) {
     options.controller_arguments.insert(options.controller_arguments.end(), {"--set", setting});
   }
@@ -85,7 +72,6 @@ Result<std::unique_ptr<BenchmarkSet>> BenchmarkSet::create_set(const BenchmarkSe
   if (!cluster.ok()) return cluster.status();
   std::unique_ptr<BenchmarkSet> set(new BenchmarkSet(setup, *std::move(cluster)));
   ECVOL_RETURN_IF_ERROR(set->cluster_.kill_node(set->get_standby()));
-  if (kind != SetKind::kSparse) ECVOL_RETURN_IF_ERROR(set->preallocate_disks());
   ECVOL_RETURN_IF_ERROR(set->create_volumes());
   ECVOL_RETURN_IF_ERROR(set->attach_to_set(InitialContent::kZeros));
   if (kind != SetKind::kSparse) {
@@ -222,16 +208,6 @@ void BenchmarkSet::save_logs(const std::filesystem::path& output_directory) cons
       if (error) spdlog::warn("cannot copy {}: {}", node.log_path.string(), error.message());
     }
   }
-}
-
-Status BenchmarkSet::preallocate_disks() const {
-  std::vector<std::future<Status>> results;
-  for (const ClusterNode& disk : cluster_.get_disks()) {
-    results.push_back(std::async(std::launch::async, populate_file, disk.file_path, setup_.disk_size));
-  }
-  Status status;
-  for (std::future<Status>& result : results) status.Update(result.get());
-  return status;
 }
 
 Status BenchmarkSet::create_volumes() const {

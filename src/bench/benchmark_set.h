@@ -71,7 +71,6 @@ class BenchmarkSet {
 
  private:
   BenchmarkSet(BenchmarkSetup setup, LocalCluster cluster) : setup_(std::move(setup)), cluster_(std::move(cluster)) {}
-  Status preallocate_disks() const;
   Status create_volumes() const;
   Status attach_to_set(InitialContent initial_content);
 

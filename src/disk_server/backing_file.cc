@@ -3,15 +3,20 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <limits>
-#include <vector>
 
 namespace ecvol {
+namespace {
+constexpr uint64_t kHugePageSize = 2 * kMiB;
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1; glibc 2.36 lacks the name.
+}  // namespace
 
 Result<std::unique_ptr<BackingFile>> BackingFile::open_file(const std::string& path, std::optional<uint64_t> size) {
   if (size && (*size == 0 || *size % kBlockSize != 0 || *size > std::numeric_limits<off_t>::max())) {
@@ -68,6 +73,10 @@ Status BackingFile::make_io_error(std::string_view operation, uint64_t offset) c
 }
 
 Status BackingFile::read_bytes(uint64_t offset, MutableBytes buffer) const {
+  if (mapped_content_ != nullptr) {
+    std::memcpy(buffer.data(), mapped_content_ + offset, buffer.size());
+    return {};
+  }
   while (!buffer.empty()) {
     const ssize_t length = TEMP_FAILURE_RETRY(pread(get_descriptor(), buffer.data(), buffer.size(), offset));
     if (length < 0) return make_io_error("read", offset);
@@ -79,6 +88,10 @@ Status BackingFile::read_bytes(uint64_t offset, MutableBytes buffer) const {
 }
 
 Status BackingFile::write_bytes(uint64_t offset, Bytes data) const {
+  if (mapped_content_ != nullptr) {
+    std::memcpy(mapped_content_ + offset, data.data(), data.size());
+    return {};
+  }
   while (!data.empty()) {
     const ssize_t length = TEMP_FAILURE_RETRY(pwrite(get_descriptor(), data.data(), data.size(), offset));
     if (length <= 0) return make_io_error("write", offset);
@@ -89,32 +102,45 @@ Status BackingFile::write_bytes(uint64_t offset, Bytes data) const {
 }
 
 Status BackingFile::sync_data() const {
+  if (mapped_content_ != nullptr) return {};  // tmpfs has nothing to write back.
   return TEMP_FAILURE_RETRY(fdatasync(get_descriptor())) == 0 ? Status() : make_io_error("sync", 0);
 }
 
 uint64_t BackingFile::find_data(uint64_t offset) const {
+  if (mapped_content_ != nullptr) return offset;
   const off_t position = lseek(get_descriptor(), offset, SEEK_DATA);
   if (position >= 0) return position;
   return errno == ENXIO ? size_ : offset;
 }
 
-Status BackingFile::preallocate() const {
-  if (fallocate(get_descriptor(), 0, 0, size_) != 0) return make_io_error("preallocate", 0);
-  if (!is_on_tmpfs_) return {};
-  // tmpfs does not touch a page, and reports it as a hole, until it is first written. In a virtual machine the first
-  // access can cost ten times as much as the write.
-  const std::vector<uint8_t> zeros(kMiB);
-  for (uint64_t offset = 0; offset < size_;) {
-    const uint64_t hole_end = find_data(offset);
-    while (offset < hole_end) {
-      const Bytes part = Bytes(zeros).first(std::min<uint64_t>(zeros.size(), hole_end - offset));
-      ECVOL_RETURN_IF_ERROR(write_bytes(offset, part));
-      offset += part.size();
-    }
-    const off_t hole_start = lseek(get_descriptor(), offset, SEEK_HOLE);
-    offset = hole_start < 0 ? size_ : hole_start;
+Status BackingFile::preallocate() {
+  if (!is_on_tmpfs_) return fallocate(get_descriptor(), 0, 0, size_) == 0 ? Status() : make_io_error("preallocate", 0);
+  // The kernel places a mapping on a huge-page boundary only if the mount has huge pages, so this one is placed by
+  // hand.
+  void* const area =
+      mmap(nullptr, size_ + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (area == MAP_FAILED) return make_io_error("map", 0);
+  mapped_area_ = {static_cast<uint8_t*>(area), size_ + kHugePageSize};
+  const auto address = reinterpret_cast<uintptr_t>(area);
+  uint8_t* const content = mapped_area_.data() + (round_up(address, kHugePageSize) - address);
+  if (mmap(content, size_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, get_descriptor(), 0) == MAP_FAILED) {
+    return make_io_error("map", 0);
   }
+  // Huge pages are an optimization, and the kernel may refuse them. It collapses only ranges that have a page.
+  for (uint64_t offset = 0; offset + kHugePageSize <= size_; offset += kHugePageSize) {
+    madvise(content + offset, kBlockSize, MADV_POPULATE_WRITE);
+    madvise(content + offset, kHugePageSize, kMadviseCollapse);
+  }
+  // fallocate() reports a lack of space, but leaves the pages to be touched on their first use.
+  if (madvise(content, size_, MADV_POPULATE_WRITE) != 0) {
+    return fallocate(get_descriptor(), 0, 0, size_) == 0 ? Status() : make_io_error("preallocate", 0);
+  }
+  mapped_content_ = content;
   return {};
+}
+
+BackingFile::~BackingFile() {
+  if (!mapped_area_.empty()) munmap(mapped_area_.data(), mapped_area_.size());
 }
 
 Status sync_parent_directory(const std::string& path) {

@@ -17,6 +17,8 @@ class BackingFile {
   // already. Without `size`, the file must exist.
   static Result<std::unique_ptr<BackingFile>> open_file(const std::string& path, std::optional<uint64_t> size);
 
+  ~BackingFile();
+
   uint64_t get_size() const { return size_; }
   int get_descriptor() const { return descriptor_.get(); }
   // True if open_file() found no content.
@@ -28,8 +30,9 @@ class BackingFile {
   Status sync_data() const;
   // The first offset at or after `offset` that is not in a hole, or the file's size.
   uint64_t find_data(uint64_t offset) const;
-  // Allocates the holes without changing the content.
-  Status preallocate() const;
+  // Allocates the holes without changing the content. On tmpfs, later I/O goes through a mapping of huge pages, which
+  // needs neither system calls nor the inode lock. Call it before any other thread uses the file.
+  Status preallocate();
 
  private:
   BackingFile() = default;
@@ -41,6 +44,8 @@ class BackingFile {
   uint64_t size_ = 0;
   bool is_new_ = false;
   bool is_on_tmpfs_ = false;
+  MutableBytes mapped_area_;
+  uint8_t* mapped_content_ = nullptr;
 };
 
 // Makes the directory entry of `path` durable.
