@@ -42,22 +42,22 @@ class SharedPool {
   }
 
   FreeList allocate_chunk() {
-    auto* const chunk = static_cast<uint8_t*>(std::aligned_alloc(Block::kChunkSize, Block::kChunkSize));
-    ECVOL_CHECK(chunk != nullptr);
-    madvise(chunk, Block::kChunkSize, MADV_HUGEPAGE);
+    AlignedBuffer buffer = AlignedBuffer::allocate_huge(Block::kChunkSize);
+    uint8_t* const chunk = buffer.data();
     FreeList list;
-    for (uint64_t offset = Block::kChunkSize - kBlockSize; offset > 0; offset -= kBlockSize) {
+    for (uint64_t offset = Block::kChunkSize - kBlockSize;
+         offset >= Block::kChunkSize / kBlockSize * Block::kReferenceCountSize; offset -= kBlockSize) {
       list.push_back(chunk + offset);
     }
     const std::lock_guard lock(mutex_);
-    chunks_.push_back(chunk);
+    chunks_.push_back(std::move(buffer));
     return list;
   }
 
  private:
   std::mutex mutex_;
   std::vector<FreeList> lists_;
-  std::vector<uint8_t*> chunks_;  // Keeps the chunks reachable for leak checkers.
+  std::vector<AlignedBuffer> chunks_;
 };
 
 struct ThreadPool {
@@ -74,9 +74,16 @@ bool is_all_zero(Bytes bytes) {
   return bytes.empty() || isal_zero_detect(const_cast<uint8_t*>(bytes.data()), bytes.size()) == 0;
 }
 
-AlignedBuffer::AlignedBuffer(size_t size)
-    : data_(static_cast<uint8_t*>(std::aligned_alloc(kBlockSize, round_up(size, kBlockSize)))), size_(size) {
+AlignedBuffer::AlignedBuffer(size_t size, size_t alignment)
+    : data_(static_cast<uint8_t*>(std::aligned_alloc(alignment, round_up(size, alignment)))), size_(size) {
   ECVOL_CHECK(size == 0 || data_ != nullptr);
+}
+
+AlignedBuffer AlignedBuffer::allocate_huge(size_t size) {
+  if (size < kHugePageSize / 2) return AlignedBuffer(size);
+  AlignedBuffer buffer(round_up(size, kHugePageSize), kHugePageSize);
+  madvise(buffer.data(), buffer.size(), MADV_HUGEPAGE);
+  return buffer;
 }
 
 Block Block::allocate() {

@@ -15,6 +15,7 @@ inline constexpr uint64_t kKiB = 1024;
 inline constexpr uint64_t kMiB = 1024 * kKiB;
 inline constexpr uint64_t kGiB = 1024 * kMiB;
 inline constexpr uint64_t kBlockSize = 4 * kKiB;
+inline constexpr uint64_t kHugePageSize = 2 * kMiB;
 
 using Bytes = std::span<const uint8_t>;
 using MutableBytes = std::span<uint8_t>;
@@ -33,7 +34,9 @@ bool is_all_zero(Bytes bytes);
 class AlignedBuffer {
  public:
   AlignedBuffer() = default;
-  explicit AlignedBuffer(size_t size);
+  explicit AlignedBuffer(size_t size, size_t alignment = kBlockSize);
+  // For a buffer that is used many times: the first access is slow, and later ones miss the TLB less often.
+  static AlignedBuffer allocate_huge(size_t size);
   uint8_t* data() const { return data_.get(); }
   size_t size() const { return size_; }
   MutableBytes get_bytes() const { return {data(), size_}; }
@@ -60,7 +63,8 @@ class Block {
     return *this;
   }
   ~Block() {
-    if (data_ != nullptr && get_reference_count().fetch_sub(1, std::memory_order_acq_rel) == 1) release(data_);
+    if (data_ != nullptr && (is_unique() || get_reference_count().fetch_sub(1, std::memory_order_acq_rel) == 1))
+      release(data_);
   }
 
   static Block allocate();  // Uninitialized.
@@ -76,13 +80,16 @@ class Block {
   bool is_zero_block() const { return data_ == get_zero_block().data_; }
   explicit operator bool() const { return data_ != nullptr; }
 
-  // Blocks are carved from chunks of this size and alignment. A chunk's first block holds the reference counts.
-  static constexpr uint64_t kChunkSize = 2 * kMiB;
+  // Blocks are carved from chunks of this size and alignment. A chunk starts with the reference counts, each in a
+  // cache line of its own, because neighbouring blocks end up on different threads.
+  static constexpr uint64_t kChunkSize = kHugePageSize;
+  static constexpr uint64_t kReferenceCountSize = 64;
 
  private:
   std::atomic<uint32_t>& get_reference_count() const {
     const uintptr_t chunk_offset = reinterpret_cast<uintptr_t>(data_) % kChunkSize;
-    return reinterpret_cast<std::atomic<uint32_t>*>(data_ - chunk_offset)[chunk_offset / kBlockSize];
+    return *reinterpret_cast<std::atomic<uint32_t>*>(data_ - chunk_offset +
+                                                     chunk_offset / kBlockSize * kReferenceCountSize);
   }
   static void release(uint8_t* data);
 

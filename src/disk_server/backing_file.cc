@@ -14,7 +14,6 @@
 
 namespace ecvol {
 namespace {
-constexpr uint64_t kHugePageSize = 2 * kMiB;
 constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1; glibc 2.36 lacks the name.
 }  // namespace
 

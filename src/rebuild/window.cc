@@ -27,7 +27,7 @@ Window::Window(Array& array, Channels& channels, std::span<const uint64_t> rows,
     rows_.push_back({.row = row, .buffer_index = buffer_row_count_++, .is_allocated = is_allocated});
   }
   const uint64_t size = (layout_.get_member_count() + 1 + layout_.parity_count) * kBlockSize * buffer_row_count_;
-  if (buffer_.size() < size) buffer_ = AlignedBuffer(size);
+  if (buffer_.size() < size) buffer_ = AlignedBuffer::allocate_huge(size);
 }
 
 Task<WindowResult> Window::process() {
