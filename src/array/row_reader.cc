@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxMergedBlockCount = 64;
 constexpr Duration kMemberPollInterval = 10ms;
+// Decoding costs k reads, so under overload an early hedge would add to what made the disks late.
+constexpr int kHedgeDelayFactor = 4;
 
 // Shared with the disk requests, which outlive a read that was answered by decoding.
 class RowReader : public std::enable_shared_from_this<RowReader> {
@@ -25,7 +27,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
           now >= options.deadline) {
         break;
       }
-      const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : channels_.get_hedge_delay();
+      const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
       co_await answered_.wait(answered_.get_ticket(), now + delay);
     }
     is_finished_ = true;
@@ -44,6 +46,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     Targets targets;
   };
 
+  Duration get_hedge_delay() const { return kHedgeDelayFactor * channels_.get_hedge_delay(); }
+
   Outcome advance_rows(TimePoint now) {
     // The sessions are read before the validity: a disk that is replaced is invalid before its session starts.
     BitMask connected;
@@ -57,7 +61,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     for (uint32_t index = 0; index < rows_.size(); ++index) {
       RowRead& row = rows_[index];
       if (row.is_successful || try_finish_row(row)) continue;
-      if (!responsive) responsive = channels_.get_responsive_members(now) & connected;
+      if (!responsive) responsive = channels_.get_responsive_members(now, get_hedge_delay()) & connected;
       const BitMask invalid = array_.validity.get_invalid_members(row.row);
       std::optional<BitMask> plan = plan_row(row, layout_.get_positions(row.row, *responsive - invalid));
       if (!plan) plan = plan_around_late_members(row, layout_.get_positions(row.row, connected - invalid));
@@ -114,10 +118,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return best;
   }
 
-  // Too few members are responsive. It is unknown which of the others is hung, so a second round asks them all.
+  // Too few members are responsive. It is unknown which of the others is hung, so a later round asks them all.
   std::optional<BitMask> plan_around_late_members(const RowRead& row, BitMask readable) const {
     const std::optional<BitMask> plan = plan_row(row, readable);
-    if (plan && !row.pending.is_empty() && (readable | row.present).get_count() > layout_.data_count) {
+    if (plan && round_ > 2 && !row.pending.is_empty() && (readable | row.present).get_count() > layout_.data_count) {
       return readable - row.present;
     }
     return plan;

@@ -26,7 +26,7 @@ Task<> Journal::run() {
     is_retry_idle_ = false;
     co_await sleep_for(sessions_.has_quorum() ? std::min<Duration>(channels_.get_hedge_delay() / 2, 20ms) : 20ms);
     const TimePoint now = get_time();
-    const BitMask responsive = channels_.get_responsive_members(now);
+    const BitMask responsive = channels_.get_responsive_members(now, channels_.get_hedge_delay());
     for (size_t index = 0; index < dispatched_count_; ++index) send_fragments(records_[index], responsive, now);
   }
 }
@@ -64,7 +64,7 @@ void Journal::dispatch_records() {
     dispatched_block_count_ += 1 + record.header.record_block_count;
     if (space_.get_head(index_) <= record.header.sequence) space_.set_head(index_, record.header.sequence + 1);
     const TimePoint now = get_time();
-    const BitMask responsive = channels_.get_responsive_members(now);
+    const BitMask responsive = channels_.get_responsive_members(now, channels_.get_hedge_delay());
     encode_record(record, (responsive - sessions_.avoided_members.load()).get_count());
     send_fragments(record, responsive, now);
   }
@@ -163,7 +163,8 @@ void Journal::finish_attempts(uint32_t member) {
     } else {
       record.used_members.erase(member);
       const TimePoint now = get_time();
-      if (!fragment.is_durable) send_fragments(record, channels_.get_responsive_members(now), now);
+      if (!fragment.is_durable)
+        send_fragments(record, channels_.get_responsive_members(now, channels_.get_hedge_delay()), now);
     }
   }
   commit_records();

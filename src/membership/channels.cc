@@ -112,7 +112,8 @@ void Channels::finish_request(Request& request, const Status& status) {
   if (status.ok()) {
     const Duration latency = now - request.start_time;
     const Duration hedge_delay = get_hedge_delay();
-    if (latency > hedge_delay) {
+    if (latency > hedge_delay && (now >= channel.penalty_end_time || latency >= channel.penalty_latency)) {
+      channel.penalty_latency = latency;
       channel.penalty_end_time = now + std::min(kPenaltyFactor * latency, context_.options.absence_timeout);
     }
     mean_latency_ += (std::min(latency, hedge_delay) - mean_latency_) / 64;
@@ -153,12 +154,12 @@ Task<std::vector<Status>> Channels::execute_all(uint32_t slot, SessionId session
   co_return results;
 }
 
-BitMask Channels::get_responsive_members(TimePoint now) const {
-  const TimePoint late_time = now - get_hedge_delay();
+BitMask Channels::get_responsive_members(TimePoint now, Duration late_latency) const {
+  const TimePoint late_time = now - late_latency;
   BitMask responsive;
   for (const uint32_t member : sessions_.get_connected_members()) {
     const Channel& channel = channels_[member];
-    if (channel.connection && now >= channel.penalty_end_time &&
+    if (channel.connection && (now >= channel.penalty_end_time || channel.penalty_latency <= late_latency) &&
         (channel.requests.empty() || channel.requests.front().start_time > late_time)) {
       responsive.insert(member);
     }

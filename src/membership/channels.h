@@ -48,8 +48,8 @@ class Channels {
   Task<Status> execute(uint32_t slot, SessionId session_id, MemberIo io);
   Task<std::vector<Status>> execute_all(uint32_t slot, SessionId session_id, std::vector<MemberIo> ios);
 
-  // Connected members that have not been late recently.
-  BitMask get_responsive_members(TimePoint now) const;
+  // Connected members that have not recently taken longer than `late_latency`.
+  BitMask get_responsive_members(TimePoint now, Duration late_latency) const;
   // The time after which a request counts as late.
   Duration get_hedge_delay() const { return std::max(context_.options.min_hedge_delay, 4 * mean_latency_); }
 
@@ -71,6 +71,7 @@ class Channels {
     std::list<Request> requests;  // In submission order.
     TimePoint progress_time;
     TimePoint penalty_end_time;
+    Duration penalty_latency{};
   };
 
   void follow_session(uint32_t slot);
