@@ -72,7 +72,7 @@ Result<Layout> compute_layout(const FormatOptions& options, uint64_t disk_size) 
   };
   const uint64_t journal_size = std::clamp(disk_size / 5, 16 * kMiB, 2 * kGiB);
   const uint64_t segment_size =
-      choose(options.segment_size, std::clamp(std::bit_floor(journal_size / 256), 128 * kKiB, 4 * kMiB));
+      choose(options.segment_size, std::clamp(std::bit_floor(journal_size / 128), 128 * kKiB, 4 * kMiB));
   Layout layout{
       .data_count = options.data_count,
       .parity_count = options.parity_count,
