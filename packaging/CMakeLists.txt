@@ -24,7 +24,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR}
 install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "ecvol developers <root@localhost>")
+set(CPACK_PACKAGE_CONTACT "ecvol developers <ecvol@example.org>")
 set(CPACK_PACKAGE_DESCRIPTION
     "Serves volumes over NBD from a Reed-Solomon array of local or remote disks,\nand rebuilds a lost disk while the volumes stay in use.")
 set(CPACK_STRIP_FILES ON)
