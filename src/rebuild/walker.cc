@@ -195,7 +195,10 @@ Task<bool> Walker::advance_scrub() {
     scrub.repaired_block_count += window.result.repaired_block_count;
     scrub.corrupt_row_count += window.result.corrupt_row_count;
     // A member that was missing has not been verified.
-    if (!membership_.get_lost_members().is_empty() || context_.scope.is_stopped()) return false;
+    if (window.result.has_unreachable_member || !membership_.get_lost_members().is_empty() ||
+        context_.scope.is_stopped()) {
+      return false;
+    }
     scrub.cursor = window.fence->get_range().end;
     context_.counters.scrubbed_rows.add(window.result.decoded_row_count);
     array_.checkpointer.request_checkpoint(Urgency::kNextInterval);

@@ -84,7 +84,11 @@ Task<> Window::read_member(uint32_t member, SessionId session_id) {
         status = co_await channels_.execute(member, session_id, make_read(row->row, row->buffer_index, 1));
       if (status.ok()) continue;
       row->available.erase(position);
-      if (!absl::IsDataLoss(status)) continue;
+      if (!absl::IsDataLoss(status)) {
+        row->unreachable.insert(position);
+        result_.has_unreachable_member = true;
+        continue;
+      }
       array_.report_media_error(row->row, member, array_.overlay.get_version(row->row, position), session_id);
       ++result_.repaired_block_count;
     }
@@ -162,9 +166,14 @@ bool Window::decode_run(const Row& first, size_t row_count, BitMask positions) {
 
 void Window::handle_mismatch(Row& row) {
   const Context& context = array_.context;
+  // An unreachable member may be what tells the wrong block from the others (A5).
+  const uint32_t locating_count = layout_.data_count + 2;
+  row.is_skipped =
+      row.available.get_count() < locating_count && (row.available | row.unreachable).get_count() >= locating_count;
+  if (row.is_skipped) return;
   context.counters.corrupt_rows.add();
   // With two spare parities, one wrong block is the only one whose removal makes the others agree.
-  for (const uint32_t position : row.available.get_count() >= layout_.data_count + 2 ? row.available : BitMask{}) {
+  for (const uint32_t position : row.available.get_count() >= locating_count ? row.available : BitMask{}) {
     if (!decode_run(row, 1, row.available - BitMask::make_single(position))) continue;
     // A published block is about to be written, and a later scrub finds the row again.
     if (row.published.contains(position)) return;

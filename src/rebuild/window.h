@@ -23,8 +23,9 @@ class Window {
     uint32_t buffer_index = 0;
     bool is_allocated = false;
     bool is_skipped = false;
-    BitMask available;  // Positions whose block is in the buffer.
-    BitMask published;  // Positions whose block came from the overlay.
+    BitMask available;    // Positions whose block is in the buffer.
+    BitMask unreachable;  // Positions whose block is valid and could not be read.
+    BitMask published;    // Positions whose block came from the overlay.
     absl::InlinedVector<PositionBlock, 3> overlay_blocks;
   };
   // What to record once the lost marks are durable.
