@@ -238,5 +238,19 @@ TEST(ScrubTest, CorruptCatalogBlockIsWrittenAgain) {
   set.verify_set();
 }
 
+TEST_F(DamageTest, ScrubWaitsForAMemberWhoseConnectionIsLost) {
+  get_media().corrupt_block(home.disk_block);
+  SimulatedDisk& other_disk = set.get_disk(get_index(1));
+  bool is_reset = false;
+  other_disk.set_delay_function([&](const OperationInfo& operation) {
+    const bool is_hit = home.disk_block - operation.first_block < operation.block_count;
+    if (!is_hit || std::exchange(is_reset, true)) return Duration();
+    other_disk.reset_connections();
+    return Duration(10ms);
+  });
+  set.complete_scrub();
+  EXPECT_EQ(verify_bad_blocks(set, volume), std::vector{kDamagedBlock});
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

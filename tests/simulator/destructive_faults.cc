@@ -1,4 +1,5 @@
 // Faults that destroy data on a disk.
+#include "layout/layout.h"
 #include "simulator/fault_injector.h"
 
 namespace ecvol::simulator {
@@ -127,6 +128,34 @@ Task<> FaultInjector::add_media_errors() {
   media.clear_media_errors();
   --latent_damage_count_;
   release_disks(disks);
+}
+
+void FaultInjector::add_excess_media_errors() {
+  Disks disks = monitor_.get_set_disks();
+  std::vector<uint64_t> blocks = get_written_home_blocks(*random_.draw_element(disks));
+  // Losing both copies of the catalog would stop the volume operations.
+  const Layout layout = *compute_layout(cluster_.get_options().format, cluster_.get_disk_size());
+  const uint64_t first_offset = layout.get_row_offset(layout.get_first_volume_extent() * layout.get_extent_row_count());
+  std::erase_if(blocks, [&](uint64_t block) { return block * kBlockSize < first_offset; });
+  if (blocks.empty() || random_.draw_one_in(2)) return;
+  record_fault("add_excess_media_errors");
+  monitor_.permit_data_loss();
+  for (uint64_t count = random_.draw_between(1, 6); count > 0; --count) {
+    const uint64_t block = random_.draw_element(blocks);
+    random_.shuffle_elements(disks);
+    for (SimulatedDisk* disk : std::span(disks).first(random_.draw_between(1, parity_count_ + 2))) {
+      disk->get_media().set_media_error(block);
+    }
+  }
+}
+
+Task<> FaultInjector::repair_data_loss() {
+  if (!monitor_.is_data_loss_permitted()) co_return;
+  co_await wait_until_destaged();
+  co_await complete_scrub();
+  co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node());
+  co_await wait_until_destaged();
+  for (SimulatedDisk* disk : monitor_.get_set_disks()) disk->get_media().clear_media_errors();
 }
 
 // Runs alone, on an idle set: a write to a corrupt row is outside the promises.

@@ -11,7 +11,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Monitor& monitor, Workload& workl
       monitor_(monitor),
       workload_(workload),
       options_(cluster.get_options().engine),
-      parity_count_(cluster.get_options().format.parity_count) {
+      parity_count_(cluster.get_options().format.parity_count),
+      has_excess_faults_(random_.draw_one_in(8)) {
   cluster.add_observer([this](SimulatedDisk&, const OperationInfo&) {
     if (remaining_operation_count_ > 0 && --remaining_operation_count_ == 0) operations_executed_.notify_all();
   });
@@ -54,7 +55,9 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
   for (const uint64_t end_count = injected_fault_count_ + fault_count; injected_fault_count_ < end_count;) {
     co_await sleep_for(random_.draw_duration({}, max_interval));
     if (faults_.get_task_count() >= max_concurrent_count) continue;
-    if (random_.draw_one_in(50)) {
+    if (has_excess_faults_) {
+      add_excess_media_errors();
+    } else if (random_.draw_one_in(50)) {
       co_await faults_.join();
       co_await corrupt_block();
     }

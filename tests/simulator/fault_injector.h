@@ -3,6 +3,7 @@
 // Any number of transient faults may overlap. A fault that destroys data starts only while it leaves at most p members
 // lost (promise P1). While there is damage that the controller cannot have noticed (a media error, or a rollback to the
 // current checkpoint), that limit applies to transient faults too, since they would add to the loss.
+// One run in eight also has media errors without that limit, which make blocks bad.
 #pragma once
 
 #include "simulator/monitor.h"
@@ -19,6 +20,8 @@ class FaultInjector {
   // Replaces dead and failed disks until stop() is called.
   Task<> run_operator();
   void stop() { is_stopped_ = true; }
+  // Has every remaining media error repaired or listed as a bad block, and overwrites those. The workload has ended.
+  Task<> repair_data_loss();
 
  private:
   using Disks = std::vector<SimulatedDisk*>;
@@ -77,6 +80,7 @@ class FaultInjector {
   Task<> roll_disk_back();
   Task<> replace_working_disk();
   Task<> add_media_errors();
+  void add_excess_media_errors();
   Task<> corrupt_block();
   Task<> complete_scrub();
   std::vector<uint64_t> get_written_home_blocks(SimulatedDisk& disk) const;
@@ -88,6 +92,7 @@ class FaultInjector {
   Workload& workload_;
   const EngineOptions& options_;
   const uint32_t parity_count_;
+  const bool has_excess_faults_;
   TaskGroup faults_;
   Notifier operations_executed_;
   uint64_t remaining_operation_count_ = 0;

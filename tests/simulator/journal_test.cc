@@ -96,13 +96,13 @@ TEST(JournalTest, JournalThatCannotBeTrimmedFailsWritesAndRecovers) {
 TEST(JournalTest, DirtyRowLogOverflowLosesNoRow) {
   for (const bool is_restarted : {false, true}) {
     ClusterOptions options = make_cluster_options(2, 1);
-    options.format.state_log_size = 2 * kBlockSize;
-    options.stripe_area_size = 8 * kMiB;
+    options.format.state_log_size = kBlockSize;
+    options.stripe_area_size = 32 * kMiB;
     TestSet set(options);
-    set.create_full_volume();
+    set.create_volume("volume", set.get_status().free_bytes);
     set.remove_member(1);
     set.start_load(8, 500us);
-    set.run_for(500ms);
+    set.wait_until([](const SetStatus& status) { return status.counters.at("state_log_overflows") > 0; });
     EXPECT_EQ(set.stop_load().error_count, 0);
     if (is_restarted) set.restart_controller();
     set.get_disk(1).power_on();

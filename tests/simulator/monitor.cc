@@ -43,7 +43,7 @@ void Monitor::poll_status() {
 }
 
 void Monitor::check_status() {
-  if (status_.bad_block_count > 0 && !are_bad_blocks_expected_) {
+  if (status_.bad_block_count > 0 && !are_bad_blocks_expected_ && !is_data_loss_permitted_) {
     scheduler_.fail("A5: {} blocks are bad without a cause: {}", status_.bad_block_count, describe_status(status_));
   }
   for (const MemberStatus& member : status_.members) {

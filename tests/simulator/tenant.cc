@@ -47,6 +47,8 @@ Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request re
   Status status;
   if (request.type == RequestType::kRead) {
     status = co_await execute_read(node, volume, *handle, request);
+  } else if (request.type == RequestType::kGetAllocation) {
+    status = co_await execute_allocation_query(node, volume, *handle, request);
   } else {
     status = co_await execute_write(node, volume, *handle, request);
   }
@@ -65,11 +67,30 @@ Task<Status> Tenant::execute_read(Node& node, VolumeModel& volume, Volume& handl
   const Status status = co_await cluster_.limit_duration(node, handle.read_bytes(request.offset, buffer), 1);
   if (node.is_crashed) co_return make_crash_error();
   scheduler_.trace("host {} read {} from {} ends: {}", node.host, volume.name, start_time, status.ToString());
-  if (!status.ok()) co_return status;
-  if (const Status verdict = volume.history.end_read(start_time, request.offset, buffer); !verdict.ok()) {
-    scheduler_.fail("P2: volume {} on host {}: {}", volume.name, node.host, get_message(verdict));
-  }
+  if (status.ok()) check_content(node, volume, start_time, request.offset, buffer);
   co_return status;
+}
+
+// A client skips an unallocated run, so the answer counts as a read of zeros.
+Task<Status> Tenant::execute_allocation_query(Node& node, VolumeModel& volume, Volume& handle, Request request) {
+  const VolumeHistory::LogicalTime start_time = volume.history.begin_read();
+  const Result<std::vector<AllocationRun>> runs =
+      co_await cluster_.limit_duration(node, handle.get_allocation(request.offset, request.length), 1);
+  if (node.is_crashed) co_return make_crash_error();
+  if (!runs.ok()) co_return runs.status();
+  uint64_t offset = request.offset;
+  for (const AllocationRun& run : *runs) {
+    if (!run.is_allocated) check_content(node, volume, start_time, offset, std::vector<uint8_t>(run.length));
+    offset += run.length;
+  }
+  if (offset != request.offset + request.length) scheduler_.fail("allocation runs end at offset {}", offset);
+  co_return Status();
+}
+
+void Tenant::check_content(const Node& node, VolumeModel& volume, VolumeHistory::LogicalTime start_time,
+                           uint64_t offset, Bytes data) {
+  const Status verdict = volume.history.end_read(start_time, offset, data);
+  if (!verdict.ok()) scheduler_.fail("P2: volume {} on host {}: {}", volume.name, node.host, get_message(verdict));
 }
 
 Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request) {

@@ -8,7 +8,7 @@
 
 namespace ecvol::simulator {
 
-enum class RequestType : uint8_t { kRead, kWrite, kWriteZeroes };
+enum class RequestType : uint8_t { kRead, kWrite, kWriteZeroes, kGetAllocation };
 
 struct Request {
   RequestType type = RequestType::kRead;
@@ -45,6 +45,9 @@ class Tenant {
 
   Task<Status> execute_request(Node& node, VolumeModel& volume, Request request);
   Task<Status> execute_read(Node& node, VolumeModel& volume, Volume& handle, Request request);
+  Task<Status> execute_allocation_query(Node& node, VolumeModel& volume, Volume& handle, Request request);
+  void check_content(const Node& node, VolumeModel& volume, VolumeHistory::LogicalTime start_time, uint64_t offset,
+                     Bytes data);
   Task<Status> execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request);
   Executor* find_conflicting_executor(const Node& node, const VolumeModel& volume, Request request) const;
   std::vector<VolumeHistory::WriteId> begin_write(VolumeModel& volume, Request request) const;

@@ -50,7 +50,7 @@ Task<> Workload::generate_requests() {
 }
 
 Request Workload::draw_request(const VolumeModel& volume) {
-  RequestType type = RequestType::kRead;
+  RequestType type = random_.draw_one_in(20) ? RequestType::kGetAllocation : RequestType::kRead;
   if (random_.draw_below(100) >= read_percent_) {
     type = random_.draw_one_in(8) ? RequestType::kWriteZeroes : RequestType::kWrite;
   }
@@ -87,6 +87,7 @@ Task<> Workload::send_request(Node& node, VolumeModel& volume, Request request) 
 
 void Workload::check_error(const Node& node, const Status& status, TimePoint start_time) {
   if (is_undecided(status) && monitor_.was_outage_since(start_time)) return;
+  if (monitor_.is_data_loss_permitted() && (is_undecided(status) || status.code() == ErrorCode::kDataLoss)) return;
   if (status.code() == ErrorCode::kAborted && &node != monitor_.get_active_node()) return;
   scheduler_.fail("P4: a request to host {} from {} s ago failed with {} members lost: {}; status: {}", node.host,
                   to_seconds(get_time() - start_time), monitor_.count_lost_members(), status.ToString(),
@@ -164,6 +165,20 @@ Task<Status> Workload::repeat_until_decided(std::string description, VolumeOpera
   }
   ++scheduler_.get_counters()["volumes." + description.substr(0, description.find(' '))];
   co_return Status();
+}
+
+Task<> Workload::overwrite_bad_blocks(Node& node) {
+  const Result<std::vector<BadBlock>> blocks =
+      co_await cluster_.call_node(node, node.controller->list_bad_blocks(100'000));
+  if (!blocks.ok()) scheduler_.fail("list_bad_blocks failed: {}", blocks.status().ToString());
+  for (const BadBlock& block : *blocks) {
+    const auto volume = std::ranges::find(volumes_, block.volume_name, &VolumeModel::name);
+    if (volume == volumes_.end()) scheduler_.fail("a bad block is in the unknown volume '{}'", block.volume_name);
+    const Status status =
+        co_await tenant_.send_request(node, **volume, {RequestType::kWrite, block.offset, kBlockSize});
+    if (!status.ok()) scheduler_.fail("overwriting a bad block failed: {}", status.ToString());
+    ++scheduler_.get_counters()["operator.overwrite_bad_block"];
+  }
 }
 
 Task<> Workload::verify_volumes(Node& node) {

@@ -19,6 +19,7 @@ class Workload {
   bool is_idle() const { return requests_.get_task_count() == 0 && !is_volume_operation_running_; }
   uint64_t get_successful_request_count() const { return successful_request_count_; }
 
+  Task<> overwrite_bad_blocks(Node& node);
   // Fails the run unless `node` lists exactly the expected volumes and all their blocks read correctly.
   Task<> verify_volumes(Node& node);
 
