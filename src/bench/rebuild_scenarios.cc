@@ -156,7 +156,7 @@ Result<Measurement> measure_cursor_writer(const ScenarioContext& context) {
                                 {.requests_per_second = 30'000,
                                  .write_fraction = 1,
                                  .pattern = AccessPattern::kFocused,
-                                 .focus_size = 4 * kMiB}},
+                                 .focus_size = kMiB}},
                                context);
 }
 
