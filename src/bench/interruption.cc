@@ -18,7 +18,7 @@ void record_signal(int signal_number) {
 void install_interruption_handler() {
   struct sigaction action = {};
   action.sa_handler = record_signal;
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  action.sa_flags = SA_RESTART;
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
 }
 

@@ -6,7 +6,6 @@
 
 namespace ecvol {
 
-// A second signal ends the process at once.
 void install_interruption_handler();
 // Fails with kCancelled after a signal.
 Status check_not_interrupted();

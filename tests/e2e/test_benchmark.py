@@ -67,7 +67,7 @@ def test_load_drives_the_set_that_up_left_running(work_directory):
 
 def test_load_reports_foreign_data_until_it_prefills(cluster):
     uri = cluster.create_volume("data", "1MiB")
-    run_program("qemu-io", "--format", "raw", "--command", "write -P 7 0 1M", uri)
+    run_program("qemu-io", "--format", "raw", "--cmd", "write -P 7 0 1M", uri)
     command = [BENCH, "load", "--address", cluster.uri.removeprefix("nbd://"), "--volume", "data", "--queue-depth", "1",
                "--write-fraction", "0", "--duration", "0.1s"]
     assert "corrupt" in run_program(*command, expected_status=2).stderr
