@@ -29,7 +29,8 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .rebuild_window_size = 32 * kKiB}};
 }
 
-Cluster::Cluster(ClusterOptions options) : options_(options), scheduler_(options.seed, options.is_tracing), superblock_slots_(2 * kSuperblockSlotSize) {
+Cluster::Cluster(ClusterOptions options)
+    : options_(options), scheduler_(options.seed, options.is_tracing), superblock_slots_(2 * kSuperblockSlotSize) {
   for (uint32_t index = 0; index < get_member_count(); ++index) add_disk();
 }
 

@@ -12,7 +12,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Monitor& monitor, Workload& workl
       workload_(workload),
       options_(cluster.get_options().engine),
       parity_count_(cluster.get_options().format.parity_count),
-      has_excess_faults_(random_.draw_one_in(8)) {
+      // A state log of one block has room for few bad blocks.
+      has_excess_faults_(random_.draw_one_in(4) && cluster.get_options().format.state_log_size > kBlockSize) {
   cluster.add_observer([this](SimulatedDisk&, const OperationInfo&) {
     if (remaining_operation_count_ > 0 && --remaining_operation_count_ == 0) operations_executed_.notify_all();
   });

@@ -1,29 +1,27 @@
-// The journals at their limits: gaps, a full region and an overflowing dirty-row log.
+// What the journals and the dirty-row log guarantee, and their limits.
 #include <gtest/gtest.h>
 
+#include "journal/fragment.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
 namespace {
 
-// Delays the tenants' journal records on every member.
 void delay_data_records(TestSet& set, Duration delay) {
-  const DiskDescription& layout = set.get_cluster().get_layout();
-  for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
-    disk.set_delay_function([&layout, delay](const OperationInfo& operation) {
-      const bool is_in_journal = operation.first_block * kBlockSize - layout.journal_offset < layout.journal_size;
-      return operation.is_write() && is_in_journal && operation.traffic_class == TrafficClass::kForeground ? delay
-                                                                                                           : 0ns;
-    });
-  }
+  set.set_delay_function(
+      [&set, delay](const OperationInfo& operation) { return set.is_data_record_write(operation) ? delay : 0ns; });
+}
+
+// Acknowledged writes stay in the journal only.
+ClusterOptions postpone_destage(ClusterOptions options) {
+  options.engine.destage_delay = 2s;
+  options.engine.min_hedge_delay = 50ms;
+  return options;
 }
 
 TEST(JournalTest, RecordAfterGapIsNeverReplayed) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
-    ClusterOptions options = make_cluster_options(3, 2, seed);
-    options.engine.min_hedge_delay = 50ms;
-    options.engine.destage_delay = 200ms;
-    TestSet set(options);
+    TestSet set(postpone_destage(make_cluster_options(3, 2, seed)));
     VolumeModel& volume = seed % 2 == 0 ? set.create_full_volume() : set.create_volume("new", 8 * kBlockSize);
     ASSERT_TRUE(set.write_blocks(volume, 1).ok());
     delay_data_records(set, 60s);
@@ -48,11 +46,9 @@ TEST(JournalTest, FullJournalSlowsWritesWithoutErrors) {
   options.engine.io_timeout = 4500ms;
   TestSet set(options);
   VolumeModel& volume = set.create_full_volume();
-  for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
-    disk.set_delay_function([](const OperationInfo& operation) {
-      return operation.traffic_class == TrafficClass::kDestage ? Duration(3ms) : Duration();
-    });
-  }
+  set.set_delay_function([](const OperationInfo& operation) {
+    return operation.traffic_class == TrafficClass::kDestage ? Duration(3ms) : Duration();
+  });
   // Several times the journal's size is submitted at once.
   const uint64_t length = options.format.max_request_size;
   std::vector<std::shared_ptr<std::optional<Status>>> results;
@@ -132,6 +128,185 @@ TEST(JournalTest, SlowDiskDoesNotHoldTheTailsUntilWritesFail) {
   EXPECT_EQ(set.stop_load().error_count, 0);
   set.get_disk(1).set_delay_function(nullptr);
   set.verify_set();
+}
+
+TEST(JournalTest, AcknowledgedWriteSurvivesLosingTheFastestDisks) {
+  for (const std::vector<uint32_t>& lost_members : enumerate_subsets(5, 2)) {
+    TestSet set(postpone_destage(make_cluster_options(3, 2)));
+    VolumeModel& volume = set.create_volume("volume", kBlockSize);
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    delay_data_records(set, 20ms);
+    for (const uint32_t index : lost_members) set.get_disk(index).set_delay_function(nullptr);
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    set.crash_and_discard_caches();
+    for (const uint32_t index : lost_members) set.get_disk(index).power_off();
+    set.restart_controller();
+    set.verify_volumes();
+  }
+}
+
+TEST(JournalTest, HomeWritesWaitForTheIntent) {
+  TestSet set(3, 2);
+  VolumeModel& volume = set.create_full_volume();
+  set.set_delay_function([&](const OperationInfo& operation) {
+    const bool is_intent =
+        operation.is_write() && operation.traffic_class == TrafficClass::kDestage && !set.is_in_stripe_area(operation);
+    return is_intent ? Duration(40ms) : Duration();
+  });
+  uint64_t home_write_count = 0;
+  set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+    if (operation.is_write() && set.is_in_stripe_area(operation)) ++home_write_count;
+  });
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  set.run_for(40ms);
+  EXPECT_EQ(home_write_count, 0);
+  set.wait_until_destaged();
+  EXPECT_EQ(home_write_count, 3);
+}
+
+TEST(JournalTest, CopyOfDiskWithTheCurrentCheckpointMissesNoTrimmedWrite) {
+  TestSet set(2, 1);
+  VolumeModel& volume = set.create_full_volume();
+  SimulatedDisk& disk = set.get_disk(set.find_home(volume, 0).member_index);
+  // The other members commit checkpoints while this one flushes home writes and confirms none.
+  disk.set_delay_function([](const OperationInfo& operation) {
+    return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset ? Duration(80ms) : Duration();
+  });
+  set.run_for(20ms);
+  const DiskImage image = disk.get_media().copy_image();
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  set.run_for(40ms);
+  set.crash_controller();
+  disk.set_delay_function(nullptr);
+  disk.restore_image(image);
+  set.restart_controller();
+  set.verify_set();
+}
+
+TEST(JournalTest, RecoveredRecordIsRedundantBeforeItIsRead) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    TestSet set(postpone_destage(make_cluster_options(2, 1)));
+    VolumeModel& volume = set.create_volume("volume", kBlockSize);
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    // At most one member gets a fragment, which is enough to recover the record.
+    delay_data_records(set, 60s);
+    set.get_disk(index).set_delay_function(nullptr);
+    set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+    set.run_for(5ms);
+    set.set_delay_function(nullptr);
+    set.restart_controller();
+    set.verify_volumes();
+    set.crash_controller();
+    set.get_disk(index).power_off();
+    set.restart_controller();
+    set.verify_volumes();
+  }
+}
+
+TEST(JournalTest, TenantDataThatLooksLikeAFragmentIsNotReplayed) {
+  TestSet set(postpone_destage(make_cluster_options(2, 1)));
+  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  std::vector<std::pair<SimulatedDisk*, uint64_t>> fragments;
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (set.is_data_record_write(operation)) fragments.emplace_back(&disk, operation.first_block);
+  });
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  set.crash_controller();
+
+  // What follows the fragment is a payload from the segment's previous use. A tenant can know all but the nonce.
+  const auto [disk, first_block] = fragments.at(0);
+  DiskMedia& media = disk->get_media();
+  const Superblock superblock = *read_superblock(*disk);
+  FragmentHeader header = *decode_fragment_header(media.get_block(first_block), superblock.disk_uuid,
+                                                  first_block * kBlockSize, superblock.layout);
+  const Block payload = Block::get_zero_block();
+  ++header.sequence;
+  ++header.segment_nonce;
+  header.payload_crc = compute_payload_crc({&payload, 1});
+  media.write_block(first_block + 2,
+                    encode_fragment_header(header, superblock.disk_uuid, (first_block + 2) * kBlockSize), 0,
+                    /*is_torn=*/false);
+  media.write_block(first_block + 3, payload, 0, /*is_torn=*/false);
+  set.restart_controller();
+  set.verify_volumes();
+}
+
+TEST(JournalTest, RecoveryWaitsWhileAReplacementHidesMissingFragments) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    TestSet set(postpone_destage(make_cluster_options(2, 1)));
+    VolumeModel& volume = set.create_volume("volume", kBlockSize);
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    set.remove_member(index);
+    set.replace_member(index);
+    set.crash_controller();
+    set.get_disk((index + 1) % 3).power_off();
+    set.start_controller();
+    set.run_for(1s);
+    EXPECT_EQ(set.get_status().state, SetState::kUnavailable);
+    set.get_disk((index + 1) % 3).power_on();
+    set.verify_set();
+  }
+}
+
+TEST(JournalTest, ReadOfUnresolvedWriteFails) {
+  TestSet set(3, 2);
+  VolumeModel& volume = set.create_full_volume();
+  delay_data_records(set, 60s);
+  EXPECT_EQ(set.write_blocks(volume, 0).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kUnavailable);
+  delay_data_records(set, {});
+  set.run_for(500ms);
+  set.verify_set();
+}
+
+TEST(JournalTest, SegmentWithAnOutstandingWriteIsNotReused) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  // The late fragments are sent again, so their records are trimmed while they are outstanding.
+  set.get_disk(0).set_delay_function([&](const OperationInfo& operation) {
+    return set.is_data_record_write(operation) ? Duration(80ms) : Duration();
+  });
+  set.start_load();
+  set.run_for(1s);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.verify_set();
+}
+
+TEST(JournalTest, FirstWriteToAnExtentWaitsForItsMapping) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    TestSet set(postpone_destage(make_cluster_options(2, 1, seed)));
+    VolumeModel& volume = set.create_volume("volume", kBlockSize);
+    uint32_t fragment_count = 0;
+    set.set_delay_function([&](const OperationInfo& operation) {
+      return set.is_data_record_write(operation) && ++fragment_count <= 2 ? Duration(30ms) : Duration();
+    });
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    set.crash_controller();
+    for (uint32_t index = 0; index < 3; ++index) set.get_disk(index).power_off();
+    for (uint32_t index = 0; index < 3; ++index) set.get_disk(index).power_on();
+    set.restart_controller();
+    set.verify_volumes();
+  }
+}
+
+TEST(JournalTest, ExtentsOfADeletedVolumeReadAsZeros) {
+  for (const bool is_restarted : {false, true}) {
+    TestSet set(postpone_destage(make_cluster_options(2, 1)));
+    const uint64_t size = set.get_status().free_bytes;
+    VolumeModel& old_volume = set.get_tenant().add_volume("old", size);
+    ASSERT_TRUE(set.call(set.get_controller().create_volume("old", size)).ok());
+    set.fill_volume(old_volume);
+    set.get_node().open_volumes.clear();
+    ASSERT_TRUE(set.call(set.get_controller().delete_volume("old")).ok());
+    if (is_restarted) set.restart_controller();
+    set.wait_until([&](const SetStatus& status) { return status.free_bytes == size; });
+    VolumeModel& volume = set.create_volume("new", size);
+    for (uint64_t offset = 0; offset < size; offset += set.get_status().extent_bytes) {
+      ASSERT_TRUE(set.write_blocks(volume, offset / kBlockSize).ok());
+    }
+    set.verify_set();
+  }
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ ClusterOptions draw_options(uint64_t seed) {
   format.extent_stripe_count = random.draw_between(1, 3);
   format.segment_size = random.draw_choice<uint64_t>({32, 32, 64, 128}) * kKiB;
   format.segment_count = random.draw_between(96, 160);
-  format.state_log_size = random.draw_choice<uint64_t>({8, 64}) * kKiB;
+  format.state_log_size = random.draw_choice<uint64_t>({4, 64}) * kKiB;
   format.max_request_size = random.draw_choice<uint64_t>({64, 256}) * kKiB;
 
   EngineOptions& engine = options.engine;

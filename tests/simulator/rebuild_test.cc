@@ -234,5 +234,17 @@ TEST(RebuildTest, NeitherTenantsNorRebuildStarve) {
   set.verify_set();
 }
 
+TEST(RebuildTest, WaitsForUnreachableSurvivorsAndMarksNothingBad) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 300ms));
+  set.create_full_volume();
+  for (const uint32_t index : {0, 1}) set.remove_member(index);
+  for (const uint32_t index : {0, 1}) set.replace_member(index);
+  set.get_disk(2).power_off();
+  set.run_for(1s);
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  set.get_disk(2).power_on();
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -44,6 +44,16 @@ bool TestSet::is_in_stripe_area(const OperationInfo& operation) const {
          offset < layout.stripe_area_offset + layout.stripe_area_size;
 }
 
+bool TestSet::is_data_record_write(const OperationInfo& operation) const {
+  const DiskDescription& layout = cluster_.get_layout();
+  return operation.is_write() && operation.traffic_class == TrafficClass::kForeground &&
+         operation.first_block * kBlockSize - layout.journal_offset < layout.journal_size;
+}
+
+void TestSet::set_delay_function(const SimulatedDisk::DelayFunction& function) {
+  for (SimulatedDisk& disk : cluster_.get_disks()) disk.set_delay_function(function);
+}
+
 void TestSet::require_ok(const Status& status, std::source_location location) {
   if (!status.ok()) scheduler_.fail("{}:{}: {}", location.file_name(), location.line(), status.ToString());
 }
@@ -196,6 +206,14 @@ void TestSet::verify_set() {
   scheduler_.run_task(cluster_.stop_and_check_parity(*node_, get_member_addresses()));
   node_ = scheduler_.run_task(cluster_.start_without_p_disks(get_member_addresses()));
   verify_volumes();
+}
+
+Result<Superblock> read_superblock(SimulatedDisk& disk) {
+  std::vector<uint8_t> slots(kStateLogOffset);
+  for (uint64_t offset = 0; offset < slots.size(); offset += kBlockSize) {
+    std::memcpy(&slots[offset], get_content(disk.get_media().get_block(offset / kBlockSize)), kBlockSize);
+  }
+  return decode_superblock_slots(slots);
 }
 
 ClusterOptions limit_rebuild_rate(ClusterOptions options, Duration duration) {

@@ -2,6 +2,7 @@
 // aborts the process if a promise is broken or a step that the test relies on fails.
 #pragma once
 
+#include "layout/superblock.h"
 #include "simulator/tenant.h"
 
 namespace ecvol::simulator {
@@ -29,6 +30,10 @@ class TestSet {
   SimulatedDisk& get_disk(uint32_t index) { return *member_disks_[index]; }
   std::vector<std::string> get_member_addresses();
   bool is_in_stripe_area(const OperationInfo& operation) const;
+  // Whether `operation` writes a fragment of a tenant's or the catalog's data record.
+  bool is_data_record_write(const OperationInfo& operation) const;
+  // Sets the function of every disk that exists now.
+  void set_delay_function(const SimulatedDisk::DelayFunction& function);
 
   // Runs a task of get_controller().
   template <typename T>
@@ -96,6 +101,8 @@ class TestSet {
   bool is_load_running_ = false;
 };
 
+// Reads the disk without a connection, so no time passes.
+Result<Superblock> read_superblock(SimulatedDisk& disk);
 // Limits the rebuild so that it takes `duration` on a full set.
 ClusterOptions limit_rebuild_rate(ClusterOptions options, Duration duration);
 // Every set of at most `max_size` indexes below `index_count`, including the empty one.

@@ -1,0 +1,104 @@
+// What is on the disks before the controller relies on a checkpoint, a term or a lease.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+bool is_superblock_write(const OperationInfo& operation) {
+  return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset;
+}
+
+// Member `index` writes each superblock with a delay of `index` steps.
+void stagger_superblock_writes(TestSet& set, Duration step) {
+  for (uint32_t index = 0; index < set.get_cluster().get_member_count(); ++index) {
+    set.get_disk(index).set_delay_function([delay = index * step](const OperationInfo& operation) {
+      return is_superblock_write(operation) ? delay : 0ns;
+    });
+  }
+}
+
+uint32_t count_checkpoints(TestSet& set, const std::function<bool(const Checkpoint&)>& predicate) {
+  return std::ranges::count_if(set.get_cluster().get_disks(), [&](SimulatedDisk& disk) {
+    const Result<Superblock> superblock = read_superblock(disk);
+    return superblock.ok() && superblock->has_checkpoint() && predicate(superblock->checkpoint);
+  });
+}
+
+TEST(CheckpointTest, ChangeIsOnKMembersWhenItIsConfirmed) {
+  TestSet set(3, 2);
+  stagger_superblock_writes(set, 5ms);
+  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+  EXPECT_GE(count_checkpoints(set, &Checkpoint::is_rebuild_paused), 3);
+}
+
+TEST(CheckpointTest, SlowMemberThatSkipsCheckpointsKeepsItsNewestSlot) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  stagger_superblock_writes(set, 3ms);
+  std::vector<uint64_t> written_blocks;
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (&disk == &set.get_disk(4) && is_superblock_write(operation)) written_blocks.push_back(operation.first_block);
+  });
+  set.start_load();
+  set.run_for(300ms);
+  EXPECT_GT(written_blocks.size(), 10);
+  EXPECT_EQ(std::ranges::adjacent_find(written_blocks), written_blocks.end());
+}
+
+TEST(CheckpointTest, ReplacementIsCommittedBeforeItIsUsed) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  set.remove_member(0);
+  stagger_superblock_writes(set, 5ms);
+  const std::string address = set.get_cluster().add_disk();
+  std::optional<uint32_t> count_at_first_use;
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    // Claiming the disk writes only its superblock slots.
+    if (&disk != &set.get_cluster().get_disk(address) || !operation.is_write() || is_superblock_write(operation) ||
+        count_at_first_use) {
+      return;
+    }
+    count_at_first_use = count_checkpoints(set, [&](const Checkpoint& checkpoint) {
+      return checkpoint.slots[0].address == address && checkpoint.slots[0].cursor == 0;
+    });
+  });
+  ASSERT_TRUE(set.call(set.get_controller().replace_disk(0, address, {})).ok());
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_GE(count_at_first_use.value(), 3);
+}
+
+TEST(CheckpointTest, ControllersThatCrashInTurnUseDifferentTerms) {
+  TestSet set(3, 2);
+  const uint64_t old_term = set.get_status().term;
+  set.crash_controller();
+  stagger_superblock_writes(set, 5ms);
+  set.start_controller();
+  // Only member 0 gets a checkpoint of the new term, and the next controller does not see it.
+  const auto get_term = [&] { return read_superblock(set.get_disk(0))->checkpoint.id.term; };
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return get_term() > old_term; }, 1s));
+  set.crash_controller();
+  for (uint32_t index = 0; index < 5; ++index) set.get_disk(index).power_off();
+  for (uint32_t index = 1; index < 5; ++index) set.get_disk(index).power_on();
+  set.restart_controller();
+  EXPECT_GT(set.get_status().term, get_term());
+}
+
+TEST(CheckpointTest, CutOffControllerAnswersNoReadFromItsCache) {
+  ClusterOptions options = make_cluster_options(3, 2);
+  options.engine.destage_delay = 2s;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  Node& old_node = set.get_node();
+  for (uint32_t index = 0; index < 5; ++index) set.get_disk(index).set_link_state(old_node.host, LinkState::kCutOff);
+  set.start_controller();
+  set.wait_for_state(SetState::kHealthy);
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  set.select_node(old_node);
+  EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
