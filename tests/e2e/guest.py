@@ -27,7 +27,7 @@ class Guest:
         self.console_path = directory / "console"
         self.second_serial_path = directory / "ttyS1"
         self.console_offset = 0
-        forward = f"tcp:{NBD_PROXY_HOST}:10809-cmd:socat STDIO TCP:{urlsplit(volume_uris[0]).netloc},,nodelay"
+        forward = f"tcp:{NBD_PROXY_HOST}:10809-cmd:socat STDIO TCP:{urlsplit(volume_uris[0]).netloc}"
         command = ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", "1024", "-nodefaults", "-no-reboot",
                    "-display", "none", "-serial", "stdio", "-serial", f"file:{self.second_serial_path}",
                    "-nic", f"user,model=virtio-net-pci,restrict=on,guestfwd={forward}"]

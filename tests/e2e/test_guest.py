@@ -121,7 +121,7 @@ def test_kernel_nbd_client_runs_ext4_through_disk_loss(cluster, boot_guest, work
     guest.run_command("mkfs.ext4 -q /dev/nbd0 && mount /dev/nbd0 /mnt && head -c 32M /dev/urandom >/dev/shm/data")
     expected_digest = guest.run_command("sha256sum </dev/shm/data").split()[0]
     guest.run_command("cp /dev/shm/data /mnt/deleted && dd if=/dev/shm/data of=/mnt/buffered bs=1M conv=fsync")
-    guest.run_command("dd if=/dev/shm/data of=/mnt/direct bs=7680 oflag=direct status=none &")
+    guest.run_command("dd if=/dev/shm/data of=/mnt/direct bs=$((255 * 512)) oflag=direct status=none &")
     cluster.run_verb("kill", "disk5")
     guest.run_command("wait $! && rm /mnt/deleted && sync && fstrim /mnt && umount /mnt")
     guest.run_command("mount /dev/nbd0 /mnt && cmp /dev/shm/data /mnt/buffered && cmp /dev/shm/data /mnt/direct")
