@@ -86,6 +86,15 @@ AlignedBuffer AlignedBuffer::allocate_huge(size_t size) {
   return buffer;
 }
 
+AlignedBuffer SpareBuffers::take_buffer(size_t min_size) {
+  AlignedBuffer buffer;
+  if (!buffers_.empty()) {
+    buffer = std::move(buffers_.back());
+    buffers_.pop_back();
+  }
+  return buffer.size() >= min_size ? std::move(buffer) : AlignedBuffer::allocate_huge(min_size);
+}
+
 Block Block::allocate() {
   FreeList& free_list = thread_pool.free_list;
   if (free_list.empty()) free_list = SharedPool::get_instance().take_list();

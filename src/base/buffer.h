@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 #include <utility>
+#include <vector>
 
 namespace ecvol {
 
@@ -47,6 +48,16 @@ class AlignedBuffer {
   };
   std::unique_ptr<uint8_t, Deleter> data_;
   size_t size_ = 0;
+};
+
+// Buffers that one thread reuses, the most recently used one first.
+class SpareBuffers {
+ public:
+  AlignedBuffer take_buffer(size_t min_size);
+  void put_buffer(AlignedBuffer buffer) { buffers_.push_back(std::move(buffer)); }
+
+ private:
+  std::vector<AlignedBuffer> buffers_;
 };
 
 // A reference to a pooled 4 KiB buffer. References may be copied and dropped on any thread. The content is immutable

@@ -22,6 +22,9 @@ enum class DiskOperation : uint8_t { kRead, kWrite, kWriteZeroes, kFlush };
 inline constexpr uint64_t kMaxDiskTransferSize = 4 * kMiB;
 inline constexpr uint64_t kMaxDiskZeroSize = kGiB;
 
+// Gets a read's data in order, in whole blocks. It may change `part`, which is valid only during the call.
+using ReadConsumer = absl::AnyInvocable<void(uint64_t offset_in_request, MutableBytes part)>;
+
 // The request, its iovec array and the buffers stay valid until complete() is called.
 struct DiskRequest {
   virtual ~DiskRequest() = default;
@@ -37,7 +40,8 @@ struct DiskRequest {
   bool force_unit_access = false;  // For kWrite and kWriteZeroes.
   uint64_t offset = 0;             // Offset, length, and each buffer's address and size are multiples of kBlockSize.
   uint64_t length = 0;
-  std::span<const iovec> buffers;  // For kRead and kWrite: `length` bytes in at most 1024 buffers.
+  std::span<const iovec> buffers;    // For kRead and kWrite: `length` bytes in at most 1024 buffers.
+  ReadConsumer* consumer = nullptr;  // For kRead, instead of buffers, if the connection can stream.
 };
 
 // Belongs to the executor that opened it. It has no timeouts; the caller closes a connection that does not answer.
@@ -46,6 +50,7 @@ class DiskConnection {
   // Closes the connection. Outstanding requests still complete.
   virtual ~DiskConnection() = default;
   virtual uint64_t get_size() const = 0;
+  virtual bool can_stream_reads() const { return false; }
   // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.
   virtual void submit(DiskRequest& request) = 0;
   // Completes outstanding and later requests with kUnavailable, without waiting for a remote disk.

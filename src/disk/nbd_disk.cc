@@ -31,6 +31,7 @@ class ForwardedRequest final : public NbdRequest {
     offset = request.offset;
     length = request.length;
     buffers = request.buffers;
+    consumer = request.consumer;
   }
 
   void complete(Status status) override {
@@ -47,6 +48,7 @@ class NbdDiskConnection final : public DiskConnection {
  public:
   explicit NbdDiskConnection(std::unique_ptr<NbdClient> client) : client_(std::move(client)) {}
   uint64_t get_size() const override { return client_->get_size(); }
+  bool can_stream_reads() const override { return true; }
   void submit(DiskRequest& request) override { client_->submit(*new ForwardedRequest(request)); }
   void close() override { client_->close(); }
 

@@ -19,6 +19,21 @@ CodewordBuffers gather_buffers(const CodewordBuffers& buffers, BitMask positions
   return gathered;
 }
 
+// Returns the tables for the matrix that `compute_matrix` makes, with `width` columns. A Cauchy row does not depend on
+// the parity count, so `key` identifies the matrix. Each caller has a cache of its own.
+template <typename Key, typename Function>
+uint8_t* get_cached_tables(const Key& key, uint32_t width, Function compute_matrix) {
+  thread_local absl::flat_hash_map<Key, std::vector<uint8_t>> cache;
+  if (cache.size() >= kMaxCachedTableCount) cache.clear();
+  std::vector<uint8_t>& tables = cache[key];
+  if (tables.empty()) {
+    std::vector<uint8_t> matrix = compute_matrix();
+    tables.resize(matrix.size() * kTableBytesPerCoefficient);
+    ec_init_tables(static_cast<int>(width), static_cast<int>(matrix.size() / width), matrix.data(), tables.data());
+  }
+  return tables.data();
+}
+
 }  // namespace
 
 void ErasureCode::compute_positions(size_t length, BitMask sources, const CodewordBuffers& inputs, BitMask targets,
@@ -37,17 +52,36 @@ void ErasureCode::add_to_parity(uint32_t data_position, const uint8_t* data, Bit
                         const_cast<uint8_t*>(data), gather_buffers(buffers, parities).data());
 }
 
-// A Cauchy row does not depend on the parity count, so the masks identify the tables.
-uint8_t* ErasureCode::get_tables(BitMask sources, BitMask targets) const {
-  ECVOL_CHECK(sources.get_count() == data_count_);
-  thread_local absl::flat_hash_map<std::pair<uint64_t, uint64_t>, std::vector<uint8_t>> cache;
-  if (cache.size() >= kMaxCachedTableCount) cache.clear();
-  std::vector<uint8_t>& tables = cache[{sources.bits, targets.bits}];
-  if (tables.empty()) tables = compute_tables(sources, targets);
-  return tables.data();
+void ErasureCode::add_to_sums(size_t length, BitMask sources, std::optional<uint32_t> target, uint32_t position,
+                              const uint8_t* data, CodewordBuffers& sums) const {
+  const uint32_t width = sources.get_count();
+  uint8_t* const tables = get_cached_tables(std::tuple(data_count_, sources.bits, target), width,
+                                            [&] { return compute_sum_coefficients(sources, target); });
+  ec_encode_data_update(static_cast<int>(length), static_cast<int>(width),
+                        static_cast<int>(width - data_count_ + (target ? 1 : 0)),
+                        static_cast<int>((sources & BitMask::make_prefix(position)).get_count()), tables,
+                        const_cast<uint8_t*>(data), sums.data());
 }
 
-std::vector<uint8_t> ErasureCode::compute_tables(BitMask sources, BitMask targets) const {
+uint8_t* ErasureCode::get_tables(BitMask sources, BitMask targets) const {
+  ECVOL_CHECK(sources.get_count() == data_count_);
+  return get_cached_tables(std::pair(sources.bits, targets.bits), data_count_,
+                           [&] { return compute_coefficients(sources, targets); });
+}
+
+std::vector<uint8_t> ErasureCode::compute_sum_coefficients(BitMask sources, std::optional<uint32_t> target) const {
+  const BitMask base = sources.take_lowest(data_count_);
+  std::vector<uint8_t> matrix;
+  const auto add_row = [&](uint32_t position) {
+    std::ranges::copy(compute_coefficients(base, BitMask::make_single(position)), std::back_inserter(matrix));
+    for (const uint32_t spare : sources - base) matrix.push_back(spare == position ? 1 : 0);
+  };
+  for (const uint32_t spare : sources - base) add_row(spare);
+  if (target) add_row(*target);
+  return matrix;
+}
+
+std::vector<uint8_t> ErasureCode::compute_coefficients(BitMask sources, BitMask targets) const {
   const size_t width = data_count_;
   std::vector<uint8_t> generator((width + parity_count_) * width);
   gf_gen_cauchy1_matrix(generator.data(), static_cast<int>(width + parity_count_), static_cast<int>(width));
@@ -66,9 +100,7 @@ std::vector<uint8_t> ErasureCode::compute_tables(BitMask sources, BitMask target
       coefficients.push_back(sum);
     }
   }
-  std::vector<uint8_t> tables(coefficients.size() * kTableBytesPerCoefficient);
-  ec_init_tables(static_cast<int>(width), static_cast<int>(targets.get_count()), coefficients.data(), tables.data());
-  return tables;
+  return coefficients;
 }
 
 }  // namespace ecvol

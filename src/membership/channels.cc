@@ -94,8 +94,14 @@ void Channels::send_request(Request& request) {
   request.force_unit_access = request.io.force_unit_access;
   request.offset = request.io.offset;
   request.length = request.io.length;
+  DiskConnection& connection = *channels_[request.slot].connection;
+  request.consumer = request.io.consumer && connection.can_stream_reads() ? &request.io.consumer : nullptr;
+  if (request.io.consumer && request.consumer == nullptr) {
+    request.consumer_buffer = spare_buffers_.take_buffer(request.length);
+    request.io.buffers = {{request.consumer_buffer.data(), request.length}};
+  }
   request.buffers = {request.io.buffers.data(), request.io.buffers.size()};
-  channels_[request.slot].connection->submit(request);
+  connection.submit(request);
 }
 
 void Channels::fail_request(Request& request) {
@@ -126,6 +132,10 @@ void Channels::finish_request(Request& request, const Status& status) {
     context_.counters.media_errors.add();
   } else {
     sessions_.end_session(request.slot, request.session_id, get_message(status));
+  }
+  if (request.consumer_buffer.data() != nullptr) {
+    if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));
+    spare_buffers_.put_buffer(std::exchange(request.consumer_buffer, {}));
   }
   MemberIo io = std::move(request.io);
   Completion completion = std::move(request.completion);

@@ -29,6 +29,7 @@ struct MemberIo {
   uint64_t length = 0;
   absl::InlinedVector<iovec, 2> buffers;
   absl::InlinedVector<Block, 2> blocks;
+  ReadConsumer consumer;  // For a read of `length` bytes without buffers. A read that fails may have passed on a part.
 };
 
 // Belongs to one executor. It keeps one connection for each session, so a flush covers the earlier writes of the same
@@ -62,6 +63,7 @@ class Channels {
     bool is_sent = false;
     TimePoint start_time;
     MemberIo io;
+    AlignedBuffer consumer_buffer;  // Where the connection cannot stream.
     Completion completion;
     std::list<Request>::iterator position;
   };
@@ -88,6 +90,7 @@ class Channels {
   const TrafficClass traffic_class_;
   std::vector<Channel> channels_;
   std::list<Request> spare_requests_;
+  SpareBuffers spare_buffers_;
   Duration mean_latency_{};
   size_t request_count_ = 0;
   // Keeps the scope from ending while a request is outstanding.

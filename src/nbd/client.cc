@@ -10,6 +10,8 @@ namespace {
 
 // A connection yields its event loop after it has received or sent this much.
 constexpr size_t kMaxBytesPerTurn = kMiB;
+// A streamed read passes through a buffer of this size, which stays in the processor's cache.
+constexpr size_t kStreamPartSize = 128 * kKiB;
 
 Status decode_error(uint32_t error) {
   switch (error) {
@@ -28,6 +30,7 @@ Status decode_error(uint32_t error) {
 
 bool has_valid_buffers(const NbdRequest& request) {
   if (request.command != NbdCommand::kRead && request.command != NbdCommand::kWrite) return true;
+  if (request.consumer != nullptr) return request.command == NbdCommand::kRead;
   uint64_t length = 0;
   for (const iovec& buffer : request.buffers) length += buffer.iov_len;
   return length == request.length;
@@ -174,12 +177,32 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
 
   size_t receive_payload() {
     const NbdRequest& request = *payload_slot_->request;
-    const size_t length = channel_.receive(request.buffers, received_length_, kMaxBytesPerTurn, read_ahead_length_);
+    const size_t length = request.consumer != nullptr ? stream_payload(request)
+                                                      : channel_.receive(request.buffers, received_length_,
+                                                                         kMaxBytesPerTurn, read_ahead_length_);
     received_length_ += length;
     if (received_length_ == request.length) {
       received_length_ = 0;
       complete_request(*std::exchange(payload_slot_, nullptr));
     }
+    return length;
+  }
+
+  size_t stream_payload(const NbdRequest& request) {
+    // The buffer is shared by the thread's connections, so an incomplete block waits in `partial_block_`.
+    const nbd::PayloadBuffer buffer(kStreamPartSize);
+    const size_t kept_length = received_length_ % kBlockSize;
+    const size_t offset = received_length_ - kept_length;
+    const MutableBytes part = buffer.get_bytes().first(std::min(kStreamPartSize, request.length - offset));
+    std::copy_n(partial_block_.begin(), kept_length, part.begin());
+    const iovec target = nbd::make_iovec(part);
+    const bool is_last_part = offset + part.size() == request.length;
+    const size_t length =
+        channel_.receive({&target, 1}, kept_length, part.size(), is_last_part ? read_ahead_length_ : 0);
+    const size_t filled_length = kept_length + length;
+    const size_t whole_length = filled_length == part.size() ? filled_length : filled_length / kBlockSize * kBlockSize;
+    partial_block_.assign(part.begin() + whole_length, part.begin() + filled_length);
+    if (whole_length > 0) (*request.consumer)(offset, part.first(whole_length));
     return length;
   }
 
@@ -200,6 +223,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   nbd::SimpleReplyHeader reply_;
   Slot* payload_slot_ = nullptr;  // The read whose payload is being received.
   size_t received_length_ = 0;    // Of the header or of the payload.
+  std::vector<uint8_t> partial_block_;
   size_t read_ahead_length_ = nbd::choose_read_ahead_length(0, 0);
 };
 

@@ -33,6 +33,8 @@ struct NbdRequest {
   uint64_t offset = 0;
   uint32_t length = 0;
   std::span<const iovec> buffers;  // For kRead and kWrite: exactly `length` bytes.
+  // For kRead, instead of buffers: gets the data in order, in parts that are multiples of 4 KiB except for the last.
+  absl::AnyInvocable<void(uint64_t offset_in_request, MutableBytes part)>* consumer = nullptr;
 };
 
 struct NbdClientOptions {

@@ -1,5 +1,6 @@
 #include "rebuild/window_worker.h"
 
+#include "rebuild/streamed_window.h"
 #include "rebuild/window.h"
 
 namespace ecvol {
@@ -13,15 +14,18 @@ Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vecto
                   [&](uint64_t row) { return !array_.validity.get_invalid_members(row).contains(target->member); });
     if (rows.empty()) co_return WindowResult{.is_successful = true};
   }
-  AlignedBuffer buffer;
-  if (!spare_buffers_.empty()) {
-    buffer = std::move(spare_buffers_.back());
-    spare_buffers_.pop_back();
+  AlignedBuffer buffer = spare_buffers_.take_buffer(0);
+  std::optional<WindowResult> result;
+  if (const RowRange range{rows.front(), rows.back() + 1}; range.get_count() == rows.size()) {
+    StreamedWindow window(array_, channels_, range, target, buffer);
+    result = co_await window.process();
   }
-  Window window(array_, channels_, rows, target, buffer);
-  WindowResult result = co_await window.process();
-  spare_buffers_.push_back(std::move(buffer));
-  co_return result;
+  if (!result) {
+    Window window(array_, channels_, rows, target, buffer);
+    result = co_await window.process();
+  }
+  spare_buffers_.put_buffer(std::move(buffer));
+  co_return *std::move(result);
 }
 
 Task<WindowResult> WindowWorker::zero_range(RowLocks::Fence& fence, WindowTarget target) {

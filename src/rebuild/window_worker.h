@@ -40,7 +40,7 @@ class WindowWorker {
  private:
   Array& array_;
   Channels& channels_;
-  std::vector<AlignedBuffer> spare_buffers_;
+  SpareBuffers spare_buffers_;
 };
 
 }  // namespace ecvol
