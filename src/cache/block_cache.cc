@@ -47,6 +47,7 @@ void BlockCache::insert_block(BlockWrite write, DirtyAccount* account, uint64_t 
   Row& row = rows_[location.row];
   if (!std::exchange(row.is_listed, true)) dirty_rows_.push_back({location.row, now});
   pin_record(sequence);
+  ++block_count_;
   CachedBlock block{std::move(write.block), account, sequence, static_cast<uint8_t>(location.position)};
   if (auto* const old = std::ranges::find(row.blocks, block.position, &CachedBlock::position);
       old != row.blocks.end()) {
@@ -59,6 +60,7 @@ void BlockCache::insert_block(BlockWrite write, DirtyAccount* account, uint64_t 
 
 void BlockCache::release_block(const CachedBlock& block) {
   unpin_record(block.sequence);
+  --block_count_;
   block.account->dirty_bytes -= kBlockSize;
   budget_.dirty_bytes.fetch_sub(kBlockSize, std::memory_order_relaxed);
 }

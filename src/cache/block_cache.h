@@ -45,6 +45,7 @@ class BlockCache {
   // Drops the picked blocks if they were published. Otherwise the row is taken again at `retry_time`.
   void return_row(uint64_t row, std::optional<TimePoint> retry_time, TimePoint now);
 
+  uint64_t get_block_count() const { return block_count_; }
   uint64_t get_tail() const { return tail_; }
   uint64_t get_head() const { return tail_ + records_.size(); }
   void pin_record(uint64_t sequence) { ++records_[sequence - tail_].pin_count; }
@@ -85,6 +86,7 @@ class BlockCache {
   std::deque<ListedRow> retry_rows_;
   std::deque<RecordState> records_;
   uint64_t tail_;
+  uint64_t block_count_ = 0;
   std::optional<uint64_t> request_sequence_;  // The first part of the request whose last part is missing.
   std::vector<BlockWrite> request_writes_;
 };

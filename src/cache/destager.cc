@@ -108,7 +108,9 @@ void Destager::start_batch(TimePoint now) {
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
                            std::vector<uint64_t> rows) {
   const uint64_t data_sequence = cache_.get_head();
-  Channels& channels = *channels_[(lane_ + started_count_++) % channels_.size()];
+  // The intent's thread has the parity in its cache, so the others only help a lane that is far ahead of the rest.
+  const bool needs_help = running_count_ > 2 && 2 * cache_.get_block_count() * kBlockSize > budget_.dirty_bytes;
+  Channels& channels = *channels_[(lane_ + (needs_help ? ++helped_count_ : 0)) % channels_.size()];
   co_await switch_to(channels.get_executor());
   const std::vector<uint64_t> failed_rows = co_await add_parity(array_, channels, batch->updates);
   std::optional<uint64_t> sequence;

@@ -60,7 +60,7 @@ class Destager {
   std::map<uint64_t, std::shared_ptr<Batch>> published_;  // By the sequence of their first intent.
   uint64_t intent_tail_;
   size_t running_count_ = 0;
-  size_t started_count_ = 0;
+  size_t helped_count_ = 0;
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;
   Notifier wake_;
