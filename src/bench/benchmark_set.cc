@@ -42,6 +42,7 @@ ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
                          .cpus = setup.set_cpus,
                          .is_bound_to_parent = kind != SetKind::kPersistent};
   if (kind != SetKind::kSparse) options.disk_arguments.emplace_back("--preallocate");
+  for (const std::string& option : setup.disk_options) options.disk_arguments.push_back("--" + option);
   for (const std::string& setting : setup.controller_settings) {
     options.controller_arguments.insert(options.controller_arguments.end(), {"--set", setting});
   }

@@ -82,6 +82,7 @@ std::vector<std::string> list_deviations(const BenchmarkSetup& setup) {
   compare_durations("duration", &BenchmarkSetup::scenario_duration);
   compare_durations("absence", &BenchmarkSetup::absence_duration);
   if (setup.run_count < reference.run_count) deviations.push_back(fmt::format("runs={}", setup.run_count));
+  deviations.insert(deviations.end(), setup.disk_options.begin(), setup.disk_options.end());
   deviations.insert(deviations.end(), setup.controller_settings.begin(), setup.controller_settings.end());
   return deviations;
 }

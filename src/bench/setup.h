@@ -20,6 +20,7 @@ struct BenchmarkSetup {
   std::string disk_profile = "nvme";
   uint32_t volume_count = 300;
   double writes_per_second = 0;                  // The main load adds one read for three writes.
+  std::vector<std::string> disk_options;         // NAME=VALUE, for ecvol-disk.
   std::vector<std::string> controller_settings;  // KEY=VALUE, for `ecvold --set`.
   uint32_t load_thread_count = 0;
   std::vector<int> load_cpus;

@@ -19,6 +19,10 @@ void add_set_options(CLI::App& command, BenchmarkSetup& setup) {
   command.add_option("--set", setup.controller_settings, "A setting for ecvold; may be repeated")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+  command
+      .add_option("--disk-option", setup.disk_options, "An option for ecvol-disk, without its dashes; may be repeated")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
 }
 
 void add_generator_options(CLI::App& command, BenchmarkSetup& setup) {

@@ -45,7 +45,13 @@ struct ChildSettings {
 
 // Runs in the parent's address space, so it makes system calls only.
 [[noreturn]] void execute_child(const ChildSettings& settings) {
-  setsid();
+  // The scheduler may treat each session as one group, which hides thread priorities from the other processes. So only
+  // a process that outlives its parent's terminal gets a session of its own.
+  if (settings.parent_id) {
+    setpgid(0, 0);
+  } else {
+    setsid();
+  }
   if (settings.parent_id && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != *settings.parent_id)) {
     _exit(kExecFailureStatus);
   }

@@ -13,6 +13,7 @@ struct ResourceOptions {
   uint32_t foreground_thread_count = 1;
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
+  uint32_t foreground_cpu_count = 0;  // The first CPUs of the mask, which background threads stay off. Zero shares all.
   Duration foreground_poll_duration{};
   Duration background_poll_duration{};
   SchedulingPolicy destage_policy = SchedulingPolicy::kNormal;
@@ -36,7 +37,7 @@ class DaemonThreads {
 
  private:
   Status add_threads(const std::string& role, uint32_t count, Duration poll_duration, SchedulingPolicy policy,
-                     std::vector<Executor*>& executors);
+                     const std::vector<int>& cpus, std::vector<Executor*>& executors);
 
   std::vector<std::unique_ptr<EventLoopThread>> threads_;
   ControllerExecutors executors_;
