@@ -20,10 +20,12 @@ Journal::Journal(Context& context, Sessions& sessions, JournalSpace& space, Chan
 }
 
 Task<> Journal::run() {
-  while (true) {
-    is_retry_idle_ = true;
-    if (!co_await context_.scope.wait_until(appended_, [this] { return !records_.empty(); })) co_return;
-    is_retry_idle_ = false;
+  // The flag is set by each test, because the record that caused a notification may commit before the next one.
+  const auto has_records = [this] {
+    is_retry_idle_ = records_.empty();
+    return !is_retry_idle_;
+  };
+  while (co_await context_.scope.wait_until(appended_, has_records)) {
     co_await sleep_for(sessions_.has_quorum() ? std::min<Duration>(channels_.get_hedge_delay() / 2, 20ms) : 20ms);
     const TimePoint now = get_time();
     const BitMask responsive = channels_.get_responsive_members(now, channels_.get_hedge_delay());
