@@ -78,7 +78,8 @@ class VolumeState {
 
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
-  Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint deadline);
+  Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint& deadline);
+  bool try_extend_deadline(TimePoint& deadline) const;
   Task<Status> map_extents(RowRange blocks, TimePoint deadline);
   Task<> allocate_extent(uint32_t volume_extent);
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
@@ -95,7 +96,8 @@ class VolumeState {
   std::atomic<uint64_t> size_ = 0;
   std::vector<uint32_t> extents_;
   WriteStream stream_;
-  WriteEntries entries_;  // In arrival order.
+  WriteEntries entries_;                      // In arrival order.
+  TimePoint commit_time_ = TimePoint::min();  // Of the last write.
   size_t unqueued_count_ = 0;
   size_t failed_count_ = 0;
   size_t allocation_count_ = 0;

@@ -47,7 +47,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   if (const Status status = check_range(offset, length, true); !status.ok()) co_return co_await confirm_error(status);
   if (length == 0) co_return Status{};
   const TimePoint start_time = get_time();
-  const TimePoint deadline = start_time + context_.options.io_timeout;
+  TimePoint deadline = start_time + context_.options.io_timeout;
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
   const auto entry = entries_.insert(position, {.blocks = blocks});
@@ -69,10 +69,14 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   lane_.get_write_queue().enqueue_request(stream_, request);
   entry->is_queued = true;
   if (--unqueued_count_ != 0) changed_.notify_all();
-  if (!request->is_finished()) co_await request->finished.wait(request->finished.get_ticket(), deadline);
+  while (!request->is_finished()) {
+    co_await request->finished.wait(request->finished.get_ticket(), deadline);
+    if (!request->is_finished() && !try_extend_deadline(deadline)) break;
+  }
   if (request->state == WriteRequest::State::kCommitted) {
+    commit_time_ = get_time();
     (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes)
-        .record_latency(get_time() - start_time);
+        .record_latency(commit_time_ - start_time);
     co_return Status{};
   }
   if (!request->is_finished() && !lane_.get_write_queue().try_cancel_request(stream_, request)) {
@@ -82,15 +86,23 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   co_return context_.make_wait_error("the journal");
 }
 
+// An overload slows writes down and fails none (J4): the timeout applies only once the volume's writes stop committing.
+bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
+  deadline = std::max(deadline, commit_time_ + context_.options.io_timeout / 2);
+  return deadline > get_time();
+}
+
 // The lane keeps the order of queued writes. A write that reads the old data also needs the earlier ones committed.
 Task<Status> VolumeState::wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data,
-                                                  TimePoint deadline) {
+                                                  TimePoint& deadline) {
   const auto is_next = [&] {
     return std::none_of(std::reverse_iterator(entry), entries_.rend(), [&](const WriteEntry& earlier) {
       return (reads_old_data || !earlier.is_queued) && earlier.blocks.overlaps(entry->blocks);
     });
   };
-  if (co_await changed_.wait_until(is_next, deadline)) co_return Status{};
+  do {
+    if (co_await changed_.wait_until(is_next, deadline)) co_return Status{};
+  } while (try_extend_deadline(deadline));
   co_return context_.make_wait_error("an earlier write to the same block");
 }
 
