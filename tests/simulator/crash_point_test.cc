@@ -125,5 +125,27 @@ TEST_P(CrashPointTest, RebuildWindowLosesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(EveryErasure, CrashPointTest, testing::ValuesIn(enumerate_cases()));
 
+TEST(LargestRequestTest, IsAtomicAcrossACrashWithTheDefaultFormat) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.format = {
+      .data_count = 4, .parity_count = 2, .segment_size = kMiB, .segment_count = 128, .state_log_size = kMiB};
+  options.stripe_area_size = 10 * kMiB;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", 33 * kMiB);
+  uint64_t remaining_fragment_count = 0;
+  set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+    if (set.is_data_record_write(operation) && operation.block_count > 8 && --remaining_fragment_count == 0)
+      set.crash_controller();
+  });
+  // The request has 129 parts of at least three fragments.
+  for (const uint64_t fragment_count : {200, 384}) {
+    remaining_fragment_count = fragment_count;
+    set.start_request(volume, {RequestType::kWrite, kCellBoundaries[1], 32 * kMiB});
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return set.get_node().is_crashed; }, 1s));
+    set.restart_controller();
+    set.verify_volumes();
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -252,5 +252,36 @@ TEST_F(DamageTest, ScrubWaitsForAMemberWhoseConnectionIsLost) {
   EXPECT_EQ(verify_bad_blocks(set, volume), std::vector{kDamagedBlock});
 }
 
+TEST(DataLossTest, AcceptingTheLossUnderLoadAndCrashesGivesNoWrongAnswer) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    const uint32_t parity_count = 1 + seed % 2;
+    TestSet set(limit_rebuild_rate(make_cluster_options(3, parity_count, seed), 100ms));
+    Random& random = set.get_scheduler().get_random();
+    VolumeModel& volume = set.create_full_volume();
+    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+    set.start_load();
+    for (uint32_t index = 0; index < parity_count; ++index) set.remove_member(index);
+    set.run_for(50ms);
+    for (uint32_t index = 0; index < parity_count; ++index) set.get_disk(index).power_on();
+    set.run_for(50ms);
+    set.get_disk(parity_count).power_off();
+    set.run_for(random.draw_duration(10ms, 50ms));
+    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+    set.replace_member(parity_count, {.accept_data_loss = true});
+    for (int count = 0; count < 3; ++count) {
+      set.run_for(random.draw_duration({}, 30ms));
+      set.crash_and_discard_caches();
+      set.start_controller();
+      set.wait_until([](const SetStatus& status) { return status.is_active; });
+    }
+    set.wait_for_state(SetState::kHealthy);
+    set.stop_load();
+    set.wait_until_destaged();
+    for (const uint64_t block : verify_bad_blocks(set, volume)) ASSERT_TRUE(set.write_blocks(volume, block).ok());
+    set.wait_until_destaged();
+    set.verify_set();
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -177,12 +177,13 @@ Task<> FaultInjector::run_operator() {
     co_await sleep_for(random_.draw_duration(20ms, 60ms));
     for (uint32_t index = 0; index < cluster_.get_member_count() && monitor_.get_active_node() != nullptr; ++index) {
       const MemberStatus& member = monitor_.get_status().members[index];
-      const auto is_due = [&](const std::string& address) {
+      const auto is_due = [&](const std::string& address, Duration delay) {
         const auto time =
             address.empty() ? replacement_times_.end() : replacement_times_.find(&cluster_.get_disk(address));
-        return time != replacement_times_.end() && time->second <= get_time();
+        return time != replacement_times_.end() && time->second + delay <= get_time();
       };
-      if (is_due(member.incoming_address.empty() ? member.address : member.incoming_address) ||
+      // A copy goes on without its source, but waits for it if a row has media errors too.
+      if (is_due(member.incoming_address, {}) || is_due(member.address, member.incoming_address.empty() ? 0s : 2s) ||
           (member.state == MemberState::kFailed &&
            (latent_damage_count_ > 0 || !monitor_.has_fault(cluster_.get_disk(member.address))))) {
         co_await repair_member(member);

@@ -237,6 +237,9 @@ TEST(JournalTest, RecoveryWaitsWhileAReplacementHidesMissingFragments) {
     TestSet set(postpone_destage(make_cluster_options(2, 1)));
     VolumeModel& volume = set.create_volume("volume", kBlockSize);
     ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    set.wait_until_destaged();
+    // No other record shows that this one existed.
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
     set.remove_member(index);
     set.replace_member(index);
     set.crash_controller();

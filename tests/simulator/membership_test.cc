@@ -247,15 +247,16 @@ TEST(MembershipTest, DisksOnEachOthersAddressesAreRecognized) {
 
 TEST(MembershipTest, ShortOutageAfterUnnoticedDeathLosesNoRow) {
   TestSet set(3, 2);
-  VolumeModel& volume = set.create_full_volume();
+  set.create_full_volume();
   ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
   set.remove_member(0);
   set.replace_member(0);
   // Member 2 is dead and still looks connected when member 1 leaves for a moment.
   set.get_disk(2).set_paused(true);
   set.get_disk(1).power_off();
-  set.start_request(volume, {RequestType::kWrite, 0, 30 * kBlockSize});
+  set.start_load();
   set.run_for(400ms);
+  set.stop_load();
   set.get_disk(1).power_on();
   ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
   set.run_for(1s);

@@ -246,5 +246,17 @@ TEST(RebuildTest, WaitsForUnreachableSurvivorsAndMarksNothingBad) {
   set.verify_set();
 }
 
+TEST(RebuildTest, WidestGeometryReplacesDeadAndWorkingDisks) {
+  ClusterOptions options = make_cluster_options(28, 4);
+  options.stripe_area_size = 128 * kKiB;
+  TestSet set(options);
+  set.create_full_volume();
+  set.start_load();
+  for (const uint32_t index : {0, 30, 31}) set.get_disk(index).power_off();
+  for (const uint32_t index : {0, 30, 31, 29}) set.replace_member(index);
+  set.restart_controller();
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

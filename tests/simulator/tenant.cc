@@ -35,7 +35,8 @@ Task<Status> Tenant::send_request(Node& node, VolumeModel& volume, Request reque
 
 Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request request) {
   std::shared_ptr<Volume> handle = node.open_volumes[volume.name];
-  if (handle == nullptr) {
+  const bool was_open = handle != nullptr;
+  if (!was_open) {
     Result<std::shared_ptr<Volume>> opened =
         co_await cluster_.limit_duration(node, node.controller->open_volume(volume.name), 1);
     if (node.is_crashed) co_return make_crash_error();
@@ -56,6 +57,9 @@ Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request re
     node.open_volumes.erase(volume.name);
   }
   co_await switch_to(origin);
+  // The handle may be of an earlier term. A client then connects again and repeats the request.
+  if (status.code() == ErrorCode::kAborted && was_open && node.is_running())
+    co_return co_await execute_request(node, volume, request);
   co_return status;
 }
 
