@@ -30,6 +30,7 @@ Task<> FaultInjector::kill_disk_with_spare() {
       "add spare " + address, [&](Controller& controller) { return controller.add_spare(address); });
   if (!status.ok()) co_return;
   record_command("add_spare");
+  monitor_.poll_status();
   const Disks disks = select_disks(1, /*is_destructive=*/true);
   if (disks.empty()) co_return;
   record_fault("kill_disk_with_spare", disks);
@@ -55,6 +56,7 @@ Task<> FaultInjector::roll_disk_back() {
   const DiskImage image = disk->get_media().copy_image();
   co_await sleep_for(random_.draw_duration(
       {}, random_.draw_choice<Duration>({options_.checkpoint_interval, 3 * options_.checkpoint_interval, 300ms})));
+  monitor_.poll_status();
   if (monitor_.has_fault(*disk) || !find_member_index(*disk) || monitor_.count_lost_members({disk}) > parity_count_) {
     co_return;
   }

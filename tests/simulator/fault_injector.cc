@@ -63,6 +63,7 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
       co_await corrupt_block();
     }
     co_await wait_for_disk_operations();
+    monitor_.poll_status();
     faults_.spawn((this->*random_.draw_element(choices).inject)());
   }
   co_await faults_.join();

@@ -62,7 +62,10 @@ void Monitor::check_status() {
 void Monitor::update_disk_states(bool is_status_current) {
   for (const MemberStatus& member : status_.members) {
     DiskState& state = disk_states_[cluster_.get_disk(member.address).get_name()];
-    if (!is_status_current || state.fault_count > 0 || member.state != MemberState::kInSync || !member.is_reachable) {
+    // The controller notices the reset of an idle connection only when it uses it, which may be long after the fault.
+    const bool is_in_sync = member.state == MemberState::kInSync && member.is_reachable;
+    state.is_lost |= !is_in_sync;
+    if (!is_status_current || state.fault_count > 0 || !is_in_sync) {
       state.in_sync_time = kNoDeadline;
       continue;
     }

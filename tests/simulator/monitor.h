@@ -12,6 +12,7 @@ class Monitor {
   // Polls until stop() is called.
   Task<> run();
   void stop() { is_stopped_ = true; }
+  void poll_status();
 
   // The last status of the active controller, or of the format.
   const SetStatus& get_status() const { return status_; }
@@ -50,7 +51,6 @@ class Monitor {
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };
 
-  void poll_status();
   void update_disk_states(bool is_status_current);
   void check_status();
   bool is_lost(const std::string& address, const std::vector<SimulatedDisk*>& additional_disks) const;
