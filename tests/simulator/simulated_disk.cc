@@ -47,6 +47,7 @@ struct SimulatedDisk::Session {
   Executor* executor;
   uint64_t reservation_serial;
   uint64_t power_cycle_count;
+  bool can_stream_reads;
   bool is_closed = false;  // The host knows that the connection is lost.
   std::vector<OperationPointer> operations;
   std::deque<CompletedWrite> unflushed_writes;  // In completion order.
@@ -74,6 +75,7 @@ class SimulatedDisk::Connection final : public DiskConnection {
   ~Connection() override { Connection::close(); }
 
   uint64_t get_size() const override { return disk_.media_.get_block_count() * kBlockSize; }
+  bool can_stream_reads() const override { return session_->can_stream_reads; }
   void submit(DiskRequest& request) override {
     check_executor();
     disk_.submit_request(session_, request);
@@ -142,7 +144,8 @@ Result<std::shared_ptr<SimulatedDisk::Session>> SimulatedDisk::open_session(Host
                                                                   .options = options,
                                                                   .executor = &executor,
                                                                   .reservation_serial = reservation_serial_,
-                                                                  .power_cycle_count = power_cycle_count_}));
+                                                                  .power_cycle_count = power_cycle_count_,
+                                                                  .can_stream_reads = !random_.draw_one_in(4)}));
 }
 
 void SimulatedDisk::replace_reservation(uint64_t key) {
@@ -182,7 +185,9 @@ void SimulatedDisk::validate_request(const Session& session, const DiskRequest& 
   bool is_valid =
       request.length > 0 && (request.offset | request.length) % kBlockSize == 0 && request.offset < size &&
       request.length <= std::min(size - request.offset, has_buffers ? kMaxDiskTransferSize : kMaxDiskZeroSize);
-  if (has_buffers) {
+  if (request.consumer != nullptr) {
+    is_valid &= session.can_stream_reads && request.operation == DiskOperation::kRead && request.buffers.empty();
+  } else if (has_buffers) {
     uint64_t buffer_size = 0;
     for (const iovec& buffer : request.buffers) {
       is_valid &= buffer.iov_base != nullptr &&
@@ -338,12 +343,28 @@ void SimulatedDisk::complete_operation(Operation& operation, const Status& statu
   if (status.ok() && operation.is_write() && !operation.force_unit_access) {
     session.unflushed_writes.push_back({operation.first_block, operation.block_count, operation.write_serial});
   }
-  if (status.ok() && operation.operation == DiskOperation::kRead) {
+  if (request->consumer != nullptr) {
+    // A read that fails may have passed on a part.
+    stream_blocks(std::span(operation.blocks).first(status.ok() ? operation.block_count : operation.blocks.size() / 2),
+                  *request->consumer);
+  } else if (status.ok() && operation.operation == DiskOperation::kRead) {
     visit_blocks(*request, [&](uint64_t index, uint8_t* data) {
       std::memcpy(data, get_content(operation.blocks[index]), kBlockSize);
     });
   }
   request->complete(status);
+}
+
+void SimulatedDisk::stream_blocks(std::span<const Block> blocks, ReadConsumer& consumer) {
+  for (uint64_t first = 0; first < blocks.size();) {
+    const uint64_t count = random_.draw_between(1, blocks.size() - first);
+    const AlignedBuffer part(count * kBlockSize);
+    for (uint64_t index = 0; index < count; ++index) {
+      std::memcpy(part.data() + index * kBlockSize, get_content(blocks[first + index]), kBlockSize);
+    }
+    consumer(first * kBlockSize, part.get_bytes());
+    first += count;
+  }
 }
 
 void SimulatedDisk::close_session(Session& session) {

@@ -85,6 +85,7 @@ class SimulatedDisk {
   void apply_write(Operation& operation, bool is_torn);
   void post_completion(const OperationPointer& operation, Status status);
   void complete_operation(Operation& operation, const Status& status);
+  void stream_blocks(std::span<const Block> blocks, ReadConsumer& consumer);
   void close_session(Session& session);
   void break_session(const std::shared_ptr<Session>& session);
   void abort_pending_writes();
