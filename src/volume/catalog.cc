@@ -133,6 +133,10 @@ std::vector<VolumeInfo> Catalog::list_volumes() const {
 Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline) {
   if (!store_.is_complete())
     co_return absl::DataLossError("a part of the catalog is unreadable, so volumes cannot be changed");
+  // Disks that only lost their connections are back in a moment.
+  co_await context_.scope.wait_until(
+      array_.sessions.changed, [this] { return array_.sessions.has_quorum(); },
+      get_time() + context_.options.absence_timeout);
   const auto is_ready = [&] {
     const uint64_t size = extent_count * layout_.get_extent_size();
     return !is_changing_ && (size <= totals_.free_bytes || size > totals_.free_bytes + totals_.freeing_bytes);

@@ -278,5 +278,12 @@ TEST(MembershipTest, DeposedControllerDoesNotRejectRequestsByAnOldSize) {
   EXPECT_EQ(set.read_blocks(volume, 1).code(), ErrorCode::kUnavailable);
 }
 
+TEST(MembershipTest, VolumeChangeWaitsForDisksThatReconnect) {
+  TestSet set(3, 2);
+  for (uint32_t index = 0; index < 5; ++index) set.get_disk(index).reset_connections();
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return set.get_status().state == SetState::kUnavailable; }, 1s));
+  EXPECT_EQ(set.call(set.get_controller().create_volume("volume", kBlockSize)), Status());
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
