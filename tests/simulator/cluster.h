@@ -108,9 +108,11 @@ class Cluster {
     co_return result;
   }
 
- private:
+  // A clock that stands still while the node is paused.
   TimePoint get_running_time(const Node& node) const;
   void check_duration(const Node& node, Duration duration, uint32_t timeout_count);
+
+ private:
   void check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation);
   ControllerExecutors create_executors(Node& node);
   Task<> end_process(Node& node, StopMode mode, std::shared_ptr<Status> result);

@@ -242,6 +242,7 @@ TEST(JournalTest, RecoveryWaitsWhileAReplacementHidesMissingFragments) {
     ASSERT_TRUE(set.write_blocks(volume, 0).ok());
     set.remove_member(index);
     set.replace_member(index);
+    set.run_for(30ms);
     set.crash_controller();
     set.get_disk((index + 1) % 3).power_off();
     set.start_controller();

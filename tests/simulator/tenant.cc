@@ -109,19 +109,39 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
   scheduler_.trace("host {} {} {} {}+{} starts as {}", node.host,
                    request.type == RequestType::kWrite ? "write" : "zero", volume.name, request.offset, request.length,
                    write->ids.front());
+  const TimePoint start_time = cluster_.get_running_time(node);
   Status status;
   if (request.type == RequestType::kWrite) {
     const std::vector<uint8_t> payload = volume.history.make_payload(write->ids.front());
-    status = co_await cluster_.limit_duration(node, handle.write_bytes(request.offset, payload), 1);
+    status = co_await handle.write_bytes(request.offset, payload);
   } else {
-    const uint64_t part_count = divide_rounding_up(request.length, cluster_.get_options().format.max_request_size);
-    status = co_await cluster_.limit_duration(node, handle.write_zeroes(request.offset, request.length), part_count);
+    status = co_await handle.write_zeroes(request.offset, request.length);
   }
+  check_write_duration(*write, start_time, status.ok());
   if (node.is_crashed) status = make_crash_error();
   scheduler_.trace("host {} write {} {} ends: {}", node.host, volume.name, write->ids.front(), status.ToString());
   for (const VolumeHistory::WriteId id : write->ids) volume.history.end_write(id, status.ok());
   outstanding_writes_.erase(write);
   co_return status;
+}
+
+uint64_t Tenant::count_parts(Request request) const {
+  return divide_rounding_up(request.length, cluster_.get_options().format.max_request_size);
+}
+
+// An overloaded volume fails no write: a write's timeout ends no earlier than half a timeout after the volume's last
+// commit (J4). The parts of a long zeroing commit at any time until it ends.
+void Tenant::check_write_duration(const OutstandingWrite& write, TimePoint start_time, bool is_acknowledged) {
+  const TimePoint now = cluster_.get_running_time(*write.node);
+  TimePoint& commit_time = commit_times_[{write.node, write.volume}];
+  for (const OutstandingWrite& other : outstanding_writes_) {
+    if (&other != &write && other.node == write.node && other.volume == write.volume && count_parts(other.request) > 1)
+      commit_time = now;
+  }
+  start_time = std::max(start_time, commit_time - cluster_.get_options().engine.io_timeout / 2);
+  const uint64_t part_count = count_parts(write.request);
+  cluster_.check_duration(*write.node, now - start_time, part_count == 1 ? 1 : part_count + 1);
+  if (is_acknowledged || part_count > 1) commit_time = now;
 }
 
 Executor* Tenant::find_conflicting_executor(const Node& node, const VolumeModel& volume, Request request) const {

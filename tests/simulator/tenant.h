@@ -49,6 +49,8 @@ class Tenant {
   void check_content(const Node& node, VolumeModel& volume, VolumeHistory::LogicalTime start_time, uint64_t offset,
                      Bytes data);
   Task<Status> execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request);
+  void check_write_duration(const OutstandingWrite& write, TimePoint start_time, bool is_acknowledged);
+  uint64_t count_parts(Request request) const;
   Executor* find_conflicting_executor(const Node& node, const VolumeModel& volume, Request request) const;
   std::vector<VolumeHistory::WriteId> begin_write(VolumeModel& volume, Request request) const;
 
@@ -56,6 +58,7 @@ class Tenant {
   Scheduler& scheduler_;
   std::deque<VolumeModel> volumes_;
   std::list<OutstandingWrite> outstanding_writes_;
+  std::map<std::pair<const Node*, const VolumeModel*>, TimePoint> commit_times_;
 };
 
 }  // namespace ecvol::simulator
