@@ -79,7 +79,7 @@ Result<pid_t> start_child(const SpawnOptions& options, int output_descriptor) {
   if (!options.cpus.empty()) settings.affinity.emplace();
   for (const int cpu : options.cpus) CPU_SET(cpu, &*settings.affinity);
 
-  const pid_t process_id = vfork();
+  const pid_t process_id = vfork();  // NOLINT(bugprone-unsafe-functions): see the comment above.
   if (process_id == 0) execute_child(settings);
   if (process_id > 0) return process_id;
   return make_error(ErrorCode::kResourceExhausted, "cannot start '{}': {}", options.command[0], std::strerror(errno));
