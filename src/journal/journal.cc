@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace ecvol {
+namespace {
+// All journals mirror to the same members for this long. Those disks then stay busy and answer several fragments per
+// wake-up, where twelve lightly loaded ones would each sleep between fragments (journal/write-path-cpu.md).
+constexpr Duration kMirrorRotationInterval = 8ms;
+}  // namespace
 
 Journal::Journal(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t index,
                  const JournalState& state)
@@ -117,15 +122,18 @@ bool Journal::try_send_fragment(Record& record, uint32_t index, BitMask candidat
   const uint32_t member_count = context_.layout.get_member_count();
   FragmentHeader& header = record.header;
   candidates = candidates - record.used_members;
+  const uint32_t first_member =
+      header.width == 1 ? now.time_since_epoch() / kMirrorRotationInterval * record.fragments.size() % member_count
+                        : next_member_;
   std::optional<FragmentPlacement> placement;
   for (uint32_t step = 0; step < member_count && !placement && !candidates.is_empty(); ++step) {
-    const uint32_t member = (next_member_ + step) % member_count;
+    const uint32_t member = (first_member + step) % member_count;
     if (!candidates.contains(member)) continue;
     placement = space_.place_fragment(member, index_, header.sequence, 1 + header.get_payload_block_count(),
                                       record.options.segment_floor);
   }
   if (!placement) return false;
-  next_member_ = (placement->member + 1) % member_count;
+  if (header.width > 1) next_member_ = (placement->member + 1) % member_count;
   record.used_members.insert(placement->member);
   Fragment& fragment = record.fragments[index];
   ++fragment.attempt_count;
