@@ -38,12 +38,15 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_
   for (uint32_t member = 0; member < parts.size(); ++member) {
     parts[member].member = member;
     parts[member].batch_id = batch_id;
+    parts[member].writes.reserve(4 * updates.size() / parts.size());
   }
   for (const RowUpdate& update : updates) {
     overlay.publish_row(update, batch_id);
     for (const PositionBlock& content : update.blocks) {
-      if (content.block)
-        parts[context.layout.get_member(update.row, content.position)].writes.push_back({update.row, content.block});
+      if (!content.block) continue;
+      parts[context.layout.get_member(update.row, content.position)].writes.push_back(
+          {update.row, content.block.is_zero_block() ? nullptr : content.block.data(),
+           overlay.get_version(update.row, content.position)});
     }
   }
   std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });

@@ -130,12 +130,17 @@ void HomeWriter::forward_stale_items() {
   }
 }
 
+bool HomeWriter::is_current(const HomeWrites& content, const HomeWrites::Write& write) const {
+  const uint32_t position = context_.layout.get_position(write.row, content.member);
+  return overlay_.get_version(write.row, position) == write.version ||
+         overlay_.is_current(write.row, position, content.batch_id);
+}
+
 bool HomeWriter::try_omit(const HomeWrites& content) {
   if (content.zeroed_rows.get_count() != 0) return validity_.try_omit(slot_, content.zeroed_rows);
   // A block that was superseded is covered by the later intent, and may have been caught up since.
   return std::ranges::all_of(content.writes, [&](const HomeWrites::Write& write) {
-    return !overlay_.is_current(write.row, context_.layout.get_position(write.row, content.member), content.batch_id) ||
-           validity_.try_omit(slot_, {write.row, write.row + 1});
+    return !is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1});
   });
 }
 
@@ -151,7 +156,8 @@ std::vector<MemberIo> HomeWriter::take_round() {
   const Layout& layout = context_.layout;
   std::vector<MemberIo> ios;
   size_t budget = std::clamp(queued_write_count_ / 4, kMinRoundBlockCount, kMaxRoundBlockCount);
-  absl::flat_hash_set<uint64_t> rows;
+  absl::flat_hash_set<uint64_t> rows(budget);
+  ios.reserve(budget + 1);
   while (!queued_.empty() && budget > 0) {
     Item& item = queued_.front();
     const HomeWrites& content = item.content;
@@ -165,8 +171,7 @@ std::vector<MemberIo> HomeWriter::take_round() {
     }
     for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write, --queued_write_count_) {
       const HomeWrites::Write& write = content.writes[item.next_write];
-      if (!overlay_.is_current(write.row, layout.get_position(write.row, content.member), content.batch_id) ||
-          validity_.try_omit(slot_, {write.row, write.row + 1})) {
+      if (!is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1})) {
         continue;
       }
       // A forwarded item repeats the blocks of another one.
@@ -183,13 +188,13 @@ std::vector<MemberIo> HomeWriter::take_round() {
 
 void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write) const {
   const uint64_t offset = context_.layout.get_row_offset(write.row);
-  const DiskOperation operation = write.block.is_zero_block() ? DiskOperation::kWriteZeroes : DiskOperation::kWrite;
+  const DiskOperation operation = write.data == nullptr ? DiskOperation::kWriteZeroes : DiskOperation::kWrite;
   if (ios.empty() || ios.back().operation != operation || ios.back().offset + ios.back().length != offset ||
       ios.back().length == kMaxRequestBlockCount * kBlockSize) {
     ios.push_back({.operation = operation, .offset = offset});
   }
   if (operation == DiskOperation::kWrite) {
-    ios.back().add_block(write.block);
+    ios.back().add_buffer({write.data, kBlockSize});
   } else {
     ios.back().length += kBlockSize;
   }

@@ -14,7 +14,8 @@ namespace ecvol {
 struct HomeWrites {
   struct Write {
     uint64_t row = 0;
-    Block block;
+    uint8_t* data = nullptr;  // Valid until on_settled is called or destroyed. Null for zeros.
+    uint32_t version = 0;     // As published.
   };
   uint32_t member = 0;
   uint64_t batch_id = 0;
@@ -49,6 +50,7 @@ class HomeWriter {
   Task<> follow_sessions();
   void restart_items(SessionId session_id);
   void omit_items();
+  bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
   bool try_omit(const HomeWrites& content);
   std::vector<MemberIo> take_round();
   void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write) const;

@@ -40,6 +40,23 @@ class TaskGroup {
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
+// Holds one entry of a group for any number of short operations of one thread, which saves them the shared counter.
+class SharedEntry {
+ public:
+  explicit SharedEntry(TaskGroup& group) : group_(group) {}
+  void add_user() {
+    if (user_count_++ == 0) entry_.emplace(group_.enter());
+  }
+  void remove_user() {
+    if (--user_count_ == 0) entry_.reset();
+  }
+
+ private:
+  TaskGroup& group_;
+  size_t user_count_ = 0;
+  std::optional<decltype(std::declval<TaskGroup>().enter())> entry_;
+};
+
 // Runs `tasks` concurrently and returns their results in the same order.
 template <typename T>
 Task<std::vector<T>> run_all(std::vector<Task<T>> tasks) {

@@ -10,7 +10,12 @@ constexpr uint32_t kBlockOverheadSize = 128;
 
 void BlockCache::charge_account(DirtyAccount& account, uint64_t block_count) {
   account.dirty_bytes += block_count * kBlockSize;
-  budget_.dirty_bytes.fetch_add(block_count * kBlockSize, std::memory_order_relaxed);
+  dirty_byte_change_ += block_count * kBlockSize;
+}
+
+void BlockCache::update_budget() {
+  if (dirty_byte_change_ != 0)
+    budget_.dirty_bytes.fetch_add(std::exchange(dirty_byte_change_, 0), std::memory_order_relaxed);
 }
 
 void BlockCache::apply_record(DataRecord record, std::span<DirtyAccount* const> accounts, TimePoint now) {
@@ -62,7 +67,7 @@ void BlockCache::release_block(const CachedBlock& block) {
   unpin_record(block.sequence);
   --block_count_;
   block.account->dirty_bytes -= kBlockSize;
-  budget_.dirty_bytes.fetch_sub(kBlockSize, std::memory_order_relaxed);
+  dirty_byte_change_ -= kBlockSize;
 }
 
 const Block* BlockCache::find_block(uint64_t address) const {

@@ -30,6 +30,8 @@ class BlockCache {
 
   // The account pays for each block from admission until it is superseded or destaged.
   void charge_account(DirtyAccount& account, uint64_t block_count);
+  // The shared budget follows the accounts only when this is called, once per record or batch.
+  void update_budget();
   // Takes the next record. Its blocks become readable at once, or with the request's last part.
   void apply_record(DataRecord record, std::span<DirtyAccount* const> accounts, TimePoint now);
   const Block* find_block(uint64_t address) const;
@@ -87,6 +89,7 @@ class BlockCache {
   std::deque<RecordState> records_;
   uint64_t tail_;
   uint64_t block_count_ = 0;
+  uint64_t dirty_byte_change_ = 0;            // Modulo 2^64.
   std::optional<uint64_t> request_sequence_;  // The first part of the request whose last part is missing.
   std::vector<BlockWrite> request_writes_;
 };

@@ -59,6 +59,7 @@ Task<> Destager::run() {
   while (true) {
     const uint64_t ticket = wake_.get_ticket();
     if (context_.scope.is_stopped()) co_return;
+    cache_.update_budget();
     trim_journals();
     const TimePoint now = get_time();
     const TimePoint due_time = get_due_time();

@@ -35,6 +35,8 @@ class Lane {
   Task<BlockReads> read_blocks(std::span<const uint64_t> addresses, TimePoint deadline);
   // The value of a bad block: as its member stores it, or as the other members decode it.
   Task<Result<Block>> read_bad_block(uint64_t address, bool is_stored, TimePoint deadline);
+  // For requests that start on this executor.
+  SharedEntry& get_scope_entry() { return scope_entry_; }
   WriteQueue& get_write_queue() { return write_queue_; }
   Task<bool> wait_until_trimmed(TimePoint deadline) { return destager_.wait_until_trimmed(deadline); }
 
@@ -50,6 +52,7 @@ class Lane {
   WriteQueue write_queue_;
   Destager destager_;
   const uint64_t recovered_intent_end_;
+  SharedEntry scope_entry_{context_.scope.get_tasks()};
   LaneReplay replay_;
   DirtyAccount recovered_account_;
 };

@@ -175,6 +175,7 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
                                uint64_t reserved_count) {
   const bool is_part = record.kind != RecordKind::kWhole;
   ++(is_part ? part_count_ : whole_record_count_);
+  cache_.update_budget();
   RecordContent content = encode_data_record(record);
   journal_.append_record(std::move(content), {.segment_floor = floors_.data, .is_wide = is_part},
                          [this, record = std::move(record), accounts = std::move(accounts), request_count,

@@ -9,6 +9,7 @@ namespace {
 constexpr int kPenaltyFactor = 4;
 // A request may take this multiple of the absence timeout if other requests complete meanwhile.
 constexpr int kStarvationFactor = 4;
+constexpr uint64_t kMaxUnreportedBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -26,12 +27,21 @@ Task<> Channels::run() {
   while (true) {
     const uint64_t ticket = sessions_.changed.get_ticket();
     const bool is_stopped = context_.scope.is_stopped();
-    for (uint32_t slot = 0; slot < channels_.size(); ++slot) follow_session(slot);
+    for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
+      report_bytes(slot);
+      follow_session(slot);
+    }
     if (is_stopped) co_return;
     const TimePoint deadline = get_time() + period;
     co_await sessions_.changed.wait(ticket, deadline);
     end_silent_sessions(get_time(), get_time() > deadline + period);
   }
+}
+
+void Channels::report_bytes(uint32_t slot) {
+  SlotStatistics& statistics = sessions_.get_statistics(slot);
+  statistics.read_bytes += std::exchange(channels_[slot].read_bytes, 0);
+  statistics.written_bytes += std::exchange(channels_[slot].written_bytes, 0);
 }
 
 void Channels::follow_session(uint32_t slot) {
@@ -68,7 +78,7 @@ Task<> Channels::connect_channel(uint32_t slot, Session session) {
 void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion) {
   Channel& channel = channels_[slot];
   follow_session(slot);
-  if (request_count_++ == 0) scope_entry_.emplace(context_.scope.get_tasks().enter());
+  scope_entry_.add_user();
   if (spare_requests_.empty()) spare_requests_.emplace_back();
   Request& request = spare_requests_.front();
   request.position = spare_requests_.begin();
@@ -123,10 +133,9 @@ void Channels::finish_request(Request& request, const Status& status) {
       channel.penalty_end_time = now + std::min(kPenaltyFactor * latency, context_.options.absence_timeout);
     }
     mean_latency_ += (std::min(latency, hedge_delay) - mean_latency_) / 64;
-    if (operation == DiskOperation::kRead || operation == DiskOperation::kWrite) {
-      (operation == DiskOperation::kRead ? statistics.read_bytes : statistics.written_bytes)
-          .fetch_add(request.io.length, std::memory_order_relaxed);
-    }
+    if (operation == DiskOperation::kRead) channel.read_bytes += request.io.length;
+    if (operation == DiskOperation::kWrite) channel.written_bytes += request.io.length;
+    if (channel.read_bytes + channel.written_bytes >= kMaxUnreportedBytes) report_bytes(request.slot);
   } else if (operation == DiskOperation::kRead && absl::IsDataLoss(status)) {
     ++statistics.media_error_count;
     context_.counters.media_errors.add();
@@ -141,7 +150,7 @@ void Channels::finish_request(Request& request, const Status& status) {
   Completion completion = std::move(request.completion);
   spare_requests_.splice(spare_requests_.begin(), channel.requests, request.position);
   completion(status, io);
-  if (--request_count_ == 0) scope_entry_.reset();
+  scope_entry_.remove_user();
 }
 
 Task<Status> Channels::execute(uint32_t slot, SessionId session_id, MemberIo io) {

@@ -72,10 +72,13 @@ class Channels {
     std::unique_ptr<DiskConnection> connection;
     std::list<Request> requests;  // In submission order.
     TimePoint progress_time;
+    uint64_t read_bytes = 0;  // Both are not yet in the shared statistics.
+    uint64_t written_bytes = 0;
     TimePoint penalty_end_time;
     Duration penalty_latency{};
   };
 
+  void report_bytes(uint32_t slot);
   void follow_session(uint32_t slot);
   Task<> connect_channel(uint32_t slot, Session session);
   void send_request(Request& request);
@@ -92,9 +95,8 @@ class Channels {
   std::list<Request> spare_requests_;
   SpareBuffers spare_buffers_;
   Duration mean_latency_{};
-  size_t request_count_ = 0;
   // Keeps the scope from ending while a request is outstanding.
-  std::optional<decltype(std::declval<TaskGroup>().enter())> scope_entry_;
+  SharedEntry scope_entry_{context_.scope.get_tasks()};
 };
 
 }  // namespace ecvol

@@ -56,8 +56,9 @@ void Validity::clear_damage(uint32_t slot, RowRange range) {
 
 bool Validity::try_omit(uint32_t slot, RowRange range) {
   Slot& state = slots_[slot];
-  const std::lock_guard lock(state.mutex);
-  if (!state.is_omittable) return false;
+  std::unique_lock lock(state.mutex, std::defer_lock);
+  if (state.is_omittable) lock.lock();
+  if (!lock.owns_lock() || !state.is_omittable) return false;
   if ((state.is_connected || !state.is_expendable) && range.end <= state.cursor &&
       state.marks[to_index(RowMark::kDirty)].count_range(range) == 0) {
     return false;

@@ -83,7 +83,7 @@ class Validity {
     std::array<RowSet, kRowMarks.size()> marks;
     std::vector<Change> changes;
     bool is_connected = false;
-    bool is_omittable = false;
+    std::atomic<bool> is_omittable = false;  // Written under the mutex.
     bool is_expendable = false;
   };
 

@@ -40,9 +40,15 @@ class VolumeHandle final : public Volume {
  private:
   template <typename T>
   Task<T> run_request(Task<T> request) {
+    if (&Executor::get_current() == &get_executor()) {
+      // The request itself fails if the scope is stopped.
+      SharedEntry& scope_entry = state_->get_scope_entry();
+      scope_entry.add_user();
+      const absl::Cleanup leave = [&] { scope_entry.remove_user(); };
+      co_return co_await request;
+    }
     const auto scope_entry = scope_.get_tasks().enter();
     if (scope_.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
-    if (&Executor::get_current() == &get_executor()) co_return co_await request;
     co_return co_await run_on(get_executor(), std::move(request));
   }
 

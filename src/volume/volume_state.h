@@ -39,6 +39,7 @@ class VolumeState {
   Executor& get_executor() const { return lane_.get_executor(); }
   uint64_t get_size() const { return size_.load(); }
 
+  SharedEntry& get_scope_entry() const { return lane_.get_scope_entry(); }
   void set_size(uint64_t size);
   // Before the first request.
   void load_mapping(uint32_t volume_extent, uint32_t extent) { extents_[volume_extent] = extent; }
