@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/portable_bitmap.h"
+
 namespace ecvol {
 namespace {
 
@@ -82,12 +84,7 @@ std::vector<uint64_t> RowSet::list_rows(RowRange range, size_t max_count) const 
 
 void RowSet::encode(Encoder& encoder) {
   encoder(bitmaps_.size());
-  for (auto& [key, bitmap] : bitmaps_) {
-    bitmap.runOptimize();
-    std::string bytes(bitmap.getSizeInBytes(), '\0');
-    bitmap.write(bytes.data());
-    encoder(key, bytes);
-  }
+  for (auto& [key, bitmap] : bitmaps_) encoder(key, encode_bitmap(bitmap));
 }
 
 bool RowSet::decode(Decoder& decoder) {
@@ -95,12 +92,12 @@ bool RowSet::decode(Decoder& decoder) {
   decoder(bitmap_count);
   for (; bitmap_count > 0 && decoder.is_ok(); --bitmap_count) {
     uint32_t key = 0;
-    std::string bytes;
+    std::vector<uint8_t> bytes;
     decoder(key, bytes);
-    roaring_bitmap_t* const bitmap = roaring_bitmap_portable_deserialize_safe(bytes.data(), bytes.size());
-    if (bitmap == nullptr) return false;
-    count_ += roaring_bitmap_get_cardinality(bitmap);
-    if (!bitmaps_.emplace(key, Roaring(bitmap)).second) return false;
+    std::optional<Roaring> bitmap = decode_bitmap(bytes);
+    if (!bitmap || bitmap->maximum() >= kBitmapSize) return false;
+    count_ += bitmap->cardinality();
+    if (!bitmaps_.emplace(key, *std::move(bitmap)).second) return false;
   }
   return decoder.is_ok();
 }

@@ -173,8 +173,9 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     Slot& state = slots_[slot];
     state.cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
     for (size_t index = 0; index < state.marks.size() && !log.empty(); ++index) {
-      if (!state.marks[index].decode(decoder)) return false;
-      state.mark_counts[index] = state.marks[index].get_count();
+      RowSet& rows = state.marks[index];
+      if (!rows.decode(decoder) || rows.count_range({0, layout_.get_row_count()}) != rows.get_count()) return false;
+      state.mark_counts[index] = rows.get_count();
     }
     update_summary(slot);
   }
