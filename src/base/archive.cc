@@ -20,7 +20,7 @@ uint64_t Decoder::decode_integer(uint64_t max_value) {
     bytes_ = bytes_.subspan(1);
     value |= static_cast<uint64_t>(byte & 0x7f) << shift;
     if (byte < 0x80) {
-      if (value > max_value) break;
+      if (value > max_value || (shift == 63 && byte > 1)) break;
       return value;
     }
   }

@@ -9,6 +9,8 @@ namespace ecvol {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'E', 'C', 'V', 'O', 'L', 'S', 'E', 'T'};
+// Adding it to a time cannot overflow.
+constexpr uint64_t kMaxLeaseNanoseconds = uint64_t{1} << 60;
 
 // Every format version starts with these fields.
 struct SlotHeader {
@@ -24,13 +26,23 @@ uint32_t compute_slot_crc(Bytes slot, uint32_t body_length) {
   return compute_crc32c(slot.first(sizeof(SlotHeader) + body_length).subspan(offsetof(SlotHeader, body_length)));
 }
 
+// These limits keep a superblock within its slot.
+bool are_addresses_valid(const Checkpoint& checkpoint) {
+  const auto is_valid = [](const std::string& address) { return address.size() <= kMaxAddressLength; };
+  return std::ranges::all_of(checkpoint.slots, is_valid, &MemberRecord::address) &&
+         checkpoint.spare_addresses.size() <= kMaxSpareCount &&
+         std::ranges::all_of(checkpoint.spare_addresses, is_valid);
+}
+
 bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
+  if (checkpoint.id == CheckpointId{}) return encode_value(checkpoint) == encode_value(Checkpoint{});
   const size_t lane_count = checkpoint.journals.size() / 2;
   return (checkpoint.slots.size() == layout.get_member_count() || checkpoint.slots.size() == layout.get_slot_count()) &&
          checkpoint.copied_member < layout.get_member_count() && checkpoint.journals.size() % 2 == 0 &&
          lane_count >= 2 && lane_count <= layout.get_max_lane_count() &&
          checkpoint.state_log_length <= layout.get_state_log_size() &&
-         checkpoint.scrub.cursor <= layout.get_row_count() &&
+         checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
+         are_addresses_valid(checkpoint) &&
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
 
@@ -51,7 +63,7 @@ Result<Superblock> decode_slot(Bytes slot) {
   }
   Superblock superblock;
   if (!decode_value(slot.subspan(sizeof(header), header.body_length), superblock) || !superblock.layout.is_valid() ||
-      (superblock.has_checkpoint() && !is_checkpoint_valid(superblock.checkpoint, superblock.layout))) {
+      !is_checkpoint_valid(superblock.checkpoint, superblock.layout)) {
     return make_error(ErrorCode::kNotFound, "the superblock is malformed");
   }
   return superblock;
