@@ -87,13 +87,26 @@ Status FaultInjector::run_episode() {
   may_exceed_parity_ = draw_chance(30);
   has_paused_controller_ = false;
   has_scrub_ = false;
+  has_media_errors_ = false;
   testbed_.log_message(may_exceed_parity_ ? "episode with any number of lost members" : "episode within p");
+  if (draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
   sleep_randomly(1s);
   for (uint64_t count = draw_integer(4, 16); count > 0; --count) {
     ECVOL_RETURN_IF_ERROR(run_step());
     sleep_randomly(2s);
   }
   return finish_episode();
+}
+
+// With slower disks, a crash interrupts more requests, destages and recoveries. No member counts as lost.
+Status FaultInjector::add_base_latency() {
+  const uint64_t max_microseconds = draw_integer(500, 10'000);
+  testbed_.log_message(fmt::format("every disk takes up to {} us", max_microseconds));
+  for (const ClusterNode& disk : testbed_.get_cluster().get_disks()) {
+    const std::string command = fmt::format("latency {}us", draw_integer(0, max_microseconds));
+    ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, command).status());
+  }
+  return Status{};
 }
 
 Status FaultInjector::run_step() {
@@ -118,6 +131,7 @@ Status FaultInjector::run_step() {
       {2, 2, &FaultInjector::start_scrub},
       {20, 14, &FaultInjector::kill_controller},
       {5, 4, &FaultInjector::pause_controller},
+      {5, 5, &FaultInjector::crash_during_recovery},
       {0, 10, &FaultInjector::cut_power},
   });
   std::vector<uint32_t> weights;
@@ -146,10 +160,10 @@ Status FaultInjector::finish_episode() {
   const Result<SetStatus> status = wait_for_healthy_set(testbed_);
   if (!status.ok()) return status.status();
   if (has_scrub_ &&
-      (status->scrub.corrupt_row_count > 0 || (status->scrub.repaired_block_count > 0 && damaged_disks_.empty()))) {
+      (status->scrub.corrupt_row_count > 0 || (status->scrub.repaired_block_count > 0 && !has_media_errors_))) {
     return make_error(ErrorCode::kDataLoss, "the scrub found inconsistent parity: {}", format_json(status->scrub));
   }
-  for (const ClusterNode& disk : std::exchange(damaged_disks_, {})) {
+  for (const ClusterNode& disk : testbed_.get_cluster().get_disks()) {
     ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, "clear").status());
   }
   // A later rebuild or scrub would overwrite the evidence of wrong parity.
@@ -231,7 +245,7 @@ Status FaultInjector::add_media_errors() {
   const ClusterNode& disk = get_newest_disk(member_index);
   if (testbed_.get_node_fault(disk) != NodeFault::kNone || !can_destroy_member(member_index)) return Status{};
   testbed_.get_members()[member_index].is_suspect = true;
-  damaged_disks_.push_back(disk);
+  has_media_errors_ = true;
   std::string ranges;
   const uint64_t disk_block_count = testbed_.get_cluster().get_options().disk_size / kBlockSize;
   for (uint64_t count = draw_integer(1, 40); count > 0; --count) {
@@ -355,6 +369,34 @@ Status FaultInjector::disturb_controller(NodeFault fault) {
       testbed_.has_working_controller() && testbed_.count_suspects() <= testbed_.get_parity_count();
   if (!can_take_over || !draw_chance(65)) return Status{};
   return testbed_.wait_for_active_controller(kTakeoverTimeout).status();
+}
+
+// Kills the controllers, and then kills a new one several times while it recovers, each time with other disks present.
+Status FaultInjector::crash_during_recovery() {
+  const std::vector<ClusterNode>& nodes = testbed_.get_cluster().get_controllers();
+  const Result<ActiveController> controller = testbed_.find_active_controller();
+  if (!controller.ok()) return Status{};
+  testbed_.add_suspects(controller->status);
+  recorder_.request_large_write(random_());
+  sleep_randomly(200ms);
+  testbed_.log_fault("active_controller_kill", controller->node.name + " and the standby");
+  for (const ClusterNode& node : nodes) ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, NodeFault::kKilled));
+  const ClusterNode& node = nodes[draw_integer(0, 1)];
+  const AdminClient client(node.socket_path, 1s);
+  for (uint64_t count = draw_integer(1, 3); count > 0; --count) {
+    if (draw_chance(50)) ECVOL_RETURN_IF_ERROR(disconnect_random_disk());
+    ECVOL_RETURN_IF_ERROR(restore_node(node));
+    const history::Timestamp deadline = testbed_.get_writer().get_time() + 3s;
+    while (!client.get_status().value_or(SetStatus{}).is_active && testbed_.get_writer().get_time() < deadline) {
+      std::this_thread::sleep_for(2ms);
+    }
+    sleep_randomly(200ms);
+    const bool is_recovering = client.get_status().value_or(SetStatus{}).state == SetState::kRecovering;
+    testbed_.log_fault(is_recovering ? "recovering_controller_kill" : "restarted_controller_kill", node.name);
+    ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, NodeFault::kKilled));
+    if (draw_chance(50)) ECVOL_RETURN_IF_ERROR(restore_random_node());
+  }
+  return restore_node(node);
 }
 
 // Kills every process at once, and may lose as many disks as P1 allows.

@@ -29,6 +29,7 @@ class FaultInjector {
   bool can_destroy_member(size_t member_index);
   std::filesystem::path get_copy_path(size_t member_index) const;
 
+  Status add_base_latency();
   Status run_step();
   Status restore_node(const ClusterNode& node);
   Status restore_random_node();
@@ -53,6 +54,7 @@ class FaultInjector {
   Status disturb_controller(NodeFault fault);
   Status kill_controller() { return disturb_controller(NodeFault::kKilled); }
   Status pause_controller() { return disturb_controller(NodeFault::kPaused); }
+  Status crash_during_recovery();
   Status cut_power();
 
   Testbed& testbed_;
@@ -63,7 +65,7 @@ class FaultInjector {
   bool may_exceed_parity_ = false;
   bool has_paused_controller_ = false;
   bool has_scrub_ = false;
-  std::vector<ClusterNode> damaged_disks_;
+  bool has_media_errors_ = false;
 };
 
 }  // namespace ecvol::campaign
