@@ -8,8 +8,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRateInterval = 200ms;
-// A device may write zeros instantly or at the speed of data, so zeroed ranges grow only while they are this fast.
-constexpr Duration kFastZeroDuration = 2ms;
+constexpr Duration kMaxZeroTransferDuration = 2ms;
 // Bounds how much one catch-up window fences when the marked rows are sparse.
 constexpr uint64_t kMaxMarkedWindowSpan = 65536;
 
@@ -18,6 +17,28 @@ std::vector<uint64_t> list_rows(RowRange range) {
   std::iota(rows.begin(), rows.end(), range.begin);
   return rows;
 }
+
+// Chooses the length of write-zeroes requests. A device may write zeros instantly or at the speed of data, so the
+// length grows only while a request takes little more than the round trip, which the fastest request measures.
+class ZeroRangeSizer {
+ public:
+  ZeroRangeSizer(uint64_t min_row_count, Duration max_duration)
+      : min_row_count_(min_row_count), max_duration_(max_duration), row_count_(min_row_count) {}
+
+  uint64_t get_row_count() const { return row_count_; }
+  void add_sample(uint64_t row_count, Duration duration) {
+    round_trip_ = std::min(round_trip_.value_or(duration), duration);
+    const bool is_fast = duration < std::min(2 * *round_trip_ + kMaxZeroTransferDuration, max_duration_);
+    row_count_ = std::clamp(is_fast ? std::max(row_count_, 4 * row_count) : row_count / 2, min_row_count_,
+                            kMaxDiskZeroSize / kBlockSize);
+  }
+
+ private:
+  const uint64_t min_row_count_;
+  const Duration max_duration_;
+  uint64_t row_count_;
+  std::optional<Duration> round_trip_;
+};
 
 }  // namespace
 
@@ -91,7 +112,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
   const uint64_t first_row = validity_.get_cursor(slot);
   RebuildProgress& progress = progress_[slot];
   if (std::exchange(progress_generations_[slot], generation) != generation) progress.decoded_bytes = 0;
-  uint64_t zero_row_count = window_row_count_;
+  ZeroRangeSizer zero_sizer(window_row_count_, context_.options.absence_timeout / 16);
   TimePoint rate_time = get_time();
   uint64_t rate_row = first_row;
   WindowPipeline pipeline(array_, pacer_, workers_, get_target(slot), [&](const WindowPipeline::Window& window) {
@@ -103,11 +124,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
     progress.decoded_bytes += result.decoded_row_count * kBlockSize;
     context_.counters.rebuilt_rows.add(result.decoded_row_count);
     context_.counters.zeroed_rows.add(range.get_count() - result.decoded_row_count - result.skipped_rows.size());
-    if (window.rows.empty()) {
-      const uint64_t next_count =
-          window.duration < kFastZeroDuration ? std::max(zero_row_count, 4 * range.get_count()) : range.get_count() / 2;
-      zero_row_count = std::clamp(next_count, window_row_count_, kMaxDiskZeroSize / kBlockSize);
-    }
+    if (window.rows.empty()) zero_sizer.add_sample(range.get_count(), window.duration);
     const Duration elapsed = get_time() - rate_time;
     if (elapsed > Duration{} && (elapsed >= kRateInterval || rate_row == first_row)) {
       progress.bytes_per_second =
@@ -118,7 +135,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
   });
 
   for (uint64_t row = first_row; row < row_count && !membership_.is_rebuild_paused();) {
-    const uint64_t free_end = find_allocated_row(row, zero_row_count);
+    const uint64_t free_end = find_allocated_row(row, zero_sizer.get_row_count());
     const RowRange range = free_end >= get_window_range(row).end ? RowRange{row, free_end} : get_window_range(row);
     if (!co_await pipeline.wait_for_turn(range.end == free_end ? 0 : range.get_count() * kBlockSize)) break;
     auto fence = std::make_unique<RowLocks::Fence>(array_.locks, range);
