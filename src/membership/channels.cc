@@ -39,9 +39,13 @@ Task<> Channels::run() {
 }
 
 void Channels::report_bytes(uint32_t slot) {
-  SlotStatistics& statistics = sessions_.get_statistics(slot);
-  statistics.read_bytes += std::exchange(channels_[slot].read_bytes, 0);
-  statistics.written_bytes += std::exchange(channels_[slot].written_bytes, 0);
+  Channel& channel = channels_[slot];
+  const uint64_t read_bytes = std::exchange(channel.read_bytes, 0);
+  const uint64_t written_bytes = std::exchange(channel.written_bytes, 0);
+  // After the end of the session, the statistics may describe another disk.
+  if (channel.session_id != sessions_.get_session_id(slot)) return;
+  sessions_.get_statistics(slot).read_bytes += read_bytes;
+  sessions_.get_statistics(slot).written_bytes += written_bytes;
 }
 
 void Channels::follow_session(uint32_t slot) {

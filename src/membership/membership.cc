@@ -195,6 +195,7 @@ void Membership::try_finish_copy() {
     return;
   }
   sessions_.end_session(member, sessions_.get_session_id(member), "switching to the copy");
+  sessions_.get_statistics(member).assign_counts(sessions_.get_statistics(incoming));
   const MemberRecord copy = state_.slots[incoming];
   record.disk_uuid = copy.disk_uuid;
   record.address = copy.address;

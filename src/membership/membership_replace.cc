@@ -106,6 +106,7 @@ Task<Status> Membership::reclaim_disk(uint32_t slot, bool is_stale) {
 
 void Membership::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address) {
   sessions_.end_session(slot, sessions_.get_session_id(slot), "replaced");
+  sessions_.get_statistics(slot).assign_counts({});
   MemberRecord& record = state_.slots[slot];
   std::erase(state_.spare_addresses, address);
   record = {.disk_uuid = disk_uuid,

@@ -24,7 +24,15 @@ struct Session {
   Uuid disk_uuid;
 };
 
+// Describes the slot's current disk.
 struct SlotStatistics {
+  void assign_counts(const SlotStatistics& source) {
+    read_bytes = source.read_bytes.load();
+    written_bytes = source.written_bytes.load();
+    media_error_count = source.media_error_count.load();
+    disconnect_count = source.disconnect_count.load();
+  }
+
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> written_bytes = 0;
   std::atomic<uint64_t> media_error_count = 0;
