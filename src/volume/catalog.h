@@ -76,6 +76,8 @@ class Catalog {
   Task<> repair_bad_blocks();
   Task<bool> wait_until_trimmed(TimePoint deadline);
   Task<> free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume);
+  Task<> zero_extents();
+  Task<bool> commit_free_extents(std::span<const uint32_t> extents);
 
   Array& array_;
   Context& context_;
@@ -88,6 +90,7 @@ class Catalog {
   std::map<std::string, uint32_t> volume_ids_;
   std::map<uint32_t, Entry> entries_;
   absl::btree_set<uint32_t> free_extents_;
+  absl::btree_set<uint32_t> unzeroed_extents_;  // No record names them. zero_extents() runs while there are any.
   uint64_t reserved_extent_count_ = 0;
   uint64_t freeing_extent_count_ = 0;
   std::vector<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.

@@ -5,9 +5,20 @@
 
 namespace ecvol {
 namespace {
-// Bytes per member that one request zeroes, and requests per step. A device may need as long as for data.
+
+// Bytes per member that one request zeroes, and requests per step.
 constexpr uint64_t kMaxZeroSize = 32 * kMiB;
 constexpr size_t kMaxZeroRangeCount = 64;
+
+// Extends the last of `ranges` where possible, and makes none longer than kMaxZeroSize.
+void append_zero_ranges(std::vector<RowRange>& ranges, RowRange rows) {
+  for (uint64_t row = rows.begin; row < rows.end; row = ranges.back().end) {
+    if (ranges.empty() || ranges.back().end != row || ranges.back().get_count() * kBlockSize == kMaxZeroSize)
+      ranges.push_back({row, row});
+    ranges.back().end = std::min(rows.end, ranges.back().begin + kMaxZeroSize / kBlockSize);
+  }
+}
+
 }  // namespace
 
 Task<Status> Catalog::load(TimePoint deadline) {
@@ -91,42 +102,55 @@ Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<Volu
     co_return;
   std::erase(retired_volumes_, volume);
   for (const uint32_t extent : extents) array_.set_extent_state(extent, ExtentState::kFreeing);
+  const bool is_zeroing = !unzeroed_extents_.empty();
+  unzeroed_extents_.insert(extents.begin(), extents.end());
+  if (!is_zeroing) co_await zero_extents();
+}
 
-  const uint64_t extent_row_count = layout_.get_extent_row_count();
-  for (std::span<const uint32_t> remaining = extents; !remaining.empty();) {
+// Zeroing shares each member's queue with the destage, and a device may need as long as for data. So one step is in
+// flight for all deleted volumes, and steps grow only while they take a fraction of the lag that evicts a member.
+Task<> Catalog::zero_extents() {
+  const uint64_t extent_size = layout_.get_extent_row_count() * kBlockSize;
+  uint64_t step_size = kMaxZeroSize;
+  while (!unzeroed_extents_.empty()) {
+    std::vector<uint32_t> extents;
     std::vector<RowRange> ranges;
-    size_t count = 0;
-    for (; count < remaining.size() && ranges.size() < kMaxZeroRangeCount; ++count) {
-      for (uint64_t row = remaining[count] * extent_row_count, end = row + extent_row_count; row < end;
-           row = ranges.back().end) {
-        if (ranges.empty() || ranges.back().end != row || ranges.back().get_count() * kBlockSize == kMaxZeroSize)
-          ranges.push_back({row, row});
-        ranges.back().end = std::min(end, ranges.back().begin + kMaxZeroSize / kBlockSize);
-      }
+    for (const uint32_t extent : unzeroed_extents_) {
+      if (extents.size() * extent_size >= step_size || ranges.size() >= kMaxZeroRangeCount) break;
+      extents.push_back(extent);
+      append_zero_ranges(ranges,
+                         {extent * layout_.get_extent_row_count(), (extent + 1) * layout_.get_extent_row_count()});
     }
+    const TimePoint start_time = get_time();
     co_await array_.zero_rows(std::move(ranges));
+    const uint64_t zeroed_size = extents.size() * extent_size;
+    const bool is_fast = get_time() - start_time < context_.options.absence_timeout / 8;
+    step_size = std::max(is_fast ? std::max(step_size, 2 * zeroed_size) : zeroed_size / 2, kMaxZeroSize);
     array_.sessions.changed.notify_all();
     // This makes the dirty rows of absent members durable (J3).
-    if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
-
-    const std::span<const uint32_t> zeroed = remaining.first(count);
-    remaining = remaining.subspan(count);
-    std::vector<Task<bool>> stores;
-    for (size_t index = 0; index < count; ++index) {
-      store_.extent_owners[zeroed[index]] = {};
-      if (index == 0 || zeroed[index] / kExtentEntriesPerBlock != zeroed[index - 1] / kExtentEntriesPerBlock) {
-        stores.push_back(store_.store_extent_owner(zeroed[index]));
-      }
-    }
-    if (std::ranges::count(co_await run_all(std::move(stores)), false) != 0) co_return;
-    for (const uint32_t extent : zeroed) {
-      array_.set_extent_state(extent, ExtentState::kFree);
-      free_extents_.insert(extent);
-    }
-    freeing_extent_count_ -= count;
-    context_.counters.freed_extents.add(count);
-    update_totals();
+    if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok() || !co_await commit_free_extents(extents))
+      co_return;
+    for (const uint32_t extent : extents) unzeroed_extents_.erase(extent);
   }
+}
+
+// `extents` are sorted and zeroed.
+Task<bool> Catalog::commit_free_extents(std::span<const uint32_t> extents) {
+  std::vector<Task<bool>> stores;
+  for (const uint32_t extent : extents) store_.extent_owners[extent] = {};
+  for (size_t index = 0; index < extents.size(); ++index) {
+    if (index == 0 || extents[index] / kExtentEntriesPerBlock != extents[index - 1] / kExtentEntriesPerBlock)
+      stores.push_back(store_.store_extent_owner(extents[index]));
+  }
+  if (std::ranges::count(co_await run_all(std::move(stores)), false) != 0) co_return false;
+  for (const uint32_t extent : extents) {
+    array_.set_extent_state(extent, ExtentState::kFree);
+    free_extents_.insert(extent);
+  }
+  freeing_extent_count_ -= extents.size();
+  context_.counters.freed_extents.add(extents.size());
+  update_totals();
+  co_return true;
 }
 
 }  // namespace ecvol

@@ -313,5 +313,24 @@ TEST(JournalTest, ExtentsOfADeletedVolumeReadAsZeros) {
   }
 }
 
+TEST(JournalTest, DeletingManyVolumesEvictsNoDiskThatZeroesSlowly) {
+  constexpr uint64_t kVolumeCount = 12;
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.stripe_area_size = (kVolumeCount + 2) * 32 * kMiB;
+  options.format.extent_stripe_count = 32 * kMiB / options.format.strip_size;
+  TestSet set(options);
+  const uint64_t free_bytes = set.get_status().free_bytes;
+  for (uint64_t index = 0; index < kVolumeCount; ++index)
+    ASSERT_TRUE(set.write_blocks(set.create_volume(std::to_string(index), kBlockSize), 0).ok());
+  set.get_node().open_volumes.clear();
+  set.get_disk(0).set_delay_function([](const OperationInfo& operation) {
+    return operation.operation == DiskOperation::kWriteZeroes ? Duration(40ms) : Duration();
+  });
+  for (uint64_t index = 0; index < kVolumeCount; ++index)
+    ASSERT_TRUE(set.call(set.get_controller().delete_volume(std::to_string(index))).ok());
+  set.wait_until([&](const SetStatus& status) { return status.free_bytes == free_bytes; });
+  EXPECT_EQ(set.get_status().counters.at("evictions"), 0);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
