@@ -5,6 +5,21 @@
 #include "base/archive.h"
 
 namespace ecvol {
+namespace {
+
+// A controller that has `dropped` some members may still commit checkpoints, on members that are out of sync, while it
+// has lost more than p in all. Returns whether that is so, and a controller that sees `reachable` would have lost
+// fewer.
+bool can_end_outage(const Superblock& newest, BitMask reachable, BitMask dropped) {
+  const Layout& layout = newest.layout;
+  BitMask lost = layout.get_all_members() - reachable;
+  for (const uint32_t member : layout.get_all_members()) {
+    if (newest.checkpoint.slots[member].is_out_of_sync) lost.insert(member);
+  }
+  return lost.get_count() <= layout.parity_count && (lost | dropped).get_count() > layout.parity_count;
+}
+
+}  // namespace
 
 Assembly assemble_set(const std::vector<const Superblock*>& superblocks) {
   std::map<Uuid, size_t> disk_counts;
@@ -105,14 +120,19 @@ Task<> Standby::observe_disk(std::string address) {
   } while (co_await scope_.sleep_for(2 * period));
 }
 
+std::string Standby::describe_first_error(const std::vector<std::string>& addresses) const {
+  for (const std::string& address : addresses) {
+    if (const std::string& error = observations_.at(address).error; !error.empty()) return "; " + error;
+  }
+  return "";
+}
+
 std::vector<std::string> Standby::evaluate_observations() {
   std::vector<const Superblock*> superblocks;
   std::vector<std::string> addresses;
-  std::string first_error;
   for (const auto& [address, observation] : observations_) {
     superblocks.push_back(observation.superblock ? &*observation.superblock : nullptr);
     addresses.push_back(address);
-    if (first_error.empty() && !observation.error.empty()) first_error = "; " + observation.error;
   }
   const Assembly assembly = assemble_set(superblocks);
   if (assembly.newest != nullptr) {
@@ -120,7 +140,10 @@ std::vector<std::string> Standby::evaluate_observations() {
   }
   const bool is_probed = std::ranges::all_of(observations_, [](const auto& entry) { return entry.second.is_probed; });
   if (assembly.newest == nullptr) {
-    if (is_probed) status_handler_(nullptr, {}, Condition::kBlocked, "no disk has a readable superblock" + first_error);
+    if (is_probed) {
+      status_handler_(nullptr, {}, Condition::kBlocked,
+                      "no disk has a readable superblock" + describe_first_error(addresses));
+    }
     return {};
   }
 
@@ -131,6 +154,7 @@ std::vector<std::string> Standby::evaluate_observations() {
            observation.read_time - observation.change_time < options_.lease_duration / 3;
   };
   BitMask reachable;
+  BitMask dropped;  // The controller wrote them in its term, and no longer does.
   uint32_t silent_count = 0;
   uint32_t advancing_count = 0;
   for (const auto& [member, index] : assembly.disk_by_member) {
@@ -143,29 +167,39 @@ std::vector<std::string> Standby::evaluate_observations() {
     const bool is_given_up =
         observation.superblock->promised_term == own.id.term && own.id.term == checkpoint.id.term &&
         (own.is_stopped || (!own.can_serve && get_time() - observation.first_read_time >= options_.lease_duration));
-    if (is_given_up || silence >= std::max(options_.lease_duration, Duration(checkpoint.lease_nanoseconds)))
-      ++silent_count;
+    const bool is_silent = silence >= std::max(options_.lease_duration, Duration(checkpoint.lease_nanoseconds));
+    if (is_given_up || is_silent) ++silent_count;
+    if (is_silent && own.id.term == checkpoint.id.term) dropped.insert(member);
   }
   // The disks are read at different times, so under frequent checkpoints a current one can look like an older copy.
   // That delays no takeover, and the status counts such a disk while it is being written.
   BitMask live = reachable;
+  bool is_settled = is_probed;
   for (const auto& [address, observation] : observations_) {
     const auto slot = observation.superblock ? checkpoint.find_slot(observation.superblock->disk_uuid) : std::nullopt;
-    if (slot && *slot < layout.get_member_count() && is_advancing(observation)) live.insert(*slot);
+    if (!slot || *slot >= layout.get_member_count()) continue;
+    if (is_advancing(observation)) live.insert(*slot);
+    // One read does not show whether the disk is being written.
+    if (!live.contains(*slot) && observation.read_time - observation.first_read_time < options_.lease_duration / 3)
+      is_settled = false;
   }
   const std::string lease_reason = fmt::format("the controller of term {} holds the lease", checkpoint.id.term);
   if (reachable.get_count() < layout.data_count) {
     if (live.get_count() >= layout.data_count) {
       status_handler_(assembly.newest, live, Condition::kOtherControllerActive, lease_reason);
-    } else if (is_probed) {
-      status_handler_(assembly.newest, reachable, Condition::kBlocked,
-                      fmt::format("{} of {} members are reachable and current, and {} are needed{}",
-                                  reachable.get_count(), layout.get_member_count(), layout.data_count, first_error));
+    } else if (is_settled) {
+      std::vector<std::string> missing_addresses;
+      for (const uint32_t member : layout.get_all_members() - reachable)
+        missing_addresses.push_back(checkpoint.slots[member].address);
+      status_handler_(
+          assembly.newest, reachable, Condition::kBlocked,
+          fmt::format("{} of {} members are reachable and current, and {} are needed{}", reachable.get_count(),
+                      layout.get_member_count(), layout.data_count, describe_first_error(missing_addresses)));
     }
     return {};
   }
   // With more than p silent members, no checkpoint is reaching k.
-  if (silent_count <= layout.parity_count) {
+  if (silent_count <= layout.parity_count && !can_end_outage(*assembly.newest, reachable, dropped)) {
     status_handler_(assembly.newest, live,
                     advancing_count >= layout.data_count - layout.parity_count ? Condition::kOtherControllerActive
                                                                                : Condition::kWaitingForLease,

@@ -62,6 +62,8 @@ class Standby {
 
   void watch_address(const std::string& address);
   Task<> observe_disk(std::string address);
+  // Returns a suffix for a reason, which is empty if none of `addresses` has failed.
+  std::string describe_first_error(const std::vector<std::string>& addresses) const;
   // Returns the addresses to reserve, or none if it is not time to take over.
   std::vector<std::string> evaluate_observations();
   Task<Candidate> reserve_disk(std::string address);

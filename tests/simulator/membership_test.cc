@@ -285,5 +285,41 @@ TEST(MembershipTest, VolumeChangeWaitsForDisksThatReconnect) {
   EXPECT_EQ(set.call(set.get_controller().create_volume("volume", kBlockSize)), Status());
 }
 
+TEST(MembershipTest, ReplacementDoesNotInheritTheCountersOfTheOldDisk) {
+  for (const bool is_old_disk_working : {false, true}) {
+    TestSet set(3, 2);
+    set.create_full_volume();
+    set.verify_volumes();
+    set.get_disk(1).reset_connections();
+    set.run_for(100ms);
+    if (!is_old_disk_working) set.remove_member(1);
+    const MemberStatus old_member = set.get_status().members[1];
+    ASSERT_GT(old_member.disconnect_count, 0);
+    set.replace_member(1);
+    set.wait_for_state(SetState::kHealthy);
+    set.run_for(100ms);
+    const MemberStatus member = set.get_status().members[1];
+    EXPECT_EQ(member.disconnect_count, 0);
+    EXPECT_LT(member.read_bytes, old_member.read_bytes);
+    EXPECT_LT(member.written_bytes, old_member.written_bytes);
+  }
+}
+
+TEST(MembershipTest, StandbyNamesAMissingMemberAndNotAReplacedDisk) {
+  TestSet set(3, 2);
+  const std::string replaced_address = set.get_member_addresses()[0];
+  set.remove_member(0);
+  set.replace_member(0);
+  set.wait_for_state(SetState::kHealthy);
+  const std::string missing_address = set.get_member_addresses()[2];
+  set.crash_controller();
+  for (const uint32_t index : {2, 3, 4}) set.get_disk(index).power_off();
+  set.start_controller();
+  set.run_for(1s);
+  const std::string reason = set.get_status().reason;
+  EXPECT_EQ(reason.find(replaced_address), std::string::npos) << reason;
+  EXPECT_NE(reason.find(missing_address), std::string::npos) << reason;
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -1,0 +1,88 @@
+// Behavior that depends on a network's round trip, or on which machines reach each other.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+constexpr uint64_t kFreeAreaSize = 512 * kMiB;
+
+struct ZeroingReport {
+  uint64_t request_count = 0;
+  uint64_t disconnect_count = 0;
+};
+
+// Rebuilds a member of a set without volumes onto a disk that takes `round_trip`, plus `block_duration` for each block
+// that it zeroes.
+ZeroingReport rebuild_free_area(Duration round_trip, Duration block_duration) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.stripe_area_size = kFreeAreaSize;
+  options.format.extent_stripe_count = 128;
+  TestSet set(options);
+  set.remove_member(0);
+  ZeroingReport report;
+  set.replace_member(0).set_delay_function([&](const OperationInfo& operation) {
+    if (operation.operation != DiskOperation::kWriteZeroes) return round_trip;
+    ++report.request_count;
+    return round_trip + static_cast<int64_t>(operation.block_count) * block_duration;
+  });
+  set.wait_for_state(SetState::kHealthy);
+  report.disconnect_count = set.get_status().members[0].disconnect_count;
+  set.set_delay_function(nullptr);
+  return report;
+}
+
+TEST(NetworkTest, RebuildZeroesFreeExtentsInLongRangesDespiteTheRoundTrip) {
+  const uint64_t window_count = kFreeAreaSize / make_cluster_options(2, 1).engine.rebuild_window_size;
+  EXPECT_LT(rebuild_free_area(3ms, {}).request_count, window_count / 8);
+}
+
+TEST(NetworkTest, DiskThatZeroesAtTheSpeedOfDataKeepsItsSession) {
+  EXPECT_EQ(rebuild_free_area(1ms, 20us).disconnect_count, 0);
+}
+
+TEST(NetworkTest, StandbyTakesOverFromAControllerThatSeesTooFewMembersInSync) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 20s));
+  set.create_full_volume();
+  set.remove_member(0);
+  set.replace_member(0);
+  const HostId old_host = set.get_node().host;
+  set.start_controller();
+  set.run_for(300ms);
+  for (const uint32_t index : {1, 2}) set.get_disk(index).set_link_state(old_host, LinkState::kCutOff);
+  set.run_for(1s);
+  ASSERT_EQ(set.get_status().state, SetState::kRebuilding) << describe_status(set.get_status());
+  set.verify_volumes();
+}
+
+TEST(NetworkTest, StandbyLeavesTheSetToAControllerThatSeesEnoughMembers) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  Node& standby = set.get_cluster().start_controller();
+  for (const uint32_t index : {1, 2}) set.get_disk(index).set_link_state(set.get_node().host, LinkState::kCutOff);
+  set.run_for(2s);
+  EXPECT_EQ(standby.controller->get_status().counters.at("takeovers"), 0);
+  set.verify_volumes();
+}
+
+TEST(NetworkTest, NewStandbyOfAHealthySetUnderLoadReportsNoOutage) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  set.start_load();
+  Random& random = set.get_scheduler().get_random();
+  // Only a standby reads superblocks, so its reads of the disks end several checkpoints apart.
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return !operation.is_write() && operation.first_block == 0 ? random.draw_duration(0ms, 15ms) : Duration();
+  });
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    Node& standby = set.get_cluster().start_controller();
+    const auto is_unavailable = [&] { return standby.controller->get_status().state == SetState::kUnavailable; };
+    EXPECT_FALSE(set.get_scheduler().run_until(is_unavailable, 100ms)) << standby.controller->get_status().reason;
+    set.get_cluster().crash_controller(standby);
+  }
+  set.stop_load();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
