@@ -1,0 +1,116 @@
+"""Sets of the real size on sparse files, and several sets on one machine."""
+
+import json
+import resource
+import shutil
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness import MIB, Cluster, check_logs, run_ecvol, verify_pattern, wait_until, write_pattern
+
+BLOCK_SIZE = 4096
+
+
+@pytest.fixture
+def sparse_cluster() -> Iterator[Cluster]:
+    """A cluster that is not started yet. It is on tmpfs, because ext4 limits a file to 16 TiB."""
+    directory = Path(tempfile.mkdtemp(prefix="ecvol-test-", dir="/dev/shm"))
+    cluster = Cluster(directory / "cluster")
+    yield cluster
+    try:
+        check_logs(cluster.directory.glob("*.log"))
+    finally:
+        cluster.delete_nodes()
+        shutil.rmtree(directory)
+
+
+def connect_client(uri: str) -> nbd.NBD:
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    return client
+
+
+def make_block(volume_index: int, offset: int) -> bytes:
+    return f"{volume_index} {offset} ".encode().ljust(BLOCK_SIZE, b"x")
+
+
+@pytest.mark.parametrize(("data", "parity", "disk_size"), [(10, 2, 7_680 * 10**9), (20, 4, 30_720 * 10**9)])
+def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_cluster, data, parity, disk_size):
+    cluster = sparse_cluster
+    cluster.start_nodes("--extra-disks", 1, data=data, parity=parity, disk_size=disk_size)
+    status = cluster.get_status()
+    assert status["capacity_bytes"] > 0.999 * data * disk_size
+    extent_size = status["extent_bytes"]
+    volume_size = status["capacity_bytes"] // 2 // extent_size * extent_size
+    offsets = [0, volume_size // 2 // BLOCK_SIZE * BLOCK_SIZE, volume_size - BLOCK_SIZE]
+    uris = [cluster.create_volume(f"volume{index}", volume_size) for index in range(2)]
+    for index, uri in enumerate(uris):
+        client = connect_client(uri)
+        for offset in offsets:
+            client.pwrite(make_block(index, offset), offset)
+        client.shutdown()
+
+    cluster.empty_cache()
+    cluster.run_verb("kill", "disk0")
+    cluster.wait_for_state("degraded")
+    cluster.run_admin("disk", "replace", 0, cluster.disks[-1]["uri"])
+    cluster.finish_rebuild()
+    catalog_extent_count = 2
+    allocated_row_count = (len(uris) * len(offsets) + catalog_extent_count) * extent_size // data // BLOCK_SIZE
+    assert 0 < cluster.get_status()["counters"]["rebuilt_rows"] <= allocated_row_count
+
+    for index in range(1, parity + 1):
+        cluster.run_admin("disk", "offline", index)
+    for index, uri in enumerate(uris):
+        client = connect_client(uri)
+        for offset in offsets:
+            assert client.pread(BLOCK_SIZE, offset) == make_block(index, offset)
+        assert client.pread(BLOCK_SIZE, extent_size) == bytes(BLOCK_SIZE)
+        client.shutdown()
+    for index in range(1, parity + 1):
+        cluster.run_admin("disk", "online", index)
+    cluster.finish_rebuild()
+    cluster.run_admin("volume", "delete", "volume0")
+    wait_until(lambda: cluster.get_status()["free_bytes"] >= volume_size, "the space of the deleted volume")
+    cluster.run_admin("scrub", "start", "--wait")
+    assert cluster.get_status()["scrub"]["repaired_block_count"] == 0
+
+
+def test_two_thousand_connections_are_served_at_once(cluster):
+    connection_count = 2000
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    uris = [cluster.create_volume(f"volume{index}", 16 * MIB) for index in range(4)]
+    clients = [connect_client(uris[index % len(uris)]) for index in range(connection_count)]
+    for index, client in enumerate(clients):
+        client.pwrite(make_block(index % len(uris), index * BLOCK_SIZE), index * BLOCK_SIZE)
+    for index in range(connection_count):
+        other_client = clients[index - len(uris)]
+        assert other_client.pread(BLOCK_SIZE, index * BLOCK_SIZE) == make_block(index % len(uris), index * BLOCK_SIZE)
+    for client in clients:
+        client.shutdown()
+
+
+def test_fleet_status_follows_concurrent_rebuilds_of_independent_sets(start_cluster):
+    clusters = [start_cluster("--extra-disks", 1, data=2, parity=1) for _ in range(4)]
+    uris = [cluster.create_volume("db", 64 * MIB) for cluster in clusters]
+    for value, uri in enumerate(uris, start=1):
+        write_pattern(uri, value, 64 * MIB)
+    rebuilding_clusters = clusters[::2]
+    for cluster in rebuilding_clusters:
+        cluster.run_verb("kill", "disk1")
+        cluster.wait_for_state("degraded")
+        cluster.start_slow_rebuild(1, cluster.disks[-1]["uri"])
+
+    arguments = ["fleet", "status", "--json", *(cluster.controllers[0]["http_url"] for cluster in clusters)]
+    entries = json.loads(run_ecvol(*arguments, expected_status=1).stdout)
+    assert [entry["state"] for entry in entries] == ["rebuilding", "healthy", "rebuilding", "healthy"]
+    for cluster in rebuilding_clusters:
+        cluster.finish_rebuild()
+    run_ecvol(*arguments)
+    for value, uri in enumerate(uris, start=1):
+        verify_pattern(uri, value, 64 * MIB)
