@@ -10,10 +10,14 @@
 #include <array>
 #include <cstring>
 
+#include "nbd/export.h"
+
 namespace ecvol::nbd {
 namespace {
 
 constexpr size_t kMaxReceiveBufferCount = 256;
+// GnuTLS holds at most one decrypted and one incomplete record, of 16 KiB each.
+constexpr size_t kMaxTlsBufferedLength = 32 * kKiB;
 
 }  // namespace
 
@@ -144,16 +148,21 @@ size_t Channel::decrypt_input(const iovec& buffer) {
   return 0;
 }
 
-bool Channel::peek_input_end(MutableBytes buffer) const {
+Bytes Channel::buffer_remaining_input() {
   int queued_length = 0;
-  if (tls_ != nullptr || ioctl(socket_.get(), FIONREAD, &queued_length) != 0) return false;
-  const size_t total_length = read_ahead_.size() + queued_length;
-  if (total_length < buffer.size() || total_length > kMiB) return false;
-  const PayloadBuffer input(total_length);
-  uint8_t* const queued_start = std::ranges::copy(read_ahead_, input.get_bytes().data()).out;
-  if (queued_length > 0 && recv(socket_.get(), queued_start, queued_length, MSG_PEEK) != queued_length) return false;
-  std::ranges::copy(input.get_bytes().last(buffer.size()), buffer.begin());
-  return true;
+  if (ioctl(socket_.get(), FIONREAD, &queued_length) != 0) return {};
+  const size_t capacity = read_ahead_.size() + queued_length + (tls_ != nullptr ? kMaxTlsBufferedLength : 0);
+  if (capacity == 0 || capacity > kNbdMaxPayloadSize) return {};
+  PayloadBuffer input(capacity);
+  size_t length = std::ranges::copy(read_ahead_, input.get_bytes().begin()).out - input.get_bytes().begin();
+  while (is_readable_ && length < capacity) {
+    iovec target = make_iovec(input.get_bytes().subspan(length));
+    length += tls_ != nullptr ? decrypt_input(target) : receive_from_socket({&target, 1}, target.iov_len);
+  }
+  if (length == 0) return {};
+  read_ahead_buffer_ = std::move(input);
+  read_ahead_ = read_ahead_buffer_.get_bytes().first(length);
+  return read_ahead_;
 }
 
 size_t Channel::send(std::span<const iovec> buffers, bool has_more) {

@@ -51,8 +51,9 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   // Receives into `buffers`, after their first `offset` bytes, and returns the number of bytes: at most `max_length`,
   // and zero if none are available. The same system call buffers up to `read_ahead_length` bytes that follow.
   size_t receive(std::span<const iovec> buffers, size_t offset, size_t max_length, size_t read_ahead_length);
-  // Copies the last bytes of the unread input to `buffer`. Fails under TLS, or if more than 1 MiB is unread.
-  bool peek_input_end(MutableBytes buffer) const;
+  // Requires has_peer_closed(). Returns all unread input, decrypted, which later calls of receive() still deliver. It
+  // is at most the socket's receive buffer; above kNbdMaxPayloadSize, the result is empty.
+  Bytes buffer_remaining_input();
   // Return the number of bytes accepted. `has_more` delays a partial packet.
   size_t send(std::span<const iovec> buffers, bool has_more);
   size_t send_file(int file, uint64_t offset, size_t length);

@@ -84,10 +84,22 @@ void Transmission::finish_turn() {
 // Only a client that ended its requests with NBD_CMD_DISC still expects them to run.
 void Transmission::check_peer_closed() {
   if (!channel_.has_peer_closed() || std::exchange(has_checked_peer_close_, true)) return;
-  RequestHeader last_header;
-  if (!channel_.peek_input_end(view_mutable_bytes(last_header)) || last_header.magic != kRequestMagic ||
-      last_header.get_command() != Command::kDisconnect) {
-    stop_receiving();
+  if (is_receiving_ && !has_disconnect_command(channel_.buffer_remaining_input())) stop_receiving();
+}
+
+// `input` continues the header or the payload that is being received.
+bool Transmission::has_disconnect_command(Bytes input) const {
+  RequestHeader header = header_;
+  size_t header_offset = incoming_request_ == nullptr ? received_length_ : 0;
+  size_t payload_length = incoming_request_ == nullptr ? 0 : incoming_request_->get_payload_length() - received_length_;
+  while (true) {
+    const MutableBytes missing_bytes = view_mutable_bytes(header).subspan(std::exchange(header_offset, 0));
+    if (payload_length + missing_bytes.size() > input.size()) return false;
+    std::ranges::copy(input.subspan(payload_length, missing_bytes.size()), missing_bytes.begin());
+    input = input.subspan(payload_length + missing_bytes.size());
+    if (header.magic != kRequestMagic) return false;
+    if (header.get_command() == Command::kDisconnect) return true;
+    payload_length = header.get_command() == Command::kWrite ? uint32_t{header.length} : 0;
   }
 }
 

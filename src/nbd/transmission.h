@@ -48,6 +48,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler {
   void process_batch() override;
   void finish_turn();
   void check_peer_closed();
+  bool has_disconnect_command(Bytes input) const;
 
   bool can_receive() const { return is_receiving_ && !is_blocked_ && !channel_.is_suspended(); }
   bool is_receiving_payload() const { return incoming_request_ != nullptr && incoming_request_->is_admitted; }

@@ -66,6 +66,21 @@ TEST_F(ServerConnectionTest, ServesTheRequestsBeforeADisconnectCommand) {
   EXPECT_EQ(open_export("volume").read_range(0, 1), "b");
 }
 
+TEST_F(ServerConnectionTest, DoesNotTakeAPayloadForADisconnectCommand) {
+  start_server({.max_requests_per_connection = 1});
+  MemoryExport& volume = add_export("volume");
+  volume.set_held(true);
+  const RawPeer client = open_export("volume");
+  client.send_bytes(encode_write(0, "a"));
+  ASSERT_TRUE(wait_for_started_count(volume, 1));
+  client.send_bytes(encode_write(0, encode_request(Command::kDisconnect, 0, 0)));
+  client.close_output();
+  std::this_thread::sleep_for(kSettleTime);
+  volume.set_held(false);
+  ASSERT_TRUE(wait_for_connection_count(0));
+  EXPECT_EQ(open_export("volume").read_range(0, 1), "a");
+}
+
 TEST_F(ServerConnectionTest, NewWriterClosesAndDrainsOlderConnections) {
   start_server();
   MemoryExport& volume = add_export("volume", kMiB, {.is_single_writer = true});
