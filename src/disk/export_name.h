@@ -11,6 +11,9 @@
 
 namespace ecvol {
 
+// The NBD_INFO_DESCRIPTION of a server that interprets these export names.
+inline constexpr std::string_view kDiskServerDescription = "ecvol-disk";
+
 std::string format_export_name(const DiskConnectOptions& options);
 // The result has the default timeout.
 Result<DiskConnectOptions> parse_export_name(const std::string& name);

@@ -59,8 +59,13 @@ class NbdDiskConnection final : public DiskConnection {
 }  // namespace
 
 Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options) {
-  Result<std::unique_ptr<NbdClient>> client = co_await NbdClient::connect(
-      std::move(address), {.export_name = format_export_name(options), .timeout = options.timeout});
+  Result<std::unique_ptr<NbdClient>> client =
+      co_await NbdClient::connect(address, {.export_name = format_export_name(options), .timeout = options.timeout});
+  // Other NBD servers may accept any export name, and would then not enforce the reservation.
+  if (client.ok() && (*client)->get_description() != kDiskServerDescription) {
+    client =
+        make_error(ErrorCode::kNotFound, "{}: the NBD server does not support reservations", format_host_port(address));
+  }
   if (client.ok()) co_return std::make_unique<NbdDiskConnection>(std::move(*client));
   if (client.status().code() != ErrorCode::kNotFound) co_return client.status();
   co_return make_error(ErrorCode::kUnavailable, "not a usable ecvol-disk process: {}", get_message(client.status()));

@@ -36,6 +36,15 @@ bool has_valid_buffers(const NbdRequest& request) {
   return length == request.length;
 }
 
+// The transmission flags that the server must have advertised before the client may send `request`.
+uint16_t get_required_flags(const NbdRequest& request) {
+  uint16_t flags = request.force_unit_access ? nbd::kFlagSendFua : 0;
+  if (request.command == NbdCommand::kFlush) flags |= nbd::kFlagSendFlush;
+  if (request.command == NbdCommand::kTrim) flags |= nbd::kFlagSendTrim;
+  if (request.command == NbdCommand::kWriteZeroes) flags |= nbd::kFlagSendWriteZeroes;
+  return flags;
+}
+
 }  // namespace
 
 // Shared with the callbacks that run after the NbdClient is destroyed.
@@ -47,22 +56,22 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
 
   Task<Status> negotiate(std::string export_name, TimePoint deadline) {
     ECVOL_CO_RETURN_IF_ERROR(channel_.attach());
-    const Result<nbd::ExportDescription> description =
+    const Result<nbd::NegotiatedExport> negotiated =
         co_await nbd::request_export(channel_, std::move(export_name), deadline);
-    if (!description.ok()) co_return description.status();
-    description_ = *description;
+    if (!negotiated.ok()) co_return negotiated.status();
+    export_ = *negotiated;
     channel_.set_watcher(*this);
     loop_.schedule_batch(*this);
     co_return Status();
   }
 
-  const nbd::ExportDescription& get_description() const { return description_; }
+  const nbd::NegotiatedExport& get_export() const { return export_; }
   bool is_connected() const { return failure_.ok(); }
 
   void submit(NbdRequest& request) {
     ECVOL_CHECK(has_valid_buffers(request));
-    if (!failure_.ok()) {
-      post_failure(request);
+    if (Status status = check_request(request); !status.ok()) {
+      post_failure(request, std::move(status));
       return;
     }
     Slot& slot = allocate_slot();
@@ -93,7 +102,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     loop_.cancel_batch(*this);
     output_.clear();
     for (Slot& slot : slots_) {
-      if (slot.request != nullptr) post_failure(*std::exchange(slot.request, nullptr));
+      if (slot.request != nullptr) post_failure(*std::exchange(slot.request, nullptr), failure_);
     }
   }
 
@@ -116,8 +125,16 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     return slots_[index];
   }
 
-  void post_failure(NbdRequest& request) {
-    loop_.post([&request, status = failure_] { request.complete(status); });
+  Status check_request(const NbdRequest& request) const {
+    const uint16_t missing_flags = get_required_flags(request) & ~export_.flags;
+    if (!failure_.ok() || missing_flags == 0) return failure_;
+    const bool is_read_only = (export_.flags & nbd::kFlagReadOnly) != 0;
+    return make_error(is_read_only ? ErrorCode::kPermissionDenied : ErrorCode::kInvalidArgument,
+                      "the NBD export lacks transmission flags {:#x}", missing_flags);
+  }
+
+  void post_failure(NbdRequest& request, Status error) {
+    loop_.post([&request, status = std::move(error)] { request.complete(status); });
   }
 
   void handle_events(uint32_t /*events*/) override {
@@ -165,6 +182,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     if (reply_.magic != nbd::kSimpleReplyMagic || slot == nullptr || slot->request == nullptr ||
         slot->header.cookie != reply_.cookie || slot->output_end_position > output_.get_sent_position()) {
       close("the NBD server sent a reply that matches no request");
+    } else if (reply_.error == nbd::kErrorShutdown) {
+      close("the NBD server is shutting down");
     } else if (reply_.error == 0 && slot->request->command == NbdCommand::kRead && slot->request->length > 0) {
       payload_slot_ = slot;
       read_ahead_length_ = nbd::choose_read_ahead_length(slot->request->length, sizeof(reply_));
@@ -213,7 +232,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
 
   EventLoop& loop_ = EventLoop::get_current();
   nbd::Channel channel_;
-  nbd::ExportDescription description_;
+  nbd::NegotiatedExport export_;
   Status failure_;
   nbd::OutputQueue output_;
   std::deque<Slot> slots_;  // Never moves its elements, whose headers are in output_.
@@ -251,11 +270,15 @@ Task<Result<std::unique_ptr<NbdClient>>> NbdClient::negotiate(FileDescriptor soc
 }
 
 uint64_t NbdClient::get_size() const {
-  return connection_->get_description().size;
+  return connection_->get_export().size;
+}
+
+const std::string& NbdClient::get_description() const {
+  return connection_->get_export().description;
 }
 
 bool NbdClient::is_read_only() const {
-  return (connection_->get_description().flags & nbd::kFlagReadOnly) != 0;
+  return (connection_->get_export().flags & nbd::kFlagReadOnly) != 0;
 }
 
 bool NbdClient::is_connected() const {

@@ -25,7 +25,7 @@ struct NbdRequest {
   //   kDataLoss           the server replied EIO
   //   kResourceExhausted  ENOSPC
   //   kPermissionDenied   EPERM
-  //   kInvalidArgument    any other error reply
+  //   kInvalidArgument    any other error reply, or a command or flag that the server did not advertise
   virtual void complete(Status status) = 0;
 
   NbdCommand command = NbdCommand::kRead;  // Not kDisconnect or kBlockStatus.
@@ -53,6 +53,8 @@ class NbdClient {
   ~NbdClient();
 
   uint64_t get_size() const;
+  // Empty if the server sent no NBD_INFO_DESCRIPTION.
+  const std::string& get_description() const;
   bool is_read_only() const;
   // False after close() and after the connection was lost.
   bool is_connected() const;

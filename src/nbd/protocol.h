@@ -133,6 +133,7 @@ inline constexpr uint32_t kRepErrUnknown = kRepErrorBit | 6;
 
 inline constexpr uint16_t kInfoExport = 0;
 inline constexpr uint16_t kInfoName = 1;
+inline constexpr uint16_t kInfoDescription = 2;
 inline constexpr uint16_t kInfoBlockSize = 3;
 
 inline constexpr uint16_t kFlagHasFlags = 1 << 0;
@@ -205,6 +206,7 @@ inline constexpr uint32_t kErrorPermission = 1;
 inline constexpr uint32_t kErrorIo = 5;
 inline constexpr uint32_t kErrorInvalid = 22;
 inline constexpr uint32_t kErrorNoSpace = 28;
+inline constexpr uint32_t kErrorShutdown = 108;
 
 struct RequestHeader {
   Command get_command() const { return Command{uint16_t{type}}; }

@@ -1,5 +1,7 @@
 #include "nbd/server_handshake.h"
 
+#include <absl/strings/ascii.h>
+
 #include "nbd/protocol.h"
 
 namespace ecvol::nbd {
@@ -14,6 +16,15 @@ Task<T> await_and_return(Task<T> task) {
   T result = co_await task;
   co_await switch_to(origin);
   co_return result;
+}
+
+// A protocol string is UTF-8 without NUL, but `text` may quote arbitrary bytes of an export name.
+std::string make_protocol_string(std::string_view text) {
+  std::string escaped;
+  for (const char byte : text) {
+    escaped += absl::ascii_isprint(byte) ? std::string(1, byte) : fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
+  }
+  return escaped.substr(0, kMaxStringLength);
 }
 
 // Option handlers append their replies to output_, and return an error to end the connection after those are sent.
@@ -39,8 +50,12 @@ class Handshake {
     output_ = encode_messages(Greeting{.flags = kSupportedFlags});
     ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
     ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
-    if ((client_flags_ & ~uint32_t{kSupportedFlags}) == 0) co_return Status();
-    co_return make_error(ErrorCode::kInvalidArgument, "unknown client flags {:#x}", uint32_t{client_flags_});
+    if ((client_flags_ & ~uint32_t{kSupportedFlags}) != 0) {
+      co_return make_error(ErrorCode::kInvalidArgument, "unknown client flags {:#x}", uint32_t{client_flags_});
+    }
+    if (!options_.is_tls_required || can_start_tls()) co_return Status();
+    co_return Status(ErrorCode::kPermissionDenied,
+                     "TLS is required, but the client lacks the fixed newstyle handshake");
   }
 
   Task<Status> receive_option() {
@@ -76,8 +91,16 @@ class Handshake {
 
   Status add_provider_error(const Status& error) {
     if (error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kAborted) return error;
-    return add_final_reply(error.code() == ErrorCode::kPermissionDenied ? kRepErrPolicy : kRepErrUnknown,
-                           get_message(error).substr(0, kMaxStringLength));
+    const std::string message = make_protocol_string(get_message(error));
+    if (error.code() != ErrorCode::kPermissionDenied) return add_final_reply(kRepErrUnknown, message);
+    // Only an identity can give this client access, so the export is TLS-only. NBD_OPT_LIST must not get that reply.
+    const bool needs_tls = can_start_tls() && !channel_.is_encrypted() && option_ != kOptList;
+    return add_final_reply(needs_tls ? kRepErrTlsReqd : kRepErrPolicy, message);
+  }
+
+  // The protocol allows TLS only with the fixed newstyle handshake.
+  bool can_start_tls() const {
+    return options_.tls_credentials != nullptr && (client_flags_ & kFlagFixedNewstyle) != 0;
   }
 
   Task<Status> handle_option() {
@@ -121,8 +144,7 @@ class Handshake {
   }
 
   Task<Status> handle_start_tls() {
-    if (options_.tls_credentials == nullptr)
-      co_return add_final_reply(kRepErrPolicy, "TLS is not configured on this server");
+    if (!can_start_tls()) co_return add_final_reply(kRepErrPolicy, "TLS is not available on this connection");
     if (channel_.is_encrypted()) co_return add_final_reply(kRepErrInvalid, "TLS is already active");
     add_reply(kRepAck);
     ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
@@ -173,8 +195,11 @@ class Handshake {
     FieldReader reader(data_);
     const std::string name = reader.read_string();
     bool is_name_requested = false;
+    bool is_description_requested = false;
     for (uint16_t count = reader.read_field<Uint16>(); count > 0 && reader.is_valid(); --count) {
-      if (reader.read_field<Uint16>() == kInfoName) is_name_requested = true;
+      const uint16_t type = reader.read_field<Uint16>();
+      if (type == kInfoName) is_name_requested = true;
+      if (type == kInfoDescription) is_description_requested = true;
     }
     if (!reader.is_complete())
       co_return add_final_reply(kRepErrInvalid, "malformed export name or information requests");
@@ -184,6 +209,9 @@ class Handshake {
     add_reply(kRepInfo,
               encode_messages(Uint16(kInfoBlockSize), Uint32(1), Uint32(kBlockSize), Uint32(kNbdMaxPayloadSize)));
     if (is_name_requested) add_reply(kRepInfo, encode_messages(Uint16(kInfoName)) + name);
+    if (is_description_requested && !options_.description.empty()) {
+      add_reply(kRepInfo, encode_messages(Uint16(kInfoDescription)) + options_.description);
+    }
     if (option_ == kOptGo) select_export(name, std::move(*handle));
     co_return add_final_reply(kRepAck);
   }

@@ -10,6 +10,7 @@
 #include "disk/system_connector.h"
 #include "disk_server/control_client.h"
 #include "io/test_support.h"
+#include "nbd/memory_export.h"
 
 namespace ecvol {
 namespace {
@@ -345,6 +346,28 @@ TEST_F(DiskServerTest, ConnectorRejectsMalformedAddresses) {
     EXPECT_EQ(loop.run_task(connector.connect_disk(address, {})).status().code(), ErrorCode::kInvalidArgument)
         << address;
   }
+}
+
+// Accepts every export name, as nbdkit does.
+struct PlainExportProvider final : NbdExportProvider {
+  Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest /*request*/) override {
+    co_return std::make_shared<MemoryExport>(Executor::get_current(), kMiB, NbdExportProperties{});
+  }
+  Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo /*client*/) override {
+    co_return std::vector<std::string>();
+  }
+};
+
+TEST_F(DiskServerTest, ConnectorRefusesAnNbdServerWithoutReservations) {
+  PlainExportProvider provider;
+  const std::unique_ptr<NbdServer> plain_server = NbdServer::create(loop.get_loop(), provider, {}).value();
+  Listener listener = listen_on("127.0.0.1:0", /*allow_remote=*/false).value();
+  const std::string address = "nbd://" + format_address(listener.address);
+  plain_server->add_listener(std::move(listener));
+  const auto connection =
+      loop.run_task(connector.connect_disk(address, {kReserve, 1, TrafficClass::kForeground, kTestTimeout}));
+  EXPECT_THAT(get_message(connection.status()), HasSubstr("does not support reservations"));
+  loop.run_task(plain_server->drain(0s));
 }
 
 }  // namespace

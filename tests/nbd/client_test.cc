@@ -47,12 +47,13 @@ class ClientTest : public ServerFixture {
   }
 
   // The test plays the server.
-  RawPeer connect_to_raw_server() {
+  RawPeer connect_to_raw_server(const std::string& handshake = encode_server_handshake(kGiB)) {
     int sockets[2];
     ECVOL_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0 && fcntl(sockets[1], F_SETFL, O_NONBLOCK) == 0);
     RawPeer peer{FileDescriptor(sockets[0])};
-    peer.send_bytes(encode_server_handshake(kGiB));
-    client = loop.run_task(NbdClient::negotiate(FileDescriptor(sockets[1]), {.timeout = kTestTimeout})).value();
+    peer.send_bytes(handshake);
+    auto result = loop.run_task(NbdClient::negotiate(FileDescriptor(sockets[1]), {.timeout = kTestTimeout}));
+    if (result.ok()) client = std::move(*result);
     peer.receive_message<Uint32>();
     peer.receive_bytes(peer.receive_message<OptionHeader>().length);
     return peer;
@@ -164,6 +165,35 @@ TEST_F(ClientTest, CloseCompletesOutstandingAndLaterRequestsAfterItReturns) {
   });
   EXPECT_EQ(outstanding.wait_for_result(), ErrorCode::kUnavailable);
   EXPECT_EQ(later.wait_for_result(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ClientTest, AbortsARefusedHandshake) {
+  const RawPeer peer = connect_to_raw_server(encode_messages(
+      Greeting{.flags = kFlagFixedNewstyle}, OptionReplyHeader{.option = kOptGo, .type = kRepErrUnknown}));
+  EXPECT_EQ(client, nullptr);
+  EXPECT_EQ(peer.receive_message<OptionHeader>().option, kOptAbort);
+}
+
+TEST_F(ClientTest, SendsOnlyAdvertisedCommandsAndFlags) {
+  const RawPeer peer = connect_to_raw_server(encode_server_handshake(kGiB, /*flags=*/0));
+  std::deque<TestRequest> requests;
+  for (const Command command : {Command::kFlush, Command::kTrim, Command::kWriteZeroes})
+    requests.emplace_back(command, 0, "");
+  requests.emplace_back(Command::kWrite, 0, "x").force_unit_access = true;
+  submit_requests(requests);
+  for (TestRequest& request : requests) EXPECT_EQ(request.wait_for_result(), ErrorCode::kInvalidArgument);
+  EXPECT_FALSE(peer.has_input());
+}
+
+TEST_F(ClientTest, DisconnectsFromAServerThatIsShuttingDown) {
+  const RawPeer peer = connect_to_raw_server();
+  std::deque<TestRequest> requests;
+  requests.emplace_back(Command::kRead, 0, "?");
+  submit_requests(requests);
+  peer.send_bytes(encode_messages(
+      SimpleReplyHeader{.error = kErrorShutdown, .cookie = peer.receive_message<RequestHeader>().cookie}));
+  EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(peer.wait_for_close());
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ class MemoryExportProvider final : public NbdExportProvider {
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override {
     const std::lock_guard lock(mutex_);
     const auto entry = entries_.find(request.name);
-    if (entry == entries_.end()) co_return Status(ErrorCode::kNotFound, "no such export");
+    if (entry == entries_.end()) co_return make_error(ErrorCode::kNotFound, "no export '{}'", request.name);
     if (!entry->second.is_visible_to(request.client)) co_return Status(ErrorCode::kPermissionDenied, "not the owner");
     co_return entry->second.handle;
   }

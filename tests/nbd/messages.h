@@ -23,10 +23,10 @@ inline std::string encode_write(uint64_t offset, const std::string& data, uint64
 }
 
 // All that a server sends to accept NBD_OPT_GO.
-inline std::string encode_server_handshake(uint64_t export_size) {
+inline std::string encode_server_handshake(uint64_t export_size, uint16_t flags = kFlagSendFlush | kFlagSendFua) {
   return encode_messages(Greeting{.flags = kFlagFixedNewstyle},
                          OptionReplyHeader{.option = kOptGo, .type = kRepInfo, .length = 12}, Uint16(kInfoExport),
-                         ExportDescription{.size = export_size, .flags = kFlagHasFlags},
+                         ExportDescription{.size = export_size, .flags = kFlagHasFlags | flags},
                          OptionReplyHeader{.option = kOptGo, .type = kRepAck});
 }
 

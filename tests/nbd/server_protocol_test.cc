@@ -178,5 +178,11 @@ TEST_F(ServerProtocolTest, ParsesRequestsThatArriveOneByteAtATime) {
   EXPECT_EQ(client.read_range(5, 4), "text");
 }
 
+TEST_F(ServerProtocolTest, EscapesBytesThatAProtocolStringMustNotContain) {
+  const RawPeer client = start_handshake();
+  client.send_bytes(encode_option(kOptGo, encode_string(std::string("a\0\xff", 3)) + encode_messages(Uint16(0))));
+  EXPECT_EQ(client.receive_bytes(client.receive_message<OptionReplyHeader>().length), R"(no export 'a\x00\xff')");
+}
+
 }  // namespace
 }  // namespace ecvol::nbd

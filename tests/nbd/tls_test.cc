@@ -151,5 +151,42 @@ TEST_F(TlsTest, NamesUnusableSettings) {
       testing::HasSubstr("key.pem"));
 }
 
+TEST_F(TlsTest, OptionalModeRequestsTlsForAnExportThatNeedsAnIdentity) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  const RawPeer client = start_handshake();
+  for (const uint32_t option : {kOptInfo, kOptGo}) {
+    EXPECT_EQ(client.exchange_option(option, encode_string("bob-volume") + encode_messages(Uint16(0))), kRepErrTlsReqd);
+  }
+}
+
+TEST_F(TlsTest, NeedsTheFixedNewstyleHandshake) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  const auto connect_without_flags = [this] {
+    RawPeer client = connect_socket();
+    client.receive_message<Greeting>();
+    client.send_bytes(encode_messages(Uint32(0)));
+    return client;
+  };
+  EXPECT_EQ(connect_without_flags().exchange_option(kOptStartTls), kRepErrPolicy);
+  ASSERT_TRUE(server->set_tls_options({.psk_file = write_server_keys(), .is_required = true}).ok());
+  handshake_loop.run_function([] { return 0; });  // Waits until the options apply.
+  EXPECT_TRUE(connect_without_flags().wait_for_close());
+}
+
+TEST_F(TlsTest, ServesTheRequestsBeforeADisconnectCommand) {
+  start_server({.tls = {.psk_file = write_server_keys()}, .max_requests_per_connection = 1});
+  MemoryExport& volume = add_export("volume");
+  const LibnbdHandle client = create_psk_client("volume", "alice", kAliceKey);
+  ASSERT_TRUE(connect_libnbd(client)) << nbd_get_error();
+  volume.set_held(true);
+  for (const char* data : {"a", "b", "c"}) ASSERT_GT(nbd_aio_pwrite(client.get(), data, 1, 0, {}, 0), 0);
+  ASSERT_EQ(nbd_aio_disconnect(client.get(), 0), 0) << nbd_get_error();
+  shutdown(nbd_aio_get_fd(client.get()), SHUT_WR);
+  std::this_thread::sleep_for(kSettleTime);
+  volume.set_held(false);
+  ASSERT_TRUE(wait_for_connection_count(0));
+  EXPECT_EQ(open_export("volume").read_range(0, 1), "c");
+}
+
 }  // namespace
 }  // namespace ecvol::nbd
