@@ -1,22 +1,12 @@
 #include "bench/command.h"
 
 #include "base/units.h"
+#include "command_line/parsed_option.h"
 
 namespace ecvol {
 namespace {
 
 constexpr int kErrorExitCode = 2;
-
-template <typename T>
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& value, const std::string& description,
-                               Result<T> (*parse_text)(std::string_view)) {
-  const auto assign_value = [name, &value, parse_text](const std::string& text) {
-    const Result<T> parsed = parse_text(text);
-    if (!parsed.ok()) throw CLI::ValidationError(name, get_message(parsed.status()));
-    value = *parsed;
-  };
-  return command.add_option_function<std::string>(name, assign_value, description);
-}
 
 }  // namespace
 
@@ -30,13 +20,13 @@ void set_command_handler(CLI::App& command, CommandHandler handler) {
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& value,
                              const std::string& description) {
-  CLI::Option* option = add_parsed_option(command, name, value, description, parse_size)->type_name("SIZE");
+  CLI::Option* option = bind_parsed_option(command, name, parse_size, value, description)->type_name("SIZE");
   return value == 0 ? option : option->default_str(format_size(value));
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
                                  const std::string& description) {
-  CLI::Option* option = add_parsed_option(command, name, value, description, parse_duration)->type_name("DURATION");
+  CLI::Option* option = bind_parsed_option(command, name, parse_duration, value, description)->type_name("DURATION");
   return value == Duration::zero() ? option : option->default_str(fmt::format("{}s", to_seconds(value)));
 }
 

@@ -1,22 +1,9 @@
 #include "cli/command.h"
 
 #include "base/units.h"
+#include "command_line/parsed_option.h"
 
 namespace ecvol {
-namespace {
-
-template <typename T>
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Result<T> (*parse_value)(std::string_view),
-                               std::function<void(T)> store_value, const std::string& description) {
-  const auto handle_text = [=](const std::string& text) {
-    const Result<T> value = parse_value(text);
-    if (!value.ok()) throw CLI::ValidationError(name, get_message(value.status()));
-    store_value(*value);
-  };
-  return command.add_option_function<std::string>(name, handle_text, description);
-}
-
-}  // namespace
 
 void CommandContext::print_result(const Json& document, const std::string& text) const {
   if (is_json || !text.empty()) fmt::print("{}\n", is_json ? format_json(document, 2) : text);

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/units.h"
+#include "command_line/parsed_option.h"
 #include "disk_server/control_client.h"
 #include "disk_server/disk_server.h"
 
@@ -23,18 +24,6 @@ int report_status(const Status& status) {
   return kExitFailure;
 }
 
-// Adds an option whose text `parse` converts to a Result.
-template <typename T, typename Parser>
-CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, T& target, Parser parse,
-                               const std::string& description) {
-  const auto store_value = [name, &target, parse](const std::string& text) {
-    const auto value = parse(text);
-    if (!value.ok()) throw CLI::ValidationError(name, get_message(value.status()));
-    target = *value;
-  };
-  return app.add_option_function<std::string>(name, store_value, description);
-}
-
 template <typename T>
 CLI::Option* add_choice_option(CLI::App& app, const std::string& name, T& target, std::map<std::string, T> choices,
                                const std::string& description) {
@@ -45,7 +34,8 @@ CLI::Option* add_choice_option(CLI::App& app, const std::string& name, T& target
 void add_disk_options(CLI::App& app, DiskServerOptions& options) {
   app.add_option("--file", options.file_path, "The disk's content; created as a sparse file if it is missing")
       ->type_name("PATH");
-  add_parsed_option(app, "--size", options.size, parse_size, "The disk's size, such as 4GiB; needed to create the file")
+  bind_parsed_option(app, "--size", parse_size, options.size,
+                     "The disk's size, such as 4GiB; needed to create the file")
       ->type_name("SIZE");
   app.add_option("--listen", options.listen_address, "Where to serve NBD")->type_name("HOST:PORT");
   app.add_flag("--allow-remote", options.allow_remote,
@@ -67,9 +57,9 @@ void add_thread_options(CLI::App& app, DiskServerOptions& options) {
         ->check(CLI::Range(1, 64))
         ->capture_default_str();
   }
-  add_parsed_option(group, "--poll", options.foreground_poll_duration, parse_duration,
-                    fmt::format("Longest busy wait of a foreground thread; 0 disables polling (default: {}us)",
-                                options.foreground_poll_duration / 1us))
+  bind_parsed_option(group, "--poll", parse_duration, options.foreground_poll_duration,
+                     fmt::format("Longest busy wait of a foreground thread; 0 disables polling (default: {}us)",
+                                 options.foreground_poll_duration / 1us))
       ->type_name("DURATION");
   add_choice_option(
       group, "--background-policy", options.background_policy,
