@@ -149,10 +149,12 @@ Status run_load_and_faults(Testbed& testbed, const CampaignOptions& options, Jso
 }
 
 Status check_logs(const Testbed& testbed) {
+  constexpr std::array kCrashMarkers = {"Sanitizer", "runtime error:", "check failed:", "terminate called"};
   for (const ClusterNode& node : testbed.list_nodes()) {
     std::ifstream log(node.log_path);
     for (std::string line; std::getline(log, line);) {
-      if (line.find("Sanitizer") != std::string::npos || line.find("runtime error:") != std::string::npos) {
+      if (std::ranges::any_of(kCrashMarkers,
+                              [&](const char* marker) { return line.find(marker) != std::string::npos; })) {
         return make_error(ErrorCode::kInternal, "{}: {}", node.log_path.string(), line);
       }
     }
