@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "bench/interruption.h"
+#include "cluster/memory_usage.h"
 #include "io/file_descriptor.h"
 
 namespace ecvol {

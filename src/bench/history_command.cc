@@ -4,6 +4,7 @@
 #include <set>
 
 #include "admin/json.h"
+#include "bench/interruption.h"
 #include "history/history_checker.h"
 #include "history/recorder.h"
 
@@ -28,18 +29,11 @@ struct CheckArguments {
   history::CheckOptions options;
 };
 
-std::atomic<bool> is_interrupted = false;
-
 // The first SIGINT or SIGTERM ends the wait, and the second one the process.
 void wait_for_duration_or_signal(Duration duration) {
-  const auto set_handlers = [](void (*handler)(int)) {
-    std::signal(SIGINT, handler);
-    std::signal(SIGTERM, handler);
-  };
-  set_handlers([](int) { is_interrupted = true; });
-  const TimePoint deadline = std::chrono::steady_clock::now() + duration;
-  while (!is_interrupted && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(20ms);
-  set_handlers(SIG_DFL);
+  install_interruption_handler();
+  sleep_interruptibly(duration).IgnoreError();
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
 }
 
 Status record_events(history::HistoryWriter& writer, const RecordArguments& arguments) {

@@ -10,10 +10,6 @@
 
 namespace ecvol {
 
-// The bytes of a line such as "VmHWM: 123 kB". Zero if the file or the line is missing.
-uint64_t read_memory_field(const std::filesystem::path& path, std::string_view name);
-uint64_t get_peak_resident_bytes(int process_id);
-
 // The CPU time of threads at one moment.
 class CpuSnapshot {
  public:

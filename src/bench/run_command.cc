@@ -4,13 +4,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include "bench/chart.h"
 #include "bench/report.h"
 #include "bench/scenario.h"
 #include "bench/setup_options.h"
+#include "cluster/text_file.h"
 
 namespace ecvol {
 namespace {
@@ -112,11 +112,6 @@ class BenchmarkRunner {
   bool needs_read_back_ = false;
 };
 
-Status write_file(const std::filesystem::path& path, const std::string& content) {
-  if (std::ofstream file(path); file << content << std::flush) return {};
-  return make_error(ErrorCode::kInternal, "cannot write file={}", path.string());
-}
-
 Status write_charts(const BenchmarkReport& report, const std::filesystem::path& output_directory) {
   for (const ScenarioResult& result : report.scenarios) {
     const Measurement& run = result.find_median_run();
@@ -129,7 +124,7 @@ Status write_charts(const BenchmarkReport& report, const std::filesystem::path& 
     }
     std::string file_name = result.get_label() + ".svg";
     std::ranges::replace(file_name, '/', '-');
-    ECVOL_RETURN_IF_ERROR(write_file(output_directory / file_name, draw_timeline_chart(title, run.timeline)));
+    ECVOL_RETURN_IF_ERROR(replace_text_file(output_directory / file_name, draw_timeline_chart(title, run.timeline)));
   }
   return {};
 }
@@ -142,7 +137,7 @@ Result<int> run_and_report(const RunOptions& options) {
   const BenchmarkReport report = BenchmarkRunner(options).run_benchmark();
   const std::string json = format_json(format_report_json(report), 1) + "\n";
   fmt::print("{}", options.prints_json ? json : format_report_table(report) + "\n" + format_report_summary(report));
-  ECVOL_RETURN_IF_ERROR(write_file(options.output_directory / "result.json", json));
+  ECVOL_RETURN_IF_ERROR(replace_text_file(options.output_directory / "result.json", json));
   ECVOL_RETURN_IF_ERROR(write_charts(report, options.output_directory));
   ECVOL_RETURN_IF_ERROR(report.status);
   return options.fails_on_miss && report.count_missed_targets() > 0 ? 1 : 0;

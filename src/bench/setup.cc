@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/units.h"
-#include "bench/process_usage.h"
+#include "cluster/memory_usage.h"
 #include "io/event_loop.h"
 
 namespace ecvol {

@@ -1,13 +1,11 @@
 #include "campaign/long_rebuild.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <fstream>
 #include <random>
 #include <thread>
 
 #include "campaign/recovery.h"
+#include "cluster/memory_usage.h"
 
 namespace ecvol::campaign {
 namespace {
@@ -16,13 +14,6 @@ using history::Timestamp;
 
 constexpr Duration kActivationTimeout = 30s;
 constexpr uint64_t kMemorySlack = 32 * kMiB;
-
-uint64_t read_resident_bytes(int process_id) {
-  uint64_t total_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", process_id)) >> total_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
 
 class LongRebuild {
  public:
@@ -81,7 +72,7 @@ class LongRebuild {
     }
     rebuild_ = member.rebuild.value_or(rebuild_);
     const uint64_t resident_bytes =
-        read_resident_bytes(testbed_.get_cluster().get_node_status(controller->node).process_id);
+        get_resident_bytes(testbed_.get_cluster().get_node_status(controller->node).process_id);
     testbed_.get_writer().append_event(history::NoteEvent{fmt::format("resident_bytes {}", resident_bytes)});
     if (is_in_middle_half()) resident_samples_.push_back(resident_bytes);
     return Status{};

@@ -1,4 +1,4 @@
-// Small files that hold a cluster's state.
+// Small text files that are read and written whole.
 #pragma once
 
 #include <filesystem>
