@@ -36,8 +36,8 @@ Status VolatileCache::write_bytes(uint64_t offset, Bytes data, bool force_unit_a
     return file_.write_bytes(offset, data);
   }
   while (blocks_.size() >= kMaxBlockCount) {
-    const auto victim = blocks_.lower_bound(random_generator_() % (file_.get_size() / kBlockSize));
-    ECVOL_RETURN_IF_ERROR(write_back_block(victim == blocks_.end() ? blocks_.begin() : victim));
+    const auto evicted_block = blocks_.lower_bound(random_generator_() % (file_.get_size() / kBlockSize));
+    ECVOL_RETURN_IF_ERROR(write_back_block(evicted_block == blocks_.end() ? blocks_.begin() : evicted_block));
   }
   if (unflushed_blocks.size() >= 2 * kMaxBlockCount) {
     absl::erase_if(unflushed_blocks, [this](uint64_t index) { return !blocks_.contains(index); });

@@ -1,4 +1,4 @@
-"""Helpers for the tests of ecvold and ecvol."""
+"""Utilities for the tests of ecvold and ecvol."""
 
 import http.client
 import json
