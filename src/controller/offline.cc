@@ -207,6 +207,7 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
   if (!members.ok()) co_return members.status();
   const Layout layout = members->front().superblock.layout;
   std::vector<AlignedBuffer> buffers;
+  buffers.reserve(members->size());
   for (size_t index = 0; index < members->size(); ++index) buffers.emplace_back(kCheckRowCount * kBlockSize);
   CheckReport report;
   for (uint64_t row = 0; row < layout.get_row_count(); row += kCheckRowCount) {

@@ -209,6 +209,7 @@ std::vector<std::string> Standby::evaluate_observations() {
   // The newest checkpoint may be on any disk that answers, so a disk is left out only after its probe failed.
   if (!is_probed) return {};
   std::vector<std::string> chosen;
+  chosen.reserve(assembly.disk_by_member.size());
   for (const auto& [member, index] : assembly.disk_by_member) chosen.push_back(addresses[index]);
   return chosen;
 }

@@ -80,8 +80,11 @@ Task<> Pacer::run() {
     inputs.write_latencies -= std::exchange(previous_latencies_, total);
     if (was_active) {
       adapt_rate(inputs, get_time() - start_time);
-    } else if ((idle_latencies_ += inputs.write_latencies).get_count() >= kIdleSampleCount) {
-      idle_p99_ = std::exchange(idle_latencies_, {}).get_quantile(0.99);
+    } else {
+      idle_latencies_ += inputs.write_latencies;
+      if (idle_latencies_.get_count() >= kIdleSampleCount) {
+        idle_p99_ = std::exchange(idle_latencies_, {}).get_quantile(0.99);
+      }
     }
   }
 }

@@ -7,7 +7,7 @@
 namespace ecvol::simulator {
 namespace {
 
-MATCHER_P(FailsNaming, value, "") {
+MATCHER_P(FailsNaming, value, "") {  // NOLINT(readability-identifier-naming): GoogleMock naming.
   return !arg.ok() && get_message(arg).find(value) != std::string::npos;
 }
 

@@ -43,7 +43,8 @@ class CrashPointTest : public testing::TestWithParam<CrashCase> {
   // Makes every process lose power after `operation_count` further disk operations.
   static void schedule_power_loss(TestSet& set, uint64_t operation_count) {
     set.get_cluster().add_observer([&set, operation_count](SimulatedDisk&, const OperationInfo&) mutable {
-      if (operation_count == 0 || --operation_count > 0) return;
+      if (operation_count == 0) return;
+      if (--operation_count > 0) return;
       set.crash_controller();
       for (uint32_t index = 0; index < set.get_cluster().get_member_count(); ++index) {
         set.get_disk(index).power_off();

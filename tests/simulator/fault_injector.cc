@@ -15,7 +15,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Monitor& monitor, Workload& workl
       // A state log of one block has room for few bad blocks.
       has_excess_faults_(random_.draw_one_in(4) && cluster.get_options().format.state_log_size > kBlockSize) {
   cluster.add_observer([this](SimulatedDisk&, const OperationInfo&) {
-    if (remaining_operation_count_ > 0 && --remaining_operation_count_ == 0) operations_executed_.notify_all();
+    if (remaining_operation_count_ == 0) return;
+    if (--remaining_operation_count_ == 0) operations_executed_.notify_all();
   });
 }
 

@@ -51,8 +51,10 @@ TEST(JournalTest, FullJournalSlowsWritesWithoutErrors) {
   });
   // Several times the journal's size is submitted at once.
   const uint64_t length = options.format.max_request_size;
+  const uint64_t request_count = 4 * set.get_cluster().get_layout().journal_size / length;
   std::vector<std::shared_ptr<std::optional<Status>>> results;
-  for (uint64_t index = 0; index < 4 * set.get_cluster().get_layout().journal_size / length; ++index) {
+  results.reserve(request_count);
+  for (uint64_t index = 0; index < request_count; ++index) {
     results.push_back(
         set.start_request(volume, {RequestType::kWrite, index % (volume.size / length) * length, length}));
   }
