@@ -52,6 +52,10 @@ Status Testbed::set_node_fault(const ClusterNode& node, NodeFault fault, Duratio
   ECVOL_RETURN_IF_ERROR(check_processes());
   const NodeFault previous_fault = std::exchange(node_faults_[node.name], fault);
   record_conditions(true);
+  // A paused controller cannot detect unreachable disks, so its time for that starts again when it resumes.
+  if (node.kind == NodeKind::kController && previous_fault == NodeFault::kPaused) {
+    record_condition(Condition::kExcessUnreachable, false);
+  }
   ECVOL_RETURN_IF_ERROR(apply_node_fault(node, previous_fault, fault, latency));
   record_conditions(false);
   return Status{};
@@ -217,9 +221,13 @@ void Testbed::record_conditions(bool is_before_change) {
   for (size_t index = 0; index < conditions.size(); ++index) {
     const auto condition = static_cast<Condition>(index);
     const bool relaxes_check = conditions[index] == (condition != Condition::kExcessUnreachable);
-    if (conditions[index] == conditions_[index] || (is_before_change && !relaxes_check)) continue;
-    conditions_[index] = conditions[index];
-    writer_.append_event(history::ConditionEvent{condition, conditions[index]});
+    if (relaxes_check || !is_before_change) record_condition(condition, conditions[index]);
+  }
+}
+
+void Testbed::record_condition(Condition condition, bool is_present) {
+  if (std::exchange(conditions_[static_cast<size_t>(condition)], is_present) != is_present) {
+    writer_.append_event(history::ConditionEvent{condition, is_present});
   }
 }
 

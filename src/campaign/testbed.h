@@ -77,6 +77,7 @@ class Testbed {
   Status apply_node_fault(const ClusterNode& node, NodeFault previous_fault, NodeFault fault, Duration latency) const;
   Conditions compute_conditions() const;
   void record_conditions(bool is_before_change);
+  void record_condition(history::Condition condition, bool is_present);
 
   LocalCluster cluster_;
   history::HistoryWriter& writer_;
