@@ -14,9 +14,9 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
     return static_cast<uint32_t>(std::max<size_t>(1, (product + kReferenceCpuCount / 2) / kReferenceCpuCount));
   };
   return {
-      .foreground_thread_count = scale_count(7),
-      .destage_thread_count = scale_count(7),
-      .rebuild_thread_count = scale_count(8),
+      .foreground_thread_count = scale_count(8),
+      .destage_thread_count = scale_count(8),
+      .rebuild_thread_count = scale_count(12),
       // With few CPUs, a polling thread delays the thread that it waits for.
       .foreground_poll_duration = cpu_count >= 8 ? EventLoopOptions().max_poll_duration : Duration::zero(),
       .background_poll_duration = Duration::zero(),

@@ -55,14 +55,14 @@ Status DiskServer::open_device(const DiskServerOptions& options) {
 }
 
 Status DiskServer::start_threads(const DiskServerOptions& options) {
-  const auto make_background_options = [&options](std::string name) {
-    return EventLoopThreadOptions{std::move(name), options.background_cpus, options.background_policy, {0ns}};
+  const auto make_background_options = [&options](std::string name, SchedulingPolicy policy) {
+    return EventLoopThreadOptions{std::move(name), options.background_cpus, policy, {0ns}};
   };
   const std::array<std::pair<size_t, EventLoopThreadOptions>, 3> groups = {{
       {options.foreground_thread_count,
        {.name = "disk-foreground", .cpus = options.foreground_cpus, .loop = {options.foreground_poll_duration}}},
-      {options.destage_thread_count, make_background_options("disk-destage")},
-      {options.bulk_thread_count, make_background_options("disk-bulk")},
+      {options.destage_thread_count, make_background_options("disk-destage", SchedulingPolicy::kBatch)},
+      {options.bulk_thread_count, make_background_options("disk-bulk", options.bulk_policy)},
   }};
   for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
     const auto& [thread_count, thread_options] = groups[group_index];

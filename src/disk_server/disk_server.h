@@ -26,7 +26,7 @@ struct DiskServerOptions {
   size_t bulk_thread_count = 2;
   // EventLoopOptions::max_poll_duration of the foreground threads. The others never poll.
   Duration foreground_poll_duration = 30us;
-  SchedulingPolicy background_policy = SchedulingPolicy::kBatch;
+  SchedulingPolicy bulk_policy = SchedulingPolicy::kBatch;
   std::vector<int> foreground_cpus;  // Empty keeps the process's affinity mask.
   std::vector<int> background_cpus;
 };

@@ -62,9 +62,9 @@ void add_thread_options(CLI::App& app, DiskServerOptions& options) {
                                  options.foreground_poll_duration / 1us))
       ->type_name("DURATION");
   add_choice_option(
-      group, "--background-policy", options.background_policy,
+      group, "--bulk-policy", options.bulk_policy,
       {{"normal", SchedulingPolicy::kNormal}, {"batch", SchedulingPolicy::kBatch}, {"idle", SchedulingPolicy::kIdle}},
-      "Scheduling policy of the destage and bulk threads (default: batch)");
+      "Scheduling policy of the bulk threads (default: batch)");
   group.add_option("--foreground-cpus", options.foreground_cpus, "Comma-separated CPUs of the foreground threads")
       ->delimiter(',');
   group

@@ -1,12 +1,15 @@
 #include "journal/journal.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace ecvol {
 namespace {
-// All journals mirror to the same members for this long. Those disks then stay busy and answer several fragments per
+// Narrow records go to the same two groups of members for this long. Those disks then answer several fragments per
 // wake-up, where twelve lightly loaded ones would each sleep between fragments (journal/write-path-cpu.md).
-constexpr Duration kMirrorRotationInterval = 8ms;
+constexpr Duration kPlacementInterval = 8ms;
+// From this size on, the bytes of a record cost more than its messages, and it takes the largest width.
+constexpr uint32_t kMinFullWidthBlockCount = 48;
 }  // namespace
 
 Journal::Journal(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t index,
@@ -84,8 +87,14 @@ void Journal::encode_record(Record& record, uint32_t preferred_count) {
   header.width = 1;
   if (header.record_block_count > (record.options.is_wide ? 0 : context_.options.max_mirrored_block_count)) {
     // One responsive member stays unused, for a fragment that is late.
-    const uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
-                                          layout.get_min_wide_record_width(), layout.get_max_record_width());
+    uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
+                                    layout.get_min_wide_record_width(), layout.get_max_record_width());
+    if (!record.options.is_wide && header.record_block_count < kMinFullWidthBlockCount) {
+      // The width that minimizes the cost of messages and bytes grows with the square root of the size.
+      const double size_ratio =
+          header.record_block_count / std::max(1.0, 1.0 * context_.options.max_mirrored_block_count);
+      max_width = std::min(max_width, static_cast<uint32_t>(std::ceil(std::sqrt(size_ratio))));
+    }
     header.width =
         divide_rounding_up(header.record_block_count, divide_rounding_up(header.record_block_count, max_width));
   }
@@ -122,9 +131,10 @@ bool Journal::try_send_fragment(Record& record, uint32_t index, BitMask candidat
   const uint32_t member_count = context_.layout.get_member_count();
   FragmentHeader& header = record.header;
   candidates = candidates - record.used_members;
-  const uint32_t first_member =
-      header.width == 1 ? now.time_since_epoch() / kMirrorRotationInterval * record.fragments.size() % member_count
-                        : next_member_;
+  const bool is_narrow = 2 * record.fragments.size() <= member_count;
+  const uint32_t first_member = is_narrow ? (now.time_since_epoch() / kPlacementInterval + index_ / 2 % 2) *
+                                                record.fragments.size() % member_count
+                                          : next_member_;
   std::optional<FragmentPlacement> placement;
   for (uint32_t step = 0; step < member_count && !placement && !candidates.is_empty(); ++step) {
     const uint32_t member = (first_member + step) % member_count;
@@ -133,7 +143,7 @@ bool Journal::try_send_fragment(Record& record, uint32_t index, BitMask candidat
                                       record.options.segment_floor);
   }
   if (!placement) return false;
-  if (header.width > 1) next_member_ = (placement->member + 1) % member_count;
+  if (!is_narrow) next_member_ = (placement->member + 1) % member_count;
   record.used_members.insert(placement->member);
   Fragment& fragment = record.fragments[index];
   ++fragment.attempt_count;

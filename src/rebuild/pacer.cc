@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kActiveInterval = 10ms;
 constexpr Duration kIdleInterval = 250ms;
 // Windows may start this much earlier than their turn, which makes up for late timers.
-constexpr Duration kMaxCredit = 1ms;
+constexpr Duration kMaxCredit = 4ms;
 constexpr double kInitialRate = 1e9;
 constexpr double kMinRate = 1e6;
 constexpr double kMaxRate = 1e11;
