@@ -1,1 +1,2 @@
-ecvol_add_test(layout ecvol_layout)
+find_package(rapidcheck REQUIRED)
+ecvol_add_test(layout ecvol_layout rapidcheck)

@@ -5,28 +5,12 @@
 
 #include <random>
 
-#include "base/archive.h"
+#include "layout/galois_field.h"
 
 namespace ecvol {
 namespace {
 
 using Codeword = std::vector<std::vector<uint8_t>>;
-
-// In GF(2^8) with the polynomial x^8 + x^4 + x^3 + x^2 + 1.
-uint8_t multiply_elements(unsigned left, unsigned right) {
-  unsigned product = 0;
-  for (; right != 0; right >>= 1) {
-    if ((right & 1) != 0) product ^= left;
-    left = (left << 1) ^ ((left & 0x80) != 0 ? 0x11d : 0);
-  }
-  return product;
-}
-
-uint8_t invert_element(unsigned element) {
-  uint8_t inverse = 1;
-  while (multiply_elements(element, inverse) != 1) ++inverse;
-  return inverse;
-}
 
 CodewordBuffers get_buffers(Codeword& codeword) {
   CodewordBuffers buffers{};
@@ -94,12 +78,6 @@ TEST_P(ErasureCodeTest, SumsAreZeroSyndromesAndTheTarget) {
     expected_sums[parity_count - 1] = expected[target];
     EXPECT_TRUE(sums == expected_sums) << "target=" << target;
   }
-}
-
-TEST(Crc32cTest, GivesTheStandardCheckValueInOneOrTwoParts) {
-  const std::array<uint8_t, 9> digits = {'1', '2', '3', '4', '5', '6', '7', '8', '9'};
-  EXPECT_EQ(compute_crc32c(digits), 0xe3069283);
-  EXPECT_EQ(compute_crc32c(Bytes(digits).subspan(4), compute_crc32c(Bytes(digits).first(4))), 0xe3069283);
 }
 
 }  // namespace

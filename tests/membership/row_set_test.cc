@@ -1,10 +1,8 @@
 #include "membership/row_set.h"
 
-#include <gtest/gtest.h>
-#include <rapidcheck/gtest.h>
-
 #include <set>
 
+#include "base/generators.h"
 #include "membership/portable_bitmap.h"
 
 namespace ecvol {
@@ -29,10 +27,6 @@ RowSet copy_through_encoding(RowSet& rows) {
 
 void insert_every_third_row(RowSet& rows, uint64_t row_count) {
   for (uint64_t index = 0; index < row_count; ++index) rows.insert_range({3 * index, 3 * index + 1});
-}
-
-uint64_t generate_below(uint64_t limit) {
-  return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<uint64_t>(0, limit));
 }
 
 // Near the boundaries of containers and bitmaps, and beyond 32 bits.

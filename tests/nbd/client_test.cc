@@ -33,6 +33,23 @@ struct TestRequest final : NbdRequest {
   std::promise<ErrorCode> result;
 };
 
+// A read whose consumer collects the parts, and then overwrites them as it may.
+struct StreamedRead {
+  explicit StreamedRead(uint32_t length) {
+    request.length = length;
+    request.consumer = &consumer;
+  }
+
+  TestRequest request{Command::kRead, 0, ""};
+  std::string data;
+  absl::AnyInvocable<void(uint64_t, MutableBytes)> consumer = [this](uint64_t offset, MutableBytes part) {
+    EXPECT_EQ(offset, data.size());
+    EXPECT_TRUE(part.size() % kBlockSize == 0 || offset + part.size() == request.length) << "offset=" << offset;
+    data.append(part.begin(), part.end());
+    std::ranges::fill(part, 0xee);
+  };
+};
+
 class ClientTest : public ServerFixture {
  protected:
   ~ClientTest() override {
@@ -63,6 +80,12 @@ class ClientTest : public ServerFixture {
     loop.run_function([&] {
       for (TestRequest& request : requests) client->submit(request);
     });
+  }
+
+  // Returns when the client has taken `data` from the socket, so that it gets the next piece separately.
+  static void send_piece(const RawPeer& peer, const std::string& data) {
+    peer.send_bytes(data);
+    ASSERT_TRUE(wait_until([&] { return !peer.has_unread_output(); }));
   }
 
   TestLoop loop;
@@ -124,6 +147,73 @@ TEST_F(ClientTest, FailsAReadWhosePayloadIsCutOff) {
   peer.send_bytes(encode_messages(SimpleReplyHeader{.cookie = peer.receive_message<RequestHeader>().cookie}) + "ab");
   peer.close_output();
   EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kUnavailable);
+}
+
+// Two connections of one thread share the stream buffer, and take turns with pieces of any length.
+TEST_F(ClientTest, StreamsReadsWhoseRepliesAreCutAtAnyByte) {
+  struct Connection {
+    RawPeer peer;
+    std::unique_ptr<NbdClient> client;
+    std::deque<StreamedRead> reads;
+    std::string replies;
+  };
+  std::deque<Connection> connections;
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    RawPeer peer = connect_to_raw_server();
+    Connection& connection = connections.emplace_back(std::move(peer), std::move(client));
+    for (const uint32_t length : {4096, 1, 300'000, 4095, 128 * 1024, 4097, 132 * 1024, 8192, 12'289, 20, 65'536}) {
+      StreamedRead& read = connection.reads.emplace_back(length);
+      loop.run_function([&] { connection.client->submit(read.request); });
+      connection.replies +=
+          encode_messages(SimpleReplyHeader{.cookie = connection.peer.receive_message<RequestHeader>().cookie}) +
+          make_random_bytes(length, length + seed);
+    }
+  }
+  std::mt19937_64 generator(1);
+  while (!connections[0].replies.empty() || !connections[1].replies.empty()) {
+    for (Connection& connection : connections) {
+      const size_t length = 1 + generator() % std::array{8, 200, 5000, 5000, 20'000}[generator() % 5];
+      send_piece(connection.peer, connection.replies.substr(0, length));
+      connection.replies.erase(0, length);
+    }
+  }
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    for (StreamedRead& read : connections[seed].reads) {
+      const uint32_t length = read.request.length;
+      EXPECT_EQ(read.request.wait_for_result(), ErrorCode::kOk);
+      EXPECT_TRUE(read.data == make_random_bytes(length, length + seed)) << "length=" << length;
+    }
+  }
+  loop.run_function([&] { connections.clear(); });
+}
+
+TEST_F(ClientTest, StreamsAReplyThatIsCutNearEachBoundary) {
+  const RawPeer peer = connect_to_raw_server();
+  const size_t header_size = sizeof(SimpleReplyHeader);
+  for (const size_t boundary : {size_t{3}, header_size, header_size + kBlockSize, header_size + 128 * kKiB}) {
+    for (size_t cut = boundary - 2; cut <= boundary + 2; ++cut) {
+      StreamedRead read(128 * kKiB + 100);
+      loop.run_function([&] { client->submit(read.request); });
+      const std::string expected = make_random_bytes(read.request.length, cut);
+      const std::string reply =
+          encode_messages(SimpleReplyHeader{.cookie = peer.receive_message<RequestHeader>().cookie}) + expected;
+      send_piece(peer, reply.substr(0, cut));
+      send_piece(peer, reply.substr(cut));
+      EXPECT_EQ(read.request.wait_for_result(), ErrorCode::kOk);
+      EXPECT_TRUE(read.data == expected) << "cut=" << cut;
+    }
+  }
+}
+
+TEST_F(ClientTest, StreamsOnlyWholeBlocksOfAPayloadThatIsCutOff) {
+  const RawPeer peer = connect_to_raw_server();
+  StreamedRead read(3 * kBlockSize);
+  loop.run_function([&] { client->submit(read.request); });
+  const std::string payload = make_random_bytes(2 * kBlockSize - 1, 1);
+  peer.send_bytes(encode_messages(SimpleReplyHeader{.cookie = peer.receive_message<RequestHeader>().cookie}) + payload);
+  peer.close_output();
+  EXPECT_EQ(read.request.wait_for_result(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(read.data == payload.substr(0, kBlockSize));
 }
 
 TEST_F(ClientTest, RejectsAReplyToAWriteThatIsStillBeingSent) {

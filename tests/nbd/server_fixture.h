@@ -2,7 +2,9 @@
 #pragma once
 
 #include <libnbd.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "io/test_support.h"
 #include "nbd/memory_export.h"
@@ -56,6 +58,11 @@ class RawPeer {
   bool has_input() const {
     pollfd entry{.fd = socket_.get(), .events = POLLIN};
     return poll(&entry, 1, 0) > 0;
+  }
+  // On a Unix socket: whether the other end has yet to receive something that was sent.
+  bool has_unread_output() const {
+    int byte_count = 0;
+    return ioctl(socket_.get(), SIOCOUTQ, &byte_count) == 0 && byte_count > 0;
   }
   // True if the connection ends without another byte.
   bool wait_for_close() const {
