@@ -72,12 +72,12 @@ uint8_t* ErasureCode::get_tables(BitMask sources, BitMask targets) const {
 std::vector<uint8_t> ErasureCode::compute_sum_coefficients(BitMask sources, std::optional<uint32_t> target) const {
   const BitMask base = sources.take_lowest(data_count_);
   std::vector<uint8_t> matrix;
-  const auto add_row = [&](uint32_t position) {
+  const auto add_row = [&](uint32_t position, bool is_syndrome) {
     std::ranges::copy(compute_coefficients(base, BitMask::make_single(position)), std::back_inserter(matrix));
-    for (const uint32_t spare : sources - base) matrix.push_back(spare == position ? 1 : 0);
+    for (const uint32_t spare : sources - base) matrix.push_back(is_syndrome && spare == position ? 1 : 0);
   };
-  for (const uint32_t spare : sources - base) add_row(spare);
-  if (target) add_row(*target);
+  for (const uint32_t spare : sources - base) add_row(spare, true);
+  if (target) add_row(*target, false);
   return matrix;
 }
 
