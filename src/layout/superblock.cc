@@ -88,6 +88,15 @@ std::optional<uint32_t> Checkpoint::find_slot(const Uuid& disk_uuid) const {
   return found - slots.begin();
 }
 
+void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
+  const auto previous = std::ranges::find(slots, address, &MemberRecord::address);
+  if (previous != slots.end()) {
+    std::swap(previous->address, slots[slot].address);
+  } else {
+    slots[slot].address = address;
+  }
+}
+
 AlignedBuffer encode_superblock(const Superblock& superblock) {
   const std::vector<uint8_t> body = encode_value(superblock);
   AlignedBuffer slot(round_up(sizeof(SlotHeader) + body.size(), kBlockSize));

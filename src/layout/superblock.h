@@ -100,6 +100,8 @@ struct Checkpoint {
             self.scrub, self.spare_addresses);
   }
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
+  // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
+  void move_slot(uint32_t slot, const std::string& address);
 };
 
 struct Superblock {

@@ -88,7 +88,7 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
   }
   ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
   if (probe.superblock->checkpoint.id < state_.slots[slot].confirmed) {
-    state_.slots[slot].address = probe.address;
+    state_.move_slot(slot, probe.address);
     co_return co_await reclaim_disk(slot, true);
   }
   co_return co_await run_session(slot, probe.address);
@@ -127,7 +127,7 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
     context_.counters.moved_disks.add();
     context_.emit_event(EventSeverity::kInfo, "member_moved", "member {} moved from {} to {}", slot,
                         state_.slots[slot].address, address);
-    state_.slots[slot].address = address;
+    state_.move_slot(slot, address);
   }
   Slot& state = slots_[slot];
   sessions_.start_session(slot,

@@ -215,7 +215,7 @@ Task<Status> Membership::set_online(uint32_t member, std::string address) {
     if (probe.superblock->disk_uuid != state_.slots[member].disk_uuid) {
       co_return make_error(ErrorCode::kInvalidArgument, "disk {} is not member {}", address, member);
     }
-    if (sessions_.get_session_id(member) == kNoSession) state_.slots[member].address = address;
+    if (sessions_.get_session_id(member) == kNoSession) state_.move_slot(member, address);
   }
   state_.slots[member].is_offline = false;
   sessions_.changed.notify_all();

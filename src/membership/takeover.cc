@@ -271,7 +271,7 @@ Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> address
   if (promise_count < result.newest.layout.data_count) co_return error;
 
   for (const auto& [member, index] : assembly.disk_by_member) {
-    result.newest.checkpoint.slots[member].address = addresses[index];
+    result.newest.checkpoint.move_slot(member, addresses[index]);
     result.reserved_members.insert(member);
     result.reservations.push_back(*std::move(candidates[index].disk));
   }

@@ -321,5 +321,17 @@ TEST(MembershipTest, StandbyNamesAMissingMemberAndNotAReplacedDisk) {
   EXPECT_NE(reason.find(missing_address), std::string::npos) << reason;
 }
 
+TEST(MembershipTest, CheckpointKeepsBothAddressesWhileOneSwappedDiskIsAway) {
+  TestSet set(3, 2);
+  for (const uint32_t index : {1, 4}) set.get_disk(index).power_off();
+  set.get_cluster().swap_addresses(set.get_disk(1), set.get_disk(4));
+  set.get_disk(1).power_on();
+  set.run_for(300ms);
+  set.crash_controller();
+  set.get_disk(4).power_on();
+  set.select_node(set.get_cluster().start_controller({set.get_member_addresses()[0]}));
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
