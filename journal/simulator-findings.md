@@ -1,0 +1,47 @@
+# What the simulator found
+
+The engine's first version passed 194 of the first 200 seeds and 113 of 116 directed tests. Seeds refer to the build of that
+moment, since any change to the engine or the simulator changes every run, so each bug has a directed test.
+
+## Bugs in the engine
+
+| Symptom | Seen | Cause | Fix | Regression test |
+|---|---|---|---|---|
+| An acknowledged write reads as zeros. | About 3% of seeds | A WRITE_ZEROES above the maximum request size runs in parts. A later write committed between them and was zeroed. | The remaining range stays in the volume's list of writes. | `JournalTest.LongZeroingKeepsItsOrderWithLaterWrites` |
+| Rows are lost for good after one disk died. | Seeds 722 and 1440 of 3,000 | One member was out of sync, a second was dead but not recorded, and a third left for a moment. The third got the last of the p records and missed writes, so rows had p + 1 unusable blocks. M3 as first worded held throughout. | A member's valid rows become dirty only after k members that are in sync have confirmed its record. A replacement waits for every connected member's confirmation too. | `MembershipTest.ShortOutageAfterUnnoticedDeathLosesNoRow` |
+| One corrupt block makes all ten data blocks of its row bad. | Seed 10471 of 14,000 | The scrub's connection to a healthy member had been reset. With one spare parity it could not locate the block, and gave the row up. | The row is skipped while a valid member that would locate the block is unreachable, and the scrub repeats the window. | `DamageTest.ScrubWaitsForAMemberWhoseConnectionIsLost` |
+| Writes time out with one slow disk. | Seed 652 of 3,000 | The disk answered within the absence timeout, so it kept its session and held the journal tails. | A member whose home writes are unsettled for 1.5 absence timeouts, while k others are prompt, is recorded as absent. | `JournalTest.SlowDiskDoesNotHoldTheTailsUntilWritesFail` |
+| A restarted controller cannot find a disk. | Seed 19666 of about 24,000 | Two disks swapped addresses. While only one was back, the checkpoint had its address twice and had forgotten the other. | The two records swap addresses. | `MembershipTest.CheckpointKeepsBothAddressesWhileOneSwappedDiskIsAway` |
+| A valid request gets "out of range". | 3 of 3,000 seeds | A deposed controller checked the range against the size before a resize, without a lease. | A range error needs the lease. | `MembershipTest.DeposedControllerDoesNotRejectRequestsByAnOldSize` |
+| A bad block can never be cleared. | 0.5% of seeds | It was in the catalog, which no tenant overwrites and `resolve` cannot name. | The catalog writes it again from memory. | `ScrubTest.CorruptCatalogBlockIsWrittenAgain` |
+| Creating a volume fails while no disk is down. | Seed 1050 | It was refused at once during the millisecond in which reset connections were opened again. | It waits for a quorum for up to the absence timeout. | `MembershipTest.VolumeChangeWaitsForDisksThatReconnect` |
+| The status reports a degraded set when a copy finishes. | Directed test | The member has no session between its two disks. | The status counts it as in sync until an attempt to connect fails. | `RebuildTest.CopyOfWorkingDiskNeverLowersRedundancy` |
+
+For the second bug, one option was to record nobody while more members are unreachable than there are records left. That would
+fix both seeds, but not a dead disk that hangs and still looks connected. Counting confirmations covers both.
+
+The first fix of the replacement's wait hung in 4 of 4,000 seeds: it waited for the end of a session that had already ended.
+
+## Mistakes in the simulator and its tests
+
+- The flapping-disk test expected the member to return to sync. With the rebuild capped at 512 KiB/s, each outage dirtied more
+  rows than the catch-up cleared. A shorter reconnect backoff was a wrong guess and was reverted. The test now requires the
+  cursor to reach the end without moving back, and the set to become healthy afterwards.
+- The full-journal test overwrote the same blocks, so superseded records were trimmed and the journal never filled.
+- The controller notices the reset of an idle connection only when it uses it. The fault injector had stopped counting that
+  disk as lost and killed another. It now also counts every member that the status shows out of sync.
+- A volume handle of an earlier term answers `kAborted`, as specified. The tenant now opens the volume again, like a client.
+- A connection attempt that a partition had held reached a disk after the disk had moved to another address.
+- The simulated operator left a dead member alone while a copy of it was running. Rows with media errors wait for that member,
+  so the operator now replaces it again after 2 s. The engine could instead promote the copy; it does not.
+- When the engine began to extend a write's timeout while its volume commits other writes, about 1 seed in 1,200 exceeded the
+  fixed bound of 10/9 of the I/O timeout. The check now starts the timeout no earlier than half a timeout before the volume's
+  last commit, which is the engine's rule. Without commits the bound is unchanged.
+
+## Mutations
+
+27 of the first 30 mutations were detected. The other three were faults of the tests or of the mutation:
+
+- J4: the admission floor is backed by a placement floor, so the mutation has to remove both.
+- J7: the replacement had no checkpoint yet when the test crashed the controller, so recovery never started.
+- M3: the test wrote full rows, which stay decodable from memory.
