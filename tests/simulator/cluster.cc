@@ -89,7 +89,9 @@ std::vector<std::string> Cluster::get_all_addresses() const {
   return addresses;
 }
 
-void Cluster::swap_addresses(const SimulatedDisk& first, const SimulatedDisk& second) {
+void Cluster::swap_addresses(SimulatedDisk& first, SimulatedDisk& second) {
+  first.change_address();
+  second.change_address();
   std::swap(address_map_[get_address(first)], address_map_[get_address(second)]);
 }
 

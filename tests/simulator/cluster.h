@@ -64,7 +64,7 @@ class Cluster {
   std::deque<SimulatedDisk>& get_disks() { return disks_; }
   std::string get_address(const SimulatedDisk& disk) const;
   std::vector<std::string> get_all_addresses() const;
-  void swap_addresses(const SimulatedDisk& first, const SimulatedDisk& second);
+  void swap_addresses(SimulatedDisk& first, SimulatedDisk& second);
   // Observers see the operations of every disk, in the order of their registration.
   void add_observer(SimulatedDisk::Observer observer) { observers_.push_back(std::move(observer)); }
 

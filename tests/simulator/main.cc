@@ -7,6 +7,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <csignal>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
@@ -36,6 +37,12 @@ struct SharedState {
   Worker workers[kMaxJobCount];
 };
 
+SharedState* shared_state = nullptr;
+
+void skip_remaining_seeds(int /*signal_number*/) {
+  shared_state->next_seed = uint64_t{INT64_MAX} + 1;
+}
+
 void add_counters(Counters& total, const Counters& counters) {
   for (const auto& [name, value] : counters) total[name] += value;
 }
@@ -58,6 +65,9 @@ int run_seeds(const Arguments& arguments) {
   ECVOL_CHECK(memory != MAP_FAILED);
   SharedState& shared = *static_cast<SharedState*>(memory);
   shared.next_seed = arguments.first_seed;
+  // An interrupted run finishes the seeds that have started, and prints its counts.
+  shared_state = &shared;
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, skip_remaining_seeds);
   std::map<pid_t, SharedState::Worker*> workers;
   const auto start_worker = [&](SharedState::Worker& worker) {
     std::strcpy(worker.counters_json, "{}");

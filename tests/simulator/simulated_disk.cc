@@ -114,12 +114,14 @@ Task<Result<std::unique_ptr<DiskConnection>>> SimulatedDisk::connect_host(HostId
     co_await sleep_for(latency_);
     co_return make_error(ErrorCode::kUnavailable, "{} is unreachable", name_);
   }
-  send_message(host, Direction::kRequest, {}, [this, host, options, attempt, executor = &Executor::get_current()] {
-    send_message(host, Direction::kReply, {}, [attempt, result = open_session(host, options, *executor)] {
-      attempt->result = result;
-      attempt->answered.notify_all();
-    });
-  });
+  send_message(host, Direction::kRequest, {},
+               [this, host, options, attempt, executor = &Executor::get_current(), address_serial = address_serial_] {
+                 if (address_serial != address_serial_) return;
+                 send_message(host, Direction::kReply, {}, [attempt, result = open_session(host, options, *executor)] {
+                   attempt->result = result;
+                   attempt->answered.notify_all();
+                 });
+               });
   if (!co_await attempt->answered.wait_until([&] { return attempt->result.has_value(); },
                                              get_time() + options.timeout)) {
     co_return make_error(ErrorCode::kUnavailable, "{} did not answer", name_);

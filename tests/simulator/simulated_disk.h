@@ -52,6 +52,8 @@ class SimulatedDisk {
   void reset_connections(uint64_t one_in = 1);
   // Drops the connections of `host` and refuses new ones.
   void ban_host(HostId host);
+  // Connection attempts that are in transit no longer reach the disk.
+  void change_address() { ++address_serial_; }
   void set_paused(bool is_paused);
   void set_link_state(HostId host, LinkState state);
   // While the disk is full, writes to unallocated blocks fail with kResourceExhausted.
@@ -102,6 +104,7 @@ class SimulatedDisk {
   uint64_t reservation_key_ = 0;
   uint64_t reservation_serial_ = 0;
   uint64_t power_cycle_count_ = 0;
+  uint64_t address_serial_ = 0;
   uint64_t next_write_serial_ = 1;
   std::map<HostId, Link> links_;
   std::vector<Callback> held_messages_;
