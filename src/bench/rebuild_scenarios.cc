@@ -152,12 +152,10 @@ Result<Measurement> measure_cursor_writer(const ScenarioContext& context) {
   const Result<std::unique_ptr<CursorFollower>> follower = CursorFollower::start(*context.set);
   if (!follower.ok()) return follower.status();
   // A fifth of the main load's writes follow the cursor.
-  return measure_traffic_shape({{.requests_per_second = 170'000, .write_fraction = 120.0 / 170},
-                                {.requests_per_second = 30'000,
-                                 .write_fraction = 1,
-                                 .pattern = AccessPattern::kFocused,
-                                 .focus_size = kMiB}},
-                               context);
+  return measure_traffic_shape(
+      {{.requests_per_second = 170'000, .write_fraction = 120.0 / 170},
+       {.requests_per_second = 30'000, .write_fraction = 1, .pattern = AccessPattern::kFocused, .focus_size = kMiB}},
+      context);
 }
 
 }  // namespace ecvol
