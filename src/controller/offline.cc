@@ -11,7 +11,8 @@ namespace ecvol {
 namespace {
 
 // A device may write zeros no faster than data.
-constexpr Duration kRequestTimeout = 60s;
+constexpr Duration kRequestTimeout = 120s;
+constexpr size_t kZeroRequestCount = 8;  // In flight on each disk.
 constexpr Duration kConnectTimeout = 5s;
 constexpr uint64_t kCheckRowCount = 256;
 constexpr size_t kMaxListedRowCount = 20;
@@ -68,11 +69,17 @@ Task<Status> check_still_reserved(DiskHandle& disk) {
 Task<Status> clear_disk(DiskHandle& disk, const Layout& layout, const std::function<void(uint64_t)>& add_progress) {
   // The old superblocks go first, so that an interrupted format leaves no set.
   ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_zeroes(0, kStateLogOffset));
-  for (uint64_t offset = layout.get_row_offset(0); offset < layout.get_required_disk_size();
-       offset += kMaxDiskZeroSize) {
-    const uint64_t length = std::min(kMaxDiskZeroSize, layout.get_required_disk_size() - offset);
-    ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_zeroes(offset, length));
-    add_progress(length);
+  const uint64_t end = layout.get_required_disk_size();
+  for (uint64_t offset = layout.get_row_offset(0); offset < end;) {
+    const uint64_t start = offset;
+    std::vector<Task<Status>> requests;
+    while (offset < end && requests.size() < kZeroRequestCount) {
+      const uint64_t length = std::min(kMaxDiskZeroSize, end - offset);
+      requests.push_back(disk.write_zeroes(offset, length));
+      offset += length;
+    }
+    ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(requests)));
+    add_progress(offset - start);
   }
   co_return Status{};
 }
