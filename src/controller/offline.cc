@@ -134,6 +134,7 @@ Task<Result<std::vector<OpenDisk>>> open_stopped_set(DiskConnector& connector, s
   Assembly assembly;
   for (size_t index = 0; index < addresses.size(); ++index) {
     Result<OpenDisk> disk = co_await open_with_superblock(connector, addresses[index]);
+    if (absl::IsUnimplemented(disk.status())) co_return disk.status();
     first_error.Update(disk.status());
     if (disk.ok()) superblocks.push_back(&disks.emplace_back(*std::move(disk)).superblock);
     assembly = assemble_set(superblocks);

@@ -129,8 +129,9 @@ Task<Status> DiskHandle::check_blank(Uuid set_uuid) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} holds a superblock of set {}; --force overwrites it",
                          address_, superblock->set_uuid.to_string());
   }
-  if (!absl::IsNotFound(superblock.status()) && !absl::IsUnimplemented(superblock.status()))
-    co_return superblock.status();
+  if (absl::IsUnimplemented(superblock.status()))
+    co_return make_error(ErrorCode::kFailedPrecondition, "{}; --force overwrites it", get_message(superblock.status()));
+  if (!absl::IsNotFound(superblock.status())) co_return superblock.status();
   const uint64_t size = get_size() / kBlockSize * kBlockSize;
   const AlignedBuffer area(std::min(kSignatureAreaSize, size));
   for (const uint64_t offset : {uint64_t{0}, size - area.size()}) {

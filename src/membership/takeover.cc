@@ -115,16 +115,19 @@ Task<> Standby::observe_disk(std::string address) {
       if (!std::exchange(observation.is_probed, true)) observed_.notify_all();
       co_await scope_.sleep_for(period);
     }
-    observation = {.is_probed = true, .error = get_message(status)};
+    observation = {.is_probed = true, .error = status};
     observed_.notify_all();
   } while (co_await scope_.sleep_for(2 * period));
 }
 
 std::string Standby::describe_first_error(const std::vector<std::string>& addresses) const {
+  Status first_error;
   for (const std::string& address : addresses) {
-    if (const std::string& error = observations_.at(address).error; !error.empty()) return "; " + error;
+    const Status& error = observations_.at(address).error;
+    if (absl::IsUnimplemented(error)) return "; " + get_message(error);
+    first_error.Update(error);
   }
-  return "";
+  return first_error.ok() ? "" : "; " + get_message(first_error);
 }
 
 std::vector<std::string> Standby::evaluate_observations() {

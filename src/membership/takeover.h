@@ -48,7 +48,7 @@ class Standby {
   struct Observation {
     bool is_probed = false;
     std::optional<Superblock> superblock;
-    std::string error;
+    Status error;
     TimePoint first_read_time;
     TimePoint read_time;
     TimePoint change_time;  // Since then the superblock has not been written.
@@ -62,7 +62,7 @@ class Standby {
 
   void watch_address(const std::string& address);
   Task<> observe_disk(std::string address);
-  // Returns a suffix for a reason, which is empty if none of `addresses` has failed.
+  // Returns a suffix for a reason, which is empty if none of `addresses` has failed. An unknown format comes first.
   std::string describe_first_error(const std::vector<std::string>& addresses) const;
   // Returns the addresses to reserve, or none if it is not time to take over.
   std::vector<std::string> evaluate_observations();
