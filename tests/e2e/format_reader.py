@@ -1,0 +1,290 @@
+"""Reads the volumes of a stopped or crashed set from its disk images, following only docs/format.md."""
+
+import io
+import struct
+from collections import defaultdict
+from functools import cache, reduce
+from types import SimpleNamespace
+
+BLOCK_SIZE = 4096
+SLOT_SIZE = 16384
+ZERO_BLOCK = bytes(BLOCK_SIZE)
+DIRTY, BAD, BLAMED, LOST = range(4)
+WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
+CRC_TABLE = [reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82f63b78, range(8), byte) for byte in range(256)]
+Record = tuple[SimpleNamespace, bytes]  # A header and the blocks after it.
+
+
+def compute_crc(data):
+    crc = 0xffffffff
+    for byte in data:
+        crc = CRC_TABLE[(crc ^ byte) & 255] ^ crc >> 8
+    return crc ^ 0xffffffff
+
+
+def divide_rounding_up(value, divisor):
+    return -(-value // divisor)
+
+
+def list_bits(mask):
+    return [index for index in range(mask.bit_length()) if mask >> index & 1]
+
+
+class FieldReader(io.BytesIO):
+    def read_fixed(self, code, count=1):
+        return struct.unpack(f"<{count}{code}", self.read(count * struct.calcsize(code)))
+
+    def read_int(self):
+        byte = self.read(1)[0]
+        return byte if byte < 128 else byte - 128 + 128 * self.read_int()
+
+    def read_ints(self, count):
+        return tuple(self.read_int() for _ in range(count))
+
+    def read_bytes(self):
+        return self.read(self.read_int())
+
+    def read_list(self, read_element):
+        return [read_element() for _ in range(self.read_int())]
+
+    def read_struct(self, names, **types):
+        """`names` are the fields in order. Each is an int unless `types` has a function that reads it."""
+        return SimpleNamespace(**{name: types.get(name, self.read_int)() for name in names.split()})
+
+
+def parse_superblock(body):
+    reader = FieldReader(body)
+
+    def read_pair():
+        return reader.read_ints(2)
+
+    def read_member():
+        return reader.read_struct("disk_uuid address confirmed cursor is_out_of_sync is_rebuilding is_offline "
+                                  "has_lost_fragments", disk_uuid=read_pair, address=reader.read_bytes,
+                                  confirmed=read_pair)
+
+    def read_journal_state():
+        return reader.read_struct("tail term start_sequence previous_term complete_sequence oldest_term")
+
+    superblock = reader.read_struct(
+        "set_uuid disk_uuid write_count promised_term uses_second_log_half data_count parity_count strip_block_count "
+        "extent_stripe_count extent_count segment_block_count segment_count state_log_block_count "
+        "max_request_block_count max_volume_count id lease_nanoseconds is_stopped can_serve is_rebuild_paused slots "
+        "copied_member journals state_log_length state_log_crc has_bad_blocks scrub spare_addresses",
+        set_uuid=read_pair, disk_uuid=read_pair, id=read_pair, slots=lambda: reader.read_list(read_member),
+        journals=lambda: reader.read_list(read_journal_state), scrub=lambda: reader.read_ints(7),
+        spare_addresses=lambda: reader.read_list(reader.read_bytes))
+    assert reader.read() == b""
+    return superblock
+
+
+def read_superblock(image):
+    superblocks = []
+    for offset in (0, SLOT_SIZE):
+        magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
+        if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
+            assert (version, flags) == (1, 0)
+            superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length]))
+    return max(superblocks, key=lambda superblock: superblock.write_count)
+
+
+def parse_bitmap(data):
+    reader = FieldReader(data)
+    cookie, count = reader.read_fixed("H", 2)
+    count = count + 1 if cookie == 12347 else reader.read_fixed("I")[0]
+    run_flags = int.from_bytes(reader.read((count + 7) // 8), "little") if cookie == 12347 else 0
+    descriptions = [reader.read_fixed("H", 2) for _ in range(count)]
+    reader.read(4 * count if cookie == 12346 or count >= 4 else 0)
+    for index, (high_bits, last_index) in enumerate(descriptions):
+        if run_flags >> index & 1:
+            runs = [reader.read_fixed("H", 2) for _ in range(reader.read_fixed("H")[0])]
+            values = [value for start, length in runs for value in range(start, start + length + 1)]
+        elif last_index < 4096:
+            values = reader.read_fixed("H", last_index + 1)
+        else:
+            values = list_bits(int.from_bytes(reader.read(8192), "little"))
+        yield from (high_bits << 16 | value for value in values)
+
+
+def parse_state_log(log, slot_count):
+    """Returns the sets of rows by (slot, mark)."""
+    reader = FieldReader(log)
+    marks: dict[tuple[int, int], set[int]] = defaultdict(set)
+    for index in range(4 * slot_count if log else 0):
+        for key, bitmap in reader.read_list(lambda: (reader.read_int(), reader.read_bytes())):
+            marks[divmod(index, 4)].update(key << 24 | value for value in parse_bitmap(bitmap))
+    while reader.tell() < len(log):
+        slot, mark, is_insertion, first_row, row_count = reader.read_ints(5)
+        rows = marks[slot, mark]
+        (rows.update if is_insertion else rows.difference_update)(range(first_row, first_row + row_count))
+    return marks
+
+
+def multiply_elements(left, right):
+    return (right & 1) * left ^ multiply_elements(left << 1 ^ (left >> 7) * 0x11d, right >> 1) if right else 0
+
+
+@cache
+def get_products(factor):
+    return bytes(multiply_elements(factor, value) for value in range(256))
+
+
+def invert_element(element):
+    return get_products(element).index(1)
+
+
+def add_multiple(target, factor, source):
+    product = int.from_bytes(source.translate(get_products(factor)), "little")
+    return (int.from_bytes(target, "little") ^ product).to_bytes(len(target), "little")
+
+
+def decode_data(contents, width):
+    """Returns the `width` data positions of a codeword from `contents`, which has at least `width` by position."""
+    equations = [bytes(invert_element(position ^ column) if position >= width else position == column
+                       for column in range(width)) + contents[position] for position in sorted(contents)[:width]]
+    for column in range(width):
+        pivot = equations.pop(next(index for index in range(column, width) if equations[index][column]))
+        pivot = pivot.translate(get_products(invert_element(pivot[column])))
+        equations = [add_multiple(equation, equation[column], pivot) for equation in equations]
+        equations.insert(column, pivot)
+    return [equation[width:] for equation in equations]
+
+
+def read_chain(image, disk_uuid, offset, end_offset):
+    """Yields the header and the blocks of each intact fragment of one segment."""
+    nonce = None
+    while offset < end_offset:
+        magic, crc, length = struct.unpack_from("<8sII", image, offset)
+        body = image[offset + 16:offset + 16 + min(length, BLOCK_SIZE)]
+        if magic != b"EVOLJRNL" or crc != compute_crc(struct.pack("<3Q", *disk_uuid, offset) + body):
+            return
+        reader = FieldReader(body)
+        header = reader.read_struct("segment_nonce segment_head journal term sequence previous_term complete_sequence "
+                                    "width index record_block_count payload_crc descriptor",
+                                    descriptor=reader.read_bytes)
+        start = offset + BLOCK_SIZE
+        offset = start + divide_rounding_up(header.record_block_count, header.width) * BLOCK_SIZE
+        if nonce not in (None, header.segment_nonce) or offset > end_offset:
+            return
+        nonce = header.segment_nonce
+        yield header, image[start:offset]
+
+
+class SetReader:
+    def __init__(self, images):
+        disks = [(read_superblock(image), image) for image in images]
+        self.state = state = max((superblock for superblock, _ in disks), key=lambda superblock: superblock.id)
+        self.member_count = state.data_count + state.parity_count
+        self.members = {index: (superblock, image) for index, slot in enumerate(state.slots[:self.member_count])
+                        for superblock, image in disks
+                        if superblock.disk_uuid == slot.disk_uuid and superblock.id >= slot.confirmed}
+        assert sum(not state.slots[index].has_lost_fragments for index in self.members) >= state.data_count
+        half_size, self.segment_size = state.state_log_block_count * BLOCK_SIZE, state.segment_block_count * BLOCK_SIZE
+        self.journal_offset = 2 * SLOT_SIZE + 2 * half_size
+        self.journal_end = self.journal_offset + state.segment_count * self.segment_size
+        self.stripe_area_offset = self.journal_end + -self.journal_end % (state.strip_block_count * BLOCK_SIZE)
+        logs = [image[2 * SLOT_SIZE + superblock.uses_second_log_half * half_size:][:state.state_log_length]
+                for superblock, image in self.members.values()]
+        self.marks = parse_state_log(next(log for log in logs if compute_crc(log) == state.state_log_crc),
+                                     self.member_count + 1)
+        self.journals = self.read_journals()
+        self.versions = defaultdict(list)  # By address: (sequence, block) in commit order.
+        # By row and position. None is an omitted parity.
+        self.intended_blocks: dict[int, dict[int, bytes | None]] = defaultdict(dict)
+        for data_records, intents in zip(self.journals[::2], self.journals[1::2]):
+            self.apply_data_records(data_records)
+            for header, payload in intents:
+                self.apply_intent(FieldReader(header.descriptor), io.BytesIO(payload))
+
+    def read_journals(self):
+        """Returns a list of (header, payload) for each journal."""
+        found: dict[tuple[int, int, int], dict[int, Record]] = defaultdict(dict)
+        for superblock, image in self.members.values():
+            for offset in range(self.journal_offset, self.journal_end, self.segment_size):
+                for header, blocks in read_chain(image, superblock.disk_uuid, offset, offset + self.segment_size):
+                    if (header.journal < len(self.state.journals) and
+                            header.sequence >= self.state.journals[header.journal].tail and
+                            compute_crc(blocks) == header.payload_crc):
+                        found[header.journal, header.term, header.sequence][header.index] = header, blocks
+        records = {}
+        for key, fragments in found.items():
+            header, payload = next(iter(fragments.values()))
+            if len(fragments) >= header.width:
+                if header.width > 1:
+                    payload = b"".join(decode_data({index: fragments[index][1] for index in fragments}, header.width))
+                records[key] = header, payload
+        return [self.select_records(journal, state, records) for journal, state in enumerate(self.state.journals)]
+
+    @staticmethod
+    def select_records(journal, state, records):
+        selected: list[Record] = []
+        for sequence in reversed(range(state.tail, state.start_sequence)):
+            term = selected[0][0].previous_term if selected else state.previous_term
+            selected.insert(0, records[journal, term, sequence])
+        while record := records.get((journal, state.term, state.tail + len(selected))):
+            selected.append(record)
+        assert state.tail + len(selected) >= state.complete_sequence
+        return selected
+
+    def apply_data_records(self, records):
+        request_writes: list[tuple[int, bytes]] = []
+        for header, payload in records:
+            reader, blocks = FieldReader(header.descriptor), io.BytesIO(payload)
+            kind = reader.read_int()
+            writes = [(address + index, ZERO_BLOCK if is_zero else blocks.read(BLOCK_SIZE))
+                      for address, count, is_zero in reader.read_list(lambda: reader.read_ints(3))
+                      for index in range(count)]
+            if kind != WHOLE:
+                writes = request_writes = ([] if kind == FIRST_PART else request_writes) + writes
+            for address, block in writes if kind in (WHOLE, LAST_PART) else []:
+                self.versions[address].append((header.sequence, block))
+
+    def apply_intent(self, reader, payload):
+        data_count, strip_block_count = self.state.data_count, self.state.strip_block_count
+        data_sequence, row = reader.read_int(), 0
+        for row_increment, data_positions, parities in reader.read_list(lambda: reader.read_ints(3)):
+            row += row_increment
+            stripe, block_index = divmod(row, strip_block_count)
+            blocks = self.intended_blocks[row]
+            for position in list_bits(data_positions):
+                versions = self.versions[(stripe * data_count + position) * strip_block_count + block_index]
+                blocks[position] = [block for sequence, block in versions if sequence < data_sequence][-1]
+            # The parity of a full row is not computed, because all its data is known.
+            for parity in range(self.state.parity_count):
+                blocks[data_count + parity] = payload.read(BLOCK_SIZE) if parities >> parity & 1 else None
+
+    def read_block(self, address):
+        if self.versions.get(address):
+            return self.versions[address][-1][1]
+        strip, block_index = divmod(address, self.state.strip_block_count)
+        stripe, position = divmod(strip, self.state.data_count)
+        row = stripe * self.state.strip_block_count + block_index
+        assert row not in self.marks[(position + stripe) % self.member_count, LOST]
+        offset = self.stripe_area_offset + row * BLOCK_SIZE
+        blocks = {(member - stripe) % self.member_count: image[offset:offset + BLOCK_SIZE]
+                  for member, (_, image) in self.members.items() if row < self.state.slots[member].cursor and
+                  not any(row in self.marks[member, mark] for mark in (DIRTY, BAD, BLAMED))}
+        blocks = {index: block for index, block in (blocks | self.intended_blocks[row]).items() if block}
+        return blocks.get(position) or decode_data(blocks, self.state.data_count)[position]
+
+    def read_blocks(self, first_address, block_count):
+        return b"".join(self.read_block(first_address + index) for index in range(block_count))
+
+    def read_volumes(self):
+        """Returns each volume's content by name."""
+        state = self.state
+        extent_block_count = state.extent_stripe_count * state.data_count * state.strip_block_count
+        table_block_count = divide_rounding_up(state.max_volume_count, 16)
+        table = self.read_blocks(1, table_block_count)
+        extent_map = self.read_blocks(1 + table_block_count, divide_rounding_up(state.extent_count, 512))
+        extents = {owner: extent for extent, owner in enumerate(struct.iter_unpack("<II", extent_map))}
+        volumes = {}
+        for offset in range(0, len(table), 256):
+            reader = FieldReader(table[offset:offset + 256])
+            volume_id, size, name = reader.read_int(), reader.read_int(), reader.read_bytes()
+            if volume_id != 0:
+                locations = (divmod(block, extent_block_count) for block in range(size // BLOCK_SIZE))
+                volumes[name.decode()] = b"".join(
+                    self.read_block(extents[volume_id, index] * extent_block_count + block)
+                    if (volume_id, index) in extents else ZERO_BLOCK for index, block in locations)
+        return volumes

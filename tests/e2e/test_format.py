@@ -1,0 +1,118 @@
+"""On-disk format version 1 stays readable, is what docs/format.md says, and other versions are refused."""
+
+import struct
+from pathlib import Path
+
+import pytest
+
+from format_reader import BLOCK_SIZE, SetReader
+from harness import run_ecvol, wait_until
+from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, VERSION_1_ARCHIVE,
+                        check_crash_state, connect_volume, crash_during_rebuild, edit_slots, get_expected_volumes,
+                        load_images)
+
+UNKNOWN_FORMATS = [(2, 0, "format version 2"), (1, 0x40, "feature flags 0x40")]
+
+
+@pytest.fixture(scope="module")
+def stored_images():
+    return load_images(VERSION_1_ARCHIVE)
+
+
+def list_different_blocks(volumes):
+    expected_volumes = get_expected_volumes()
+    assert {name: len(volumes[name]) for name in volumes} == {name: len(expected_volumes[name]) for name in volumes}
+    return [(name, offset) for name, expected in expected_volumes.items()
+            for offset in range(0, len(expected), BLOCK_SIZE)
+            if volumes[name][offset:offset + BLOCK_SIZE] != expected[offset:offset + BLOCK_SIZE]]
+
+
+def read_volumes(cluster):
+    handles = {name: connect_volume(cluster, name) for name in get_expected_volumes()}
+    return {name: handle.pread(handle.get_size(), 0) for name, handle in handles.items()}
+
+
+def read_images(cluster):
+    return [Path(disk["file"]).read_bytes() for disk in cluster.disks]
+
+
+def start_on_images(start_cluster, images):
+    """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
+    cluster = start_cluster("--extra-disks", 0, **GEOMETRY)
+    cluster.run_verb("down")
+    for disk, image in zip(cluster.disks, images, strict=True):
+        Path(disk["file"]).write_bytes(image)
+        cluster.run_verb("restart", disk["name"])
+    return cluster
+
+
+def set_format(image, version, flags):
+    return edit_slots(image, lambda slot: slot[:16] + struct.pack("<II", version, flags) + slot[24:])
+
+
+def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, stored_images):
+    stored_cursor = SetReader(stored_images).state.slots[REBUILDING_MEMBER].cursor
+    cluster = start_on_images(start_cluster, stored_images)
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("rebuilding")
+    status = cluster.get_status()
+    assert status["members"][REBUILDING_MEMBER]["rebuild"]["checkpoint_bytes"] == stored_cursor * BLOCK_SIZE
+    assert status["members"][DIRTY_MEMBER]["dirty_bytes"] > 0
+    assert status["counters"]["recovered_records"] > status["counters"]["replayed_intents"] > 0
+    assert list_different_blocks(read_volumes(cluster)) == []
+
+    cluster.run_admin("rebuild", "resume")
+    cluster.finish_rebuild()
+    cluster.wait_for_state("healthy")
+    assert list_different_blocks(read_volumes(cluster)) == []
+    cluster.check_parity()
+    # Without members 0 and 2, the rebuilt and the caught-up member are needed for every row.
+    images = read_images(cluster)
+    assert list_different_blocks(SetReader(images[1:2] + images[3:]).read_volumes()) == []
+
+
+def test_documented_format_reads_the_stored_set(stored_images):
+    reader = SetReader(stored_images)
+    check_crash_state(reader)
+    assert list_different_blocks(reader.read_volumes()) == []
+
+
+def test_documented_format_reads_a_new_crashed_set(start_cluster):
+    images = crash_during_rebuild(start_cluster(*CLUSTER_ARGUMENTS, **GEOMETRY))
+    assert list_different_blocks(SetReader(images).read_volumes()) == []
+
+
+@pytest.mark.parametrize("version, flags, expected_text", UNKNOWN_FORMATS)
+def test_unknown_format_is_refused_and_left_unchanged(start_cluster, stored_images, version, flags, expected_text):
+    images = [set_format(image, version, flags) for image in stored_images]
+    cluster = start_on_images(start_cluster, images)
+    addresses = [disk["uri"] for disk in cluster.disks]
+    assert expected_text in run_ecvol("examine", addresses[0], expected_status=1).stderr
+    assert expected_text in run_ecvol("check", *addresses, expected_status=1).stderr
+    assert expected_text in run_ecvol("format", "--data", 5, *addresses, expected_status=1).stderr
+
+    # The error of an unreachable disk does not hide the cause.
+    cluster.run_verb("stop", min(cluster.disks, key=lambda disk: disk["uri"])["name"])
+    assert expected_text in run_ecvol("check", *sorted(addresses), expected_status=1).stderr
+    cluster.run_verb("restart", "controller0")
+    wait_until(lambda: expected_text in cluster.get_status()["reason"], "the reason in the status")
+    assert cluster.get_status()["state"] == "unavailable"
+    wait_until(lambda: expected_text in (cluster.directory / "controller0.log").read_text(), "the reason in the log")
+    assert [index for index, image in enumerate(read_images(cluster)) if image != images[index]] == []
+
+
+@pytest.mark.parametrize("version, flags, expected_text", UNKNOWN_FORMATS)
+def test_one_member_of_an_unknown_format_is_left_out(start_cluster, version, flags, expected_text):
+    cluster = start_cluster(**GEOMETRY)
+    cluster.run_verb("down")
+    path = Path(cluster.disks[3]["file"])
+    image = set_format(path.read_bytes(), version, flags)
+    path.write_bytes(image)
+    for disk in cluster.disks:
+        cluster.run_verb("restart", disk["name"])
+    addresses = [disk["uri"] for disk in cluster.disks[:MEMBER_COUNT]]
+    assert expected_text in run_ecvol("check", *addresses, expected_status=1).stderr
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("degraded")
+    wait_until(lambda: expected_text in cluster.get_status()["members"][3]["reason"], "the member's reason")
+    assert path.read_bytes() == image, "the disk was changed"
