@@ -48,7 +48,10 @@ class SharedEntry {
     if (user_count_++ == 0) entry_.emplace(group_.enter());
   }
   void remove_user() {
-    if (--user_count_ == 0) entry_.reset();
+    if (--user_count_ != 0) return;
+    // Leaving the group may let another thread destroy this object, so that comes last.
+    const auto entry = *std::move(entry_);
+    entry_.reset();
   }
 
  private:

@@ -60,10 +60,12 @@ Task<std::optional<Membership::Probe>> Membership::search_disk(uint32_t slot) {
   std::vector<Task<Probe>> probes;
   probes.reserve(addresses.size());
   for (const std::string& address : addresses) probes.push_back(probe_address(address));
+  std::optional<Probe> newest;
   for (Probe& probe : co_await run_all(std::move(probes))) {
-    if (probe.superblock.ok() && probe.superblock->disk_uuid == disk_uuid) co_return std::move(probe);
+    if (!probe.superblock.ok() || probe.superblock->disk_uuid != disk_uuid) continue;
+    if (!newest || probe.superblock->write_count > newest->superblock->write_count) newest = std::move(probe);
   }
-  co_return std::nullopt;
+  co_return newest;
 }
 
 // Returns after the session, if there was one.
@@ -73,7 +75,11 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
   Probe probe = co_await probe_address(state_.slots[slot].address);
   if (is_reassigned()) co_return Status{};
   const bool is_unreachable = absl::IsUnavailable(probe.superblock.status());
-  if (!probe.superblock.ok() || probe.superblock->disk_uuid != disk_uuid) {
+  const bool is_member = probe.superblock.ok() && probe.superblock->disk_uuid == disk_uuid;
+  const auto is_stale = [&](const Probe& copy) {
+    return copy.superblock->checkpoint.id < state_.slots[slot].confirmed;
+  };
+  if (!is_member || is_stale(probe)) {
     slots_[slot].failure_time = get_time();
     if (is_unreachable) slots_[slot].reason = get_message(probe.superblock.status());
     std::optional<Probe> found;
@@ -82,12 +88,14 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
       slots_[slot].next_search_time = get_time() + context_.options.absence_timeout;
     }
     if (is_reassigned()) co_return Status{};
+    // An older copy at another address may be a backup. It must not displace a disk that is only unreachable.
+    if (found && is_stale(*found) && (is_unreachable || is_member)) found.reset();
     if (!found && is_unreachable) co_return probe.superblock.status();
-    if (!found) co_return co_await reclaim_disk(slot, false);
-    probe = *std::move(found);
+    if (!found && !is_member) co_return co_await reclaim_disk(slot, false);
+    if (found) probe = *std::move(found);
   }
   ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
-  if (probe.superblock->checkpoint.id < state_.slots[slot].confirmed) {
+  if (is_stale(probe)) {
     state_.move_slot(slot, probe.address);
     co_return co_await reclaim_disk(slot, true);
   }
