@@ -7,9 +7,8 @@
 namespace ecvol {
 namespace {
 
-// A round occupies the disk ahead of tenants' journal writes, so it is short unless a backlog needs the throughput.
-constexpr size_t kMinRoundBlockCount = 32;
-constexpr size_t kMaxRoundBlockCount = 256;
+// A round occupies the disk ahead of tenants' journal writes.
+constexpr size_t kMaxRoundBlockCount = 128;
 constexpr size_t kMaxRequestBlockCount = 64;
 
 }  // namespace
@@ -34,7 +33,6 @@ void HomeWriter::start() {
 }
 
 void HomeWriter::enqueue_writes(HomeWrites writes) {
-  queued_write_count_ += writes.writes.size();
   queued_.push_back({.content = std::move(writes), .start_time = get_time()});
   publish_lag();
   wake_.notify_all();
@@ -110,11 +108,9 @@ void HomeWriter::restart_items(SessionId session_id) {
     queued_.insert(queued_.begin(), std::move_iterator(items->begin()), std::move_iterator(items->end()));
     items->clear();
   }
-  queued_write_count_ = 0;
   for (Item& item : queued_) {
     item.next_write = 0;
     item.start_time = get_time();
-    queued_write_count_ += item.content.writes.size();
   }
   publish_lag();
 }
@@ -122,7 +118,6 @@ void HomeWriter::restart_items(SessionId session_id) {
 void HomeWriter::forward_stale_items() {
   // The end of a copy ends its session, so all of its items are queued.
   while (!queued_.empty() && queued_.front().content.copy != sessions_.incoming_copy.load()) {
-    queued_write_count_ -= queued_.front().content.writes.size() - queued_.front().next_write;
     HomeWrites content = std::move(queued_.front().content);
     queued_.pop_front();
     publish_lag();
@@ -147,7 +142,6 @@ bool HomeWriter::try_omit(const HomeWrites& content) {
 void HomeWriter::omit_items() {
   while (!queued_.empty() && try_omit(queued_.front().content)) {
     context_.counters.omitted_home_writes.add(queued_.front().content.writes.size());
-    queued_write_count_ -= queued_.front().content.writes.size();
     settle_front(queued_);
   }
 }
@@ -155,7 +149,7 @@ void HomeWriter::omit_items() {
 std::vector<MemberIo> HomeWriter::take_round() {
   const Layout& layout = context_.layout;
   std::vector<MemberIo> ios;
-  size_t budget = std::clamp(queued_write_count_ / 4, kMinRoundBlockCount, kMaxRoundBlockCount);
+  size_t budget = kMaxRoundBlockCount;
   absl::flat_hash_set<uint64_t> rows(budget);
   ios.reserve(budget + 1);
   while (!queued_.empty() && budget > 0) {
@@ -169,7 +163,7 @@ std::vector<MemberIo> HomeWriter::take_round() {
                      .length = content.zeroed_rows.get_count() * kBlockSize});
       budget = 0;
     }
-    for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write, --queued_write_count_) {
+    for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write) {
       const HomeWrites::Write& write = content.writes[item.next_write];
       if (!is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1})) {
         continue;

@@ -72,7 +72,6 @@ class HomeWriter {
   std::deque<Item> written_;
   std::deque<Item> flushed_;
   SessionId session_id_ = kNoSession;
-  size_t queued_write_count_ = 0;
   Notifier wake_;
 };
 

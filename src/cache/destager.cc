@@ -7,7 +7,9 @@
 namespace ecvol {
 namespace {
 
-constexpr size_t kMaxRunningBatchCount = 4;
+// More batches in flight only push each other out of the processor's cache, unless other threads help.
+constexpr size_t kMaxRunningBatchCount = 2;
+constexpr size_t kMaxHelpedBatchCount = 6;
 constexpr size_t kMaxBatchBlockCount = 640;
 constexpr Duration kRetryDelay = 10ms;
 
@@ -47,6 +49,11 @@ bool Destager::is_urgent() const {
          budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
 }
 
+// The intent's thread has the parity in its cache, so the others only help a lane that is far behind the rest.
+bool Destager::needs_help() const {
+  return 3 * cache_.get_block_count() * kBlockSize > budget_.dirty_bytes.load(std::memory_order_relaxed);
+}
+
 TimePoint Destager::get_due_time() const {
   TimePoint due_time = cache_.get_retry_time().value_or(kNoDeadline);
   if (const std::optional<TimePoint> oldest_time = cache_.get_oldest_time()) {
@@ -63,7 +70,7 @@ Task<> Destager::run() {
     trim_journals();
     const TimePoint now = get_time();
     const TimePoint due_time = get_due_time();
-    if (running_count_ < kMaxRunningBatchCount && due_time <= now) {
+    if (running_count_ < (needs_help() ? kMaxHelpedBatchCount : kMaxRunningBatchCount) && due_time <= now) {
       // The space comes before the rows: a batch that waited for it would keep a catch-up from freeing it (R2).
       if (space_.try_reserve(reserved_block_count_, floors_.intent_admission)) {
         start_batch(now);
@@ -109,9 +116,8 @@ void Destager::start_batch(TimePoint now) {
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
                            std::vector<uint64_t> rows) {
   const uint64_t data_sequence = cache_.get_head();
-  // The intent's thread has the parity in its cache, so the others only help a lane that is far ahead of the rest.
-  const bool needs_help = running_count_ > 2 && 2 * cache_.get_block_count() * kBlockSize > budget_.dirty_bytes;
-  Channels& channels = *channels_[(lane_ + (needs_help ? ++helped_count_ : 0)) % channels_.size()];
+  Channels& channels =
+      *channels_[(lane_ + (running_count_ > kMaxRunningBatchCount ? ++helped_count_ : 0)) % channels_.size()];
   co_await switch_to(channels.get_executor());
   const std::vector<uint64_t> failed_rows = co_await add_parity(array_, channels, batch->updates);
   std::optional<uint64_t> sequence;

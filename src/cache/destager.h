@@ -36,6 +36,7 @@ class Destager {
   };
 
   bool is_urgent() const;
+  bool needs_help() const;
   TimePoint get_due_time() const;
   void start_batch(TimePoint now);
   Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows);
