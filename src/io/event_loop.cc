@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -18,6 +19,8 @@ constexpr unsigned kCompletionEntryCount = 2048;
 constexpr int kMaxPollCredit = 8;
 // Without credit, one wait in this many still polls, to detect that the load has risen.
 constexpr uint32_t kPollProbeInterval = 16;
+constexpr Duration kContentionCheckInterval = 20ms;
+constexpr long kMaxPreemptionCount = 2;  // In that interval.
 // A sleeping thread resumes about 25 us after its timeout in a virtual machine, so its timeout is this much earlier.
 constexpr Duration kTimerAdvance = 20us;
 
@@ -198,6 +201,14 @@ void EventLoop::wait_for_events() {
 
 bool EventLoop::should_poll() {
   if (options_.max_poll_duration <= 0ns) return false;
+  // A thread that is preempted shares its CPU, and polling would take that time from the other threads.
+  if (const TimePoint now = get_time(); now >= contention_check_time_) {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    is_cpu_contended_ = usage.ru_nivcsw - std::exchange(preemption_count_, usage.ru_nivcsw) > kMaxPreemptionCount;
+    contention_check_time_ = now + kContentionCheckInterval;
+  }
+  if (is_cpu_contended_) return false;
   return poll_credit_ > 0 || ++skipped_poll_count_ % kPollProbeInterval == 0;
 }
 

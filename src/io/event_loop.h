@@ -116,6 +116,9 @@ class EventLoop final : public Executor {
   std::vector<Callback> local_callbacks_;
   std::vector<Callback> running_callbacks_;
   std::vector<BatchHandler*> batch_handlers_;
+  TimePoint contention_check_time_;
+  long preemption_count_ = 0;
+  bool is_cpu_contended_ = false;
   int poll_credit_ = 0;
   uint32_t skipped_poll_count_ = 0;
   bool is_stopped_ = false;
