@@ -202,7 +202,7 @@ std::vector<std::string> Standby::evaluate_observations() {
     return {};
   }
   // With more than p silent members, no checkpoint is reaching k.
-  if (silent_count <= layout.parity_count && !can_end_outage(*assembly.newest, reachable, dropped)) {
+  if (silent_count <= layout.parity_count && !can_end_outage(*assembly.newest, live, dropped)) {
     status_handler_(assembly.newest, live,
                     advancing_count >= layout.data_count - layout.parity_count ? Condition::kOtherControllerActive
                                                                                : Condition::kWaitingForLease,

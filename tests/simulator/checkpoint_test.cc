@@ -100,5 +100,26 @@ TEST(CheckpointTest, CutOffControllerAnswersNoReadFromItsCache) {
   EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kUnavailable);
 }
 
+TEST(CheckpointTest, StandbyLeavesABusyControllerWithPLostMembersAlone) {
+  ClusterOptions options = make_cluster_options(3, 2);
+  options.engine.checkpoint_interval = 1ms;
+  TestSet set(options);
+  set.create_full_volume();
+  set.remove_member(0);
+  set.run_for(100ms);
+  const HostId standby_host = set.get_cluster().start_controller().host;
+  set.get_disk(2).set_delay_function(
+      [&](const OperationInfo& operation) { return operation.host == standby_host ? Duration(3ms) : Duration(); });
+  set.run_for(50ms);
+  set.get_disk(1).set_delay_function(
+      [](const OperationInfo& operation) { return is_superblock_write(operation) ? Duration(89ms) : Duration(); });
+  const uint64_t term = set.get_status().term;
+  // Under frequent checkpoints, the standby's last read of a current disk often looks like an older copy.
+  set.start_load();
+  set.run_for(1s);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  EXPECT_EQ(read_superblock(set.get_disk(2))->promised_term, term);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
