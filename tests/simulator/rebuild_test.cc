@@ -258,5 +258,20 @@ TEST(RebuildTest, WidestGeometryReplacesDeadAndWorkingDisks) {
   set.verify_set();
 }
 
+TEST(RebuildTest, CaughtUpRowsAreDurable) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  set.remove_member(0);
+  set.start_load();
+  set.run_for(20ms);
+  set.stop_load();
+  set.wait_until_destaged();
+  set.get_disk(0).power_on();
+  set.wait_for_state(SetState::kHealthy);
+  set.crash_and_discard_caches();
+  set.restart_controller();
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
