@@ -1,5 +1,6 @@
 #include "membership/row_set.h"
 
+#include <bitset>
 #include <set>
 
 #include "base/generators.h"
@@ -73,6 +74,26 @@ RC_GTEST_PROP(RowSetTest, BehavesLikeStdSet, ()) {
     RC_ASSERT(rows.list_rows(query, 100) == listed);
   }
   RC_ASSERT(std::ranges::equal(list_all_rows(copy_through_encoding(rows)), expected));
+}
+
+// Ranges that touch must merge, and a full container must split, in a way that the encoding accepts.
+RC_GTEST_PROP(RowSetTest, EncodesAfterEveryChangeOfAdjacentRanges, ()) {
+  constexpr uint64_t kUnitCount = 16;
+  const uint64_t unit_size = *rc::gen::element<uint64_t>(1, 2, 4096, 8192);
+  RowSet rows;
+  std::bitset<kUnitCount> expected;
+  for (int step = 0; step < 30; ++step) {
+    const uint64_t begin = generate_below(kUnitCount);
+    const uint64_t end = std::min(kUnitCount, begin + generate_between(1, 4));
+    const bool is_insertion = generate_below(3) != 0;
+    const RowRange range{begin * unit_size, end * unit_size};
+    is_insertion ? rows.insert_range(range) : rows.erase_range(range);
+    for (uint64_t unit = begin; unit < end; ++unit) expected[unit] = is_insertion;
+    const RowSet copy = copy_through_encoding(rows);
+    for (uint64_t unit = 0; unit < kUnitCount; ++unit) {
+      RC_ASSERT(copy.count_range({unit * unit_size, (unit + 1) * unit_size}) == (expected[unit] ? unit_size : 0));
+    }
+  }
 }
 
 TEST(RowSetTest, HoldsEveryRowOfTheLargestDiskCompactly) {
