@@ -124,6 +124,7 @@ Status FaultInjector::run_step() {
       {2, 2, &FaultInjector::fill_disk},
       {5, 0, &FaultInjector::add_media_errors},
       {8, 6, &FaultInjector::reset_random_disk},
+      {2, 5, &FaultInjector::start_older_clone},
       {3, 3, &FaultInjector::swap_disks},
       {8, 8, &FaultInjector::replace_dead_disk},
       {4, 3, &FaultInjector::replace_working_disk},
@@ -275,6 +276,23 @@ Status FaultInjector::reset_random_disk() {
   if (!can_destroy_member(member_index)) return Status{};
   ECVOL_RETURN_IF_ERROR(reset_disk(member_index));
   return draw_chance(70) ? restore_node(get_newest_disk(member_index)) : Status{};
+}
+
+// An older copy of a member appears at another address, and the member's own disk is then unreachable for a while.
+Status FaultInjector::start_older_clone() {
+  const size_t member_index = draw_member();
+  if (!copied_members_.contains(member_index)) return Status{};
+  const Result<size_t> disk_index = testbed_.prepare_blank_disk();
+  if (!disk_index.ok()) return absl::IsResourceExhausted(disk_index.status()) ? Status{} : disk_index.status();
+  const ClusterNode& disk = testbed_.get_disk(*disk_index);
+  testbed_.log_fault("disk_older_clone", fmt::format("{} (member {})", disk.name, member_index));
+  copied_members_.erase(member_index);
+  ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(disk, NodeFault::kKilled));
+  ECVOL_RETURN_IF_ERROR(rename_file(get_copy_path(member_index), disk.file_path));
+  ECVOL_RETURN_IF_ERROR(restore_node(disk));
+  std::vector<size_t>& disk_indexes = testbed_.get_members()[member_index].disk_indexes;
+  disk_indexes.insert(disk_indexes.begin(), *disk_index);
+  return disconnect_disk(member_index);
 }
 
 Status FaultInjector::swap_disks() {

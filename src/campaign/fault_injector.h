@@ -45,6 +45,7 @@ class FaultInjector {
   Status add_media_errors();
   Status reset_disk(size_t member_index);
   Status reset_random_disk();
+  Status start_older_clone();
   Status swap_disks();
   Status replace_dead_disk();
   Status replace_working_disk();
