@@ -15,6 +15,7 @@ moment, since any change to the engine or the simulator changes every run, so ea
 | A valid request gets "out of range". | 3 of 3,000 seeds | A deposed controller checked the range against the size before a resize, without a lease. | A range error needs the lease. | `MembershipTest.DeposedControllerDoesNotRejectRequestsByAnOldSize` |
 | A bad block can never be cleared. | 0.5% of seeds | It was in the catalog, which no tenant overwrites and `resolve` cannot name. | The catalog writes it again from memory. | `ScrubTest.CorruptCatalogBlockIsWrittenAgain` |
 | Creating a volume fails while no disk is down. | Seed 1050 | It was refused at once during the millisecond in which reset connections were opened again. | It waits for a quorum for up to the absence timeout. | `MembershipTest.VolumeChangeWaitsForDisksThatReconnect` |
+| A standby deposes a working controller. | Seed 18864 of 54,066 | A standby takes over when it would have lost fewer members than the controller. Under frequent checkpoints a current disk looks like an older copy, and it counted that disk as lost. | A disk whose superblock is advancing is not lost. | `CheckpointTest.StandbyLeavesABusyControllerWithPLostMembersAlone` |
 | The status reports a degraded set when a copy finishes. | Directed test | The member has no session between its two disks. | The status counts it as in sync until an attempt to connect fails. | `RebuildTest.CopyOfWorkingDiskNeverLowersRedundancy` |
 
 For the second bug, one option was to record nobody while more members are unreachable than there are records left. That would
@@ -45,3 +46,5 @@ The first fix of the replacement's wait hung in 4 of 4,000 seeds: it waited for 
 - J4: the admission floor is backed by a placement floor, so the mutation has to remove both.
 - J7: the replacement had no checkpoint yet when the test crashed the controller, so recovery never started.
 - M3: the test wrote full rows, which stay decodable from memory.
+
+The R1 mutation stopped being detected when full windows got a streamed path with its own write. Each path now has a mutation.
