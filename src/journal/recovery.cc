@@ -22,22 +22,38 @@ Task<Result<bool>> JournalRecovery::scan_member(uint32_t member, Session session
   co_return !scan.is_damaged();
 }
 
+Task<> JournalRecovery::record_scan(uint32_t member, Session session, Findings& findings) {
+  const Result<bool> is_whole =
+      co_await run_on(get_channels(member).get_executor(), scan_member(member, std::move(session), findings));
+  findings.finished_members.insert(member);
+  if (is_whole.ok()) findings.scanned_members.insert(member);
+  if (is_whole.value_or(false) && !findings.members_with_lost_fragments.contains(member))
+    findings.witnesses.insert(member);
+  findings.progressed.notify_all();
+}
+
 Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMask members_with_lost_fragments) {
   const Layout& layout = context_.layout;
   Findings findings{.states = space_.get_states()};
   findings.records.resize(findings.states.size());
   findings.live_segments.resize(layout.get_member_count());
+  findings.members_with_lost_fragments = members_with_lost_fragments;
   std::vector<Session> sessions;
-  std::vector<Task<Result<bool>>> scans;
+  TaskGroup scans;
   for (const uint32_t member : layout.get_all_members()) {
     sessions.push_back(sessions_.get_session(member));
-    scans.push_back(run_on(get_channels(member).get_executor(), scan_member(member, sessions.back(), findings)));
+    scans.spawn(record_scan(member, sessions.back(), findings));
   }
-  const std::vector<Result<bool>> results = co_await run_all(std::move(scans));
-  BitMask witnesses;
-  for (const uint32_t member : layout.get_all_members() - members_with_lost_fragments) {
-    if (results[member].value_or(false)) witnesses.insert(member);
+  // Once k members have answered, one that is much slower counts as unreachable, as it would if it were hung.
+  const auto is_finished = [&] { return findings.finished_members == layout.get_all_members(); };
+  co_await findings.progressed.wait_until(
+      [&] { return is_finished() || findings.witnesses.get_count() >= layout.data_count; });
+  co_await findings.progressed.wait_until(is_finished, get_time() + 2 * context_.options.absence_timeout);
+  for (const uint32_t member : layout.get_all_members() - findings.finished_members) {
+    sessions_.end_session(member, sessions[member].id, "too slow to read its journal");
   }
+  co_await scans.join();
+  const BitMask witnesses = findings.witnesses;
   if (witnesses.get_count() < layout.data_count) {
     co_return make_error(ErrorCode::kUnavailable, "{} members can show all their journal fragments, and {} are needed",
                          witnesses.get_count(), layout.data_count);
@@ -51,7 +67,8 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
     co_await yield_execution();
   }
   for (const uint32_t member : layout.get_all_members()) {
-    if (results[member].ok()) space_.load_member(member, sessions[member], findings.live_segments[member]);
+    if (findings.scanned_members.contains(member))
+      space_.load_member(member, sessions[member], findings.live_segments[member]);
   }
   co_return journals;
 }

@@ -38,7 +38,12 @@ class JournalRecovery {
   };
   struct Findings {
     std::vector<JournalState> states;
-    std::mutex mutex;
+    BitMask members_with_lost_fragments;
+    BitMask finished_members;
+    BitMask scanned_members;
+    BitMask witnesses;  // Showed every fragment that they were sent.
+    Notifier progressed;
+    std::mutex mutex;                                                           // For `records`.
     std::vector<std::map<std::pair<uint64_t, uint64_t>, FoundRecord>> records;  // By journal, then term and sequence.
     std::vector<std::vector<LiveSegment>> live_segments;                        // By member.
   };
@@ -46,6 +51,7 @@ class JournalRecovery {
   Channels& get_channels(uint32_t member) const { return *channels_[member % channels_.size()]; }
   // Returns whether the member showed every fragment that it holds.
   Task<Result<bool>> scan_member(uint32_t member, Session session, Findings& findings);
+  Task<> record_scan(uint32_t member, Session session, Findings& findings);
   Result<RecoveredJournal> assemble_journal(uint32_t journal, Findings& findings);
 
   Context& context_;
