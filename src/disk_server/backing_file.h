@@ -25,6 +25,10 @@ class BackingFile {
   bool is_new() const { return is_new_; }
   bool is_on_tmpfs() const { return is_on_tmpfs_; }
 
+  // Empty unless the file is mapped.
+  Bytes get_mapped_bytes(uint64_t offset, uint64_t length) const {
+    return mapped_content_ != nullptr ? Bytes(mapped_content_ + offset, length) : Bytes();
+  }
   Status read_bytes(uint64_t offset, MutableBytes buffer) const;
   Status write_bytes(uint64_t offset, Bytes data) const;
   Status sync_data() const;

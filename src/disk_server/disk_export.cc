@@ -31,7 +31,9 @@ DiskExport::DiskExport(DiskDevice& device, EventLoop& loop, TrafficClass traffic
     : device_(device), loop_(loop), generation_(generation), completions_(get_max_extra_delay(traffic_class)) {}
 
 NbdExportProperties DiskExport::get_properties() const {
-  return {.is_read_only = !generation_, .supports_multiple_connections = device_.volatile_cache == nullptr};
+  return {.is_read_only = !generation_,
+          .supports_multiple_connections = device_.volatile_cache == nullptr,
+          .max_immediate_write_size = kYieldInterval};
 }
 
 TimePoint DiskExport::start_request(DiskOperation operation, uint64_t length) {
@@ -78,7 +80,11 @@ std::optional<int> DiskExport::get_read_descriptor(uint64_t /*offset*/, uint64_t
   return device_.file->get_descriptor();
 }
 
-Task<Status> DiskExport::prepare_file_read(uint64_t offset, uint64_t length) {
+Bytes DiskExport::get_read_memory(uint64_t offset, uint64_t length) {
+  return device_.volatile_cache != nullptr ? Bytes() : device_.file->get_mapped_bytes(offset, length);
+}
+
+Task<Status> DiskExport::prepare_direct_read(uint64_t offset, uint64_t length) {
   return finish_request(check_readable(offset, length), start_request(DiskOperation::kRead, length));
 }
 

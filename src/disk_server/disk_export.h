@@ -37,7 +37,8 @@ class DiskExport final : public NbdExport {
   Task<Status> flush_writes() override;
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
   std::optional<int> get_read_descriptor(uint64_t offset, uint64_t length) override;
-  Task<Status> prepare_file_read(uint64_t offset, uint64_t length) override;
+  Bytes get_read_memory(uint64_t offset, uint64_t length) override;
+  Task<Status> prepare_direct_read(uint64_t offset, uint64_t length) override;
 
  private:
   // Returns the time at which the request may complete.

@@ -25,6 +25,8 @@ struct NbdExportProperties {
   bool is_single_writer = false;
   // A flush on one connection covers the completed writes of all. Not advertised for a single-writer export.
   bool supports_multiple_connections = true;
+  // write_bytes() has copied data up to this size when it first suspends, so the server reuses the buffer at once.
+  uint64_t max_immediate_write_size = 0;
 };
 
 // One connection's handle. get_size(), get_executor() and get_properties() may be called on any executor. Requests
@@ -49,10 +51,11 @@ class NbdExport {
   // Consecutive extents from `offset` that cover a prefix of the range, or all of it.
   virtual Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
 
-  // Zero-copy reads. If this returns a descriptor, the server awaits prepare_file_read() instead of read_bytes() and
-  // then sends the same range of that file with sendfile().
+  // Zero-copy reads. If one of these two has a result, the server awaits prepare_direct_read() instead of read_bytes(),
+  // and then sends the same range of that file with sendfile(), or those bytes.
   virtual std::optional<int> get_read_descriptor(uint64_t /*offset*/, uint64_t /*length*/) { return std::nullopt; }
-  virtual Task<Status> prepare_file_read(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
+  virtual Bytes get_read_memory(uint64_t /*offset*/, uint64_t /*length*/) { return {}; }
+  virtual Task<Status> prepare_direct_read(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
 };
 
 struct NbdClientInfo {

@@ -17,7 +17,19 @@ ServerRequest::ServerRequest(const RequestHeader& header, const Session& session
     : header_(header), session_(session), error_(validate_header()) {
   if (can_send_file && !is_rejected() && header.get_command() == Command::kRead && header.length > 0) {
     read_descriptor_ = session.export_handle->get_read_descriptor(header.offset, header.length);
+    if (!read_descriptor_) read_memory_ = session.export_handle->get_read_memory(header.offset, header.length);
   }
+}
+
+void ServerRequest::allocate_buffer() {
+  allocation_ = PayloadBuffer(get_buffer_size());
+  buffer_ = allocation_.get_bytes();
+}
+
+PayloadBuffer ServerRequest::take_short_lived_buffer() {
+  const uint32_t length = get_payload_length();
+  if (length == 0 || length > session_.export_handle->get_properties().max_immediate_write_size) return {};
+  return std::move(allocation_);
 }
 
 bool ServerRequest::modifies_export() const {
@@ -65,7 +77,7 @@ uint32_t ServerRequest::validate_header() const {
 }
 
 size_t ServerRequest::get_buffer_size() const {
-  if (is_rejected() || read_descriptor_) return 0;
+  if (is_rejected() || read_descriptor_ || !read_memory_.empty()) return 0;
   switch (header_.get_command()) {
     case Command::kRead:
     case Command::kWrite:
@@ -84,7 +96,7 @@ Task<Status> ServerRequest::execute() {
   if (header_.length == 0) return complete_immediately();
   switch (header_.get_command()) {
     case Command::kRead:
-      if (read_descriptor_) return target.prepare_file_read(header_.offset, header_.length);
+      if (read_descriptor_ || !read_memory_.empty()) return target.prepare_direct_read(header_.offset, header_.length);
       return target.read_bytes(header_.offset, get_buffer());
     case Command::kWrite:
       return target.write_bytes(header_.offset, get_buffer(), force_unit_access);
@@ -172,7 +184,7 @@ void ServerRequest::append_reply(OutputQueue& output) {
   if (read_descriptor_) {
     output.append_file(*read_descriptor_, header_.offset, header_.length);
   } else {
-    output.append_bytes(make_iovec(get_buffer()));
+    output.append_bytes(make_iovec(read_memory_.empty() ? Bytes(get_buffer()) : read_memory_));
   }
 }
 

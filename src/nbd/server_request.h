@@ -19,8 +19,10 @@ class ServerRequest {
     return header_.get_command() == Command::kWrite ? uint32_t{header_.length} : 0;
   }
   size_t get_buffer_size() const;
-  void allocate_buffer() { buffer_ = PayloadBuffer(get_buffer_size()); }
-  MutableBytes get_buffer() const { return buffer_.get_bytes(); }
+  void allocate_buffer();
+  MutableBytes get_buffer() const { return buffer_; }
+  // If the export copies this request's payload when it starts, hands over the memory, to be held until then.
+  PayloadBuffer take_short_lived_buffer();
 
   Task<Status> execute();
   void set_result(const Status& status);
@@ -40,7 +42,9 @@ class ServerRequest {
   const Session& session_;
   uint32_t error_;
   std::optional<int> read_descriptor_;
-  PayloadBuffer buffer_;
+  Bytes read_memory_;
+  PayloadBuffer allocation_;
+  MutableBytes buffer_;
   size_t descriptor_count_ = 0;  // Of a block status reply, in buffer_.
   std::array<uint8_t, sizeof(StructuredReplyHeader) + sizeof(Uint64)> reply_header_{};
 };

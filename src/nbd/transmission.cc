@@ -123,6 +123,7 @@ void Transmission::receive_requests() {
       if (received_length_ == 0) cost += incoming_request_->get_buffer_size();
       received_length_ = 0;
       ++started_request_count_;
+      const PayloadBuffer payload = incoming_request_->take_short_lived_buffer();
       execute_request(std::move(incoming_request_));
     }
   }
