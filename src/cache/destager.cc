@@ -45,7 +45,7 @@ Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, B
 
 bool Destager::is_urgent() const {
   return trim_waiter_count_ > 0 || write_queue_.is_waiting_for_space() ||
-         budget_.dirty_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 4 ||
+         budget_.dirty_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 3 ||
          budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
 }
 

@@ -1,6 +1,9 @@
 #include <fmt/ranges.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <future>
@@ -11,6 +14,7 @@ namespace ecvol {
 namespace {
 
 constexpr size_t kMaxThreadNameLength = 15;
+constexpr Duration kTimeSlice = 400us;
 
 // The new thread inherits a mask that blocks every signal except those of faults and profilers.
 std::thread start_thread_without_signals(Callback body) {
@@ -34,6 +38,24 @@ Status set_affinity(pthread_t thread, const std::vector<int>& cpus) {
   return make_system_error(ErrorCode::kInvalidArgument, error_number, fmt::format("cannot run on CPUs {}", cpus));
 }
 
+// From Linux 6.12 a thread with a short time slice preempts others sooner, and delays them less. Older kernels ignore
+// it.
+void shorten_time_slice() {
+  // glibc 2.36 has no sched_setattr(), and the kernel's header for its argument conflicts with <sched.h>.
+  struct {
+    uint32_t size = 48;
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t runtime = Duration(kTimeSlice).count();
+    uint64_t deadline = 0;
+    uint64_t period = 0;
+  } attributes;
+  static_assert(sizeof(attributes) == 48);
+  if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 Status set_scheduling_policy(pthread_t thread, SchedulingPolicy policy) {
   if (policy == SchedulingPolicy::kNormal) return {};
   const sched_param parameters{};
@@ -52,6 +74,7 @@ Result<std::unique_ptr<EventLoopThread>> EventLoopThread::start(EventLoopThreadO
   std::thread loop_thread = start_thread_without_signals([&options, creation = std::move(creation)]() mutable {
     Result<std::unique_ptr<EventLoop>> new_loop = EventLoop::create(options.loop);
     EventLoop* const runnable_loop = new_loop.ok() ? new_loop->get() : nullptr;
+    shorten_time_slice();
     creation.set_value(std::move(new_loop));
     if (runnable_loop != nullptr) runnable_loop->run();
   });

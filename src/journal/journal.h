@@ -30,7 +30,6 @@ class Journal {
   // Returns the sequence, or nothing if the scope stops.
   Task<std::optional<uint64_t>> commit_record(RecordContent content, AppendOptions options);
   uint64_t get_next_sequence() const { return committed_sequence_ + records_.size(); }
-  size_t get_pending_count() const { return records_.size(); }
 
  private:
   struct Fragment {
