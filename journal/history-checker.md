@@ -1,0 +1,36 @@
+# The history checker and the fault campaign
+
+## Problem
+
+The simulator runs the engine on one thread and shares its author's assumptions. The promises also need a check from
+outside, on real processes, over histories of an hour.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One writer per block, compared with an expected value | Misses contended and overlapping writes, and so the order and atomicity of requests. |
+| A full linearizability search | Exponential in concurrent and failed writes, and 32 MiB requests tie the blocks together, so it cannot be split by block. Not built. |
+| Self-describing data and ordering constraints, in one pass | Chosen. A read names its write, so only zeros are ambiguous. Sound but not complete. 103 MB of history (31 minutes) takes 8 s and 81 MiB. |
+
+A client that gives up on a paused controller leaves writes without a deadline, which weakens the check. The clients
+therefore keep connections to every controller, and keep reading from a stalled one.
+
+## What it found
+
+No run of an unmodified build returned wrong data.
+
+| Finding | Seen | Cause |
+|---|---|---|
+| Writes stop for good after a disk reconnects | 5 times in about 2,000 faults, mostly at 1,500 or more requests per second and volume; never in 640 faults of the release build at 400 | A journal's retry loop missed its wake-up when a record committed before the loop resumed. The first guesses, a deadlock of fences and a lack of journal space, were wrong; a debugger on a stuck controller showed records without requests. |
+| Use after free at the end of a term | TSan | A thread left the task group from inside the object that the group then freed. |
+| The set stays unavailable although every disk is back | Once, by accident; now a fault of its own | An older copy of a member at another address took over the member's record. |
+| A takeover takes over 10 s | Once | Recovery waited in each serial step for a disk with 857 ms of latency, just below the absence timeout. |
+
+## Wrong guesses in the campaign
+
+- With instant disks, a crash rarely interrupts anything: the first run had 182 failed writes, and none was read as new.
+  Some episodes now slow every disk by up to 10 ms, and one fault kills the controller while it recovers.
+- `write_without_quorum` was reported for a controller that was paused before three disks failed, and acknowledged writes
+  40 ms after it resumed. It had had no time to notice, so the 2 s now count from its resumption.
+- Under TSan on an overloaded machine, replies exceeded 5 s in both runs (5.9 s). The limit was left as it is.
