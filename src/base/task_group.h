@@ -44,6 +44,7 @@ class TaskGroup {
 class SharedEntry {
  public:
   explicit SharedEntry(TaskGroup& group) : group_(group) {}
+  size_t get_user_count() const { return user_count_; }
   void add_user() {
     if (user_count_++ == 0) entry_.emplace(group_.enter());
   }

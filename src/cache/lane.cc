@@ -5,12 +5,18 @@
 #include "array/row_reader.h"
 
 namespace ecvol {
+namespace {
+// A lane with this many requests in progress is behind, and has other threads do its small disk reads.
+constexpr size_t kMaxUnsharedRequestCount = 96;
+constexpr size_t kMaxSharedReadBlockCount = 16;
+}  // namespace
 
 Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSetup& setup,
            const JournalState& data_state, const JournalState& intent_state)
     : array_(array),
       context_(array.context),
       channels_(*setup.channels),
+      foreground_channels_(setup.foreground_channels),
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
       intent_journal_(context_, array.sessions, space,
                       *setup.destage_channels[setup.index % setup.destage_channels.size()], 2 * setup.index + 1,
@@ -60,6 +66,13 @@ void Lane::start() {
   context_.scope.get_tasks().spawn(destager_.run());
 }
 
+Channels& Lane::choose_read_channels(size_t block_count) {
+  if (scope_entry_.get_user_count() <= kMaxUnsharedRequestCount || block_count > kMaxSharedReadBlockCount)
+    return channels_;
+  // Consecutive reads go to one thread, which gets them in one wake-up.
+  return *foreground_channels_[++shared_read_count_ / 8 % foreground_channels_.size()];
+}
+
 Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoint deadline) {
   const Layout& layout = context_.layout;
   BlockReads result{.blocks = std::vector<Block>(addresses.size())};
@@ -79,8 +92,10 @@ Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoin
     if (rows.empty() || rows.back().row != location.row) rows.emplace_back().row = location.row;
     rows.back().first_choice.insert(location.position);
   }
-  rows = co_await read_rows(array_, channels_, std::move(rows),
-                            {.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true});
+  Channels& channels = choose_read_channels(misses.size());
+  rows = co_await run_on(channels.get_executor(),
+                         read_rows(array_, channels, std::move(rows),
+                                   {.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true}));
   auto row = rows.begin();
   for (const auto& [location, index] : misses) {
     if (row->row != location.row) ++row;

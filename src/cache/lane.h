@@ -12,6 +12,7 @@ struct LaneSetup {
   uint32_t index = 0;  // Lane 0 serves the catalog.
   uint32_t lane_count = 0;
   Channels* channels = nullptr;
+  std::vector<Channels*> foreground_channels;  // Of all lanes.
   std::vector<Channels*> destage_channels;
 };
 
@@ -41,11 +42,13 @@ class Lane {
   Task<bool> wait_until_trimmed(TimePoint deadline) { return destager_.wait_until_trimmed(deadline); }
 
  private:
+  Channels& choose_read_channels(size_t block_count);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 
   Array& array_;
   Context& context_;
   Channels& channels_;
+  const std::vector<Channels*> foreground_channels_;
   Journal data_journal_;
   Journal intent_journal_;
   BlockCache cache_;
@@ -53,6 +56,7 @@ class Lane {
   Destager destager_;
   const uint64_t recovered_intent_end_;
   SharedEntry scope_entry_{context_.scope.get_tasks()};
+  size_t shared_read_count_ = 0;
   LaneReplay replay_;
   DirtyAccount recovered_account_;
 };

@@ -120,7 +120,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   for (uint32_t index = 0; index < lane_count; ++index) {
     const size_t thread = (index + foreground_channels_.size() - 1) % foreground_channels_.size();
     const LaneSetup setup{index, lane_count, index == 0 ? control_channels_.front() : foreground_channels_[thread],
-                          destage_channels_};
+                          foreground_channels_, destage_channels_};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(
