@@ -20,7 +20,7 @@ Test: `NetworkTest.RebuildZeroesFreeExtentsInLongRangesDespiteTheRoundTrip`.
 
 ## Deleting volumes evicted p healthy members
 
-Deleting 999 fully allocated volumes left the set without redundancy: two members were evicted as slow, 16 times in 41 s. Each
+Deleting 999 fully allocated volumes left the set without redundancy: two members were evicted as slow, 15 times in 41 s. Each
 deletion ran its own loop with up to 2 GiB per member in flight, in the queue that destage uses, so the lag passed 1.5 s. An
 evicted member then had to catch up on the zeroed rows, and was evicted again.
 
@@ -65,7 +65,7 @@ Test: `NetworkTest.StandbyTakesOverFromAControllerThatSeesTooFewMembersInSync`.
 
 ## Left as it is
 
-- Two standbys that start together both take over, and the second preempts the first. It happened at each simultaneous start, and
+- Two standbys that start together both take over, and the second preempts the first. It happened at three of four simultaneous starts, and
   costs at most 0.85 s.
 - `ecvol check` reads free extents too, because it also proves that they are zero. At 373 MB/s a member, 7.68 TB would take 5.7 hours.
 - A disk that stays slow is evicted and caught up every 2.7 s. Tenants saw at most 1.3 s, but the log repeats the warning.
