@@ -27,7 +27,7 @@ Membership::Membership(Context& context, Sessions& sessions, Validity& validity,
     slots_[slot].disconnect_time = get_time();
     // The checkpoint that was read may be uncommitted. The first one of this term commits what it says.
     if (state_.slots[slot].is_out_of_sync) slots_[slot].out_of_sync_sequence = 1;
-    if (takeover.reserved_members.contains(slot)) continue;
+    if (takeover.observed_members.contains(slot)) continue;
     slots_[slot].failure_time = get_time();
     if (state_.slots[slot].confirmed == CheckpointId{}) slots_[slot].identity_sequence = 1;
   }

@@ -102,7 +102,9 @@ Task<> Standby::observe_disk(std::string address) {
     Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, options_.absence_timeout);
     Status status = disk.status();
     while (status.ok() && !scope_.is_stopped()) {
+      const TimePoint start_time = get_time();
       Result<Superblock> superblock = co_await disk->read_superblock();
+      observation.is_slow = get_time() - start_time > options_.lease_duration / 4;
       status = superblock.status();
       if (!status.ok()) break;
       if (!observation.superblock || observation.superblock->write_count != superblock->write_count ||
@@ -211,10 +213,24 @@ std::vector<std::string> Standby::evaluate_observations() {
   }
   // The newest checkpoint may be on any disk that answers, so a disk is left out only after its probe failed.
   if (!is_probed) return {};
-  std::vector<std::string> chosen;
-  chosen.reserve(assembly.disk_by_member.size());
-  for (const auto& [member, index] : assembly.disk_by_member) chosen.push_back(addresses[index]);
-  return chosen;
+  return choose_disks(assembly, addresses);
+}
+
+// A takeover that waited for a slow disk at each step would look like silence to the other standbys, which preempt it.
+std::vector<std::string> Standby::choose_disks(const Assembly& assembly, const std::vector<std::string>& addresses) {
+  std::vector<std::string> fast_addresses;
+  std::vector<std::string> all_addresses;
+  bool has_newest = false;
+  observed_members_ = {};
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    const Observation& observation = observations_[addresses[index]];
+    observed_members_.insert(member);
+    all_addresses.push_back(addresses[index]);
+    if (observation.is_slow) continue;
+    fast_addresses.push_back(addresses[index]);
+    has_newest |= observation.superblock->checkpoint.id == assembly.newest->checkpoint.id;
+  }
+  return has_newest && fast_addresses.size() >= assembly.newest->layout.data_count ? fast_addresses : all_addresses;
 }
 
 Task<Standby::Candidate> Standby::reserve_disk(std::string address) {
@@ -249,7 +265,8 @@ Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> address
   if (assembly.newest == nullptr || assembly.disk_by_member.size() < assembly.newest->layout.data_count)
     co_return error;
 
-  TakeoverResult result{.newest = *assembly.newest, .old_lease_end_time = get_time()};
+  TakeoverResult result{
+      .newest = *assembly.newest, .observed_members = observed_members_, .old_lease_end_time = get_time()};
   for (const auto& [member, index] : assembly.disk_by_member) {
     const Superblock& superblock = *candidates[index].superblock;
     result.term = std::max(result.term, superblock.promised_term + 1);
@@ -275,7 +292,6 @@ Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> address
 
   for (const auto& [member, index] : assembly.disk_by_member) {
     result.newest.checkpoint.move_slot(member, addresses[index]);
-    result.reserved_members.insert(member);
     result.reservations.push_back(*std::move(candidates[index].disk));
   }
   for (const auto& [address, observation] : observations_) result.addresses.push_back(address);

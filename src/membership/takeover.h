@@ -24,7 +24,7 @@ struct TakeoverResult {
   uint64_t term = 0;
   Superblock newest;
   std::vector<uint8_t> state_log;
-  BitMask reserved_members;
+  BitMask observed_members;  // Were reachable and current a moment ago, so recovery waits for their sessions.
   TimePoint old_lease_end_time;
   std::vector<std::string> addresses;    // Every address that may hold a member.
   std::vector<DiskHandle> reservations;  // Keep other processes off local devices until the sessions exist.
@@ -47,6 +47,7 @@ class Standby {
  private:
   struct Observation {
     bool is_probed = false;
+    bool is_slow = false;
     std::optional<Superblock> superblock;
     Status error;
     TimePoint first_read_time;
@@ -66,6 +67,7 @@ class Standby {
   std::string describe_first_error(const std::vector<std::string>& addresses) const;
   // Returns the addresses to reserve, or none if it is not time to take over.
   std::vector<std::string> evaluate_observations();
+  std::vector<std::string> choose_disks(const Assembly& assembly, const std::vector<std::string>& addresses);
   Task<Candidate> reserve_disk(std::string address);
   Task<Result<TakeoverResult>> take_over(std::vector<std::string> addresses);
   static Task<Status> load_state_log(std::vector<Candidate>& candidates, TakeoverResult& result);
@@ -75,6 +77,7 @@ class Standby {
   std::vector<std::string> addresses_;
   StatusHandler status_handler_;
   std::map<std::string, Observation> observations_;
+  BitMask observed_members_;
   Scope scope_;
   Notifier observed_;
 };
