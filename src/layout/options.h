@@ -24,13 +24,13 @@ struct FormatOptions {
 
 // May be changed while the controller runs.
 struct PacerOptions {
-  uint64_t min_bytes_per_second = 200'000'000;
+  uint64_t min_bytes_per_second = 400'000'000;
   uint64_t max_bytes_per_second = 0;  // Zero is unlimited. A cap below the floor wins.
   Duration latency_goal = 1ms;        // For the tenants' write p99.
 };
 
 struct EngineOptions {
-  Duration io_timeout = 4500ms;           // A tenant request fails after this time.
+  Duration io_timeout = 4500ms;           // A tenant request that makes no progress fails after this time.
   Duration absence_timeout = 1s;          // A disk that answers nothing for this time is disconnected.
   Duration reconnect_grace = 50ms;        // A disconnected disk is recorded as absent after this time.
   Duration spare_timeout = 60s;           // An absent disk is replaced by a spare after this time.

@@ -20,7 +20,7 @@ struct NbdServerOptions {
   Duration handshake_timeout = 10s;
   // Closes a connection that takes longer to send one write payload or to receive one reply.
   Duration transfer_timeout = 60s;
-  // A connection yields its event loop after it has received or sent this much. A request counts as at least 2 KiB.
+  // A connection yields its event loop after it has received or sent this much. A request of one block counts as 1 KiB.
   uint64_t max_bytes_per_turn = 128 * kKiB;
   // A connection at one of the following limits is not read until requests finish.
   size_t max_requests_per_connection = 1024;

@@ -8,7 +8,12 @@ namespace ecvol::nbd {
 namespace {
 
 // What a request counts toward NbdServerOptions::max_bytes_per_turn, besides its payload.
-constexpr size_t kRequestTurnCost = 2 * kKiB;
+constexpr size_t kRequestTurnCost = 512;
+
+// A busy volume's connection must get a backlog of single blocks through in one turn, or it falls behind for good.
+size_t get_payload_turn_cost(size_t length) {
+  return length <= kBlockSize ? kRequestTurnCost : length;
+}
 
 }  // namespace
 
@@ -117,10 +122,10 @@ void Transmission::receive_requests() {
     }
     if (received_length_ < incoming_request_->get_payload_length()) {
       if (!channel_.is_readable()) return;
-      cost += std::max(receive_payload(), kRequestTurnCost);
+      cost += get_payload_turn_cost(receive_payload());
     }
     if (received_length_ == incoming_request_->get_payload_length()) {
-      if (received_length_ == 0) cost += incoming_request_->get_buffer_size();
+      if (received_length_ == 0) cost += get_payload_turn_cost(incoming_request_->get_buffer_size());
       received_length_ = 0;
       ++started_request_count_;
       const PayloadBuffer payload = incoming_request_->take_short_lived_buffer();

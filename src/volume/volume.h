@@ -28,7 +28,7 @@ struct AllocationRun {
 // take effect in that order. Errors:
 //   kOutOfRange       the range ends after get_size()
 //   kInvalidArgument  a read or write is larger than the maximum request size
-//   kUnavailable      the I/O timeout expired
+//   kUnavailable      the I/O timeout expired. A write waits longer while the volume's earlier writes keep committing.
 //   kDataLoss         the range has a bad block
 //   kAborted          the controller is no longer active. The handle stays unusable, and a server closes the client's
 //                     connection without a reply, so that the client repeats the request on the active controller.
