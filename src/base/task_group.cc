@@ -18,4 +18,10 @@ Task<> TaskGroup::join() {
   co_await state->finished.wait_until([&] { return state->task_count.load() == 0; });
 }
 
+Task<Status> run_all_checked(std::vector<Task<Status>> tasks) {
+  Status result;
+  for (const Status& status : co_await run_all(std::move(tasks))) result.Update(status);
+  co_return result;
+}
+
 }  // namespace ecvol

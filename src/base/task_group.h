@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/notifier.h"
+#include "base/status.h"
 
 namespace ecvol {
 
@@ -76,5 +77,8 @@ Task<std::vector<T>> run_all(std::vector<Task<T>> tasks) {
   for (std::optional<T>& slot : slots) results.push_back(std::move(*slot));
   co_return results;
 }
+
+// Runs `tasks` concurrently and returns the first one's error.
+Task<Status> run_all_checked(std::vector<Task<Status>> tasks);
 
 }  // namespace ecvol

@@ -126,7 +126,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
     recoveries.push_back(
         run_on(lane.get_executor(), lane.recover(std::move(journals[2 * index]), std::move(journals[2 * index + 1]))));
   }
-  for (const Status& status : co_await run_all(std::move(recoveries))) ECVOL_CO_RETURN_IF_ERROR(status);
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(recoveries)));
   space_.set_states(states);
   ECVOL_CO_RETURN_IF_ERROR(co_await checkpointer_.commit_checkpoint(kNoDeadline));
 

@@ -10,6 +10,8 @@
 
 namespace ecvol {
 
+inline constexpr Duration kOfflineConnectTimeout = 5s;
+
 using ProgressHandler = std::function<void(uint64_t completed_bytes, uint64_t total_bytes)>;
 
 struct FormatReport {

@@ -13,6 +13,9 @@ struct ResourceOptions {
   uint32_t foreground_thread_count = 1;
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
+  // Separate CPUs, like SCHED_IDLE for background threads, keep bulk work from delaying tenants where cores are to
+  // spare.
+  // Both are off, because on a saturated machine they starve one side (journal/write-path-cpu.md).
   uint32_t foreground_cpu_count = 0;  // The first CPUs of the mask, which background threads stay off. Zero shares all.
   Duration foreground_poll_duration{};
   Duration background_poll_duration{};

@@ -62,7 +62,7 @@ Task<Status> SegmentScan::read_fragments(const std::vector<SegmentStart>& segmen
     for (size_t index = first; index < std::min(segments.size(), first + kConcurrentChainCount); ++index) {
       reads.push_back(read_chain(segments[index], handler));
     }
-    for (const Status& status : co_await run_all(std::move(reads))) ECVOL_CO_RETURN_IF_ERROR(status);
+    ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(reads)));
   }
   co_return Status{};
 }

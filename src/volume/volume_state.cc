@@ -99,7 +99,7 @@ Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer) {
         parts.push_back(read_part(offset + done, buffer.subspan(done, length), deadline));
         done += length;
       }
-      for (const Status& status : co_await run_all(std::move(parts))) ECVOL_CO_RETURN_IF_ERROR(status);
+      ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(parts)));
       co_await yield_execution();
     }
   }
