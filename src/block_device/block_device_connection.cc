@@ -117,6 +117,9 @@ DetachedTask BlockDeviceConnection::run_request(std::shared_ptr<State> state, Di
   do {
     result = co_await execute_request(device->get_descriptor(), *request);
   } while ((result == -EAGAIN || result == -EINTR) && state->device);
+  // At the device's end, fallocate() truncates its range and succeeds, and a write fails with ENOSPC.
+  const bool needs_size_check = request->operation == DiskOperation::kWriteZeroes || result == -ENOSPC;
+  if (needs_size_check && device->has_shrunk()) result = -ENXIO;
   device->end_request(state->generation);
   device.reset();
 

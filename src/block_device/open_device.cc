@@ -51,6 +51,11 @@ Result<std::shared_ptr<OpenDevice>> OpenDevice::open_device(const std::string& p
   return std::make_shared<OpenDevice>(std::move(descriptor), size - size % kBlockSize);
 }
 
+bool OpenDevice::has_shrunk() const {
+  uint64_t current_size = 0;
+  return ioctl(descriptor_.get(), BLKGETSIZE64, &current_size) != 0 || current_size < size_;
+}
+
 Task<Result<uint64_t>> OpenDevice::replace_reservation(uint64_t key, TimePoint deadline) {
   uint64_t generation = 0;
   {

@@ -27,6 +27,8 @@ class OpenDevice {
 
   int get_descriptor() const { return descriptor_.get(); }
   uint64_t get_size() const { return size_; }
+  // Whether the device is now smaller than get_size(), or its size cannot be read.
+  bool has_shrunk() const;
 
   // Returns the new generation, once no request of an older one is in the kernel.
   Task<Result<uint64_t>> replace_reservation(uint64_t key, TimePoint deadline);

@@ -209,6 +209,20 @@ TEST_P(BlockDeviceTest, LostDeviceIsUnavailableAndNotAMediaError) {
   EXPECT_EQ(connect_disk(DiskAccess::kReadOnly).status().code(), ErrorCode::kUnavailable);
 }
 
+TEST_P(BlockDeviceTest, RequestsBeyondTheEndOfAShrunkDeviceAreUnavailable) {
+  const Connection reservation = *connect_disk(DiskAccess::kReserve);
+  ASSERT_EQ(ftruncate(loop_device->backing_file.get(), kMiB), 0);
+  ASSERT_EQ(ioctl(loop_device->device.get(), LOOP_SET_CAPACITY), 0);
+  for (const DiskOperation operation : {DiskOperation::kRead, DiskOperation::kWrite, DiskOperation::kWriteZeroes}) {
+    for (const uint64_t offset : {kMiB - kBlockSize, kMiB}) {
+      const Connection connection = *connect_disk(DiskAccess::kJoin);
+      TestRequest request(operation, offset, 2 * kBlockSize);
+      EXPECT_EQ(execute_request(connection, request), ErrorCode::kUnavailable)
+          << "operation=" << static_cast<int>(operation) << " offset=" << offset;
+    }
+  }
+}
+
 TEST(BlockDeviceAddressTest, RejectsPathsThatAreNotBlockDevices) {
   BlockDeviceConnector connector;
   const std::unique_ptr<EventLoopThread> thread = *EventLoopThread::start();
