@@ -23,6 +23,17 @@ fix both seeds, but not a dead disk that hangs and still looks connected. Counti
 
 The first fix of the replacement's wait hung in 4 of 4,000 seeds: it waited for the end of a session that had already ended.
 
+## Bugs that the seeded runs missed
+
+These were found outside the simulator. Each test fails when the commit of its fix alone is reverted. Times are virtual.
+
+| Symptom | Fix | Regression test in `ProgressTest` | Without the fix |
+|---|---|---|---|
+| A journal stops resending fragments once a record has committed before its retry loop woke up. In seeded runs a posted callback always precedes a later disk completion; the test reverses that with `set_post_delay`. | ae82174 | `LateFragmentIsResentAfterACommitPrecededTheRetryLoop` | The write waits for its late fragment. |
+| Two standbys preempt each other while one disk takes 600 ms. | 5ab4011 | `TwoStandbysTakeOverDespiteASlowDisk` | No takeover in 30 s, against 0.76 s if that disk is offline and 4.3 s if it is in sync. |
+| Recovery waits for the whole journal scan of a disk that takes 850 ms. | bea7b07 | `RecoveryStopsWaitingForASlowJournalScan` | 21.3 s, against 6.3 s. |
+| Queued writes reach the I/O timeout while their volume still commits. | 3949668 | `OverloadedWritesOutlastTheIoTimeoutWithoutErrors` | Writes fail with a timeout. |
+
 ## Mistakes in the simulator and its tests
 
 - The flapping-disk test expected the member to return to sync. With the rebuild capped at 512 KiB/s, each outage dirtied more

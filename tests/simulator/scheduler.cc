@@ -15,6 +15,15 @@ uint64_t SimulatedExecutor::get_random() {
 }
 
 void SimulatedExecutor::post(Callback callback) {
+  if (post_delay_ == 0ns && delayed_callbacks_.empty()) return post_completion(std::move(callback));
+  delayed_callbacks_.push_back(std::move(callback));
+  scheduler_.schedule_event(post_delay_, [this] {
+    post_completion(std::move(delayed_callbacks_.front()));
+    delayed_callbacks_.pop_front();
+  });
+}
+
+void SimulatedExecutor::post_completion(Callback callback) {
   callbacks_.push_back(std::move(callback));
   schedule_wakeup();
 }

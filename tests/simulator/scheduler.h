@@ -31,6 +31,10 @@ class SimulatedExecutor final : public Executor {
 
   // A paused executor runs nothing while time passes, like a thread of a stopped process.
   void set_paused(bool is_paused);
+  // Delays the callbacks of post() by `delay`, in their order, so that timers and disk completions run before them.
+  void set_post_delay(Duration delay) { post_delay_ = delay; }
+  // Like post(), but ignores the post delay.
+  void post_completion(Callback callback);
 
  private:
   void schedule_wakeup();
@@ -38,6 +42,8 @@ class SimulatedExecutor final : public Executor {
 
   Scheduler& scheduler_;
   std::deque<Callback> callbacks_;
+  std::deque<Callback> delayed_callbacks_;
+  Duration post_delay_{};
   TimerQueue timers_;
   TimePoint work_time_ = kNoDeadline;  // When the work that the pending wakeup serves became ready.
   uint64_t wakeup_serial_ = 0;

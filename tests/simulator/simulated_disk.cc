@@ -329,8 +329,8 @@ void SimulatedDisk::execute_flush(const Operation& operation) {
 }
 
 void SimulatedDisk::post_completion(const OperationPointer& operation, Status status) {
-  operation->session->executor->post(
-      [this, operation, status = std::move(status)] { complete_operation(*operation, status); });
+  static_cast<SimulatedExecutor*>(operation->session->executor)
+      ->post_completion([this, operation, status = std::move(status)] { complete_operation(*operation, status); });
 }
 
 void SimulatedDisk::complete_operation(Operation& operation, const Status& status) {

@@ -1,0 +1,114 @@
+// Writes and takeovers make progress despite late callbacks, a slow disk or an overload. All times are virtual.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+ClusterOptions use_default_timeouts(ClusterOptions options) {
+  options.engine = {.rebuild_window_size = options.engine.rebuild_window_size};
+  return options;
+}
+
+void set_post_delay(Node& node, Duration delay) {
+  for (SimulatedExecutor* executor : node.executors) executor->set_post_delay(delay);
+}
+
+// Runs until a controller serves, selects it, and returns the elapsed time in seconds.
+double measure_takeover_seconds(TestSet& set) {
+  const TimePoint start_time = set.get_scheduler().get_time();
+  set.wait_until([&](const SetStatus&) {
+    for (Node* node : set.get_cluster().get_running_nodes()) {
+      if (!is_serving(node->controller->get_status())) continue;
+      set.select_node(*node);
+      return true;
+    }
+    return false;
+  });
+  return to_seconds(set.get_scheduler().get_time() - start_time);
+}
+
+TEST(ProgressTest, LateFragmentIsResentAfterACommitPrecededTheRetryLoop) {
+  constexpr Duration kFragmentDelay = 80ms;
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    TestSet set(3, 2, seed);
+    VolumeModel& volume = set.create_volume("volume", kBlockSize);
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    set.wait_until_destaged();
+    // The record commits before the retry loop receives the notification of its append.
+    set_post_delay(set.get_node(), 2ms);
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    set_post_delay(set.get_node(), 0ns);
+    set.wait_until_destaged();
+
+    uint32_t fragment_count = 0;
+    set.set_delay_function([&](const OperationInfo& operation) {
+      return set.is_data_record_write(operation) && ++fragment_count == 1 ? kFragmentDelay : 0ns;
+    });
+    const auto result = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+    set.run_for(kFragmentDelay / 2);
+    EXPECT_GT(fragment_count, 3) << "seed " << seed;
+    EXPECT_EQ(*result, Status()) << "seed " << seed;
+    set.set_delay_function(nullptr);
+    set.verify_set();
+  }
+}
+
+TEST(ProgressTest, TwoStandbysTakeOverDespiteASlowDisk) {
+  for (const bool is_offline : {true, false}) {
+    for (uint64_t seed = 0; seed < 6; ++seed) {
+      TestSet set(use_default_timeouts(make_cluster_options(2, 1, seed)));
+      ASSERT_TRUE(set.write_blocks(set.create_volume("volume", kBlockSize), 0).ok());
+      if (is_offline) set.require_ok(set.call(set.get_controller().set_disk_offline(0)));
+      set.get_disk(0).set_delay_function([](const OperationInfo&) { return Duration(600ms); });
+      set.get_cluster().start_controller();
+      set.run_for(2s);
+      set.crash_controller();
+      set.start_controller();
+      EXPECT_LT(measure_takeover_seconds(set), 10) << "seed " << seed << ", is_offline " << is_offline;
+      set.verify_volumes();
+    }
+  }
+}
+
+TEST(ProgressTest, RecoveryStopsWaitingForASlowJournalScan) {
+  ClusterOptions options = use_default_timeouts(make_cluster_options(3, 2));
+  options.format.segment_count = 512;
+  options.stripe_area_size = 2 * kMiB;
+  options.engine.destage_delay = 60s;
+  TestSet set(options);
+  // The records stay in the journal, so the scan of one member takes many round trips.
+  set.fill_volume(set.create_volume("volume", set.get_status().free_bytes));
+  set.crash_controller();
+  set.get_disk(1).set_delay_function([](const OperationInfo&) { return Duration(850ms); });
+  set.start_controller();
+  EXPECT_LT(measure_takeover_seconds(set), 10);
+  set.verify_volumes();
+  set.get_disk(1).set_delay_function(nullptr);
+  set.verify_volumes();
+}
+
+TEST(ProgressTest, OverloadedWritesOutlastTheIoTimeoutWithoutErrors) {
+  // Whole blocks wait in the lane's queue. Partial writes of one block wait for each other.
+  for (const uint64_t length : {32 * kKiB, uint64_t{512}}) {
+    TestSet set(2, 1);
+    VolumeModel& volume = set.create_volume("volume", 32 * kKiB);
+    set.fill_volume(volume);
+    set.set_delay_function(
+        [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(20ms) : 0ns; });
+    std::vector<std::shared_ptr<std::optional<Status>>> results(64);
+    for (auto& result : results) result = set.start_request(volume, {RequestType::kWrite, 0, length});
+    const auto is_finished = [&] {
+      return std::ranges::all_of(results, [](const auto& result) { return result->has_value(); });
+    };
+    EXPECT_FALSE(set.get_scheduler().run_until(is_finished, 2 * set.get_cluster().get_options().engine.io_timeout));
+    ASSERT_TRUE(set.get_scheduler().run_until(is_finished, 30s));
+    for (const auto& result : results) ASSERT_EQ(*result, Status()) << "length " << length;
+    set.set_delay_function(nullptr);
+    set.verify_set();
+  }
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
