@@ -107,3 +107,21 @@ def test_qemu_with_the_printed_settings_rides_out_an_upgrade(cluster):
         cluster.run_verb("stop", "controller0")
         cluster.run_verb("up")
         assert qemu.wait(timeout=200) == 0
+
+
+def test_spare_takes_over_after_the_timeout(start_cluster):
+    cluster = start_cluster("--controller-argument=--set=engine.spare_timeout=1s")
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 5)
+    spare = cluster.disks[6]["uri"]
+    cluster.run_admin("disk", "add-spare", spare)
+
+    cluster.run_verb("kill", "disk2")
+    wait_until(lambda: cluster.get_status()["members"][2]["address"] == spare, "the spare to become member 2")
+    cluster.wait_for_state("healthy")
+
+    assert cluster.get_status()["spare_addresses"] == []
+    cluster.empty_cache()
+    for name in ("disk0", "disk1"):
+        cluster.run_verb("kill", name)
+    verify_pattern(uri, 5)
