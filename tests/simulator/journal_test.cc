@@ -166,6 +166,26 @@ TEST(JournalTest, HomeWritesWaitForTheIntent) {
   EXPECT_EQ(home_write_count, 3);
 }
 
+TEST(JournalTest, DecodedReadThatSpansADestageUsesOneVersionOfTheRow) {
+  for (const uint32_t member_distance : {1, 2}) {
+    TestSet set(2, 1);
+    VolumeModel& volume = set.create_full_volume();
+    const uint32_t absent_index = set.find_home(volume, 0).member_index;
+    set.remove_member(absent_index);
+    // One source of the decode is read before the row's other data block is destaged, and the other source after it.
+    SimulatedDisk& slow_disk = set.get_disk((absent_index + member_distance) % 3);
+    slow_disk.set_delay_function(
+        [&](const OperationInfo& operation) { return set.is_in_stripe_area(operation) ? Duration(60ms) : 0ns; });
+    const auto result = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+    set.run_for(5ms);
+    ASSERT_FALSE(result->has_value());
+    slow_disk.set_delay_function(nullptr);
+    ASSERT_TRUE(set.write_blocks(volume, set.get_cluster().get_options().format.strip_size / kBlockSize).ok());
+    set.run_for(100ms);
+    EXPECT_EQ(*result, Status());
+  }
+}
+
 TEST(JournalTest, CopyOfDiskWithTheCurrentCheckpointMissesNoTrimmedWrite) {
   TestSet set(2, 1);
   VolumeModel& volume = set.create_full_volume();
