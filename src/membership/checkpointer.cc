@@ -164,7 +164,7 @@ Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, Disk
     superblock.checkpoint = version->checkpoint;
     if (status.ok()) status = co_await disk.write_superblock(superblock);
     if (!status.ok()) sessions_.end_session(slot, session_id, get_message(status));
-    if (is_session_over()) break;
+    if (!status.ok() || is_session_over()) break;
     record_confirmation(slot, *version);
     written = version;
   }

@@ -138,10 +138,9 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
     state_.move_slot(slot, address);
   }
   Slot& state = slots_[slot];
-  sessions_.start_session(slot,
-                          {.reservation_key = disk->get_reservation_key(), .address = address, .disk_uuid = disk_uuid});
+  state.session_id = sessions_.start_session(
+      slot, {.reservation_key = disk->get_reservation_key(), .address = address, .disk_uuid = disk_uuid});
   state.disk = &*disk;
-  state.session_id = sessions_.get_session_id(slot);
   state.is_failed = state.is_switching = false;
   co_await checkpointer_.write_checkpoints(slot, state.session_id, *disk, *std::move(superblock));
   sessions_.end_session(slot, state.session_id, "the controller stopped");

@@ -12,18 +12,20 @@ Session Sessions::get_session(uint32_t slot) const {
   return slots_[slot].session;
 }
 
-void Sessions::start_session(uint32_t slot, Session session) {
+SessionId Sessions::start_session(uint32_t slot, Session session) {
+  SessionId session_id = kNoSession;
   {
     const std::lock_guard lock(mutex_);
     // Rows stop becoming dirty before any write of the session can start.
     validity_.set_connected(slot, true);
     slots_[slot].statistics.oldest_unsettled_time = kNoDeadline;
-    session.id = ++last_session_id_;
+    session_id = session.id = ++last_session_id_;
     slots_[slot].session = std::move(session);
     slots_[slot].session_id = last_session_id_;
     connected_slots_ |= BitMask::make_single(slot).bits;
   }
   changed.notify_all();
+  return session_id;
 }
 
 void Sessions::end_session(uint32_t slot, SessionId session_id, const std::string& reason) {

@@ -57,7 +57,8 @@ class Sessions {
   Session get_session(uint32_t slot) const;
   BitMask get_connected_members() const { return BitMask{connected_slots_.load()} & context_.layout.get_all_members(); }
   bool has_quorum() const { return get_connected_members().get_count() >= context_.layout.data_count; }
-  void start_session(uint32_t slot, Session session);
+  // Returns the session's ID. Another thread may have ended the session by then.
+  SessionId start_session(uint32_t slot, Session session);
   // Does nothing if the session has ended.
   void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
   std::string get_end_reason(uint32_t slot) const;
