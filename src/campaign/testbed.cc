@@ -4,6 +4,8 @@
 #include <future>
 #include <thread>
 
+#include "history/availability_checker.h"
+
 namespace ecvol::campaign {
 namespace {
 
@@ -52,8 +54,10 @@ Status Testbed::set_node_fault(const ClusterNode& node, NodeFault fault, Duratio
   ECVOL_RETURN_IF_ERROR(check_processes());
   const NodeFault previous_fault = std::exchange(node_faults_[node.name], fault);
   record_conditions(true);
-  // A paused controller cannot detect unreachable disks, so its time for that starts again when it resumes.
-  if (node.kind == NodeKind::kController && previous_fault == NodeFault::kPaused) {
+  if (fault == NodeFault::kPaused) pause_times_[node.name] = writer_.get_time();
+  // A controller that was paused before it had to detect the unreachable disks gets that time again when it resumes.
+  if (node.kind == NodeKind::kController && previous_fault == NodeFault::kPaused && fault == NodeFault::kNone &&
+      pause_times_[node.name] < excess_unreachable_time_ + history::AvailabilityLimits{}.refusal_delay) {
     record_condition(Condition::kExcessUnreachable, false);
   }
   ECVOL_RETURN_IF_ERROR(apply_node_fault(node, previous_fault, fault, latency));
@@ -228,6 +232,7 @@ void Testbed::record_conditions(bool is_before_change) {
 void Testbed::record_condition(Condition condition, bool is_present) {
   if (std::exchange(conditions_[static_cast<size_t>(condition)], is_present) != is_present) {
     writer_.append_event(history::ConditionEvent{condition, is_present});
+    if (condition == Condition::kExcessUnreachable && is_present) excess_unreachable_time_ = writer_.get_time();
   }
 }
 

@@ -84,7 +84,9 @@ class Testbed {
   std::vector<Member> members_;
   std::map<std::string, NodeFault> node_faults_;
   std::map<std::string, uint64_t> fault_counts_;
+  std::map<std::string, history::Timestamp> pause_times_;  // By node name.
   Conditions conditions_{};
+  history::Timestamp excess_unreachable_time_{};  // The start of the latest period of kExcessUnreachable.
 };
 
 }  // namespace ecvol::campaign

@@ -27,6 +27,11 @@ struct ClusterOptions {
 ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, uint64_t seed = 1);
 
 // One controller process.
+struct OpenVolume {
+  std::shared_ptr<Volume> handle;
+  uint64_t term = 0;  // No later than the handle's term.
+};
+
 struct Node {
   bool is_running() const { return !is_crashed && !is_stopping; }
   Duration get_paused_duration(TimePoint now) const { return paused_duration + (is_paused ? now - pause_time : 0ns); }
@@ -35,7 +40,7 @@ struct Node {
   std::vector<SimulatedExecutor*> executors;
   std::unique_ptr<SimulatedConnector> connector;
   std::unique_ptr<Controller> controller;  // Null once the process has ended.
-  std::map<std::string, std::shared_ptr<Volume>> open_volumes;
+  std::map<std::string, OpenVolume> open_volumes;
   uint32_t call_count = 0;  // Calls in progress; the controller is destroyed after them.
   bool is_crashed = false;
   bool is_stopping = false;

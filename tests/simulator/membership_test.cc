@@ -56,6 +56,33 @@ TEST(MembershipTest, MoreThanPLostDisksRefuseWritesAndKeepAnswerableReads) {
   set.verify_set();
 }
 
+// The tenant's own check follows the engine's rule for extending a write's timeout. This one uses only P4's bound.
+TEST(MembershipTest, OutageEndsEveryQueuedWriteWithinTheTimeout) {
+  for (Duration delay = 0ms; delay < 40ms; delay += 5ms) {
+    TestSet set(3, 2);
+    VolumeModel& volume = set.create_full_volume();
+    const ClusterOptions& options = set.get_cluster().get_options();
+    set.set_delay_function([](const OperationInfo&) { return Duration(5ms); });
+    const uint64_t size = options.format.max_request_size;
+    ASSERT_GE(volume.size, 3 * size);
+    std::vector<std::shared_ptr<std::optional<Status>>> results;
+    for (uint64_t index = 0; index < 24; ++index) {
+      // The zeroing has three parts, and the unaligned write waits for every earlier write of its block.
+      const std::array<Request, 3> requests{{{RequestType::kWrite, index / 3 % 3 * size, size},
+                                             {RequestType::kWriteZeroes, 0, 3 * size},
+                                             {RequestType::kWrite, 0, kCellBoundaries[1]}}};
+      results.push_back(set.start_request(volume, requests[index % requests.size()]));
+    }
+    set.run_for(delay);
+    for (const uint32_t index : {0, 1, 2}) set.get_disk(index).set_paused(true);
+    set.run_for(options.engine.io_timeout * 10 / 9);
+    EXPECT_TRUE(std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }));
+    EXPECT_TRUE(std::ranges::any_of(results, [](const auto& result) { return *result && !(*result)->ok(); }));
+    for (const uint32_t index : {0, 1, 2}) set.get_disk(index).set_paused(false);
+    set.verify_set();
+  }
+}
+
 TEST(MembershipTest, UnresponsiveDiskDelaysNeitherRequestsNorCommands) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     TestSet set(limit_rebuild_rate(make_cluster_options(4, 2, seed), 300ms));

@@ -64,13 +64,15 @@ void Monitor::update_disk_states(bool is_status_current) {
     DiskState& state = disk_states_[cluster_.get_disk(member.address).get_name()];
     // The controller notices the reset of an idle connection only when it uses it, which may be long after the fault.
     const bool is_in_sync = member.state == MemberState::kInSync && member.is_reachable;
-    state.is_lost |= !is_in_sync;
+    state.is_reported_lost |= !is_in_sync;
     if (!is_status_current || state.fault_count > 0 || !is_in_sync) {
       state.in_sync_time = kNoDeadline;
       continue;
     }
     state.in_sync_time = std::min(state.in_sync_time, get_time());
-    if (get_time() - state.in_sync_time >= kSettleTime) state.is_lost = state.has_lost_content = false;
+    if (get_time() - state.in_sync_time >= kSettleTime) {
+      state.is_lost = state.is_reported_lost = state.has_lost_content = false;
+    }
   }
 }
 
@@ -121,21 +123,27 @@ bool Monitor::has_fault(const SimulatedDisk& disk) const {
   return state != disk_states_.end() && state->second.fault_count > 0;
 }
 
-bool Monitor::is_lost(const std::string& address, const std::vector<SimulatedDisk*>& additional_disks) const {
-  const SimulatedDisk* const disk = &cluster_.get_disk(address);
-  const auto state = disk_states_.find(disk->get_name());
-  return state == disk_states_.end() || state->second.is_lost || std::ranges::count(additional_disks, disk) > 0;
+// Counts the members whose disk or incoming disk satisfies `predicate` or has not been seen yet.
+uint32_t Monitor::count_members(const std::function<bool(const SimulatedDisk&, const DiskState&)>& predicate) const {
+  const auto is_counted = [&](const std::string& address) {
+    const SimulatedDisk& disk = cluster_.get_disk(address);
+    const auto state = disk_states_.find(disk.get_name());
+    return state == disk_states_.end() || predicate(disk, state->second);
+  };
+  return std::ranges::count_if(status_.members, [&](const MemberStatus& member) {
+    return is_counted(member.address) || (!member.incoming_address.empty() && is_counted(member.incoming_address));
+  });
 }
 
 uint32_t Monitor::count_lost_members(const std::vector<SimulatedDisk*>& additional_disks) const {
-  return std::ranges::count_if(status_.members, [&](const MemberStatus& member) {
-    return is_lost(member.address, additional_disks) ||
-           (!member.incoming_address.empty() && is_lost(member.incoming_address, additional_disks));
+  return count_members([&](const SimulatedDisk& disk, const DiskState& state) {
+    return state.is_lost || state.is_reported_lost || std::ranges::count(additional_disks, &disk) > 0;
   });
 }
 
 bool Monitor::was_outage_since(TimePoint start_time) {
-  if (count_lost_members() > status_.parity_count) last_outage_time_ = get_time();
+  const uint32_t lost_count = count_members([](const SimulatedDisk&, const DiskState& state) { return state.is_lost; });
+  if (lost_count > status_.parity_count) last_outage_time_ = get_time();
   return last_outage_time_ >= start_time;
 }
 

@@ -31,9 +31,10 @@ class Monitor {
   void begin_controller_fault();
   void end_controller_fault();
   bool has_fault(const SimulatedDisk& disk) const;
-  // Counts `additional_disks` as lost too.
+  // Also counts `additional_disks`, and the members that the status shows as out of sync.
   uint32_t count_lost_members(const std::vector<SimulatedDisk*>& additional_disks = {}) const;
-  // Whether more than p members have counted as lost at any time since `start_time`.
+  // Whether injected faults have made more than p members count as lost at any time since `start_time`. The status
+  // alone excuses no error, because a defective controller could report healthy members as lost.
   bool was_outage_since(TimePoint start_time);
   // Permits the disk's rebuild to start again, because the disk has lost content.
   void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
@@ -45,7 +46,8 @@ class Monitor {
  private:
   struct DiskState {
     uint32_t fault_count = 0;
-    bool is_lost = true;
+    bool is_lost = true;            // Because of an injected fault.
+    bool is_reported_lost = false;  // According to the controller's status.
     bool has_lost_content = false;
     TimePoint in_sync_time = kNoDeadline;
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
@@ -53,7 +55,7 @@ class Monitor {
 
   void update_disk_states(bool is_status_current);
   void check_status();
-  bool is_lost(const std::string& address, const std::vector<SimulatedDisk*>& additional_disks) const;
+  uint32_t count_members(const std::function<bool(const SimulatedDisk&, const DiskState&)>& predicate) const;
 
   Cluster& cluster_;
   Scheduler& scheduler_;

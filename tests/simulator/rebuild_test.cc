@@ -111,8 +111,10 @@ TEST(RebuildTest, FlappingDiskNeverRestartsTheRebuild) {
     set.start_load();
     uint64_t checkpoint_bytes = 0;
     const auto is_cursor_at_end = [&] {
-      const std::optional<RebuildStatus> rebuild = set.get_status().members[0].rebuild;
-      return !rebuild || rebuild->checkpoint_bytes == rebuild->total_bytes;
+      const MemberStatus member = set.get_status().members[0];
+      if (member.rebuild) return member.rebuild->checkpoint_bytes == member.rebuild->total_bytes;
+      // A missing rebuild counts as complete only if the member was not given up.
+      return member.state == MemberState::kInSync || member.state == MemberState::kCatchingUp;
     };
     for (int count = 0; count < 500 && !is_cursor_at_end(); ++count) {
       EXPECT_GE(get_checkpoint_bytes(set.get_status(), 0), checkpoint_bytes);
@@ -123,6 +125,8 @@ TEST(RebuildTest, FlappingDiskNeverRestartsTheRebuild) {
       set.run_for(100ms);
     }
     EXPECT_TRUE(is_cursor_at_end());
+    // The last sample before the end shows that the cursor advanced while the disk was flapping.
+    EXPECT_GE(checkpoint_bytes, set.get_cluster().get_layout().stripe_area_size / 2);
     EXPECT_EQ(set.stop_load().error_count, 0);
     set.verify_set();
   }

@@ -34,14 +34,17 @@ Task<Status> Tenant::send_request(Node& node, VolumeModel& volume, Request reque
 }
 
 Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request request) {
-  std::shared_ptr<Volume> handle = node.open_volumes[volume.name];
+  auto [handle, term] = node.open_volumes[volume.name];
   const bool was_open = handle != nullptr;
   if (!was_open) {
+    const SetStatus set_status = node.controller->get_status();
+    term = set_status.is_active ? set_status.term : 0;
     Result<std::shared_ptr<Volume>> opened =
         co_await cluster_.limit_duration(node, node.controller->open_volume(volume.name), 1);
     if (node.is_crashed) co_return make_crash_error();
     if (!opened.ok()) co_return opened.status();
-    node.open_volumes[volume.name] = handle = std::move(*opened);
+    handle = std::move(*opened);
+    node.open_volumes[volume.name] = {handle, term};
   }
   Executor& origin = Executor::get_current();
   if (!scheduler_.get_random().draw_one_in(4)) co_await switch_to(handle->get_executor());
@@ -53,13 +56,16 @@ Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request re
   } else {
     status = co_await execute_write(node, volume, *handle, request);
   }
-  if (status.code() == ErrorCode::kAborted && node.open_volumes[volume.name] == handle) {
+  if (status.code() == ErrorCode::kAborted && node.open_volumes[volume.name].handle == handle) {
     node.open_volumes.erase(volume.name);
   }
   co_await switch_to(origin);
-  // The handle may be of an earlier term. A client then connects again and repeats the request.
-  if (status.code() == ErrorCode::kAborted && was_open && node.is_running())
+  // A client whose handle is of an earlier term connects again and repeats the request. Within the handle's term,
+  // kAborted is returned, so that the caller judges it like any other error.
+  if (status.code() == ErrorCode::kAborted && was_open && node.is_running() &&
+      node.controller->get_status().term > term) {
     co_return co_await execute_request(node, volume, request);
+  }
   co_return status;
 }
 
