@@ -61,4 +61,4 @@ These were found outside the simulator. Each test fails when the commit of its f
 The R1 mutation stopped being detected when full windows got a streamed path with its own write. Each path now has a mutation.
 
 The A2 mutation stopped being detected by the 32 fixed seeds, whose runs change with the engine. It now has a directed test.
-A3 still relies on the fixed seeds.
+A3 and R2-window still rely on the fixed seeds.
