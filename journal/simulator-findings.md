@@ -16,6 +16,7 @@ moment, since any change to the engine or the simulator changes every run, so ea
 | A bad block can never be cleared. | 0.5% of seeds | It was in the catalog, which no tenant overwrites and `resolve` cannot name. | The catalog writes it again from memory. | `ScrubTest.CorruptCatalogBlockIsWrittenAgain` |
 | Creating a volume fails while no disk is down. | Seed 1050 | It was refused at once during the millisecond in which reset connections were opened again. | It waits for a quorum for up to the absence timeout. | `MembershipTest.VolumeChangeWaitsForDisksThatReconnect` |
 | A standby deposes a working controller. | Seed 18864 of 54,066 | A standby takes over when it would have lost fewer members than the controller. Under frequent checkpoints a current disk looks like an older copy, and it counted that disk as lost. | A disk whose superblock is advancing is not lost. | `CheckpointTest.StandbyLeavesABusyControllerWithPLostMembersAlone` |
+| Bringing a disk online deposes a working controller. | Seed 123500 | Two standbys took over at once, and the loser's promise of a higher term reached only the offline disk, which the winner does not read. | A takeover leaves offline disks out if k others suffice. A disk that is unreachable for the winner can still hide such a promise, which costs one takeover and no data. | `ProgressTest.PreemptedStandbyLeavesNoPromiseOnAnOfflineDisk` |
 | The status reports a degraded set when a copy finishes. | Directed test | The member has no session between its two disks. | The status counts it as in sync until an attempt to connect fails. | `RebuildTest.CopyOfWorkingDiskNeverLowersRedundancy` |
 
 For the second bug, one option was to record nobody while more members are unreachable than there are records left. That would

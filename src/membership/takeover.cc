@@ -217,8 +217,9 @@ std::vector<std::string> Standby::evaluate_observations() {
 }
 
 // A takeover that waited for a slow disk at each step would look like silence to the other standbys, which preempt it.
+// A preempted standby's promise on an offline disk would depose the winner when that disk is brought online.
 std::vector<std::string> Standby::choose_disks(const Assembly& assembly, const std::vector<std::string>& addresses) {
-  std::vector<std::string> fast_addresses;
+  std::vector<std::string> preferred_addresses;
   std::vector<std::string> all_addresses;
   bool has_newest = false;
   observed_members_ = {};
@@ -226,11 +227,12 @@ std::vector<std::string> Standby::choose_disks(const Assembly& assembly, const s
     const Observation& observation = observations_[addresses[index]];
     observed_members_.insert(member);
     all_addresses.push_back(addresses[index]);
-    if (observation.is_slow) continue;
-    fast_addresses.push_back(addresses[index]);
+    if (observation.is_slow || assembly.newest->checkpoint.slots[member].is_offline) continue;
+    preferred_addresses.push_back(addresses[index]);
     has_newest |= observation.superblock->checkpoint.id == assembly.newest->checkpoint.id;
   }
-  return has_newest && fast_addresses.size() >= assembly.newest->layout.data_count ? fast_addresses : all_addresses;
+  return has_newest && preferred_addresses.size() >= assembly.newest->layout.data_count ? preferred_addresses
+                                                                                        : all_addresses;
 }
 
 Task<Standby::Candidate> Standby::reserve_disk(std::string address) {

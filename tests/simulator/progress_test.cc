@@ -72,6 +72,26 @@ TEST(ProgressTest, TwoStandbysTakeOverDespiteASlowDisk) {
   }
 }
 
+TEST(ProgressTest, PreemptedStandbyLeavesNoPromiseOnAnOfflineDisk) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TestSet set(3, 2, seed);
+    set.require_ok(set.call(set.get_controller().set_disk_offline(3)));
+    set.run_for(20ms);
+    const uint64_t old_term = read_superblock(set.get_disk(3))->promised_term;
+    set.crash_controller();
+    set.get_cluster().start_controller();
+    set.start_controller();
+    set.run_for(500ms);
+    measure_takeover_seconds(set);
+    // No controller reads an offline disk, so a higher promise there would stay unnoticed until it is online.
+    EXPECT_EQ(read_superblock(set.get_disk(3))->promised_term, old_term) << "seed " << seed;
+    const uint64_t term = set.get_status().term;
+    set.require_ok(set.call(set.get_controller().set_disk_online(3, "")));
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.get_status().term, term) << "seed " << seed;
+  }
+}
+
 TEST(ProgressTest, RecoveryStopsWaitingForASlowJournalScan) {
   ClusterOptions options = use_default_timeouts(make_cluster_options(3, 2));
   options.format.segment_count = 512;
