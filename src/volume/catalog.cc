@@ -88,7 +88,7 @@ Catalog::Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volum
       catalog_lane_(catalog_lane),
       volume_lanes_(std::move(volume_lanes)),
       store_(context_, catalog_lane),
-      services_{context_, array.checkpointer, [this](uint32_t volume_id, uint32_t volume_extent) {
+      services_{context_, array.sessions, array.checkpointer, [this](uint32_t volume_id, uint32_t volume_extent) {
                   return run_on(catalog_lane_.get_executor(), allocate_extent(volume_id, volume_extent));
                 }} {
   context_.scope.watch(changed_);

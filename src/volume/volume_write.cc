@@ -88,7 +88,8 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 
 // An overload slows writes down and fails none (J4): the timeout applies only once the volume's writes stop committing.
 bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
-  deadline = std::max(deadline, commit_time_ + context_.options.io_timeout / 2);
+  // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
+  if (services_.sessions.has_quorum()) deadline = std::max(deadline, commit_time_ + context_.options.io_timeout / 2);
   return deadline > get_time();
 }
 
