@@ -26,6 +26,8 @@ No run of an unmodified build returned wrong data.
 | Use after free at the end of a term | TSan | A thread left the task group from inside the object that the group then freed. |
 | The set stays unavailable although every disk is back | Once, by accident; now a fault of its own | An older copy of a member at another address took over the member's record. |
 | A takeover takes over 10 s | Once | Recovery waited in each serial step for a disk with 857 ms of latency, just below the absence timeout. |
+| A healthy disk is rejected as an older copy, and the set stays unavailable | 3 of 342 takeovers with two standbys; none of 100 after the fix | A session that another thread ended right after its start ran with the ID "no session", so its failed checkpoint writes counted as confirmations. The first guess, a deadlock in `ecvol-disk`, was wrong; the superblocks showed confirmations of checkpoints that the disk never held. |
+| Errors come 5.6 s after an outage began | Once in 1,670 faults | A large write that committed during the outage extended the timeout of the volume's other writes. |
 
 ## Wrong guesses in the campaign
 
@@ -34,3 +36,15 @@ No run of an unmodified build returned wrong data.
 - `write_without_quorum` was reported for a controller that was paused before three disks failed, and acknowledged writes
   40 ms after it resumed. It had had no time to notice, so the 2 s now count from its resumption.
 - Under TSan on an overloaded machine, replies exceeded 5 s in both runs (5.9 s). The limit was left as it is.
+
+## Review of the changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| The 2 s of `write_without_quorum` start again when a controller resumes | Needed, but too wide. It now applies only if the pause began before the 2 s had ended. |
+| The simulator's bound for a write extends while its volume commits | It copies the engine's rule, so it accepts the late errors above, which P4 does not. `OutageEndsEveryQueuedWriteWithinTheTimeout` counts from the outage instead, but does not produce a late commit. |
+| The flapping-disk test ends when the cursor is at the end | Sound, but a missing rebuild counted as complete. The member must now be in sync or catching up, and a cursor past the half must have been seen. |
+| A member that the status shows out of sync counts as lost | Needed to limit the injector, but it also let the controller excuse its own errors. Only injected faults excuse an error now. |
+| The tenant repeats a request after `kAborted` | It hid an abort within one term. It now repeats only after a change of term. |
+
+The stricter checks passed 7,411 seeds.
