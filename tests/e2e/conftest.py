@@ -19,6 +19,18 @@ def work_directory() -> Iterator[Path]:
 
 
 @pytest.fixture
+def memory_directory() -> Iterator[Path]:
+    """Like `work_directory`, but in /dev/shm if that has room.
+
+    For tests that bound the time of a reply under a bulk load. On a disk that other tests share, the bound would
+    measure that disk's fsync rate.
+    """
+    has_room = Path("/dev/shm").is_dir() and shutil.disk_usage("/dev/shm").free >= 8 * 2**30
+    with tempfile.TemporaryDirectory(prefix="ecvol-test-", dir="/dev/shm" if has_room else None) as directory:
+        yield Path(directory)
+
+
+@pytest.fixture
 def start_cluster(work_directory: Path) -> Iterator[Callable[..., Cluster]]:
     """Starts clusters, which take the arguments of `Cluster.start_nodes`, and deletes them after the test."""
     clusters: list[Cluster] = []

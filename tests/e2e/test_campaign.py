@@ -20,16 +20,16 @@ def run_campaign(directory, *arguments):
 
 
 @pytest.mark.parametrize("seed, data, parity", [(1, 4, 2), (2, 2, 1)])
-def test_random_faults_keep_every_promise(work_directory, seed, data, parity):
-    report = run_campaign(work_directory / "campaign", "--faults", 25, "--seed", seed, "--data", data, "--parity",
-                          parity)
+def test_random_faults_keep_every_promise(memory_directory, seed, data, parity):
+    report = run_campaign(memory_directory / "campaign", "--faults", 25, "--seed", seed, "--data", data,
+                          "--parity", parity)
     statistics = report["history"]["statistics"]
     assert report["fault_count"] >= 25
     assert statistics["writes"] > 0 and statistics["reads"] > 0 and statistics["volume_read_backs"] >= 4
 
 
-def test_capped_rebuild_resumes_after_crashes(work_directory):
-    report = run_campaign(work_directory / "campaign", "--rebuild-duration", "20s")
+def test_capped_rebuild_resumes_after_crashes(memory_directory):
+    report = run_campaign(memory_directory / "campaign", "--rebuild-duration", "20s")
     assert report["fault_counts"]["active_controller_kill"] > 0
     assert report["history"]["statistics"]["rebuilds_resumed_in_new_term"] > 0
 
