@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/buffer.h"
+
 namespace ecvol::history {
 namespace {
 
@@ -25,7 +27,11 @@ SequentialPass::SequentialPass(RequestType type, uint64_t size, Duration timeout
 }
 
 std::optional<PlannedRequest> SequentialPass::take_request(TimePoint now) {
-  if (requests_.empty() || now < retry_time_) return std::nullopt;
+  // A deeper queue would only wait behind itself, and the reply bound would then measure the set's bandwidth.
+  constexpr uint64_t kMaxOutstandingCount = 3;
+  const uint64_t unfinished_count = divide_rounding_up(remaining_bytes_, kPassRequestSize);
+  if (requests_.empty() || now < retry_time_ || unfinished_count >= requests_.size() + kMaxOutstandingCount)
+    return std::nullopt;
   const PlannedRequest request = requests_.front();
   requests_.pop_front();
   return request;

@@ -16,7 +16,7 @@ constexpr int kMaxArrivalsPerIteration = 64;
 constexpr Duration kMaxLookahead = 200us;
 
 constexpr uint32_t kSweepRequestSize = kMiB;
-constexpr uint64_t kSweepBytesPerThread = 24 * kMiB;
+constexpr uint64_t kSweepBytesPerThread = 6 * kMiB;
 constexpr uint64_t kMaxSweepDepth = 256;
 constexpr Duration kReconnectInterval = 25ms;
 constexpr Duration kHandshakeTimeout = 10s;
