@@ -48,3 +48,12 @@ No run of an unmodified build returned wrong data.
 | The tenant repeats a request after `kAborted` | It hid an abort within one term. It now repeats only after a change of term. |
 
 The stricter checks passed 7,411 seeds.
+
+## Fills that outran the reply bound
+
+The short campaigns and the demo test failed during their initial fill: once in the release build on a busy ext4 disk, and in
+the sanitizer builds on a busy machine. With 128 MiB disks a journal segment is 128 KiB, so a lane has one 124 KiB record in flight,
+and 18 MiB queued for each volume took over 5 s. The bound was measuring bandwidth. The tests' disks moved to `/dev/shm`, which
+gives up their coverage of a slow `fsync`, and the fills keep 3 MiB for each volume, or 6 MiB for each generator thread,
+outstanding. Limits, seeds and the load during the faults are unchanged. A deeper journal window for small disks would be the
+product's own fix; it needs larger recovery reserves, and so a new format version.

@@ -77,7 +77,7 @@ Settings tried by themselves:
   merged the threads.
 - That the skewed load's p99 of 250 to 900 ms came from a saturated lane. Moving its reads to other threads (`92355f2`) changed
   nothing measurable. Reads and writes had the same latency, which points at the socket: the hottest connection got 21 requests
-  per loop iteration.
+  per loop iteration. With 128 (`8a2595c`) the p99 fell to 12 to 19 ms.
 - That a paused disk stalled writes for a second because of placement. The journal's retry loop had missed a wake-up (`ae82174`).
 
 ## Not tried
