@@ -83,6 +83,35 @@ TEST(MembershipTest, OutageEndsEveryQueuedWriteWithinTheTimeout) {
   }
 }
 
+TEST(MembershipTest, CommitDuringAnOutageExtendsNoTimeout) {
+  // A whole block waits in the lane's queue. A partial write also waits for the earlier write of its block.
+  for (const uint64_t length : {kBlockSize, uint64_t{512}}) {
+    TestSet set(4, 2);
+    VolumeModel& volume = set.create_full_volume();
+    const Duration io_timeout = set.get_cluster().get_options().engine.io_timeout;
+    // The first write's record is submitted, and gets two of its p + 1 = 3 copies.
+    set.set_delay_function(
+        [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(10ms) : 0ns; });
+    const auto submitted_result = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+    set.run_for(5ms);
+    for (const uint32_t index : {2, 3, 4, 5}) set.get_disk(index).power_off();
+    set.wait_for_state(SetState::kUnavailable);
+    const TimePoint deadline = set.get_scheduler().get_time() + io_timeout * 10 / 9;
+    const auto queued_result = set.start_request(volume, {RequestType::kWrite, 0, length});
+    set.run_for(io_timeout * 3 / 4);
+    ASSERT_FALSE(submitted_result->has_value());
+
+    // A third member lets that record commit, and is one less than the quorum.
+    set.get_disk(2).power_on();
+    set.run_for(deadline - set.get_scheduler().get_time());
+    ASSERT_EQ(*submitted_result, Status()) << "length " << length;
+    ASSERT_TRUE(queued_result->has_value()) << "length " << length;
+    EXPECT_EQ((*queued_result)->code(), ErrorCode::kUnavailable) << "length " << length;
+    for (const uint32_t index : {3, 4, 5}) set.get_disk(index).power_on();
+    set.verify_set();
+  }
+}
+
 TEST(MembershipTest, UnresponsiveDiskDelaysNeitherRequestsNorCommands) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     TestSet set(limit_rebuild_rate(make_cluster_options(4, 2, seed), 300ms));
