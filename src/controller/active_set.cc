@@ -60,7 +60,7 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   for (Channels& channels : channels_) tasks.spawn_on(channels.get_executor(), channels.run());
   array_.start();
   membership_.start();
-  Result<std::vector<RecoveredJournal>> journals = co_await read_journals();
+  Result<std::vector<RecoveredJournal>> journals = co_await read_journals(takeover.slow_members);
   if (!journals.ok()) co_return journals.status();
   takeover.reservations.clear();
   // Until then the previous controller may answer reads, so nothing may change (M4).
@@ -69,13 +69,20 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
   membership_.start_service();
   tasks.spawn(pacer_.run());
-  ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog());
+  ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
   is_serving_ = true;
   status_handler_();
   co_return Status{};
 }
 
-Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals() {
+// A member that is left out counts as one of the p losses, so recovery waits for those that may still connect. The
+// sessions of `slow_members` take seconds to start, and are awaited only if the set cannot serve without them.
+bool ActiveSet::is_ready_to_scan(BitMask slow_members) const {
+  const bool can_serve = membership_.get_lost_members().get_count() <= context_.layout.parity_count;
+  return (can_serve ? slow_members : BitMask{}).contains_all(membership_.get_undecided_members());
+}
+
+Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slow_members) {
   // The first checkpoint repeats the journal states that were read. It voids any newer, uncommitted one, whose segments
   // recovery is about to reuse.
   while (!(co_await checkpointer_.commit_checkpoint(get_time() + 2 * context_.options.absence_timeout)).ok()) {
@@ -83,8 +90,7 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals() {
     set_recovery_problem("too few members confirm a checkpoint");
   }
   while (true) {
-    // A member that is left out counts as one of the p losses, so recovery waits for those that may still connect.
-    while (!membership_.get_undecided_members().is_empty() && !context_.scope.is_stopped()) {
+    while (!is_ready_to_scan(slow_members) && !context_.scope.is_stopped()) {
       co_await sessions_.changed.wait(sessions_.changed.get_ticket(),
                                       get_time() + context_.options.checkpoint_interval);
     }
@@ -92,6 +98,8 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals() {
     Result<std::vector<RecoveredJournal>> journals =
         co_await recovery_.read_journals(membership_.get_members_with_lost_fragments());
     if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
+    // No problem is reported yet, because a standby would take over and repeat the same attempt.
+    if (!journals.ok() && !std::exchange(slow_members, {}).is_empty()) continue;
     set_recovery_problem(get_message(journals.status()));
     if (journals.ok()) co_return journals;
     context_.counters.recovery_waits.add();
@@ -137,8 +145,9 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   co_return Status{};
 }
 
-Task<Status> ActiveSet::load_catalog() {
-  Status status = co_await catalog_->load(get_time() + 2 * context_.options.absence_timeout);
+Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
+  // After a media error the catalog may need a slow member, which takes several round trips to connect and answer.
+  Status status = co_await catalog_->load(get_time() + (has_slow_members ? 10 : 2) * context_.options.absence_timeout);
   // The walker waits for the first attempt, which tells it the free extents. It may be what makes the catalog readable.
   walker_.start();
   while (!status.ok() && !context_.scope.is_stopped()) {

@@ -52,9 +52,10 @@ class ActiveSet {
  private:
   std::vector<Channels*> add_channels(const std::vector<Executor*>& executors, TrafficClass traffic_class);
   Task<Status> recover(TakeoverResult takeover);
-  Task<Result<std::vector<RecoveredJournal>>> read_journals();
+  bool is_ready_to_scan(BitMask slow_members) const;
+  Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
-  Task<Status> load_catalog();
+  Task<Status> load_catalog(bool has_slow_members);
   void set_recovery_problem(std::string problem);
   PacerInputs read_pacer_inputs() const;
 

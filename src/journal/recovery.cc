@@ -38,6 +38,7 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
   findings.records.resize(findings.states.size());
   findings.live_segments.resize(layout.get_member_count());
   findings.members_with_lost_fragments = members_with_lost_fragments;
+  const TimePoint start_time = get_time();
   std::vector<Session> sessions;
   TaskGroup scans;
   for (const uint32_t member : layout.get_all_members()) {
@@ -48,7 +49,9 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
   const auto is_finished = [&] { return findings.finished_members == layout.get_all_members(); };
   co_await findings.progressed.wait_until(
       [&] { return is_finished() || findings.witnesses.get_count() >= layout.data_count; });
-  co_await findings.progressed.wait_until(is_finished, get_time() + 2 * context_.options.absence_timeout);
+  const Duration timeout = context_.options.absence_timeout;
+  co_await findings.progressed.wait_until(
+      is_finished, get_time() + std::min(2 * timeout, timeout / 2 + 2 * (get_time() - start_time)));
   for (const uint32_t member : layout.get_all_members() - findings.finished_members) {
     sessions_.end_session(member, sessions[member].id, "too slow to read its journal");
   }

@@ -52,6 +52,12 @@ void Membership::start() {
 
 void Membership::start_service() {
   is_in_service_ = true;
+  // A member that recovery did not wait for is recorded as absent, or it would hold the journal tails until it
+  // connects.
+  for (const uint32_t member : get_undecided_members()) {
+    slots_[member].failure_time = get_time();
+    slots_[member].reason = "too slow to connect during the takeover";
+  }
   for (const uint32_t member : get_members_with_lost_fragments())
     slots_[member].lost_fragment_heads = journals_.get_heads();
   context_.scope.get_tasks().spawn(activate_spares());

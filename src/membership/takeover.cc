@@ -222,17 +222,21 @@ std::vector<std::string> Standby::choose_disks(const Assembly& assembly, const s
   std::vector<std::string> preferred_addresses;
   std::vector<std::string> all_addresses;
   bool has_newest = false;
-  observed_members_ = {};
+  observed_members_ = slow_members_ = {};
   for (const auto& [member, index] : assembly.disk_by_member) {
     const Observation& observation = observations_[addresses[index]];
     observed_members_.insert(member);
     all_addresses.push_back(addresses[index]);
-    if (observation.is_slow || assembly.newest->checkpoint.slots[member].is_offline) continue;
+    // The read that is in flight may be the first slow one.
+    if (observation.is_slow || get_time() - observation.read_time > options_.lease_duration / 2)
+      slow_members_.insert(member);
+    if (slow_members_.contains(member) || assembly.newest->checkpoint.slots[member].is_offline) continue;
     preferred_addresses.push_back(addresses[index]);
     has_newest |= observation.superblock->checkpoint.id == assembly.newest->checkpoint.id;
   }
-  return has_newest && preferred_addresses.size() >= assembly.newest->layout.data_count ? preferred_addresses
-                                                                                        : all_addresses;
+  if (has_newest && preferred_addresses.size() >= assembly.newest->layout.data_count) return preferred_addresses;
+  slow_members_ = {};
+  return all_addresses;
 }
 
 Task<Standby::Candidate> Standby::reserve_disk(std::string address) {
@@ -267,8 +271,10 @@ Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> address
   if (assembly.newest == nullptr || assembly.disk_by_member.size() < assembly.newest->layout.data_count)
     co_return error;
 
-  TakeoverResult result{
-      .newest = *assembly.newest, .observed_members = observed_members_, .old_lease_end_time = get_time()};
+  TakeoverResult result{.newest = *assembly.newest,
+                        .observed_members = observed_members_,
+                        .slow_members = slow_members_,
+                        .old_lease_end_time = get_time()};
   for (const auto& [member, index] : assembly.disk_by_member) {
     const Superblock& superblock = *candidates[index].superblock;
     result.term = std::max(result.term, superblock.promised_term + 1);

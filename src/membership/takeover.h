@@ -25,6 +25,7 @@ struct TakeoverResult {
   Superblock newest;
   std::vector<uint8_t> state_log;
   BitMask observed_members;  // Were reachable and current a moment ago, so recovery waits for their sessions.
+  BitMask slow_members;      // Those of them that recovery waits for only if it fails without them.
   TimePoint old_lease_end_time;
   std::vector<std::string> addresses;    // Every address that may hold a member.
   std::vector<DiskHandle> reservations;  // Keep other processes off local devices until the sessions exist.
@@ -78,6 +79,7 @@ class Standby {
   StatusHandler status_handler_;
   std::map<std::string, Observation> observations_;
   BitMask observed_members_;
+  BitMask slow_members_;
   Scope scope_;
   Notifier observed_;
 };

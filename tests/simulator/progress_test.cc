@@ -72,6 +72,74 @@ TEST(ProgressTest, TwoStandbysTakeOverDespiteASlowDisk) {
   }
 }
 
+struct SlowDiskCase {
+  uint32_t data_count = 0;
+  uint32_t parity_count = 0;
+  bool is_other_disk_cut_off = false;
+};
+
+TEST(ProgressTest, SlowDiskInSyncDoesNotDelayATakeover) {
+  uint64_t seed = 0;
+  for (const SlowDiskCase& parameters : {SlowDiskCase{2, 1, false}, {4, 2, false}, {3, 2, true}}) {
+    for (const Duration latency : {40ms, 100ms, 300ms, 600ms, 850ms}) {
+      SCOPED_TRACE(fmt::format("data_count={} latency={} s", parameters.data_count, to_seconds(latency)));
+      TestSet set(use_default_timeouts(make_cluster_options(parameters.data_count, parameters.parity_count, ++seed)));
+      VolumeModel& volume = set.create_full_volume();
+      if (parameters.is_other_disk_cut_off) set.remove_member(2);
+      Node& standby = set.get_cluster().start_controller();
+      set.run_for(1s);
+      set.get_disk(1).set_delay_function([=](const OperationInfo&) { return latency; });
+      // Otherwise the controller crashes before the standby has completed a slow read.
+      if (seed % 2 == 0) set.fill_volume(volume);
+      ASSERT_EQ(set.get_status().members[1].state, MemberState::kInSync);
+      set.crash_controller();
+      set.select_node(standby);
+      EXPECT_LT(measure_takeover_seconds(set), 2);
+      set.start_load();
+      set.run_for(5s);
+      const TestSet::LoadReport report = set.stop_load();
+      EXPECT_EQ(report.error_count, 0);
+      EXPECT_LT(to_seconds(report.max_latency), 2);
+      set.get_disk(1).set_delay_function(nullptr);
+      set.get_disk(2).power_on();
+      set.verify_set();
+    }
+  }
+}
+
+TEST(ProgressTest, RecoveryWaitsForASlowDiskThatItNeeds) {
+  TestSet set(use_default_timeouts(make_cluster_options(2, 1)));
+  VolumeModel& volume = set.create_full_volume();
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  set.crash_controller();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  // Member 0 cannot prove that it has shown all its fragments, so member 1 is one of the k witnesses (J7).
+  set.get_disk(0).get_media().set_media_error(layout.get_segment_offset(layout.segment_count - 1) / kBlockSize);
+  set.get_disk(1).set_delay_function([](const OperationInfo&) { return Duration(600ms); });
+  set.start_controller();
+  set.run_for(1500ms);
+  Node& standby = set.get_cluster().start_controller();
+  EXPECT_LT(measure_takeover_seconds(set), 10);
+  EXPECT_EQ(standby.controller->get_status().counters.at("takeovers"), 0);
+  set.verify_volumes();
+}
+
+TEST(ProgressTest, RecoveryWaitsForASlowDiskWhileAnotherCatchesUp) {
+  TestSet set(use_default_timeouts(make_cluster_options(2, 1)));
+  VolumeModel& volume = set.create_full_volume();
+  set.remove_member(0);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.crash_controller();
+  set.get_disk(0).power_on();
+  // Members 0 and 2 suffice for the journal scan, but the dirty rows of member 0 cannot be decoded without member 1.
+  set.get_disk(1).set_delay_function([](const OperationInfo&) { return Duration(300ms); });
+  set.start_controller();
+  measure_takeover_seconds(set);
+  EXPECT_TRUE(set.get_status().members[1].is_reachable);
+  set.verify_volumes();
+}
+
 TEST(ProgressTest, PreemptedStandbyLeavesNoPromiseOnAnOfflineDisk) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     TestSet set(3, 2, seed);
