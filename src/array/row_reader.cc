@@ -24,7 +24,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       round_request_count_ = 0;
       const Outcome outcome = advance_rows(now);
       if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !options.waits_for_members) ||
-          now >= options.deadline) {
+          array_.sessions.has_expired(options.deadline, now)) {
         break;
       }
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();

@@ -55,7 +55,9 @@ Task<Status> Checkpointer::commit_checkpoint(TimePoint deadline, Urgency urgency
 }
 
 Task<Status> Checkpointer::wait_for_lease(TimePoint deadline) {
-  if (co_await context_.scope.wait_until(progressed_, [&] { return has_lease(); }, deadline)) co_return Status{};
+  const auto is_finished = [&] { return has_lease() || context_.scope.is_stopped(); };
+  if (co_await sessions_.wait_for_request(progressed_, is_finished, deadline) && !context_.scope.is_stopped())
+    co_return Status{};
   co_return context_.make_wait_error(fmt::format("a lease from {} members", context_.layout.parity_count + 1));
 }
 

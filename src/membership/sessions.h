@@ -57,6 +57,23 @@ class Sessions {
   Session get_session(uint32_t slot) const;
   BitMask get_connected_members() const { return BitMask{connected_slots_.load()} & context_.layout.get_all_members(); }
   bool has_quorum() const { return get_connected_members().get_count() >= context_.layout.data_count; }
+  // Whether a request gives up waiting. While more than p members are lost it does so a quarter of the I/O timeout
+  // before `deadline`, because the client's bound (P4) includes the transfer of payloads, which precedes the timeout.
+  bool has_expired(TimePoint deadline, TimePoint now) const {
+    return now >= deadline || (now >= get_outage_deadline(deadline) && has_excess_loss());
+  }
+  // The next time at which has_expired() is to be tested.
+  TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
+    return now < get_outage_deadline(deadline) || has_excess_loss() ? get_outage_deadline(deadline) : deadline;
+  }
+  // Notifier::wait_until() for a request.
+  template <typename Predicate>
+  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline) const {
+    while (!co_await notifier.wait_until(predicate, get_wake_time(deadline, get_time()))) {
+      if (has_expired(deadline, get_time())) co_return false;
+    }
+    co_return true;
+  }
   // Returns the session's ID. Another thread may have ended the session by then.
   SessionId start_session(uint32_t slot, Session session);
   // Does nothing if the session has ended.
@@ -79,6 +96,11 @@ class Sessions {
     std::string end_reason;
     alignas(64) SlotStatistics statistics;
   };
+
+  bool has_excess_loss() const {
+    return (get_connected_members() - avoided_members.load()).get_count() < context_.layout.data_count;
+  }
+  TimePoint get_outage_deadline(TimePoint deadline) const { return deadline - context_.options.io_timeout / 4; }
 
   Context& context_;
   Validity& validity_;

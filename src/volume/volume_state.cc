@@ -76,7 +76,7 @@ Task<Status> VolumeState::wait_for_failed_writes(RowRange blocks, TimePoint dead
     return std::ranges::none_of(
         entries_, [&](const WriteEntry& entry) { return entry.is_failed && entry.blocks.overlaps(blocks); });
   };
-  if (co_await changed_.wait_until(is_resolved, deadline)) co_return Status{};
+  if (co_await services_.sessions.wait_for_request(changed_, is_resolved, deadline)) co_return Status{};
   co_return context_.make_wait_error("the outcome of a failed write to the same range");
 }
 
@@ -154,7 +154,8 @@ Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint deadline) {
   for (uint32_t& extent : extents()) {
     if (extent == kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(&extent - extents_.data()));
   }
-  if (!co_await changed_.wait_until([&] { return std::ranges::count(extents(), kAllocating) == 0; }, deadline) ||
+  const auto is_allocated = [&] { return std::ranges::count(extents(), kAllocating) == 0; };
+  if (!co_await services_.sessions.wait_for_request(changed_, is_allocated, deadline) ||
       std::ranges::count(extents(), kUnmapped) != 0) {
     co_return context_.make_wait_error("the allocation of an extent");
   }

@@ -70,7 +70,8 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   entry->is_queued = true;
   if (--unqueued_count_ != 0) changed_.notify_all();
   while (!request->is_finished()) {
-    co_await request->finished.wait(request->finished.get_ticket(), deadline);
+    co_await request->finished.wait(request->finished.get_ticket(),
+                                    services_.sessions.get_wake_time(deadline, get_time()));
     if (!request->is_finished() && !try_extend_deadline(deadline)) break;
   }
   if (request->state == WriteRequest::State::kCommitted) {
@@ -90,7 +91,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
   // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
   if (services_.sessions.has_quorum()) deadline = std::max(deadline, commit_time_ + context_.options.io_timeout / 2);
-  return deadline > get_time();
+  return !services_.sessions.has_expired(deadline, get_time());
 }
 
 // The lane keeps the order of queued writes. A write that reads the old data also needs the earlier ones committed.
@@ -102,7 +103,7 @@ Task<Status> VolumeState::wait_for_earlier_writes(WriteEntries::iterator entry, 
     });
   };
   do {
-    if (co_await changed_.wait_until(is_next, deadline)) co_return Status{};
+    if (co_await services_.sessions.wait_for_request(changed_, is_next, deadline)) co_return Status{};
   } while (try_extend_deadline(deadline));
   co_return context_.make_wait_error("an earlier write to the same block");
 }

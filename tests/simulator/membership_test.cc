@@ -96,9 +96,9 @@ TEST(MembershipTest, CommitDuringAnOutageExtendsNoTimeout) {
     set.run_for(5ms);
     for (const uint32_t index : {2, 3, 4, 5}) set.get_disk(index).power_off();
     set.wait_for_state(SetState::kUnavailable);
-    const TimePoint deadline = set.get_scheduler().get_time() + io_timeout * 10 / 9;
+    const TimePoint deadline = set.get_scheduler().get_time() + io_timeout * 7 / 9;
     const auto queued_result = set.start_request(volume, {RequestType::kWrite, 0, length});
-    set.run_for(io_timeout * 3 / 4);
+    set.run_for(io_timeout * 5 / 8);
     ASSERT_FALSE(submitted_result->has_value());
 
     // A third member lets that record commit, and is one less than the quorum.

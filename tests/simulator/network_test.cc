@@ -66,6 +66,62 @@ TEST(NetworkTest, StandbyLeavesTheSetToAControllerThatSeesEnoughMembers) {
   set.verify_volumes();
 }
 
+// The engine sees a request only after its payload, and those ahead of it on the connection, have been transferred.
+TEST(NetworkTest, ErrorsOfAnOutageLeaveTimeForThePayloadTransfer) {
+  // The times are a tenth of the defaults: P4's 5 s, and 32 MiB at 22 MB/s.
+  constexpr Duration kReplyBound = 500ms;
+  constexpr Duration kTransferDuration = 150ms;
+  // With five unreachable members, the lease ends too. A rebuilding member leaves a quorum for the checkpoints.
+  for (const auto& [paused_count, is_rebuilding] : {std::pair{3U, false}, {5U, false}, {2U, true}}) {
+    SCOPED_TRACE(fmt::format("paused_count={}", paused_count));
+    TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 5s));
+    const uint64_t size = set.get_cluster().get_options().format.max_request_size;
+    VolumeModel& unallocated = set.create_volume("unallocated", kBlockSize);
+    VolumeModel& volume = set.create_volume("volume", 3 * size);
+    set.fill_volume(volume);
+    set.wait_until_destaged();
+    if (is_rebuilding) {
+      set.remove_member(5);
+      set.replace_member(5);
+    }
+    std::vector<std::shared_ptr<std::optional<Status>>> results;
+    for (uint32_t index = 0; index < paused_count; ++index) set.get_disk(index).set_paused(true);
+    // Before the controller has noticed the outage, after that, and after the first writes have failed.
+    for (const Duration delay : {0ms, 100ms, 200ms}) {
+      set.run_for(delay);
+      for (const Request& request : {Request{RequestType::kWrite, 0, size},
+                                     {RequestType::kWrite, 0, 512},
+                                     {RequestType::kWrite, size, 512},
+                                     {RequestType::kRead, 0, kBlockSize},
+                                     {RequestType::kRead, 2 * size, size},
+                                     {RequestType::kGetAllocation, 0, size}}) {
+        results.push_back(set.start_request(volume, request));
+      }
+      results.push_back(set.start_request(unallocated, {RequestType::kWrite, 0, kBlockSize}));
+      set.run_for(kReplyBound - kTransferDuration);
+      for (size_t index = 0; index < results.size(); ++index) ASSERT_TRUE(results[index]->has_value()) << index;
+    }
+    EXPECT_TRUE(std::ranges::any_of(results, [](const auto& result) { return !(*result)->ok(); }));
+    for (uint32_t index = 0; index < paused_count; ++index) set.get_disk(index).set_paused(false);
+    set.verify_set();
+  }
+}
+
+TEST(NetworkTest, RequestKeepsItsWholeTimeoutWithoutAnOutage) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.engine.absence_timeout = options.engine.io_timeout;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  set.run_for(options.engine.io_timeout);
+  const Duration latency = options.engine.io_timeout * 17 / 20;
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return set.is_data_record_write(operation) || set.is_in_stripe_area(operation) ? latency : 0ns;
+  });
+  EXPECT_EQ(set.read_blocks(volume, 1), Status());
+  EXPECT_EQ(set.write_blocks(volume, 0), Status());
+  set.set_delay_function(nullptr);
+}
+
 TEST(NetworkTest, NewStandbyOfAHealthySetUnderLoadReportsNoOutage) {
   TestSet set(3, 2);
   set.create_full_volume();
