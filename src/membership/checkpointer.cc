@@ -150,6 +150,33 @@ Task<Status> Checkpointer::write_log(DiskHandle& disk, uint64_t half_offset, con
   co_return co_await disk.write_bytes(half_offset + start, buffer.get_bytes());
 }
 
+// `written` is the previous version that this connection wrote, or null.
+Task<Status> Checkpointer::write_version(DiskHandle& disk, Superblock& superblock, const Version& version,
+                                         const Version* written) {
+  // A new log goes to the half that the disk's newest superblock does not refer to.
+  const bool is_new_log = written == nullptr || written->log != version.log;
+  if (is_new_log) superblock.uses_second_log_half = !superblock.uses_second_log_half;
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await write_log(disk, context_.layout.get_state_log_offset(superblock.uses_second_log_half ? 1 : 0), version,
+                         is_new_log ? 0 : written->checkpoint.state_log_length));
+  superblock.checkpoint = version.checkpoint;
+  co_return co_await disk.write_superblock(superblock);
+}
+
+Task<Status> Checkpointer::write_to_old_disk(uint32_t slot, uint64_t sequence, DiskHandle& disk,
+                                             Superblock superblock) {
+  const auto entry =
+      std::ranges::find(uncommitted_, sequence, [](const auto& version) { return version->checkpoint.id.sequence; });
+  if (entry == uncommitted_.end())
+    co_return make_error(ErrorCode::kUnavailable, "checkpoint {} is not pending", sequence);
+  const std::shared_ptr<const Version> version = *entry;
+  ECVOL_CO_RETURN_IF_ERROR(co_await write_version(disk, superblock, *version, nullptr));
+  if (is_committed(sequence) || context_.scope.is_stopped()) co_return Status{};
+  slots_[slot].confirmed_sequence = sequence;
+  update_commit_and_lease();
+  co_return Status{};
+}
+
 Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, DiskHandle& disk, Superblock superblock) {
   const auto is_session_over = [&] { return sessions_.get_session_id(slot) != session_id; };
   std::shared_ptr<const Version> written;
@@ -157,14 +184,7 @@ Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, Disk
   while (co_await context_.scope.wait_until(built_, [&] { return newest_ != written || is_session_over(); }) &&
          !is_session_over()) {
     const std::shared_ptr<const Version> version = newest_;
-    // A new log goes to the half that the disk's newest superblock does not refer to.
-    const bool is_new_log = !written || written->log != version->log;
-    if (is_new_log) superblock.uses_second_log_half = !superblock.uses_second_log_half;
-    Status status =
-        co_await write_log(disk, context_.layout.get_state_log_offset(superblock.uses_second_log_half ? 1 : 0),
-                           *version, is_new_log ? 0 : written->checkpoint.state_log_length);
-    superblock.checkpoint = version->checkpoint;
-    if (status.ok()) status = co_await disk.write_superblock(superblock);
+    const Status status = co_await write_version(disk, superblock, *version, written.get());
     if (!status.ok()) sessions_.end_session(slot, session_id, get_message(status));
     if (!status.ok() || is_session_over()) break;
     record_confirmation(slot, *version);
@@ -179,7 +199,10 @@ void Checkpointer::record_confirmation(uint32_t slot, const Version& version) {
   slots_[slot].confirmed_sequence = version.checkpoint.id.sequence;
   slots_[slot].confirmed_build_time = version.build_time;
   slots_[slot].confirmed.notify_all();
+  update_commit_and_lease();
+}
 
+void Checkpointer::update_commit_and_lease() {
   std::vector<uint64_t> sequences;
   std::vector<TimePoint> build_times;
   for (const uint32_t member : context_.layout.get_all_members()) {

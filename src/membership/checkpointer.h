@@ -44,6 +44,9 @@ class Checkpointer {
   Task<> run(Hooks hooks);
   // Writes each new checkpoint to one disk until the session ends. `superblock` is the disk's newest.
   Task<> write_checkpoints(uint32_t slot, SessionId session_id, DiskHandle& disk, Superblock superblock);
+  // Counts the slot's previous disk toward the commit of `sequence`, the checkpoint that replaces that disk. It counts
+  // toward no later checkpoint and no lease, because a takeover that knows of the replacement does not read it.
+  Task<Status> write_to_old_disk(uint32_t slot, uint64_t sequence, DiskHandle& disk, Superblock superblock);
   // Lets write_checkpoints() notice that its session has ended.
   void wake_writers() { built_.notify_all(); }
   // The slot has another disk, whose predecessor's confirmations no longer count.
@@ -69,7 +72,9 @@ class Checkpointer {
   void compact_log(Checkpoint& checkpoint);
   static Task<Status> write_log(DiskHandle& disk, uint64_t half_offset, const Version& version,
                                 uint64_t written_length);
+  Task<Status> write_version(DiskHandle& disk, Superblock& superblock, const Version& version, const Version* written);
   void record_confirmation(uint32_t slot, const Version& version);
+  void update_commit_and_lease();
 
   Context& context_;
   Sessions& sessions_;

@@ -202,6 +202,7 @@ void Membership::try_finish_copy() {
   }
   sessions_.end_session(member, sessions_.get_session_id(member), "switching to the copy");
   sessions_.get_statistics(member).assign_counts(sessions_.get_statistics(incoming));
+  const MemberRecord old_record = record;
   const MemberRecord copy = state_.slots[incoming];
   record.disk_uuid = copy.disk_uuid;
   record.address = copy.address;
@@ -220,6 +221,7 @@ void Membership::try_finish_copy() {
   slots_[member].disconnect_time = get_time() + context_.options.absence_timeout;
   if (record.is_out_of_sync) slots_[member].out_of_sync_sequence = slots_[member].identity_sequence;
   cancel_copy();
+  context_.scope.get_tasks().spawn(complete_switch(member, old_record, slots_[member].identity_sequence));
   context_.counters.completed_copies.add();
   context_.emit_event(EventSeverity::kInfo, "copy_finished", "member {} is now {}; its previous disk can be removed",
                       member, record.address);

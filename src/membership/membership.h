@@ -113,6 +113,8 @@ class Membership {
   Task<std::optional<Probe>> search_disk(uint32_t slot);
   Status check_term(const Superblock& superblock);
   Task<Status> run_session(uint32_t slot, std::string address);
+  Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
+  Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
 
   // membership_replace.cc
   Task<Status> lock_changes();

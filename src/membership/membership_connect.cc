@@ -152,4 +152,35 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
   co_return Status{};
 }
 
+// If another member fails during the switch to a copy, too few others may be left to commit checkpoint `sequence`, and
+// the member would count as a loss although both its disks work. Its old disk then gives the missing confirmation.
+Task<> Membership::complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence) {
+  const auto is_committed = [&] { return checkpointer_.is_committed(sequence); };
+  const auto is_blocked = [&] { return sessions_.get_connected_members().get_count() + 1 == layout_.data_count; };
+  while (co_await context_.scope.wait_until(sessions_.changed, [&] { return is_committed() || is_blocked(); }) &&
+         !is_committed() && !(co_await confirm_switch(member, old_record, sequence)).ok()) {
+    co_await context_.scope.sleep_for(context_.options.lease_duration / 4);
+  }
+}
+
+Task<Status> Membership::confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence) {
+  const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
+    ECVOL_RETURN_IF_ERROR(superblock.status());
+    ECVOL_RETURN_IF_ERROR(check_term(*superblock));
+    if (superblock->disk_uuid == old_record.disk_uuid && superblock->checkpoint.id >= old_record.confirmed) return {};
+    return make_error(ErrorCode::kUnavailable, "disk {} is not the old disk of member {}", old_record.address, member);
+  };
+  // The first check comes before the reservation, which would disturb the disk's owner.
+  const Probe probe = co_await probe_address(old_record.address);
+  ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
+  if (checkpointer_.is_committed(sequence)) co_return Status{};
+  Result<DiskHandle> disk =
+      co_await DiskHandle::reserve(connector_, old_record.address, context_.options.absence_timeout);
+  if (!disk.ok()) co_return disk.status();
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  ECVOL_CO_RETURN_IF_ERROR(check_disk(superblock));
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
+  co_return co_await checkpointer_.write_to_old_disk(member, sequence, *disk, *std::move(superblock));
+}
+
 }  // namespace ecvol

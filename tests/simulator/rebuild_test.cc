@@ -277,5 +277,28 @@ TEST(RebuildTest, CaughtUpRowsAreDurable) {
   set.verify_set();
 }
 
+TEST(RebuildTest, DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService) {
+  for (const auto& [data_count, parity_count] : {std::pair{2U, 1U}, {4U, 2U}}) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(data_count, parity_count), 200ms));
+    VolumeModel& volume = set.create_full_volume();
+    if (parity_count == 2) set.remove_member(2);
+    set.replace_member(0);
+    // Member 1 dies before the checkpoint of the switch reaches it.
+    set.get_disk(1).set_delay_function([](const OperationInfo&) { return Duration(15ms); });
+    set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+    set.get_disk(1).power_off();
+    const uint64_t term = set.get_status().term;
+    set.run_for(200ms);
+    EXPECT_EQ(set.get_status().term, term);
+    ASSERT_EQ(set.get_status().state, SetState::kDegraded) << describe_status(set.get_status());
+    set.fill_volume(volume);
+    set.restart_controller();
+    set.verify_volumes();
+    set.get_disk(1).set_delay_function(nullptr);
+    for (const uint32_t index : {1, 2}) set.get_disk(index).power_on();
+    set.verify_set();
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
