@@ -58,7 +58,10 @@ Task<> WriteQueue::run() {
     is_waiting_for_space_ = false;
     bool has_appended = whole_record_count_ < kMaxWholeRecordCount && !is_too_early && append_whole_record();
     if (has_appended) whole_record_time_ = now;
-    const size_t max_part_count = now < whole_record_time_ + kSharingTime ? kMaxSharedPartCount : kMaxPartCount;
+    // One part for each round trip of a slow network would take seconds (P4).
+    const bool is_late = large_request_ && now > large_request_->start_time + context_.options.io_timeout / 10;
+    const size_t max_part_count =
+        now < whole_record_time_ + kSharingTime && !is_late ? kMaxSharedPartCount : kMaxPartCount;
     has_appended |= part_count_ < max_part_count && append_request_part();
     if (has_appended && (!streams_.empty() || large_request_)) {
       co_await yield_execution();

@@ -46,6 +46,7 @@ class WriteQueue {
     WriteStream* stream = nullptr;
     std::vector<size_t> part_ends;
     size_t next_part = 0;
+    TimePoint start_time = get_time();
   };
 
   bool can_admit(const WriteStream& stream) const;

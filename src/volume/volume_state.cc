@@ -10,6 +10,8 @@ namespace {
 // A large read is done in parts, so that it neither holds much memory nor occupies the thread for long.
 constexpr uint64_t kReadPartSize = 640 * kKiB;
 constexpr size_t kConcurrentReadPartCount = 2;
+// After a tenth of the timeout: with a slow network or disk, the round trips would otherwise exceed it.
+constexpr size_t kLateConcurrentReadPartCount = 12;
 
 Status make_unreadable_map_error() {
   return absl::DataLossError("a part of the extent map is unreadable, so an unmapped range may hold data");
@@ -94,7 +96,9 @@ Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer) {
   } else {
     for (uint64_t done = 0; done < buffer.size();) {
       std::vector<Task<Status>> parts;
-      while (done < buffer.size() && parts.size() < kConcurrentReadPartCount) {
+      const bool is_late = get_time() > start_time + context_.options.io_timeout / 10;
+      while (done < buffer.size() &&
+             parts.size() < (is_late ? kLateConcurrentReadPartCount : kConcurrentReadPartCount)) {
         const uint64_t length = std::min(buffer.size() - done, kReadPartSize - (offset + done) % kBlockSize);
         parts.push_back(read_part(offset + done, buffer.subspan(done, length), deadline));
         done += length;

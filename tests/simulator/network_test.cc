@@ -122,6 +122,37 @@ TEST(NetworkTest, RequestKeepsItsWholeTimeoutWithoutAnOutage) {
   set.set_delay_function(nullptr);
 }
 
+TEST(NetworkTest, LargestRequestsFinishInTimeDespiteTheRoundTrip) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.format = {
+      .data_count = 4, .parity_count = 2, .segment_size = 2 * kMiB, .segment_count = 96, .state_log_size = kMiB};
+  options.engine = {};
+  options.stripe_area_size = 12 * kMiB;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", 32 * kMiB);
+  // Small writes limit the parts that a large write of their lane has in flight. A controller has at most six lanes
+  // here.
+  std::vector<VolumeModel*> small_volumes(6);
+  for (size_t index = 0; index < small_volumes.size(); ++index)
+    small_volumes[index] = &set.create_volume(fmt::format("small{}", index), kBlockSize);
+  const auto measure_seconds = [&](RequestType type, Duration round_trip) {
+    set.set_delay_function([=](const OperationInfo&) { return round_trip; });
+    const TimePoint start_time = set.get_scheduler().get_time();
+    const auto result = set.start_request(volume, {type, 0, volume.size});
+    while (!set.get_scheduler().run_until([&] { return result->has_value(); }, 9ms)) {
+      for (VolumeModel* other : small_volumes) set.start_request(*other, {RequestType::kWrite, 0, kBlockSize});
+    }
+    EXPECT_EQ(*result, Status());
+    set.set_delay_function(nullptr);
+    return to_seconds(set.get_scheduler().get_time() - start_time);
+  };
+  // Half of P4's 5 s remains for the client's transfer.
+  EXPECT_LT(measure_seconds(RequestType::kWrite, 30ms), 2.5);
+  set.wait_until_destaged();
+  set.restart_controller();
+  EXPECT_LT(measure_seconds(RequestType::kRead, 200ms), 2.5);
+}
+
 TEST(NetworkTest, NewStandbyOfAHealthySetUnderLoadReportsNoOutage) {
   TestSet set(3, 2);
   set.create_full_volume();

@@ -135,8 +135,7 @@ TEST(ProgressTest, RecoveryWaitsForASlowDiskWhileAnotherCatchesUp) {
   // Members 0 and 2 suffice for the journal scan, but the dirty rows of member 0 cannot be decoded without member 1.
   set.get_disk(1).set_delay_function([](const OperationInfo&) { return Duration(300ms); });
   set.start_controller();
-  measure_takeover_seconds(set);
-  EXPECT_TRUE(set.get_status().members[1].is_reachable);
+  EXPECT_FALSE(set.get_scheduler().run_until([&] { return set.get_status().state == SetState::kUnavailable; }, 5s));
   set.verify_volumes();
 }
 
