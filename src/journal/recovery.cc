@@ -45,10 +45,11 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
     sessions.push_back(sessions_.get_session(member));
     scans.spawn(record_scan(member, sessions.back(), findings));
   }
-  // Once k members have answered, one that is much slower counts as unreachable, as it would if it were hung.
+  // Once k members in sync have answered, one that is much slower counts as unreachable, as it would if it were hung.
   const auto is_finished = [&] { return findings.finished_members == layout.get_all_members(); };
-  co_await findings.progressed.wait_until(
-      [&] { return is_finished() || findings.witnesses.get_count() >= layout.data_count; });
+  co_await findings.progressed.wait_until([&] {
+    return is_finished() || (findings.witnesses - sessions_.avoided_members.load()).get_count() >= layout.data_count;
+  });
   const Duration timeout = context_.options.absence_timeout;
   co_await findings.progressed.wait_until(
       is_finished, get_time() + std::min(2 * timeout, timeout / 2 + 2 * (get_time() - start_time)));
