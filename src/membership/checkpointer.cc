@@ -165,11 +165,11 @@ Task<Status> Checkpointer::write_version(DiskHandle& disk, Superblock& superbloc
 
 Task<Status> Checkpointer::write_to_old_disk(uint32_t slot, uint64_t sequence, DiskHandle& disk,
                                              Superblock superblock) {
-  const auto entry =
-      std::ranges::find(uncommitted_, sequence, [](const auto& version) { return version->checkpoint.id.sequence; });
-  if (entry == uncommitted_.end())
-    co_return make_error(ErrorCode::kUnavailable, "checkpoint {} is not pending", sequence);
-  const std::shared_ptr<const Version> version = *entry;
+  std::shared_ptr<const Version> version;
+  for (const auto& pending : uncommitted_) {
+    if (pending->checkpoint.id.sequence == sequence) version = pending;
+  }
+  if (!version) co_return make_error(ErrorCode::kUnavailable, "checkpoint {} is not pending", sequence);
   ECVOL_CO_RETURN_IF_ERROR(co_await write_version(disk, superblock, *version, nullptr));
   if (is_committed(sequence) || context_.scope.is_stopped()) co_return Status{};
   slots_[slot].confirmed_sequence = sequence;
