@@ -8,6 +8,7 @@
 #include <sys/uio.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -76,6 +77,8 @@ struct DiskConnectOptions {
   uint64_t reservation_key = 0;  // Not zero for kReserve and kJoin.
   TrafficClass traffic_class = TrafficClass::kForeground;
   Duration timeout = 1s;
+  // The CPU of a pinned thread, like the interrupt affinity of an NVMe queue. The connector sets it.
+  std::optional<uint32_t> cpu = std::nullopt;
 };
 
 // Thread-safe.

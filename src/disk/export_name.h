@@ -2,7 +2,8 @@
 //
 //   read-only/CLASS    reserve/CLASS/KEY    join/CLASS/KEY
 //
-// CLASS is foreground, destage or bulk, and KEY is the reservation key in decimal.
+// CLASS is foreground, destage or bulk, and KEY is the reservation key in decimal. CLASS@CPU asks a disk on the same
+// machine to serve the connection on that CPU.
 #pragma once
 
 #include <string>
