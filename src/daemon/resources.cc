@@ -16,7 +16,7 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
   return {
       .foreground_thread_count = scale_count(8),
       .destage_thread_count = scale_count(8),
-      .rebuild_thread_count = scale_count(10),
+      .rebuild_thread_count = scale_count(12),
       // With few CPUs, a polling thread delays the thread that it waits for.
       .foreground_poll_duration = cpu_count >= 8 ? EventLoopOptions().max_poll_duration : Duration::zero(),
       .background_poll_duration = Duration::zero(),
@@ -32,25 +32,36 @@ ResourceOptions choose_resources_for_machine() {
 
 Status DaemonThreads::start_threads(const ResourceOptions& options) {
   constexpr SchedulingPolicy kNormal = SchedulingPolicy::kNormal;
-  const std::vector<int> cpus = get_allowed_cpus();
-  size_t next = 0;
+  std::vector<int> background_cpus = get_allowed_cpus();
+  const auto split =
+      background_cpus.begin() + std::min<size_t>(options.foreground_cpu_count, background_cpus.size() - 1);
+  const std::vector<int> foreground_cpus(background_cpus.begin(), split);
+  background_cpus.erase(background_cpus.begin(), split);
   std::vector<Executor*> singletons;
-  const auto add = [&](const std::string& role, uint32_t count, Duration poll, SchedulingPolicy policy, bool pin, std::vector<Executor*>& executors) {
-    for (uint32_t index = 0; index < count; ++index) {
-      auto thread = EventLoopThread::start({.name = fmt::format("{}-{}", role, index),
-                                .cpus = pin ? std::vector<int>{cpus[next++ % cpus.size()]} : std::vector<int>{},
-                                .scheduling_policy = policy,
-                                .loop = {.max_poll_duration = poll}});
-      executors.push_back(&(*thread)->get_loop());
-      threads_.push_back(*std::move(thread));
-    }
-  };
-  add("service", 1, 0ns, kNormal, false, singletons);
-  add("control", 1, 0ns, kNormal, false, singletons);
+  ECVOL_RETURN_IF_ERROR(add_threads("service", 1, Duration::zero(), kNormal, {}, singletons));
+  ECVOL_RETURN_IF_ERROR(add_threads("control", 1, Duration::zero(), kNormal, {}, singletons));
   executors_.control = singletons.back();
-  add("foreground", options.foreground_thread_count, options.foreground_poll_duration, SchedulingPolicy(0), 1, executors_.foreground);
-  add("destage", options.destage_thread_count, options.background_poll_duration, options.destage_policy, 1, executors_.destage);
-  add("rebuild", options.rebuild_thread_count, options.background_poll_duration, options.rebuild_policy, 1, executors_.rebuild);
+  ECVOL_RETURN_IF_ERROR(add_threads("foreground", options.foreground_thread_count, options.foreground_poll_duration,
+                                    kNormal, foreground_cpus, executors_.foreground));
+  ECVOL_RETURN_IF_ERROR(add_threads("destage", options.destage_thread_count, options.background_poll_duration,
+                                    options.destage_policy, background_cpus, executors_.destage));
+  return add_threads("rebuild", options.rebuild_thread_count, options.background_poll_duration, options.rebuild_policy,
+                     background_cpus, executors_.rebuild);
+}
+
+Status DaemonThreads::add_threads(const std::string& role, uint32_t count, Duration poll_duration,
+                                  SchedulingPolicy policy, const std::vector<int>& cpus,
+                                  std::vector<Executor*>& executors) {
+  for (uint32_t index = 0; index < count; ++index) {
+    Result<std::unique_ptr<EventLoopThread>> thread =
+        EventLoopThread::start({.name = fmt::format("{}-{}", role, index),
+                                .cpus = cpus,
+                                .scheduling_policy = policy,
+                                .loop = {.max_poll_duration = poll_duration}});
+    ECVOL_RETURN_IF_ERROR(thread.status());
+    executors.push_back(&(*thread)->get_loop());
+    threads_.push_back(*std::move(thread));
+  }
   return {};
 }
 

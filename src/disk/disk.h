@@ -8,7 +8,6 @@
 #include <sys/uio.h>
 
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 
@@ -77,8 +76,6 @@ struct DiskConnectOptions {
   uint64_t reservation_key = 0;  // Not zero for kReserve and kJoin.
   TrafficClass traffic_class = TrafficClass::kForeground;
   Duration timeout = 1s;
-  // The CPU of a pinned thread, like the interrupt affinity of an NVMe queue. The connector sets it.
-  std::optional<uint32_t> cpu = std::nullopt;
 };
 
 // Thread-safe.

@@ -22,18 +22,11 @@ bool parse_enumeration(const std::array<std::string_view, 3>& names, std::string
   return true;
 }
 
-bool parse_traffic_class(const std::string& text, DiskConnectOptions& options) {
-  const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('@', 1));
-  return parse_enumeration(kClassNames, parts[0], options.traffic_class) &&
-         (parts.size() == 1 || absl::SimpleAtoi(parts[1], &options.cpu.emplace()));
-}
-
 }  // namespace
 
 std::string format_export_name(const DiskConnectOptions& options) {
-  std::string name = fmt::format("{}/{}", kAccessNames[static_cast<size_t>(options.access)],
-                                 kClassNames[static_cast<size_t>(options.traffic_class)]);
-  if (options.cpu) name += fmt::format("@{}", *options.cpu);
+  const std::string name = fmt::format("{}/{}", kAccessNames[static_cast<size_t>(options.access)],
+                                       kClassNames[static_cast<size_t>(options.traffic_class)]);
   return options.access == DiskAccess::kReadOnly ? name : fmt::format("{}/{}", name, options.reservation_key);
 }
 
@@ -41,7 +34,7 @@ Result<DiskConnectOptions> parse_export_name(const std::string& name) {
   const std::vector<std::string> parts = absl::StrSplit(name, '/');
   DiskConnectOptions options;
   if (parts.size() >= 2 && parse_enumeration(kAccessNames, parts[0], options.access) &&
-      parse_traffic_class(parts[1], options)) {
+      parse_enumeration(kClassNames, parts[1], options.traffic_class)) {
     const bool has_key =
         parts.size() == 3 && absl::SimpleAtoi(parts[2], &options.reservation_key) && options.reservation_key != 0;
     if (options.access == DiskAccess::kReadOnly ? parts.size() == 2 : has_key) return options;

@@ -2,8 +2,7 @@
 //
 //   read-only/CLASS    reserve/CLASS/KEY    join/CLASS/KEY
 //
-// CLASS is foreground, destage or bulk, and KEY is the reservation key in decimal. CLASS@CPU asks a disk on the same
-// machine to serve the connection on that CPU.
+// CLASS is foreground, destage or bulk, and KEY is the reservation key in decimal.
 #pragma once
 
 #include <string>

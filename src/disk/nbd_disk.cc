@@ -1,7 +1,6 @@
 #include "disk/nbd_disk.h"
 
 #include "disk/export_name.h"
-#include "io/event_loop.h"
 #include "nbd/client.h"
 
 namespace ecvol {
@@ -60,7 +59,6 @@ class NbdDiskConnection final : public DiskConnection {
 }  // namespace
 
 Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options) {
-  if (const std::vector<int> cpus = get_allowed_cpus(); cpus.size() == 1) options.cpu = cpus.front();
   Result<std::unique_ptr<NbdClient>> client =
       co_await NbdClient::connect(address, {.export_name = format_export_name(options), .timeout = options.timeout});
   // Other NBD servers may accept any export name, and would then not enforce the reservation.

@@ -67,7 +67,6 @@ Status DiskServer::start_threads(const DiskServerOptions& options) {
   for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
     const auto& [thread_count, thread_options] = groups[group_index];
     ECVOL_CHECK(thread_count > 0);
-    thread_groups_[group_index].options = thread_options;
     for (size_t index = 0; index < thread_count; ++index) {
       Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start(thread_options);
       if (!thread.ok()) return thread.status();
@@ -110,7 +109,6 @@ Status DiskServer::stop() {
   handshake_thread_->stop();
   for (const ThreadGroup& group : thread_groups_) {
     for (const std::unique_ptr<EventLoopThread>& thread : group.threads) thread->stop();
-    for (const auto& [cpu, thread] : group.pinned_threads) thread->stop();
   }
   nbd_server_.reset();
   if (device_->volatile_cache != nullptr)
@@ -126,25 +124,6 @@ Result<std::optional<uint64_t>> DiskServer::acquire_access(const DiskConnectOpti
   return is_query ? reservation.join(reservation.get_key()) : reservation.reserve(connection.reservation_key);
 }
 
-// On the client's own CPU a request needs no interprocessor interrupt, and its buffers stay in that CPU's cache.
-Result<EventLoop*> DiskServer::choose_loop(const DiskConnectOptions& connection, bool is_loopback) {
-  ThreadGroup& group = thread_groups_[static_cast<size_t>(connection.traffic_class)];
-  const std::vector<int> cpus = group.options.cpus.empty() ? get_allowed_cpus() : group.options.cpus;
-  if (!is_loopback || !connection.cpu || std::ranges::count(cpus, static_cast<int>(*connection.cpu)) == 0)
-    return &group.threads[group.connection_count++ % group.threads.size()]->get_loop();
-  auto entry = group.pinned_threads.find(*connection.cpu);
-  if (entry == group.pinned_threads.end()) {
-    Result<std::unique_ptr<EventLoopThread>> thread =
-        EventLoopThread::start({.name = group.options.name,
-                                .cpus = {static_cast<int>(*connection.cpu)},
-                                .scheduling_policy = connection.traffic_class == TrafficClass::kForeground ? SchedulingPolicy(0) : SchedulingPolicy(1),
-                                .loop = {.max_poll_duration = 0ns}});
-    if (!thread.ok()) return thread.status();
-    entry = group.pinned_threads.emplace(*connection.cpu, *std::move(thread)).first;
-  }
-  return &entry->second->get_loop();
-}
-
 Task<Result<std::shared_ptr<NbdExport>>> DiskServer::open_export(NbdOpenRequest request) {
   // The default export serves ordinary NBD clients, which may write until the disk is first reserved.
   const Result<DiskConnectOptions> connection =
@@ -154,9 +133,9 @@ Task<Result<std::shared_ptr<NbdExport>>> DiskServer::open_export(NbdOpenRequest 
   if (!connection.ok()) co_return connection.status();
   const Result<std::optional<uint64_t>> generation = acquire_access(*connection, request.is_query);
   if (!generation.ok()) co_return generation.status();
-  const Result<EventLoop*> loop = choose_loop(*connection, request.client.is_loopback);
-  if (!loop.ok()) co_return loop.status();
-  co_return std::make_shared<DiskExport>(*device_, **loop, connection->traffic_class, *generation);
+  ThreadGroup& group = thread_groups_[static_cast<size_t>(connection->traffic_class)];
+  EventLoop& loop = group.threads[group.connection_count++ % group.threads.size()]->get_loop();
+  co_return std::make_shared<DiskExport>(*device_, loop, connection->traffic_class, *generation);
 }
 
 Task<Result<std::vector<std::string>>> DiskServer::list_exports(NbdClientInfo /*client*/) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <atomic>
 
 #include "disk_server/control_server.h"
@@ -47,15 +46,12 @@ class DiskServer final : private NbdExportProvider {
   struct ThreadGroup {
     std::vector<std::unique_ptr<EventLoopThread>> threads;
     size_t connection_count = 0;
-    EventLoopThreadOptions options;
-    std::map<uint32_t, std::unique_ptr<EventLoopThread>> pinned_threads;  // By CPU, started on demand.
   };
 
   DiskServer() = default;
   Status open_device(const DiskServerOptions& options);
   Status start_threads(const DiskServerOptions& options);
   Status start_serving(const DiskServerOptions& options, const SocketAddress& address);
-  Result<EventLoop*> choose_loop(const DiskConnectOptions& connection, bool is_loopback);
   Result<std::optional<uint64_t>> acquire_access(const DiskConnectOptions& connection, bool is_query);
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
   Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
