@@ -40,6 +40,7 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_
     parts[member].batch_id = batch_id;
     parts[member].writes.reserve(4 * updates.size() / parts.size());
   }
+  for (const RowUpdate& update : updates) overlay.prefetch_update(update);
   for (const RowUpdate& update : updates) {
     overlay.publish_row(update, batch_id);
     for (const PositionBlock& content : update.blocks) {
@@ -52,10 +53,6 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_
   std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });
   distribute_writes(std::move(parts), std::move(on_settled));
   return batch_id;
-}
-
-void Array::remove_rows(const std::vector<RowUpdate>& updates, uint64_t batch_id) {
-  for (const RowUpdate& update : updates) overlay.remove_row(update.row, batch_id);
 }
 
 void Array::distribute_writes(std::vector<HomeWrites> parts, Callback on_settled) {

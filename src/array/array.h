@@ -29,10 +29,9 @@ class Array {
   // Whether a destage may leave out the member's block of `row`. If so, the block is invalid afterwards.
   bool try_omit_parity(uint64_t row, uint32_t member);
   // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.
-  // `on_settled` keeps `updates` alive, and is called on any executor. The rows stay in the overlay until remove_rows()
-  // gets the returned id.
+  // `on_settled` keeps `updates` alive, and is called on any executor. The rows stay in the overlay until its
+  // remove_rows() gets the returned id.
   uint64_t publish_rows(const std::vector<RowUpdate>& updates, Callback on_settled);
-  void remove_rows(const std::vector<RowUpdate>& updates, uint64_t batch_id);
   // Zeroes rows of freeing extents on every member, and returns when that is settled or the scope stops.
   Task<> zero_rows(std::vector<RowRange> ranges);
   // Has the block repaired, unless it has changed since `version` or its session has ended.

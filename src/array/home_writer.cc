@@ -3,13 +3,15 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace ecvol {
 namespace {
 
-// A round occupies the disk ahead of tenants' journal writes.
+// A round occupies the disk ahead of tenants' journal writes, so it grows only with the queue.
+constexpr size_t kMinRoundBlockCount = 32;
+constexpr size_t kRoundBlocksPerQueuedItem = 4;
 constexpr size_t kMaxRoundBlockCount = 128;
-constexpr size_t kMaxRequestBlockCount = 64;
 
 }  // namespace
 
@@ -149,9 +151,9 @@ void HomeWriter::omit_items() {
 std::vector<MemberIo> HomeWriter::take_round() {
   const Layout& layout = context_.layout;
   std::vector<MemberIo> ios;
-  size_t budget = kMaxRoundBlockCount;
+  size_t budget =
+      std::clamp<size_t>(kRoundBlocksPerQueuedItem * queued_.size(), kMinRoundBlockCount, kMaxRoundBlockCount);
   absl::flat_hash_set<uint64_t> rows(budget);
-  ios.reserve(budget + 1);
   while (!queued_.empty() && budget > 0) {
     Item& item = queued_.front();
     const HomeWrites& content = item.content;
@@ -163,6 +165,8 @@ std::vector<MemberIo> HomeWriter::take_round() {
                      .length = content.zeroed_rows.get_count() * kBlockSize});
       budget = 0;
     }
+    for (const HomeWrites::Write& write : content.writes | std::views::drop(item.next_write) | std::views::take(budget))
+      overlay_.prefetch_row(write.row);
     for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write) {
       const HomeWrites::Write& write = content.writes[item.next_write];
       if (!is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1})) {
@@ -182,16 +186,21 @@ std::vector<MemberIo> HomeWriter::take_round() {
 
 void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write) const {
   const uint64_t offset = context_.layout.get_row_offset(write.row);
-  const DiskOperation operation = write.data == nullptr ? DiskOperation::kWriteZeroes : DiskOperation::kWrite;
-  if (ios.empty() || ios.back().operation != operation || ios.back().offset + ios.back().length != offset ||
-      ios.back().length == kMaxRequestBlockCount * kBlockSize) {
-    ios.push_back({.operation = operation, .offset = offset});
-  }
-  if (operation == DiskOperation::kWrite) {
+  if (write.data != nullptr) {
+    if (ios.empty() || ios.back().operation != DiskOperation::kWrite) {
+      ios.push_back({.operation = DiskOperation::kWrite});
+      ios.back().buffers.reserve(kMaxRoundBlockCount);
+      ios.back().ranges.reserve(kMaxRoundBlockCount);
+    }
+    ios.back().add_range(offset, kBlockSize);
     ios.back().add_buffer({write.data, kBlockSize});
-  } else {
-    ios.back().length += kBlockSize;
+    return;
   }
+  if (ios.empty() || ios.back().operation != DiskOperation::kWriteZeroes ||
+      ios.back().offset + ios.back().length != offset) {
+    ios.push_back({.operation = DiskOperation::kWriteZeroes, .offset = offset});
+  }
+  ios.back().length += kBlockSize;
 }
 
 }  // namespace ecvol

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <bit>
+#include <mutex>
 
 namespace ecvol {
 namespace {
 
-constexpr uint64_t kMaxShardCount = 251;
-constexpr uint64_t kMaxVersionCount = uint64_t{1} << 20;
+constexpr uint64_t kMaxBucketCount = uint64_t{1} << 17;
 
 template <typename Entries>
 auto find_position(Entries& entries, uint32_t position) {
@@ -19,15 +19,22 @@ auto find_position(Entries& entries, uint32_t position) {
 Overlay::Overlay(const Layout& layout, Validity& validity)
     : layout_(layout),
       validity_(validity),
-      shards_(std::min(kMaxShardCount, 1 + layout.get_row_count() / 256)),
-      versions_(std::min(kMaxVersionCount, std::bit_ceil(layout.get_row_count() * layout.get_member_count()))) {}
+      buckets_(std::min(kMaxBucketCount, std::bit_ceil(layout.get_row_count()))) {}
+
+std::unique_ptr<Overlay::Node>& Overlay::Bucket::find_node(uint64_t row) {
+  std::unique_ptr<Node>* link = &first;
+  while (*link != nullptr && (*link)->row != row) link = &(*link)->next;
+  return *link;
+}
 
 void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id) {
-  Shard& shard = get_shard(update.row);
-  const std::lock_guard lock(shard.mutex);
-  auto& entries = shard.rows[update.row];
+  Bucket& bucket = get_bucket(update.row);
+  const std::lock_guard lock(bucket.mutex);
+  std::unique_ptr<Node>& node = bucket.find_node(update.row);
+  if (node == nullptr) node = std::make_unique<Node>(Node{.row = update.row});
+  auto& entries = node->entries;
   for (const PositionBlock& content : update.blocks) {
-    ++versions_[get_version_index(update.row, content.position)];
+    ++bucket.get_version(content.position);
     if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);
     if (!content.block) continue;
     entries.push_back({content, batch_id});
@@ -36,68 +43,83 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id) {
 }
 
 bool Overlay::is_current(uint64_t row, uint32_t position, uint64_t batch_id) const {
-  const Shard& shard = get_shard(row);
-  const std::lock_guard lock(shard.mutex);
-  const auto found = shard.rows.find(row);
-  if (found == shard.rows.end()) return false;
-  const auto entry = find_position(found->second, position);
-  return entry != found->second.end() && entry->batch_id == batch_id;
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  const Node* const node = bucket.find_node(row).get();
+  if (node == nullptr) return false;
+  const auto entry = find_position(node->entries, position);
+  return entry != node->entries.end() && entry->batch_id == batch_id;
 }
 
-void Overlay::remove_row(uint64_t row, uint64_t batch_id) {
-  Shard& shard = get_shard(row);
-  const std::lock_guard lock(shard.mutex);
-  const auto found = shard.rows.find(row);
-  if (found == shard.rows.end()) return;
-  auto& entries = found->second;
-  entries.erase(
-      std::remove_if(entries.begin(), entries.end(), [&](const Entry& entry) { return entry.batch_id == batch_id; }),
-      entries.end());
-  if (entries.empty()) shard.rows.erase(found);
+void Overlay::remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id) {
+  for (const RowUpdate& update : updates) prefetch_update(update);
+  for (const RowUpdate& update : updates) {
+    Bucket& bucket = get_bucket(update.row);
+    const std::lock_guard lock(bucket.mutex);
+    __builtin_prefetch(bucket.first.get(), 1);
+    __builtin_prefetch(reinterpret_cast<const char*>(bucket.first.get()) + sizeof(Node) - 1, 1);
+  }
+  for (const RowUpdate& update : updates) {
+    Bucket& bucket = get_bucket(update.row);
+    const std::lock_guard lock(bucket.mutex);
+    std::unique_ptr<Node>& node = bucket.find_node(update.row);
+    if (node == nullptr) continue;
+    auto& entries = node->entries;
+    entries.erase(
+        std::remove_if(entries.begin(), entries.end(), [&](const Entry& entry) { return entry.batch_id == batch_id; }),
+        entries.end());
+    if (entries.empty()) node = std::move(node->next);
+  }
+}
+
+void Overlay::prefetch_update(const RowUpdate& update) const {
+  prefetch_row(update.row);
+  for (const PositionBlock& content : update.blocks) content.block.prefetch_reference_count();
 }
 
 void Overlay::refresh_snapshot(RowSnapshot& snapshot) const {
-  const Shard& shard = get_shard(snapshot.row);
-  const std::lock_guard lock(shard.mutex);
+  Bucket& bucket = get_bucket(snapshot.row);
+  const std::lock_guard lock(bucket.mutex);
   for (const uint32_t position : layout_.get_all_members()) {
-    const uint32_t version = get_version(snapshot.row, position);
+    const uint32_t version = bucket.get_version(position);
     if (snapshot.present.contains(position) && snapshot.versions[position] != version) snapshot.present.erase(position);
     snapshot.versions[position] = version;
   }
-  const auto found = shard.rows.find(snapshot.row);
-  if (found == shard.rows.end()) return;
-  for (const Entry& entry : found->second) {
+  const Node* const node = bucket.find_node(snapshot.row).get();
+  if (node == nullptr) return;
+  for (const Entry& entry : node->entries) {
     snapshot.present.insert(entry.content.position);
     snapshot.blocks[entry.content.position] = entry.content.block;
   }
 }
 
 absl::InlinedVector<PositionBlock, 3> Overlay::get_blocks(uint64_t row) const {
-  const Shard& shard = get_shard(row);
-  const std::lock_guard lock(shard.mutex);
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
   absl::InlinedVector<PositionBlock, 3> blocks;
-  if (const auto found = shard.rows.find(row); found != shard.rows.end()) {
-    for (const Entry& entry : found->second) blocks.push_back(entry.content);
+  if (const Node* const node = bucket.find_node(row).get()) {
+    for (const Entry& entry : node->entries) blocks.push_back(entry.content);
   }
   return blocks;
 }
 
 bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, uint32_t version, RowMark mark) {
-  const Shard& shard = get_shard(row);
-  const std::lock_guard lock(shard.mutex);
-  const auto found = shard.rows.find(row);
-  if (get_version(row, position) != version ||
-      (found != shard.rows.end() && find_position(found->second, position) != found->second.end())) {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  const Node* const node = bucket.find_node(row).get();
+  if (bucket.get_version(position) != version ||
+      (node != nullptr && find_position(node->entries, position) != node->entries.end())) {
     return false;
   }
   validity_.add_mark(layout_.get_member(row, position), mark, row);
-  ++versions_[get_version_index(row, position)];
+  ++bucket.get_version(position);
   return true;
 }
 
 void Overlay::invalidate_reads(uint64_t row) {
-  const std::lock_guard lock(get_shard(row).mutex);
-  for (const uint32_t position : layout_.get_all_members()) ++versions_[get_version_index(row, position)];
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  for (std::atomic<uint32_t>& version : bucket.versions) ++version;
 }
 
 }  // namespace ecvol

@@ -5,14 +5,14 @@
 // holds up neither reads nor the rebuild (R2). A version per block tells a reader that a block changed under its read.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <atomic>
-#include <mutex>
+#include <memory>
 #include <vector>
 
+#include "base/small_mutex.h"
 #include "membership/validity.h"
 
 namespace ecvol {
@@ -43,14 +43,15 @@ class Overlay {
   // `batch_id` identifies the entries for the two following methods.
   void publish_row(const RowUpdate& update, uint64_t batch_id);
   bool is_current(uint64_t row, uint32_t position, uint64_t batch_id) const;
-  void remove_row(uint64_t row, uint64_t batch_id);
+  void remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id);
 
   // Drops the blocks that changed since they were read, and adds the overlay's. The result is one state of the row.
   // Also stores the current versions, under which missing blocks may be read from the disks.
   void refresh_snapshot(RowSnapshot& snapshot) const;
-  uint32_t get_version(uint64_t row, uint32_t position) const {
-    return versions_[get_version_index(row, position)].load();
-  }
+  uint32_t get_version(uint64_t row, uint32_t position) const { return get_bucket(row).get_version(position).load(); }
+  // A cache miss costs as much as a system call, so a batch loads its rows' buckets in parallel before it uses them.
+  void prefetch_row(uint64_t row) const { __builtin_prefetch(&get_bucket(row), 1); }
+  void prefetch_update(const RowUpdate& update) const;
   absl::InlinedVector<PositionBlock, 3> get_blocks(uint64_t row) const;
 
   // Marks the stored block unless it has changed since `version`, or is about to be overwritten.
@@ -63,21 +64,28 @@ class Overlay {
     PositionBlock content;
     uint64_t batch_id = 0;
   };
-  struct alignas(64) Shard {
-    mutable std::mutex mutex;
-    absl::flat_hash_map<uint64_t, absl::InlinedVector<Entry, 3>> rows;
+  struct Node {
+    std::unique_ptr<Node> next;
+    uint64_t row = 0;
+    absl::InlinedVector<Entry, 3> entries;
+  };
+  // All that a reader needs of a row without entries is in one cache line. The rows of a bucket share their versions,
+  // and so do positions of a wider set; a collision only repeats a read.
+  struct alignas(64) Bucket {
+    std::atomic<uint32_t>& get_version(uint32_t position) { return versions[position % versions.size()]; }
+    // The link to the row's node, which is null if it has none.
+    std::unique_ptr<Node>& find_node(uint64_t row);
+
+    std::unique_ptr<Node> first;
+    SmallMutex mutex;
+    std::array<std::atomic<uint32_t>, 13> versions{};
   };
 
-  Shard& get_shard(uint64_t row) const { return shards_[row % shards_.size()]; }
-  // Blocks share versions. A row's are in one cache line, and a collision only repeats a read.
-  size_t get_version_index(uint64_t row, uint32_t position) const {
-    return (row * layout_.get_member_count() + position) & (versions_.size() - 1);
-  }
+  Bucket& get_bucket(uint64_t row) const { return buckets_[row & (buckets_.size() - 1)]; }
 
   const Layout& layout_;
   Validity& validity_;
-  mutable std::vector<Shard> shards_;
-  std::vector<std::atomic<uint32_t>> versions_;
+  mutable std::vector<Bucket> buckets_;
 };
 
 }  // namespace ecvol

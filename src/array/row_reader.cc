@@ -41,7 +41,14 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     uint32_t version = 0;
   };
   using Targets = absl::InlinedVector<Target, 2>;
+  // The reads of one member.
   struct Run {
+    void reserve(size_t block_count) {
+      io.buffers.reserve(block_count);
+      io.blocks.reserve(block_count);
+      io.ranges.reserve(block_count);
+      targets.reserve(block_count);
+    }
     MemberIo io;
     Targets targets;
   };
@@ -58,6 +65,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     std::optional<BitMask> responsive;
     Outcome outcome = Outcome::kComplete;
     runs_.clear();
+    if (rows_.size() > 1) runs_.reserve(layout_.get_member_count());
+    for (const RowRead& row : rows_) array_.overlay.prefetch_row(row.row);
     for (uint32_t index = 0; index < rows_.size(); ++index) {
       RowRead& row = rows_[index];
       if (row.is_successful || try_finish_row(row)) continue;
@@ -130,13 +139,12 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   void add_read(uint32_t row_index, uint32_t position) {
     RowRead& row = rows_[row_index];
     const uint32_t member = layout_.get_member(row.row, position);
-    const uint64_t offset = layout_.get_row_offset(row.row);
     auto entry = std::ranges::find(runs_, member, &std::pair<uint32_t, Run>::first);
-    if (entry == runs_.end()) entry = runs_.emplace(runs_.end(), member, Run{.io = {.offset = offset}});
+    if (entry == runs_.end()) entry = runs_.emplace(runs_.end(), member, Run{});
     Run& run = entry->second;
-    if (run.io.offset + run.io.length != offset || run.targets.size() == max_merged_count_) {
-      submit_run(member, std::exchange(run, {.io = {.offset = offset}}));
-    }
+    if (run.targets.size() == max_merged_count_) submit_run(member, std::exchange(run, {}));
+    if (run.targets.size() == 2) run.reserve(std::min(rows_.size(), kMaxMergedBlockCount));
+    run.io.add_range(layout_.get_row_offset(row.row), kBlockSize);
     run.io.add_block(Block::allocate());
     run.targets.push_back({row_index, row.versions[position]});
     row.pending.insert(position);

@@ -23,7 +23,7 @@ struct RowReadOptions {
   bool skips_lost_blocks = false;
 };
 
-// Runs on the executor of `channels`. Reads that are adjacent in `rows` and on a disk are merged. The blocks of a
+// Runs on the executor of `channels`. The reads of one member are sent as one scattered request. The blocks of a
 // successful row are one state of that row.
 Task<std::vector<RowRead>> read_rows(Array& array, Channels& channels, std::vector<RowRead> rows,
                                      RowReadOptions options);

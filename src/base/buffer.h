@@ -88,6 +88,10 @@ class Block {
   MutableBytes get_bytes() const { return {data_, kBlockSize}; }
   // Whether this is the only reference, so that the content may change.
   bool is_unique() const { return get_reference_count().load(std::memory_order_acquire) == 1; }
+  // For a batch that is about to copy or drop references which this thread has not used recently.
+  void prefetch_reference_count() const {
+    if (data_ != nullptr) __builtin_prefetch(&get_reference_count(), 1);
+  }
   bool is_zero_block() const { return data_ == get_zero_block().data_; }
   explicit operator bool() const { return data_ != nullptr; }
 

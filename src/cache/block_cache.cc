@@ -1,6 +1,7 @@
 #include "cache/block_cache.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace ecvol {
 namespace {
@@ -26,6 +27,7 @@ void BlockCache::apply_record(DataRecord record, std::span<DirtyAccount* const> 
   records_.push_back({.byte_count = byte_count});
   budget_.journal_bytes.fetch_add(byte_count, std::memory_order_relaxed);
   if (record.kind == RecordKind::kWhole) {
+    for (const BlockWrite& write : record.writes) rows_.prefetch(layout_.locate_block(write.address).row);
     for (size_t index = 0; index < record.writes.size(); ++index) {
       insert_block(std::move(record.writes[index]), accounts[accounts.size() == 1 ? 0 : index], sequence, now);
     }
@@ -100,6 +102,7 @@ std::vector<uint64_t> BlockCache::take_rows(TimePoint dirty_before, TimePoint no
                                             size_t max_block_count) {
   std::vector<uint64_t> rows;
   size_t block_count = 0;
+  for (const ListedRow& listed : dirty_rows_ | std::views::take(max_row_count)) rows_.prefetch(listed.row);
   const auto take_from = [&](std::deque<ListedRow>& list, TimePoint limit, size_t row_count) {
     for (; !list.empty() && list.front().time <= limit && rows.size() < row_count && block_count < max_block_count;
          list.pop_front()) {
@@ -109,6 +112,7 @@ std::vector<uint64_t> BlockCache::take_rows(TimePoint dirty_before, TimePoint no
         rows_.erase(row);
       } else {
         rows.push_back(row->first);
+        row->second.blocks.front().block.prefetch_reference_count();
       }
     }
   };
@@ -130,6 +134,13 @@ RowUpdate BlockCache::pick_blocks(uint64_t row, std::vector<uint64_t>& pins) {
     pin_record(cached.sequence);
   }
   return update;
+}
+
+void BlockCache::prefetch_rows(std::span<const uint64_t> rows) const {
+  for (const uint64_t row : rows) rows_.prefetch(row);
+  for (const uint64_t row : rows) {
+    for (const CachedBlock& cached : rows_.at(row).blocks) cached.block.prefetch_reference_count();
+  }
 }
 
 void BlockCache::return_row(uint64_t row, std::optional<TimePoint> retry_time, TimePoint now) {

@@ -23,7 +23,7 @@ size_t get_max_row_count(const Context& context) {
 }  // namespace
 
 Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-                   const WriteQueue& write_queue, std::vector<Channels*> channels, Executor& executor,
+                   const WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor,
                    SegmentFloors floors, uint32_t lane, uint64_t intent_tail)
     : array_(array),
       context_(array.context),
@@ -32,7 +32,7 @@ Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, B
       cache_(cache),
       budget_(budget),
       write_queue_(write_queue),
-      channels_(std::move(channels)),
+      helper_channels_(std::move(helper_channels)),
       executor_(executor),
       floors_(floors),
       lane_(lane),
@@ -49,9 +49,10 @@ bool Destager::is_urgent() const {
          budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
 }
 
-// The intent's thread has the parity in its cache, so the others only help a lane that is far behind the rest.
+// The intent's thread has the parity in its cache, so the others only help a lane that is behind.
 bool Destager::needs_help() const {
-  return 3 * cache_.get_block_count() * kBlockSize > budget_.dirty_bytes.load(std::memory_order_relaxed);
+  const uint64_t dirty_bytes = budget_.dirty_bytes.load(std::memory_order_relaxed);
+  return 3 * cache_.get_block_count() * kBlockSize > dirty_bytes || dirty_bytes > context_.options.max_dirty_bytes / 3;
 }
 
 TimePoint Destager::get_due_time() const {
@@ -116,8 +117,10 @@ void Destager::start_batch(TimePoint now) {
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
                            std::vector<uint64_t> rows) {
   const uint64_t data_sequence = cache_.get_head();
-  Channels& channels =
-      *channels_[(lane_ + (running_count_ > kMaxRunningBatchCount ? ++helped_count_ : 0)) % channels_.size()];
+  const bool is_helped = own_count_ == kMaxRunningBatchCount;
+  if (!is_helped) ++own_count_;
+  Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]
+                                 : intent_journal_.get_channels();
   co_await switch_to(channels.get_executor());
   const std::vector<uint64_t> failed_rows = co_await add_parity(array_, channels, batch->updates);
   std::optional<uint64_t> sequence;
@@ -133,6 +136,7 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   co_await switch_to(executor_);
   if (context_.scope.is_stopped()) co_return;
   const TimePoint now = get_time();
+  cache_.prefetch_rows(rows);
   for (const uint64_t row : rows) {
     const bool is_failed = std::ranges::binary_search(failed_rows, row);
     cache_.return_row(row, is_failed ? std::optional(now + kRetryDelay) : std::nullopt, now);
@@ -144,6 +148,7 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
     for (const uint64_t pin : batch->pins) cache_.unpin_record(pin);
   }
   --running_count_;
+  if (!is_helped) --own_count_;
   wake_.notify_all();
 }
 
@@ -192,7 +197,7 @@ void Destager::trim_journals() {
 
 Task<> Destager::release_batches(std::vector<std::shared_ptr<Batch>> batches) {
   for (const std::shared_ptr<Batch>& batch : batches) {
-    array_.remove_rows(batch->updates, batch->id);
+    array_.overlay.remove_rows(batch->updates, batch->id);
     batch->updates.clear();
     budget_.unsettled_bytes -= batch->data_bytes;
     budget_.journal_bytes -= batch->parity_bytes;

@@ -9,13 +9,14 @@
 
 namespace ecvol {
 
-// Belongs to the lane's executor; reads and parity run on the destage executors. A batch locks its rows, computes their
-// parity, commits an intent, publishes the rows and unlocks them. It is trimmed when its home writes are settled.
+// Belongs to the lane's executor; reads and parity run on the intent's executor or a helper's. A batch locks its rows,
+// computes their parity, commits an intent, publishes the rows and unlocks them. It is trimmed when its home writes are
+// settled.
 class Destager {
  public:
   Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-           const WriteQueue& write_queue, std::vector<Channels*> channels, Executor& executor, SegmentFloors floors,
-           uint32_t lane, uint64_t intent_tail);
+           const WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor,
+           SegmentFloors floors, uint32_t lane, uint64_t intent_tail);
   Task<> run();
 
   // Publishes the combined effect of the recovered intents before `end_sequence`.
@@ -51,7 +52,7 @@ class Destager {
   BlockCache& cache_;
   CacheBudget& budget_;
   const WriteQueue& write_queue_;
-  const std::vector<Channels*> channels_;
+  const std::vector<Channels*> helper_channels_;
   Executor& executor_;
   const SegmentFloors floors_;
   const uint32_t lane_;
@@ -61,6 +62,7 @@ class Destager {
   std::map<uint64_t, std::shared_ptr<Batch>> published_;  // By the sequence of their first intent.
   uint64_t intent_tail_;
   size_t running_count_ = 0;
+  size_t own_count_ = 0;  // Of those, on the intent's thread.
   size_t helped_count_ = 0;
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;

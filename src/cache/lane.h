@@ -13,7 +13,8 @@ struct LaneSetup {
   uint32_t lane_count = 0;
   Channels* channels = nullptr;
   std::vector<Channels*> foreground_channels;  // Of all lanes.
-  std::vector<Channels*> destage_channels;
+  Channels* intent_channels = nullptr;
+  std::vector<Channels*> helper_channels;  // For the destage, when it is behind.
 };
 
 struct BlockReads {

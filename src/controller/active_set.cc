@@ -8,6 +8,28 @@ namespace ecvol {
 namespace {
 // One window is on the disks while the other is decoded.
 constexpr size_t kWindowsPerRebuildExecutor = 2;
+
+template <typename T>
+std::vector<T> concatenate(std::vector<T> first, const std::vector<T>& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+// Gives each slot's home writer to the destage thread that has the least work, besides its lanes.
+std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
+                                           const std::vector<Channels*>& channels) {
+  // All lanes together cost about three times as much as all writers.
+  const size_t lane_cost = 3 * slot_count;
+  std::vector<size_t> costs(channels.size());
+  for (size_t lane = 1; lane <= lane_count; ++lane) costs[lane % costs.size()] += lane_cost;
+  std::vector<Channels*> assigned;
+  while (assigned.size() < slot_count) {
+    const auto least = std::ranges::min_element(costs);
+    *least += lane_count;
+    assigned.push_back(channels[least - costs.begin()]);
+  }
+  return assigned;
+}
 }  // namespace
 
 ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeover, EventHandler event_handler,
@@ -25,12 +47,16 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       control_channels_(add_channels({resources.executors.control}, TrafficClass::kForeground)),
       foreground_channels_(add_channels(resources.executors.foreground, TrafficClass::kForeground)),
       destage_channels_(add_channels(resources.executors.destage, TrafficClass::kDestage)),
-      rebuild_channels_(add_channels(resources.executors.rebuild, TrafficClass::kBulk)),
-      recovery_(context_, sessions_, space_, rebuild_channels_),
-      array_(context_, sessions_, validity_, checkpointer_, destage_channels_),
+      helper_channels_(add_channels(resources.executors.rebuild, TrafficClass::kDestage)),
+      rebuild_channels_(
+          add_channels(concatenate(resources.executors.destage, resources.executors.rebuild), TrafficClass::kBulk)),
+      quiet_channels_(add_channels(resources.executors.foreground, TrafficClass::kBulk)),
+      recovery_(context_, sessions_, space_, concatenate(quiet_channels_, rebuild_channels_)),
+      array_(context_, sessions_, validity_, checkpointer_,
+             assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
       pacer_(context_, resources.pacer_settings, kWindowsPerRebuildExecutor * rebuild_channels_.size(),
              [this] { return read_pacer_inputs(); }),
-      walker_(array_, membership_, pacer_, rebuild_channels_) {}
+      walker_(array_, membership_, pacer_, rebuild_channels_, quiet_channels_) {}
 
 std::vector<Channels*> ActiveSet::add_channels(const std::vector<Executor*>& executors, TrafficClass traffic_class) {
   std::vector<Channels*> added;
@@ -127,8 +153,12 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   std::vector<Task<Status>> recoveries;
   for (uint32_t index = 0; index < lane_count; ++index) {
     const size_t thread = (index + foreground_channels_.size() - 1) % foreground_channels_.size();
-    const LaneSetup setup{index, lane_count, index == 0 ? control_channels_.front() : foreground_channels_[thread],
-                          foreground_channels_, destage_channels_};
+    const LaneSetup setup{index,
+                          lane_count,
+                          index == 0 ? control_channels_.front() : foreground_channels_[thread],
+                          foreground_channels_,
+                          destage_channels_[index % destage_channels_.size()],
+                          concatenate(destage_channels_, helper_channels_)};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(
@@ -177,7 +207,13 @@ Task<Status> ActiveSet::drain() {
 
 PacerInputs ActiveSet::read_pacer_inputs() const {
   PacerInputs inputs;
-  for (const LatencyRecorders& latencies : resources_.latencies) latencies.small_writes.add_to(inputs.write_latencies);
+  LatencyHistogram others;
+  for (const LatencyRecorders& latencies : resources_.latencies) {
+    latencies.small_writes.add_to(inputs.write_latencies);
+    latencies.large_writes.add_to(others);
+    latencies.reads.add_to(others);
+  }
+  inputs.request_count = inputs.write_latencies.get_count() + others.get_count();
   inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes / 3;
   inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
   return inputs;

@@ -72,7 +72,9 @@ class ActiveSet {
   const std::vector<Channels*> control_channels_;
   const std::vector<Channels*> foreground_channels_;
   const std::vector<Channels*> destage_channels_;
-  const std::vector<Channels*> rebuild_channels_;
+  const std::vector<Channels*> helper_channels_;   // Destage on the rebuild threads.
+  const std::vector<Channels*> rebuild_channels_;  // On the destage and rebuild threads.
+  const std::vector<Channels*> quiet_channels_;    // Rebuild on the foreground threads.
   JournalRecovery recovery_;
   Array array_;
   CacheBudget budget_;

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "base/byte_range.h"
 #include "base/status.h"
 #include "base/task.h"
 
@@ -42,6 +43,9 @@ struct DiskRequest {
   uint64_t length = 0;
   std::span<const iovec> buffers;    // For kRead and kWrite: `length` bytes in at most 1024 buffers.
   ReadConsumer* consumer = nullptr;  // For kRead, instead of buffers, if the connection can stream.
+  // Instead of `offset`, if the connection can scatter: the buffers belong to these ranges in order, and none spans
+  // two. Each range executes as a request of its own, and the status is the first error.
+  std::span<const ByteRange> ranges;
 };
 
 // Belongs to the executor that opened it. It has no timeouts; the caller closes a connection that does not answer.
@@ -51,6 +55,7 @@ class DiskConnection {
   virtual ~DiskConnection() = default;
   virtual uint64_t get_size() const = 0;
   virtual bool can_stream_reads() const { return false; }
+  virtual bool can_scatter() const { return false; }
   // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.
   virtual void submit(DiskRequest& request) = 0;
   // Completes outstanding and later requests with kUnavailable, without waiting for a remote disk.

@@ -32,6 +32,7 @@ class ForwardedRequest final : public NbdRequest {
     length = request.length;
     buffers = request.buffers;
     consumer = request.consumer;
+    ranges = request.ranges;
   }
 
   void complete(Status status) override {
@@ -49,6 +50,7 @@ class NbdDiskConnection final : public DiskConnection {
   explicit NbdDiskConnection(std::unique_ptr<NbdClient> client) : client_(std::move(client)) {}
   uint64_t get_size() const override { return client_->get_size(); }
   bool can_stream_reads() const override { return true; }
+  bool can_scatter() const override { return true; }
   void submit(DiskRequest& request) override { client_->submit(*new ForwardedRequest(request)); }
   void close() override { client_->close(); }
 
@@ -60,7 +62,9 @@ class NbdDiskConnection final : public DiskConnection {
 
 Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options) {
   Result<std::unique_ptr<NbdClient>> client =
-      co_await NbdClient::connect(address, {.export_name = format_export_name(options), .timeout = options.timeout});
+      co_await NbdClient::connect(address, {.export_name = format_export_name(options),
+                                            .timeout = options.timeout,
+                                            .is_background = options.traffic_class == TrafficClass::kBulk});
   // Other NBD servers may accept any export name, and would then not enforce the reservation.
   if (client.ok() && (*client)->get_description() != kDiskServerDescription) {
     client =

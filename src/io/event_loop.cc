@@ -1,10 +1,10 @@
 #include "io/event_loop.h"
 
 #include <liburing.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -19,10 +19,15 @@ constexpr unsigned kCompletionEntryCount = 2048;
 constexpr int kMaxPollCredit = 8;
 // Without credit, one wait in this many still polls, to detect that the load has risen.
 constexpr uint32_t kPollProbeInterval = 16;
-constexpr Duration kContentionCheckInterval = 20ms;
-constexpr long kMaxPreemptionCount = 2;  // In that interval.
+// Polling and yielding pause when longer yields add up to a third of the interval.
+constexpr Duration kMaxYieldDuration = 2ms;
+constexpr Duration kContentionInterval = 50ms;
+// Background handlers start no further turn after this time in one iteration.
+constexpr Duration kBackgroundTimeLimit = 30us;
 // A sleeping thread resumes about 25 us after its timeout in a virtual machine, so its timeout is this much earlier.
 constexpr Duration kTimerAdvance = 20us;
+// Without credit, a loop that may poll still polls for a timer that is this close.
+constexpr Duration kMaxTimerPollDuration = 50us;
 
 thread_local EventLoop* running_loop = nullptr;
 
@@ -112,6 +117,7 @@ void EventLoop::run() {
     run_timers();
     run_callbacks();
     run_batch_handlers();
+    run_background_handlers();
     submit_operations();
   }
   Executor::set_current(nullptr);
@@ -161,11 +167,21 @@ void EventLoop::unwatch_descriptor(int descriptor) {
 }
 
 void EventLoop::schedule_batch(BatchHandler& handler) {
-  if (!std::exchange(handler.is_scheduled_, true)) batch_handlers_.push_back(&handler);
+  if (std::exchange(handler.is_scheduled_, true)) return;
+  if (handler.is_background_) {
+    background_handlers_.push_back(&handler);
+  } else {
+    batch_handlers_.push_back(&handler);
+  }
 }
 
 void EventLoop::cancel_batch(BatchHandler& handler) {
-  if (std::exchange(handler.is_scheduled_, false)) *std::ranges::find(batch_handlers_, &handler) = nullptr;
+  if (!std::exchange(handler.is_scheduled_, false)) return;
+  if (handler.is_background_) {
+    std::erase(background_handlers_, &handler);
+  } else {
+    *std::ranges::find(batch_handlers_, &handler) = nullptr;
+  }
 }
 
 io_uring_sqe* EventLoop::prepare_operation(RingOperation& operation) {
@@ -176,47 +192,58 @@ io_uring_sqe* EventLoop::prepare_operation(RingOperation& operation) {
 }
 
 bool EventLoop::has_ready_work() const {
-  return !local_callbacks_.empty() || !batch_handlers_.empty() || has_remote_callbacks_.load() ||
-         io_uring_sq_ready(&kernel_->ring) > 0;
+  return !local_callbacks_.empty() || !batch_handlers_.empty() || !background_handlers_.empty() ||
+         has_remote_callbacks_.load() || io_uring_sq_ready(&kernel_->ring) > 0;
 }
 
 void EventLoop::wait_for_events() {
+  if (options_.is_cooperative && get_time() >= contention_end_time_) yield_cpu(get_time());
   if (has_ready_work()) {
     collect_events();
     return;
   }
   const TimePoint timer_deadline = timers_.get_next_deadline();
-  const TimePoint poll_deadline = get_time() + options_.max_poll_duration;
-  if (timer_deadline <= poll_deadline) {
-    poll_for_events(timer_deadline);
-    return;
-  }
-  if (should_poll()) {
-    const bool has_found_work = poll_for_events(poll_deadline);
-    poll_credit_ = std::clamp(poll_credit_ + (has_found_work ? 1 : -1), 0, kMaxPollCredit);
-    if (has_found_work) return;
+  const TimePoint now = get_time();
+  const bool is_timer_close = timer_deadline <= now + std::min(options_.max_poll_duration, kMaxTimerPollDuration);
+  if (is_timer_close || should_poll()) {
+    const TimePoint poll_deadline = now + options_.max_poll_duration;
+    const bool has_found_work = poll_for_events(std::min(timer_deadline, poll_deadline));
+    if (has_found_work || timer_deadline > poll_deadline)
+      poll_credit_ = std::clamp(poll_credit_ + (has_found_work ? 1 : -1), 0, kMaxPollCredit);
+    if (has_found_work || timer_deadline <= get_time()) return;
   }
   sleep_for_events(timer_deadline);
 }
 
 bool EventLoop::should_poll() {
   if (options_.max_poll_duration <= 0ns) return false;
-  // A thread that is preempted shares its CPU, and polling would take that time from the other threads.
-  if (const TimePoint now = get_time(); now >= contention_check_time_) {
-    rusage usage{};
-    getrusage(RUSAGE_THREAD, &usage);
-    is_cpu_contended_ = usage.ru_nivcsw - std::exchange(preemption_count_, usage.ru_nivcsw) > kMaxPreemptionCount;
-    contention_check_time_ = now + kContentionCheckInterval;
-  }
-  if (is_cpu_contended_) return false;
+  if (get_time() < contention_end_time_) return false;
   return poll_credit_ > 0 || ++skipped_poll_count_ % kPollProbeInterval == 0;
 }
 
 bool EventLoop::poll_for_events(TimePoint deadline) {
-  do {
-    if (collect_events() || has_remote_callbacks_.load()) return true;
-  } while (get_time() < deadline);
-  return false;
+  for (TimePoint now = get_time(); !collect_events() && !has_remote_callbacks_.load(); now = yield_cpu(now)) {
+    if (now >= deadline || now < contention_end_time_) return false;
+  }
+  return true;
+}
+
+// Returns the time at which the thread continues. A neighbour that keeps the CPU for long does not yield. Polling would
+// then wait for its whole time slice, whereas a thread that wakes up preempts it.
+TimePoint EventLoop::yield_cpu(TimePoint start_time) {
+  sched_yield();
+  const TimePoint now = get_time();
+  if (now - start_time < kMaxYieldDuration) return now;
+  if (now - contention_start_time_ > kContentionInterval) {
+    contention_start_time_ = start_time;
+    contended_duration_ = {};
+  }
+  contended_duration_ += now - start_time;
+  if (contended_duration_ > kContentionInterval / 3) {
+    contention_end_time_ = now + 4 * kContentionInterval;
+    poll_credit_ = 0;
+  }
+  return now;
 }
 
 void EventLoop::sleep_for_events(TimePoint deadline) {
@@ -295,6 +322,17 @@ void EventLoop::run_batch_handlers() {
     }
   }
   batch_handlers_.erase(batch_handlers_.begin(), batch_handlers_.begin() + handler_count);
+}
+
+void EventLoop::run_background_handlers() {
+  if (background_handlers_.empty()) return;
+  const TimePoint deadline = get_time() + kBackgroundTimeLimit;
+  do {
+    BatchHandler* const handler = background_handlers_.front();
+    background_handlers_.pop_front();
+    handler->is_scheduled_ = false;
+    handler->process_batch();
+  } while (!background_handlers_.empty() && batch_handlers_.empty() && get_time() < deadline);
 }
 
 }  // namespace ecvol

@@ -1,13 +1,15 @@
 // The production Executor: socket readiness, io_uring operations, timers and posted callbacks on one thread.
 //
 // One iteration handles I/O events, then expired timers, then the callbacks posted so far, and finally the batch
-// handlers, which send everything that the iteration produced.
+// handlers, which send everything that the iteration produced. Background handlers come last and take turns for a
+// limited time, so bulk transfers can share a thread with small requests.
 //
 // Sockets are watched with epoll: an io_uring poll keeps a killed process's sockets open for several milliseconds,
 // which delays failure detection and makes an immediate restart fail to bind (journal/transport.md).
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -26,8 +28,11 @@ namespace ecvol {
 struct EventLoopOptions {
   // The longest busy wait before the thread sleeps. The loop polls only while most recent polls found work, or for a
   // timer that is this close, so an idle loop uses no CPU. Waking a sleeping thread costs about 40 us of latency and 20
-  // us of CPU in a virtual machine. Zero never polls.
+  // us of CPU in a virtual machine. Zero never polls. A polling loop yields the CPU between polls.
   Duration max_poll_duration = 50us;
+  // Yields the CPU in every iteration, and not only while polling. Such a loop runs in the idle time of a polling loop
+  // on the same CPU, and delays it by one iteration at most.
+  bool is_cooperative = false;
 };
 
 class DescriptorWatcher {
@@ -43,8 +48,13 @@ class BatchHandler {
   virtual ~BatchHandler() = default;
   virtual void process_batch() = 0;
 
+ protected:
+  explicit BatchHandler(bool is_background = false) : is_background_(is_background) {}
+  bool is_background() const { return is_background_; }
+
  private:
   friend class EventLoop;
+  const bool is_background_;
   bool is_scheduled_ = false;
 };
 
@@ -82,7 +92,7 @@ class EventLoop final : public Executor {
   void unwatch_descriptor(int descriptor);
 
   // Calls `handler` once at the end of this iteration, however often it is scheduled. A handler that is scheduled by a
-  // batch handler runs at the end of the next iteration.
+  // batch handler runs at the end of the next iteration. A background handler may wait for more iterations.
   void schedule_batch(BatchHandler& handler);
   void cancel_batch(BatchHandler& handler);
 
@@ -97,6 +107,7 @@ class EventLoop final : public Executor {
   void wait_for_events();
   bool should_poll();
   bool poll_for_events(TimePoint deadline);
+  TimePoint yield_cpu(TimePoint start_time);
   void sleep_for_events(TimePoint deadline);
   bool collect_events();
   void dispatch_events();
@@ -105,6 +116,7 @@ class EventLoop final : public Executor {
   void run_timers();
   void run_callbacks();
   void run_batch_handlers();
+  void run_background_handlers();
 
   struct KernelState;
 
@@ -116,9 +128,10 @@ class EventLoop final : public Executor {
   std::vector<Callback> local_callbacks_;
   std::vector<Callback> running_callbacks_;
   std::vector<BatchHandler*> batch_handlers_;
-  TimePoint contention_check_time_;
-  long preemption_count_ = 0;
-  bool is_cpu_contended_ = false;
+  std::deque<BatchHandler*> background_handlers_;
+  TimePoint contention_start_time_;
+  Duration contended_duration_{};  // Spent in long yields since then.
+  TimePoint contention_end_time_;
   int poll_credit_ = 0;
   uint32_t skipped_poll_count_ = 0;
   bool is_stopped_ = false;
@@ -161,6 +174,8 @@ class EventLoopThread {
   std::thread thread_;
 };
 
+// Restricts the calling thread, and the threads that it starts later, to `cpus`. An empty list changes nothing.
+Status set_allowed_cpus(const std::vector<int>& cpus);
 // The CPUs in the calling thread's affinity mask, in ascending order.
 std::vector<int> get_allowed_cpus();
 

@@ -99,6 +99,10 @@ void EventLoopThread::stop() {
   thread_.join();
 }
 
+Status set_allowed_cpus(const std::vector<int>& cpus) {
+  return set_affinity(pthread_self(), cpus);
+}
+
 std::vector<int> get_allowed_cpus() {
   cpu_set_t mask;
   ECVOL_CHECK(sched_getaffinity(0, sizeof(mask), &mask) == 0);

@@ -22,6 +22,7 @@ class Journal {
   Journal(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t index,
           const JournalState& state);
   Executor& get_executor() const { return channels_.get_executor(); }
+  Channels& get_channels() const { return channels_; }
   // Sends late and failed fragments again, until the scope stops.
   Task<> run();
 

@@ -8,17 +8,11 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_range.h"
 #include "load/load_generator.h"
 #include "load/sector_content.h"
 
 namespace ecvol {
-
-struct ByteRange {
-  uint64_t offset = 0;
-  uint32_t length = 0;
-
-  bool operator==(const ByteRange&) const = default;
-};
 
 // A write is a candidate for a sector from its start. It stops being one when a write that started after its end is
 // acknowledged, or when a read that started after its end returns another version. A read must return, for each sector,

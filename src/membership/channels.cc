@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/split_request.h"
+
 namespace ecvol {
 namespace {
 
@@ -115,7 +117,12 @@ void Channels::send_request(Request& request) {
     request.io.buffers = {{request.consumer_buffer.data(), request.length}};
   }
   request.buffers = {request.io.buffers.data(), request.io.buffers.size()};
-  connection.submit(request);
+  request.ranges = {request.io.ranges.data(), request.io.ranges.size()};
+  if (request.ranges.empty() || connection.can_scatter()) {
+    connection.submit(request);
+  } else {
+    submit_ranges(connection, request);
+  }
 }
 
 void Channels::fail_request(Request& request) {

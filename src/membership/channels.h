@@ -22,6 +22,14 @@ struct MemberIo {
     buffers.push_back({bytes.data(), bytes.size()});
     length += bytes.size();
   }
+  // Makes the request scattered: the buffer that is added next is for this offset.
+  void add_range(uint64_t range_offset, uint32_t range_length) {
+    if (!ranges.empty() && ranges.back().offset + ranges.back().length == range_offset) {
+      ranges.back().length += range_length;
+    } else {
+      ranges.push_back({range_offset, range_length});
+    }
+  }
 
   DiskOperation operation = DiskOperation::kRead;
   bool force_unit_access = false;
@@ -29,6 +37,8 @@ struct MemberIo {
   uint64_t length = 0;
   absl::InlinedVector<iovec, 2> buffers;
   absl::InlinedVector<Block, 2> blocks;
+  // Instead of `offset`. One request for many blocks touches far less memory than one for each.
+  absl::InlinedVector<ByteRange, 1> ranges;
   ReadConsumer consumer;  // For a read of `length` bytes without buffers. A read that fails may have passed on a part.
 };
 

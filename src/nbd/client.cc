@@ -1,5 +1,7 @@
 #include "nbd/client.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 
 #include "nbd/client_handshake.h"
@@ -9,7 +11,8 @@ namespace ecvol {
 namespace {
 
 // A connection yields its event loop after it has received or sent this much.
-constexpr size_t kMaxBytesPerTurn = kMiB;
+constexpr size_t kMaxBytesPerTurn = 512 * kKiB;
+constexpr size_t kMaxBackgroundBytesPerTurn = 128 * kKiB;
 // A streamed read passes through a buffer of this size, which stays in the processor's cache.
 constexpr size_t kStreamPartSize = 128 * kKiB;
 
@@ -30,10 +33,10 @@ Status decode_error(uint32_t error) {
 
 bool has_valid_buffers(const NbdRequest& request) {
   if (request.command != NbdCommand::kRead && request.command != NbdCommand::kWrite) return true;
-  if (request.consumer != nullptr) return request.command == NbdCommand::kRead;
+  if (request.consumer != nullptr) return request.command == NbdCommand::kRead && request.ranges.empty();
   uint64_t length = 0;
   for (const iovec& buffer : request.buffers) length += buffer.iov_len;
-  return length == request.length;
+  return length == request.length && request.buffers.size() <= UINT16_MAX;
 }
 
 // The transmission flags that the server must have advertised before the client may send `request`.
@@ -52,7 +55,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
                                     private DescriptorWatcher,
                                     private BatchHandler {
  public:
-  explicit Connection(FileDescriptor socket) : channel_(std::move(socket)) {}
+  Connection(FileDescriptor socket, bool is_background) : BatchHandler(is_background), channel_(std::move(socket)) {}
 
   Task<Status> negotiate(std::string export_name, TimePoint deadline) {
     ECVOL_CO_RETURN_IF_ERROR(channel_.attach());
@@ -74,17 +77,27 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
       post_failure(request, std::move(status));
       return;
     }
-    Slot& slot = allocate_slot();
-    slot.request = &request;
-    slot.header.flags = request.force_unit_access ? nbd::kCmdFlagFua : 0;
-    slot.header.type = static_cast<uint16_t>(request.command);
-    slot.header.offset = request.offset;
-    slot.header.length = request.length;
-    output_.append_bytes(nbd::make_iovec(nbd::view_bytes(slot.header)));
-    if (request.command == NbdCommand::kWrite) {
-      for (const iovec& buffer : request.buffers) output_.append_bytes(buffer);
+    const ByteRange whole_range{request.offset, request.length};
+    const std::span<const ByteRange> ranges = request.ranges.empty() ? std::span(&whole_range, 1) : request.ranges;
+    Slot& slot = allocate_slot(request, ranges.size());
+    const uint64_t first_cookie = uint64_t{++request_serial_} << 48 | slot.index;
+    uint16_t buffer_index = 0;
+    for (const ByteRange& range : ranges) {
+      Part& part = slot.parts.emplace_back();
+      part.header.flags = request.force_unit_access ? nbd::kCmdFlagFua : 0;
+      part.header.type = static_cast<uint16_t>(request.command);
+      part.header.cookie = first_cookie | uint64_t{slot.parts.size() - 1} << 32;
+      part.header.offset = range.offset;
+      part.header.length = range.length;
+      output_.append_bytes(nbd::make_iovec(nbd::view_bytes(part.header)));
+      part.first_buffer = buffer_index;
+      for (uint64_t length = 0; length < range.length && buffer_index < request.buffers.size(); ++buffer_index) {
+        length += request.buffers[buffer_index].iov_len;
+        if (request.command == NbdCommand::kWrite) output_.append_bytes(request.buffers[buffer_index]);
+      }
+      part.buffer_count = buffer_index - part.first_buffer;
+      part.output_end_position = output_.get_end_position();
     }
-    slot.output_end_position = output_.get_end_position();
     loop_.schedule_batch(*this);
   }
 
@@ -107,22 +120,34 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   }
 
  private:
-  // A request's cookie is its slot's index, with a serial number in the upper half.
-  struct Slot {
+  // One NBD request. Its cookie is a serial number, its index in the slot and the slot's index: 16, 16 and 32 bits.
+  struct Part {
     nbd::RequestHeader header;
+    uint16_t first_buffer = 0;
+    uint16_t buffer_count = 0;
+    std::optional<uint64_t> output_end_position;  // Absent once it is answered.
+  };
+  struct Slot {
     NbdRequest* request = nullptr;
-    uint64_t output_end_position = 0;
+    uint32_t index = 0;
+    uint32_t unanswered_count = 0;
+    uint32_t error = 0;
+    absl::InlinedVector<Part, 1> parts;  // Never reallocated while their headers are in output_.
   };
 
-  Slot& allocate_slot() {
+  Slot& allocate_slot(NbdRequest& request, size_t part_count) {
     if (free_slot_indexes_.empty()) {
       free_slot_indexes_.push_back(slots_.size());
-      slots_.emplace_back();
+      slots_.emplace_back().index = free_slot_indexes_.back();
     }
-    const uint32_t index = free_slot_indexes_.back();
+    Slot& slot = slots_[free_slot_indexes_.back()];
     free_slot_indexes_.pop_back();
-    slots_[index].header.cookie = uint64_t{++request_serial_} << 32 | index;
-    return slots_[index];
+    slot.request = &request;
+    slot.unanswered_count = part_count;
+    slot.error = 0;
+    slot.parts.resize(0);
+    slot.parts.reserve(part_count);
+    return slot;
   }
 
   Status check_request(const NbdRequest& request) const {
@@ -138,6 +163,10 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   }
 
   void handle_events(uint32_t /*events*/) override {
+    if (is_background()) {
+      loop_.schedule_batch(*this);
+      return;
+    }
     const std::shared_ptr<Connection> self = shared_from_this();
     receive_replies();
     finish_turn();
@@ -146,7 +175,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   void process_batch() override {
     const std::shared_ptr<Connection> self = shared_from_this();
     receive_replies();
-    output_.send_to(channel_, kMaxBytesPerTurn);
+    output_.send_to(channel_, max_bytes_per_turn_);
     finish_turn();
   }
 
@@ -162,7 +191,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
 
   void receive_replies() {
     size_t total_length = 0;
-    while (total_length < kMaxBytesPerTurn && channel_.is_readable()) {
+    while (total_length < max_bytes_per_turn_ && channel_.is_readable()) {
       total_length += payload_slot_ == nullptr ? receive_header() : receive_payload();
     }
   }
@@ -179,30 +208,38 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     received_length_ = 0;
     const auto index = static_cast<uint32_t>(reply_.cookie);
     Slot* const slot = index < slots_.size() ? &slots_[index] : nullptr;
-    if (reply_.magic != nbd::kSimpleReplyMagic || slot == nullptr || slot->request == nullptr ||
-        slot->header.cookie != reply_.cookie || slot->output_end_position > output_.get_sent_position()) {
+    const auto part_index = static_cast<uint16_t>(reply_.cookie >> 32);
+    Part* const part = slot != nullptr && part_index < slot->parts.size() ? &slot->parts[part_index] : nullptr;
+    if (reply_.magic != nbd::kSimpleReplyMagic || part == nullptr || part->header.cookie != reply_.cookie ||
+        part->output_end_position.value_or(UINT64_MAX) > output_.get_sent_position()) {
       close("the NBD server sent a reply that matches no request");
-    } else if (reply_.error == nbd::kErrorShutdown) {
+      return;
+    }
+    part->output_end_position.reset();
+    if (reply_.error == nbd::kErrorShutdown) {
       close("the NBD server is shutting down");
-    } else if (reply_.error == 0 && slot->request->command == NbdCommand::kRead && slot->request->length > 0) {
+    } else if (reply_.error == 0 && part->header.get_command() == NbdCommand::kRead && part->header.length > 0) {
       payload_slot_ = slot;
-      read_ahead_length_ = nbd::choose_read_ahead_length(slot->request->length, sizeof(reply_));
+      payload_part_ = part;
+      read_ahead_length_ = nbd::choose_read_ahead_length(part->header.length, sizeof(reply_));
     } else {
       // Replies without a payload come in runs as well.
       read_ahead_length_ = std::max<size_t>(read_ahead_length_, kBlockSize);
-      complete_request(*slot);
+      complete_part(*slot);
     }
   }
 
   size_t receive_payload() {
     const NbdRequest& request = *payload_slot_->request;
-    const size_t length = request.consumer != nullptr ? stream_payload(request)
-                                                      : channel_.receive(request.buffers, received_length_,
-                                                                         kMaxBytesPerTurn, read_ahead_length_);
+    const Part& part = *payload_part_;
+    const size_t length = request.consumer != nullptr
+                              ? stream_payload(request)
+                              : channel_.receive(request.buffers.subspan(part.first_buffer, part.buffer_count),
+                                                 received_length_, max_bytes_per_turn_, read_ahead_length_);
     received_length_ += length;
-    if (received_length_ == request.length) {
+    if (received_length_ == part.header.length) {
       received_length_ = 0;
-      complete_request(*std::exchange(payload_slot_, nullptr));
+      complete_part(*std::exchange(payload_slot_, nullptr));
     }
     return length;
   }
@@ -225,23 +262,27 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     return length;
   }
 
-  void complete_request(Slot& slot) {
-    free_slot_indexes_.push_back(static_cast<uint32_t>(slot.header.cookie));
-    std::exchange(slot.request, nullptr)->complete(decode_error(reply_.error));
+  void complete_part(Slot& slot) {
+    if (slot.error == 0) slot.error = reply_.error;
+    if (--slot.unanswered_count != 0) return;
+    free_slot_indexes_.push_back(slot.index);
+    std::exchange(slot.request, nullptr)->complete(decode_error(slot.error));
   }
 
   EventLoop& loop_ = EventLoop::get_current();
+  const size_t max_bytes_per_turn_ = is_background() ? kMaxBackgroundBytesPerTurn : kMaxBytesPerTurn;
   nbd::Channel channel_;
   nbd::NegotiatedExport export_;
   Status failure_;
   nbd::OutputQueue output_;
   std::deque<Slot> slots_;  // Never moves its elements, whose headers are in output_.
   std::vector<uint32_t> free_slot_indexes_;
-  uint32_t request_serial_ = 0;
+  uint16_t request_serial_ = 0;
 
   nbd::SimpleReplyHeader reply_;
   Slot* payload_slot_ = nullptr;  // The read whose payload is being received.
-  size_t received_length_ = 0;    // Of the header or of the payload.
+  const Part* payload_part_ = nullptr;
+  size_t received_length_ = 0;  // Of the header or of the payload.
   std::vector<uint8_t> partial_block_;
   size_t read_ahead_length_ = nbd::choose_read_ahead_length(0, 0);
 };
@@ -263,7 +304,7 @@ Task<Result<std::unique_ptr<NbdClient>>> NbdClient::connect(HostPort address, Nb
 }
 
 Task<Result<std::unique_ptr<NbdClient>>> NbdClient::negotiate(FileDescriptor socket, NbdClientOptions options) {
-  auto connection = std::make_shared<Connection>(std::move(socket));
+  auto connection = std::make_shared<Connection>(std::move(socket), options.is_background);
   ECVOL_CO_RETURN_IF_ERROR(
       co_await connection->negotiate(std::move(options.export_name), get_time() + options.timeout));
   co_return std::unique_ptr<NbdClient>(new NbdClient(std::move(connection)));

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/byte_range.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "io/socket.h"
@@ -35,11 +36,15 @@ struct NbdRequest {
   std::span<const iovec> buffers;  // For kRead and kWrite: exactly `length` bytes.
   // For kRead, instead of buffers: gets the data in order, in parts that are multiples of 4 KiB except for the last.
   absl::AnyInvocable<void(uint64_t offset_in_request, MutableBytes part)>* consumer = nullptr;
+  // Instead of `offset`: sends one NBD request for each range, at most 65536. The buffers belong to the ranges in
+  // order, and none spans two. The request completes when all are answered, with the first error.
+  std::span<const ByteRange> ranges;
 };
 
 struct NbdClientOptions {
   std::string export_name;
-  Duration timeout = 5s;  // For the connection and the handshake. Requests have no timeout.
+  Duration timeout = 5s;       // For the connection and the handshake. Requests have no timeout.
+  bool is_background = false;  // The event loop serves its other connections first.
 };
 
 // Belongs to the EventLoop that connected it, and is destroyed there.

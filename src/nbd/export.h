@@ -25,6 +25,8 @@ struct NbdExportProperties {
   bool is_single_writer = false;
   // A flush on one connection covers the completed writes of all. Not advertised for a single-writer export.
   bool supports_multiple_connections = true;
+  // The event loop serves its other connections first.
+  bool is_background = false;
   // write_bytes() has copied data up to this size when it first suspends, so the server reuses the buffer at once.
   uint64_t max_immediate_write_size = 0;
 };

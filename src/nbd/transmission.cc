@@ -18,7 +18,8 @@ size_t get_payload_turn_cost(size_t length) {
 }  // namespace
 
 Transmission::Transmission(Channel& channel, const Session& session, TransmissionContext context)
-    : channel_(channel),
+    : BatchHandler(session.export_handle->get_properties().is_background),
+      channel_(channel),
       session_(session),
       context_(std::move(context)),
       writer_state_(session.export_handle->get_properties().is_single_writer ? WriterState::kMustCloseOthers
@@ -57,8 +58,10 @@ void Transmission::handle_events(uint32_t /*events*/) {
   if (is_closed_) return;
   is_blocked_ = false;
   check_peer_closed();
-  receive_requests();
-  has_received_this_turn_ = true;
+  if (!is_background()) {
+    receive_requests();
+    has_received_this_turn_ = true;
+  }
   loop_.schedule_batch(*this);
 }
 

@@ -8,13 +8,15 @@ namespace {
 constexpr Duration kActiveInterval = 10ms;
 constexpr Duration kIdleInterval = 250ms;
 // Windows may start this much earlier than their turn, which makes up for late timers.
-constexpr Duration kMaxCredit = 4ms;
+constexpr Duration kMaxCredit = 1ms;
 constexpr double kInitialRate = 1e9;
 constexpr double kMinRate = 1e6;
 constexpr double kMaxRate = 1e11;
 constexpr double kSlowShare = 0.01;
 constexpr double kMinSampleCount = 50;
 constexpr uint64_t kIdleSampleCount = 2000;
+// Below this, the foreground threads have time for windows.
+constexpr double kMaxQuietRequestsPerSecond = 10'000;
 
 }  // namespace
 
@@ -76,6 +78,8 @@ Task<> Pacer::run() {
       co_await context_.scope.wait_until(started_, is_active, start_time + kIdleInterval);
     }
     PacerInputs inputs = read_inputs_();
+    const uint64_t request_count = inputs.request_count - std::exchange(previous_request_count_, inputs.request_count);
+    is_quiet_ = static_cast<double>(request_count) <= kMaxQuietRequestsPerSecond * to_seconds(get_time() - start_time);
     const LatencyHistogram total = inputs.write_latencies;
     inputs.write_latencies -= std::exchange(previous_latencies_, total);
     if (was_active) {

@@ -30,6 +30,7 @@ class PacerSettings {
 
 struct PacerInputs {
   LatencyHistogram write_latencies;  // Of small writes, since the controller started.
+  uint64_t request_count = 0;        // Of all reads and writes, since then.
   bool is_destage_behind = false;
   bool has_redundancy = true;
 };
@@ -45,6 +46,8 @@ class Pacer {
   // Waits until a window may read `byte_count` bytes from each member. Returns false if the scope stops.
   Task<bool> start_window(uint64_t byte_count);
   void finish_window();
+  // Whether tenants send so few requests that their threads can work on windows.
+  bool is_quiet() const { return is_quiet_; }
   const char* get_limit() const { return limit_.load(); }
 
  private:
@@ -62,6 +65,8 @@ class Pacer {
   TimePoint start_time_;            // Of the last window.
   uint64_t window_byte_count_ = 0;  // Of the last window.
   uint64_t interval_byte_count_ = 0;
+  uint64_t previous_request_count_ = 0;
+  bool is_quiet_ = true;
   bool was_delayed_ = false;
   LatencyHistogram previous_latencies_;
   LatencyHistogram idle_latencies_;  // Collected while no window runs.

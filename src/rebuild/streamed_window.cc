@@ -11,6 +11,7 @@ bool StreamedWindow::prepare_sources() {
     session_ids_[member] = array_.sessions.get_session_id(member);
     if (session_ids_[member] != kNoSession) sources_.insert(member);
   }
+  for (uint64_t row = rows_.begin; row < rows_.end; ++row) array_.overlay.prefetch_row(row);
   for (uint64_t row = rows_.begin; row < rows_.end; ++row) {
     if (array_.get_extent_state(row / layout_.get_extent_row_count()) != ExtentState::kAllocated) return false;
     for (auto& [position, block] : array_.overlay.get_blocks(row)) {
@@ -33,7 +34,6 @@ Task<std::optional<WindowResult>> StreamedWindow::process() {
   const uint64_t used_size = syndrome_size + (target_ ? get_size() : 0);
   if (used_size == 0) co_return std::nullopt;
   if (buffer_.size() < used_size) buffer_ = AlignedBuffer::allocate_huge(used_size);
-  std::memset(buffer_.data(), 0, used_size);
 
   size_t remaining_count = sources_.get_count();
   bool is_complete = true;
@@ -66,13 +66,17 @@ void StreamedWindow::add_part(uint32_t member, uint64_t offset, MutableBytes par
        patch != patches_.end() && patch->offset < end; ++patch) {
     if (patch->member == member) std::memcpy(part.data() + (patch->offset - offset), patch->block.data(), kBlockSize);
   }
+  // The sums are zeroed only now, which loads them into the cache just before their use.
+  const uint32_t sum_count = sources_.get_count() - layout_.data_count + (target_ ? 1 : 0);
+  for (uint32_t index = 0; index < sum_count && zeroed_size_ < end; ++index)
+    std::memset(buffer_.data() + index * get_size() + zeroed_size_, 0, end - zeroed_size_);
+  zeroed_size_ = std::max(zeroed_size_, end);
   // Within a strip the members keep their positions.
   for (uint64_t begin = offset; begin < end;) {
     const uint64_t row = rows_.begin + begin / kBlockSize;
     const uint64_t length =
         std::min(end - begin, (layout_.strip_block_count - row % layout_.strip_block_count) * kBlockSize);
     CodewordBuffers sums;
-    const uint32_t sum_count = sources_.get_count() - layout_.data_count + (target_ ? 1 : 0);
     for (uint32_t index = 0; index < sum_count; ++index) sums[index] = buffer_.data() + index * get_size() + begin;
     array_.context.code.add_to_sums(length, layout_.get_positions(row, sources_),
                                     target_ ? std::optional(layout_.get_position(row, target_->member)) : std::nullopt,

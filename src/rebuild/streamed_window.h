@@ -41,8 +41,9 @@ class StreamedWindow {
   Channels& channels_;
   const RowRange rows_;
   const std::optional<WindowTarget> target_;
-  AlignedBuffer& buffer_;  // The syndromes, then the target's blocks.
-  BitMask sources_;        // Members.
+  AlignedBuffer& buffer_;     // The syndromes, then the target's blocks.
+  uint64_t zeroed_size_ = 0;  // Of each sum.
+  BitMask sources_;           // Members.
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   std::vector<Patch> patches_;  // Overlay blocks that replace what the disks return, in offset order.
 };

@@ -42,7 +42,8 @@ class ZeroRangeSizer {
 
 }  // namespace
 
-Walker::Walker(Array& array, Membership& membership, Pacer& pacer, const std::vector<Channels*>& channels)
+Walker::Walker(Array& array, Membership& membership, Pacer& pacer, const std::vector<Channels*>& channels,
+               const std::vector<Channels*>& quiet_channels)
     : array_(array),
       context_(array.context),
       validity_(array.validity),
@@ -54,6 +55,8 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, const std::ve
       progress_generations_(progress_.size()) {
   for (Channels* worker_channels : channels)
     workers_.push_back(std::make_unique<WindowWorker>(array, *worker_channels));
+  for (Channels* worker_channels : quiet_channels)
+    workers_.emplace_back(std::make_unique<WindowWorker>(array, *worker_channels))->serves_tenants = true;
 }
 
 void Walker::start() {

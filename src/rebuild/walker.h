@@ -18,7 +18,9 @@ struct RebuildProgress {
 // Belongs to the control thread.
 class Walker {
  public:
-  Walker(Array& array, Membership& membership, Pacer& pacer, const std::vector<Channels*>& channels);
+  // `quiet_channels` are on threads that serve tenants, and get windows only while those send few requests.
+  Walker(Array& array, Membership& membership, Pacer& pacer, const std::vector<Channels*>& channels,
+         const std::vector<Channels*>& quiet_channels);
   void start();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 

@@ -35,6 +35,7 @@ class WindowPipeline {
   Task<> finish();
 
  private:
+  WindowWorker& choose_worker() const;
   Task<> process_window(Window& window);
   Task<> complete_windows();
 

@@ -35,7 +35,10 @@ class WindowWorker {
                                   std::optional<WindowTarget> target);
   Task<WindowResult> zero_range(RowLocks::Fence& fence, WindowTarget target);
 
-  size_t window_count = 0;  // Kept by the control thread, which gives the next window to the least busy worker.
+  // Kept by the control thread, which gives the next window to the worker that is expected to finish it first.
+  size_t window_count = 0;
+  Duration mean_window_duration{};  // Per window in progress.
+  bool serves_tenants = false;
 
  private:
   Array& array_;
