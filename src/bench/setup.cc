@@ -11,9 +11,8 @@
 namespace ecvol {
 namespace {
 
-constexpr size_t kReferenceCpuCount = 32;
 constexpr size_t kReferenceLoadCpuCount = 6;
-constexpr size_t kReferenceSetCpuCount = kReferenceCpuCount - kReferenceLoadCpuCount;
+constexpr size_t kReferenceCpuCount = kReferenceSetCpuCount + kReferenceLoadCpuCount;
 constexpr double kReferenceWritesPerSecond = 150'000;
 constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
 constexpr uint64_t kDiskSizeStep = 256 * kMiB;

@@ -9,6 +9,7 @@
 
 namespace ecvol {
 
+inline constexpr size_t kReferenceSetCpuCount = 26;
 inline constexpr uint32_t kDataDiskCount = 10;
 inline constexpr uint32_t kParityDiskCount = 2;
 inline constexpr uint32_t kMemberCount = kDataDiskCount + kParityDiskCount;

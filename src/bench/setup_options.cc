@@ -1,10 +1,10 @@
 #include "bench/setup_options.h"
 
-#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include "bench/interruption.h"
+#include "io/event_loop.h"
 
 namespace ecvol {
 
@@ -36,10 +36,7 @@ BenchmarkSetup prepare_process(const BenchmarkSetup& setup) {
   spdlog::set_pattern("%T %v");
   install_interruption_handler();
   BenchmarkSetup fitted = fit_to_machine(setup, measure_resources(setup.parent_directory));
-  cpu_set_t mask;
-  CPU_ZERO(&mask);
-  for (const int cpu : fitted.set_cpus) CPU_SET(cpu, &mask);
-  ECVOL_CHECK(sched_setaffinity(0, sizeof(mask), &mask) == 0);
+  ECVOL_CHECK(set_allowed_cpus(fitted.set_cpus).ok());
   return fitted;
 }
 

@@ -9,9 +9,10 @@
 
 namespace ecvol {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, data_count, parity_count, extra_disk_count, has_standby, disk_size,
-                                   disk_profile, has_volatile_cache, listen_address, disk_arguments, format_arguments,
-                                   controller_arguments, cpus, is_bound_to_parent, program_directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, data_count, parity_count, extra_disk_count, has_standby,
+                                                disk_size, disk_profile, has_volatile_cache, listen_address,
+                                                disk_arguments, format_arguments, controller_arguments, cpus, disk_cpus,
+                                                is_bound_to_parent, program_directory)
 
 namespace {
 

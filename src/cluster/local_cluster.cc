@@ -117,11 +117,15 @@ std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) co
     append({get_program_path("ecvol-disk"), "--file", node.file_path, "--size", std::to_string(options_.disk_size)});
     append({"--listen", node.listen_address, "--control", node.socket_path, "--profile", options_.disk_profile});
     if (options_.has_volatile_cache) append({"--volatile-cache"});
+    if (!options_.disk_cpus.empty()) append({"--destage-threads", "0", "--bulk-threads", "0", "--poll", "1ms"});
     append(options_.disk_arguments);
     return command;
   }
   append({get_program_path("ecvold"), "--listen", node.listen_address, "--socket", node.socket_path});
   append({"--http-listen", node.http_address});
+  // The disks, and maybe other sets, share the controller's CPUs in no fixed arrangement.
+  if (options_.disk_cpus.empty())
+    append({"--set", "resources.pin_threads=false", "--set", "resources.background_poll_duration=0s"});
   append(options_.controller_arguments);
   // Every disk is a starting point, because the extra disks may have replaced most of the original members.
   for (const ClusterNode& disk : disks_) append({disk.get_uri()});
@@ -136,9 +140,10 @@ Status LocalCluster::launch_node(const ClusterNode& node) const {
   }
   if (find_process(node)) return {};
   if (fs::exists(get_node_path(node, ".cut"))) ECVOL_RETURN_IF_ERROR(heal_node(node));
+  const bool has_disk_cpus = node.kind == NodeKind::kDisk && !options_.disk_cpus.empty();
   const Result<Process> process = Process::spawn_process({.command = build_command(node),
                                                           .log_path = node.log_path,
-                                                          .cpus = options_.cpus,
+                                                          .cpus = has_disk_cpus ? options_.disk_cpus : options_.cpus,
                                                           .is_bound_to_parent = options_.is_bound_to_parent});
   if (!process.ok()) return process.status();
   Status status = replace_text_file(get_node_path(node, ".pid"), process->get_identity());

@@ -30,8 +30,10 @@ struct ClusterOptions {
   std::vector<std::string> format_arguments;      // Added to the `ecvol format` command line.
   std::vector<std::string> controller_arguments;  // Added to each ecvold command line.
   std::vector<int> cpus;                          // Affinity of every node. Empty inherits the caller's.
-  bool is_bound_to_parent = false;                // A node is killed when the process that started it ends.
-  std::filesystem::path program_directory;        // Empty selects the directory of the running executable.
+  // If set, the disks run on these CPUs instead, each with one polling thread.
+  std::vector<int> disk_cpus;
+  bool is_bound_to_parent = false;          // A node is killed when the process that started it ends.
+  std::filesystem::path program_directory;  // Empty selects the directory of the running executable.
 
   bool operator==(const ClusterOptions&) const = default;
 };

@@ -68,6 +68,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("resources.foreground_thread_count", resources.foreground_thread_count, thread_count),
       bind_setting("resources.destage_thread_count", resources.destage_thread_count, thread_count),
       bind_setting("resources.rebuild_thread_count", resources.rebuild_thread_count, thread_count),
+      bind_setting("resources.pin_threads", resources.pins_threads, make_boolean_codec()),
       bind_setting("resources.foreground_cpu_count", resources.foreground_cpu_count, make_count_codec(0, 4096)),
       bind_setting("resources.foreground_poll_duration", resources.foreground_poll_duration, delay),
       bind_setting("resources.background_poll_duration", resources.background_poll_duration, delay),

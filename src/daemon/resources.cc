@@ -13,16 +13,18 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
     const size_t product = reference_count * std::min(cpu_count, 2 * kReferenceCpuCount);
     return static_cast<uint32_t>(std::max<size_t>(1, (product + kReferenceCpuCount / 2) / kReferenceCpuCount));
   };
+  // With few CPUs, a polling or pinned thread delays the thread that it waits for.
+  const bool has_many_cpus = cpu_count >= 8;
   return {
       .foreground_thread_count = scale_count(8),
-      .destage_thread_count = scale_count(8),
-      .rebuild_thread_count = scale_count(12),
-      // With few CPUs, a polling thread delays the thread that it waits for.
-      .foreground_poll_duration = cpu_count >= 8 ? EventLoopOptions().max_poll_duration : Duration::zero(),
-      .background_poll_duration = Duration::zero(),
+      .destage_thread_count = scale_count(6),
+      .rebuild_thread_count = has_many_cpus ? scale_count(26) - scale_count(8) - scale_count(6) : scale_count(12),
+      .pins_threads = has_many_cpus,
+      .foreground_poll_duration = has_many_cpus ? 200us : 0us,
+      .background_poll_duration = has_many_cpus ? 200us : 0us,
       .destage_policy = SchedulingPolicy::kNormal,
       .rebuild_policy = SchedulingPolicy::kNormal,
-      .reserved_pool_bytes = std::min({cpu_count * 16 * kMiB, 512 * kMiB, free_memory_bytes / 32}),
+      .reserved_pool_bytes = std::min({cpu_count * 32 * kMiB, kGiB, free_memory_bytes / 32}),
   };
 }
 
@@ -31,37 +33,48 @@ ResourceOptions choose_resources_for_machine() {
 }
 
 Status DaemonThreads::start_threads(const ResourceOptions& options) {
-  constexpr SchedulingPolicy kNormal = SchedulingPolicy::kNormal;
-  std::vector<int> background_cpus = get_allowed_cpus();
-  const auto split =
-      background_cpus.begin() + std::min<size_t>(options.foreground_cpu_count, background_cpus.size() - 1);
-  const std::vector<int> foreground_cpus(background_cpus.begin(), split);
-  background_cpus.erase(background_cpus.begin(), split);
+  const std::vector<int> cpus = get_allowed_cpus();
+  const size_t destage_end = options.foreground_thread_count + options.destage_thread_count;
+  const bool is_pinned = options.pins_threads && options.foreground_cpu_count == 0 &&
+                         destage_end + options.rebuild_thread_count <= cpus.size();
+  const auto split = cpus.begin() + std::min<size_t>(options.foreground_cpu_count, cpus.size() - 1);
+  // Everything else runs beside the destage, where a preemption delays no tenant.
+  if (is_pinned)
+    ECVOL_RETURN_IF_ERROR(
+        set_allowed_cpus({cpus.begin() + options.foreground_thread_count, cpus.begin() + destage_end}));
   std::vector<Executor*> singletons;
-  ECVOL_RETURN_IF_ERROR(add_threads("service", 1, Duration::zero(), kNormal, {}, singletons));
-  ECVOL_RETURN_IF_ERROR(add_threads("control", 1, Duration::zero(), kNormal, {}, singletons));
+  ECVOL_RETURN_IF_ERROR(add_thread({.name = "service-0", .loop = {0ns}}, singletons));
+  ECVOL_RETURN_IF_ERROR(add_thread({.name = "control-0", .loop = {0ns}}, singletons));
   executors_.control = singletons.back();
-  ECVOL_RETURN_IF_ERROR(add_threads("foreground", options.foreground_thread_count, options.foreground_poll_duration,
-                                    kNormal, foreground_cpus, executors_.foreground));
-  ECVOL_RETURN_IF_ERROR(add_threads("destage", options.destage_thread_count, options.background_poll_duration,
-                                    options.destage_policy, background_cpus, executors_.destage));
-  return add_threads("rebuild", options.rebuild_thread_count, options.background_poll_duration, options.rebuild_policy,
-                     background_cpus, executors_.rebuild);
+
+  auto next_cpu = cpus.begin();
+  const auto add_role = [&](uint32_t count, const EventLoopThreadOptions& role, std::vector<Executor*>& executors) {
+    for (uint32_t index = 0; index < count; ++index) {
+      EventLoopThreadOptions thread = role;
+      thread.name = fmt::format("{}-{}", role.name, index);
+      if (is_pinned) thread.cpus = {*next_cpu++};
+      ECVOL_RETURN_IF_ERROR(add_thread(std::move(thread), executors));
+    }
+    return Status();
+  };
+  const Duration poll_duration = options.background_poll_duration;
+  ECVOL_RETURN_IF_ERROR(
+      add_role(options.foreground_thread_count,
+               {"foreground", {cpus.begin(), split}, SchedulingPolicy::kNormal, {options.foreground_poll_duration}},
+               executors_.foreground));
+  ECVOL_RETURN_IF_ERROR(add_role(options.destage_thread_count,
+                                 {"destage", {split, cpus.end()}, options.destage_policy, {poll_duration}},
+                                 executors_.destage));
+  return add_role(options.rebuild_thread_count,
+                  {"rebuild", {split, cpus.end()}, options.rebuild_policy, {poll_duration, is_pinned}},
+                  executors_.rebuild);
 }
 
-Status DaemonThreads::add_threads(const std::string& role, uint32_t count, Duration poll_duration,
-                                  SchedulingPolicy policy, const std::vector<int>& cpus,
-                                  std::vector<Executor*>& executors) {
-  for (uint32_t index = 0; index < count; ++index) {
-    Result<std::unique_ptr<EventLoopThread>> thread =
-        EventLoopThread::start({.name = fmt::format("{}-{}", role, index),
-                                .cpus = cpus,
-                                .scheduling_policy = policy,
-                                .loop = {.max_poll_duration = poll_duration}});
-    ECVOL_RETURN_IF_ERROR(thread.status());
-    executors.push_back(&(*thread)->get_loop());
-    threads_.push_back(*std::move(thread));
-  }
+Status DaemonThreads::add_thread(EventLoopThreadOptions options, std::vector<Executor*>& executors) {
+  Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start(std::move(options));
+  ECVOL_RETURN_IF_ERROR(thread.status());
+  executors.push_back(&(*thread)->get_loop());
+  threads_.push_back(*std::move(thread));
   return {};
 }
 

@@ -13,6 +13,9 @@ struct ResourceOptions {
   uint32_t foreground_thread_count = 1;
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
+  // Gives each thread one CPU, in the order of the roles above, and makes the rebuild threads cooperative. It needs as
+  // many CPUs as threads, and a foreground_cpu_count of zero (journal/cpu-placement.md).
+  bool pins_threads = false;
   // Separate CPUs, like SCHED_IDLE for background threads, keep bulk work from delaying tenants where cores are to
   // spare.
   // Both are off, because on a saturated machine they starve one side (journal/write-path-cpu.md).
@@ -31,6 +34,7 @@ ResourceOptions choose_resources_for_machine();
 class DaemonThreads {
  public:
   ~DaemonThreads() { stop_threads(); }
+  // With pinned threads it also restricts the calling thread to the CPUs of the destage.
   Status start_threads(const ResourceOptions& options);
   void stop_threads();
 
@@ -39,8 +43,7 @@ class DaemonThreads {
   EventLoop& get_service_loop() const { return threads_.front()->get_loop(); }
 
  private:
-  Status add_threads(const std::string& role, uint32_t count, Duration poll_duration, SchedulingPolicy policy,
-                     const std::vector<int>& cpus, std::vector<Executor*>& executors);
+  Status add_thread(EventLoopThreadOptions options, std::vector<Executor*>& executors);
 
   std::vector<std::unique_ptr<EventLoopThread>> threads_;
   ControllerExecutors executors_;

@@ -28,11 +28,16 @@ Duration get_max_extra_delay(TrafficClass traffic_class) {
 
 DiskExport::DiskExport(DiskDevice& device, EventLoop& loop, TrafficClass traffic_class,
                        std::optional<uint64_t> generation)
-    : device_(device), loop_(loop), generation_(generation), completions_(get_max_extra_delay(traffic_class)) {}
+    : device_(device),
+      loop_(loop),
+      traffic_class_(traffic_class),
+      generation_(generation),
+      completions_(get_max_extra_delay(traffic_class)) {}
 
 NbdExportProperties DiskExport::get_properties() const {
   return {.is_read_only = !generation_,
           .supports_multiple_connections = device_.volatile_cache == nullptr,
+          .is_background = traffic_class_ != TrafficClass::kForeground,
           .max_immediate_write_size = kYieldInterval};
 }
 

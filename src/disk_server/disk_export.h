@@ -52,6 +52,7 @@ class DiskExport final : public NbdExport {
 
   DiskDevice& device_;
   EventLoop& loop_;
+  const TrafficClass traffic_class_;
   const std::optional<uint64_t> generation_;
   CompletionScheduler completions_;
   VolatileCache::BlockSet unflushed_blocks_;

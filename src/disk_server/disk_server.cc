@@ -66,7 +66,7 @@ Status DiskServer::start_threads(const DiskServerOptions& options) {
   }};
   for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
     const auto& [thread_count, thread_options] = groups[group_index];
-    ECVOL_CHECK(thread_count > 0);
+    ECVOL_CHECK(thread_count > 0 || group_index > 0);
     for (size_t index = 0; index < thread_count; ++index) {
       Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start(thread_options);
       if (!thread.ok()) return thread.status();
@@ -85,7 +85,7 @@ Status DiskServer::start_serving(const DiskServerOptions& options, const SocketA
   address_ = listener->address;
   // The connections of one controller share a few export names.
   const NbdServerOptions nbd_options{.description = std::string(kDiskServerDescription),
-                                     .max_bytes_per_turn = kMiB,
+                                     .max_bytes_per_turn = 128 * kKiB,
                                      .max_requests_per_connection = 4096,
                                      .guaranteed_bytes_per_connection = kMiB,
                                      .max_bytes_per_export = 256 * kMiB};
@@ -133,7 +133,8 @@ Task<Result<std::shared_ptr<NbdExport>>> DiskServer::open_export(NbdOpenRequest 
   if (!connection.ok()) co_return connection.status();
   const Result<std::optional<uint64_t>> generation = acquire_access(*connection, request.is_query);
   if (!generation.ok()) co_return generation.status();
-  ThreadGroup& group = thread_groups_[static_cast<size_t>(connection->traffic_class)];
+  ThreadGroup& own_group = thread_groups_[static_cast<size_t>(connection->traffic_class)];
+  ThreadGroup& group = own_group.threads.empty() ? thread_groups_.front() : own_group;
   EventLoop& loop = group.threads[group.connection_count++ % group.threads.size()]->get_loop();
   co_return std::make_shared<DiskExport>(*device_, loop, connection->traffic_class, *generation);
 }

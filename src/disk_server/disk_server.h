@@ -20,7 +20,8 @@ struct DiskServerOptions {
   bool preallocate = false;
   std::string control_socket_path;  // Empty for none.
 
-  // Each traffic class has its own threads, among which its connections are distributed in turn.
+  // Each traffic class has its own threads, among which its connections are distributed in turn. A class
+  // without threads uses the foreground threads.
   size_t foreground_thread_count = 1;
   size_t destage_thread_count = 1;
   size_t bulk_thread_count = 2;

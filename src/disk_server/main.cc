@@ -54,7 +54,7 @@ void add_thread_options(CLI::App& app, DiskServerOptions& options) {
                                     {"destage", &options.destage_thread_count},
                                     {"bulk", &options.bulk_thread_count}}) {
     group.add_option(fmt::format("--{}-threads", name), *count, fmt::format("Threads for {} connections", name))
-        ->check(CLI::Range(1, 64))
+        ->check(CLI::Range(count == &options.foreground_thread_count ? 1 : 0, 64))
         ->capture_default_str();
   }
   bind_parsed_option(group, "--poll", parse_duration, options.foreground_poll_duration,

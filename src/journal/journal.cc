@@ -5,8 +5,7 @@
 
 namespace ecvol {
 namespace {
-// Narrow records go to the same two groups of members for this long. Those disks then answer several fragments per
-// wake-up, where twelve lightly loaded ones would each sleep between fragments (journal/write-path-cpu.md).
+// A lane's narrow records go to one group of members for this long, and the lanes spread over the groups.
 constexpr Duration kPlacementInterval = 8ms;
 // From this size on, the bytes of a record cost more than its messages, and it takes the largest width.
 constexpr uint32_t kMinFullWidthBlockCount = 48;
@@ -132,9 +131,9 @@ bool Journal::try_send_fragment(Record& record, uint32_t index, BitMask candidat
   FragmentHeader& header = record.header;
   candidates = candidates - record.used_members;
   const bool is_narrow = 2 * record.fragments.size() <= member_count;
-  const uint32_t first_member = is_narrow ? (now.time_since_epoch() / kPlacementInterval + index_ / 2 % 2) *
-                                                record.fragments.size() % member_count
-                                          : next_member_;
+  const uint32_t first_member =
+      is_narrow ? (now.time_since_epoch() / kPlacementInterval + index_ / 2) * record.fragments.size() % member_count
+                : next_member_;
   std::optional<FragmentPlacement> placement;
   for (uint32_t step = 0; step < member_count && !placement && !candidates.is_empty(); ++step) {
     const uint32_t member = (first_member + step) % member_count;

@@ -37,13 +37,13 @@ struct EngineOptions {
   Duration lease_duration = 750ms;        // Also the silence after which a standby takes over.
   Duration checkpoint_interval = 20ms;    // While there is progress to record; otherwise a fifth of the lease.
   Duration min_hedge_delay = 2ms;         // A request that takes longer may be repeated on other disks.
-  Duration group_commit_delay = 600us;    // Minimum time between data records while one is in flight.
+  Duration group_commit_delay = 300us;    // Minimum time between data records while one is in flight.
   Duration destage_delay = 100ms;         // Time in which writes to one row merge.
   uint32_t max_mirrored_block_count = 8;  // Larger journal records are erasure-coded.
   uint32_t destage_batch_row_count = 96;
-  uint64_t max_dirty_bytes = 384 * kMiB;     // Acknowledged data that destage has not started on.
-  uint64_t max_journal_bytes = 2560 * kMiB;  // Untrimmed journal payload, which bounds the cache and recovery memory.
-  uint64_t rebuild_window_size = kMiB;       // Bytes of one member.
+  uint64_t max_dirty_bytes = 384 * kMiB;      // Acknowledged data that destage has not started on.
+  uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
+  uint64_t rebuild_window_size = 512 * kKiB;  // Bytes of one member.
   PacerOptions pacer;
 };
 
