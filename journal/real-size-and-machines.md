@@ -42,6 +42,87 @@ The first version counted a current disk as lost when its last read looked like 
 had lost only p; 0f1eb08 corrects that. Across machines the standby served 1.5 s after the cut.
 Test: `NetworkTest.StandbyTakesOverFromAControllerThatSeesTooFewMembersInSync`.
 
+## Replies later than 5 s
+
+Four of the first five recordings (two million requests) had 118 late replies: 113 in a fill or read-back with deep queues, two while
+the client was cut off, and three of 5.0 to 5.1 s behind a 32 MiB write when an outage began. The recordings below have the shallower
+fills, the same checker limits, and one fixed list of faults. No fill or read-back had a late reply.
+
+| Commit | Requests | Slowest reply | Late replies |
+|---|---|---|---|
+| 979d9f9 | 1,234,000 | 4.54 s | None |
+| 550d934 | 571,000 | 6.82 s | Six: a 32 MiB write, two small requests behind it, and three 32 MiB reads. All succeeded. |
+| b369c86 | 822,000 | 3.91 s | None |
+
+The network was slower in the second recording: the controller's round trip was 40 to 50 ms at those times, against 12 to 20 ms for most
+of the first. So the clean third recording is weaker evidence than the simulator tests, which fix the round trip.
+
+### The timeout starts after the transfer
+
+The 4.5 s timeout left 0.5 s for a payload, and for the payloads ahead of a request on its connection.
+
+| Option | Verdict |
+|---|---|
+| Count from the arrival of the header | Does not help the requests behind the payload, whose headers are still in the socket |
+| A shorter default timeout | Also turns slow successes into errors while at most p members are lost |
+| Shorten it for requests that arrive in a known outage | Misses the observed case: a silent outage takes a second to detect |
+| Give up at three quarters of the timeout if more than p members are lost at that moment | Chosen. Errors came after 3.4 to 3.6 s instead of 4.5 s. An outage is ridden out for 1.1 s less. |
+
+The first version let a write that had waited for an earlier one start a new wait until the full timeout; the test caught it.
+Tests: `NetworkTest.ErrorsOfAnOutageLeaveTimeForThePayloadTransfer`, and `RequestKeepsItsWholeTimeoutWithoutAnOutage` for the other side.
+`MembershipTest.CommitDuringAnOutageExtendsNoTimeout` covers the earlier fix b495dbb.
+
+### A large request took one round trip for each part
+
+Socket samples split the 6.82 s write into 2.6 s of transfer and 4.2 s in the engine. That matches 129 parts at 33 ms: while small
+writes arrive, a large one has a single part in flight. The 6.69 s read spent 3.9 s on 26 serial steps and 2.8 s on its reply.
+
+Deeper pipelines at all times would put small writes behind six parts. Instead, a request that has taken a tenth of the timeout gets
+six write parts or twelve read parts at once. In the simulator, the write took 3.3 s at a 30 ms round trip and the read failed at
+200 ms; both now take under 2.5 s. Test: `NetworkTest.LargestRequestsFinishInTimeDespiteTheRoundTrip`.
+
+### A client that is cut off
+
+One of two clients was cut off from second 3 to 11, and from 16 to 24 in one direction. 749 of its replies were late, and all
+succeeded. No server could have answered: its twelve NBD connections were in retransmission backoff, on the client and on the proxy,
+until second 30.3, because the retry after the first cut fell into the second. Eleven had all their replies within 0.6 s of that. The
+twelfth had 345 KB in the client's send queue and a retransmission timeout of 15.3 s, and was answered 13.7 s later. The other client's
+slowest reply took 3.3 s.
+
+## A slow disk delayed the takeover by seconds
+
+With 600 to 850 ms of latency on a disk in sync, a takeover took 4.5 to 6.3 s (up to 8.4 s in the simulator). The standby already left
+that disk out of its own steps, but recovery waited four round trips for its session and then up to 2 s for its journal scan.
+
+| Option | Verdict |
+|---|---|
+| A short timer for every member | Under CPU starvation, healthy members would count as losses |
+| Do not wait for the members that the standby measured as slow | Chosen: under 2 s in the simulator at 40 to 850 ms. Across machines at 600 ms, 1.5 to 1.7 s instead of 2.4 s. |
+
+Each of these conditions has a test in `ProgressTest` that fails without it:
+
+| Condition | Without it |
+|---|---|
+| The skipped member is recorded as absent when service starts | It held the journal tails, and writes stalled for up to 4.5 s and failed |
+| If the scan lacks witnesses, it is repeated with the slow member before a problem is reported | Two controllers deposed each other without end |
+| The slow member is awaited, and its scan is not dropped, while the others in sync are fewer than k | Service started with more than p members lost |
+
+A member that is much slower than the others in the scan is now dropped after half the absence timeout plus twice their time, at most 2 s.
+
+## A second failure blocked the switch to a copy
+
+Seed 261176, one of 39,254, failed once outages ended requests sooner. The switch disconnects the member until k others have
+committed it. The p-th other member hung at that moment, so the set stayed unavailable although both disks of the member worked.
+
+| Option | Verdict |
+|---|---|
+| Count the new disk, or revert to the old one | With k = p + 1, quorums with the old and with the new disk need not intersect |
+| Switch only with a member to spare | Never true for p = 1 |
+| End the term and take over again | Built first. It recovers, but aborts requests with only p members lost, and the same seed failed on that. |
+| The old disk confirms exactly the checkpoint that replaces it, and no lease | Chosen. 28,457 seeds then passed, 261176 included. |
+
+Test: `RebuildTest.DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService`.
+
 ## Smaller faults
 
 | Fault | Cause and fix | Test |
@@ -65,6 +146,7 @@ Test: `NetworkTest.StandbyTakesOverFromAControllerThatSeesTooFewMembersInSync`.
 
 ## Left as it is
 
+- A read's reply starts only when all of it has been read. On a connection that carried 12 MB/s, 32 MiB leave the engine 2.2 s of the 5 s.
 - Two standbys that start together both take over, and the second preempts the first. It happened at three of four simultaneous starts, and
   costs at most 0.85 s.
 - `ecvol check` reads free extents too, because it also proves that they are zero. At 373 MB/s a member, 7.68 TB would take 5.7 hours.
