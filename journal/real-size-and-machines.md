@@ -53,9 +53,16 @@ fills, the same checker limits, and one fixed list of faults. No fill or read-ba
 | 979d9f9 | 1,234,000 | 4.54 s | None |
 | 550d934 | 571,000 | 6.82 s | Six: a 32 MiB write, two small requests behind it, and three 32 MiB reads. All succeeded. |
 | b369c86 | 822,000 | 3.91 s | None |
+| c7ce281 | 517,000 | 7.81 s | 13, in seven groups, each a request of about 32 MiB and those behind it. **Not fixed.** |
 
 The network was slower in the second recording: the controller's round trip was 40 to 50 ms at those times, against 12 to 20 ms for most
 of the first. So the clean third recording is weaker evidence than the simulator tests, which fix the round trip.
+
+The fourth had the slowest network, with 66 to 119 ms between proxy and controller while the late payloads were in transfer. The sender's
+socket held over 1 MB of them for 1.0 to 4.5 s. The two groups of errors fit that time plus the 3.4 s of an outage. The late successes
+also spent about 3 to 4 s in the controller. The saturated link was the controller's and not the client's, so these are violations.
+Two untried remedies follow from it. The rebuild received 220 MB/s on that link and could not back off, because its default floor was
+above its cap. And a read's reply could be streamed.
 
 ### The timeout starts after the transfer
 
@@ -66,7 +73,7 @@ The 4.5 s timeout left 0.5 s for a payload, and for the payloads ahead of a requ
 | Count from the arrival of the header | Does not help the requests behind the payload, whose headers are still in the socket |
 | A shorter default timeout | Also turns slow successes into errors while at most p members are lost |
 | Shorten it for requests that arrive in a known outage | Misses the observed case: a silent outage takes a second to detect |
-| Give up at three quarters of the timeout if more than p members are lost at that moment | Chosen. Errors came after 3.4 to 3.6 s instead of 4.5 s. An outage is ridden out for 1.1 s less. |
+| Give up at three quarters of the timeout if more than p members are lost at that moment | Chosen. Errors come 3.4 s after the payload instead of 4.5 s. An outage is ridden out for 1.1 s less. |
 
 The first version let a write that had waited for an earlier one start a new wait until the full timeout; the test caught it.
 Tests: `NetworkTest.ErrorsOfAnOutageLeaveTimeForThePayloadTransfer`, and `RequestKeepsItsWholeTimeoutWithoutAnOutage` for the other side.
@@ -97,7 +104,7 @@ that disk out of its own steps, but recovery waited four round trips for its ses
 | Option | Verdict |
 |---|---|
 | A short timer for every member | Under CPU starvation, healthy members would count as losses |
-| Do not wait for the members that the standby measured as slow | Chosen: under 2 s in the simulator at 40 to 850 ms. Across machines at 600 ms, 1.5 to 1.7 s instead of 2.4 s. |
+| Do not wait for the members that the standby measured as slow | Chosen: under 2 s in the simulator at 40 to 850 ms. Across machines at 600 ms, 1.5, 1.7 and 2.7 s, against 2.4 s in one run before; the network varied too much to compare them. |
 
 Each of these conditions has a test in `ProgressTest` that fails without it:
 
