@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/executor.h"
+#include "base/frame_cache.h"
 
 namespace ecvol {
 namespace task_detail {
@@ -35,7 +36,7 @@ struct ResultStorage<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : task_detail::ResultStorage<T> {
+  struct promise_type : task_detail::ResultStorage<T>, CachedFrame {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         return handle.promise().continuation;
@@ -71,7 +72,7 @@ class [[nodiscard]] Task {
 
 // A coroutine that starts at once and frees itself. Use TaskGroup when something has to wait for its end.
 struct DetachedTask {
-  struct promise_type {
+  struct promise_type : CachedFrame {
     DetachedTask get_return_object() { return {}; }
     std::suspend_never initial_suspend() noexcept { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }

@@ -41,10 +41,8 @@ ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
                          .disk_size = setup.disk_size,
                          .disk_profile = setup.disk_profile,
                          .cpus = setup.set_cpus,
+                         .disk_cpus = setup.disk_cpus,
                          .is_bound_to_parent = kind != SetKind::kPersistent};
-  // A drive does not have to be woken. On these CPUs the controller has only rebuild threads, which yield to the disks.
-  if (options.cpus.size() >= kReferenceSetCpuCount)
-    options.disk_cpus.assign(options.cpus.end() - kMemberCount, options.cpus.end());
   if (kind != SetKind::kSparse) options.disk_arguments.emplace_back("--preallocate");
   for (const std::string& option : setup.disk_options) options.disk_arguments.push_back("--" + option);
   for (const std::string& setting : setup.controller_settings) {

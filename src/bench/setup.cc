@@ -11,8 +11,10 @@
 namespace ecvol {
 namespace {
 
+constexpr size_t kReferenceCpuCount = 32;
 constexpr size_t kReferenceLoadCpuCount = 6;
-constexpr size_t kReferenceCpuCount = kReferenceSetCpuCount + kReferenceLoadCpuCount;
+constexpr size_t kReferenceSetCpuCount = kReferenceCpuCount - kReferenceLoadCpuCount;
+constexpr size_t kControlCpuCount = 6;
 constexpr double kReferenceWritesPerSecond = 150'000;
 constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
 constexpr uint64_t kDiskSizeStep = 256 * kMiB;
@@ -49,6 +51,11 @@ BenchmarkSetup fit_to_machine(BenchmarkSetup setup, const MachineResources& reso
   const auto first_cpu = resources.cpus.begin();
   setup.set_cpus.assign(first_cpu, first_cpu + set_cpu_count);
   setup.load_cpus.assign(first_cpu + std::min(set_cpu_count, cpu_count - 1), first_cpu + cpu_count);
+  if (set_cpu_count >= kReferenceSetCpuCount) {
+    const auto first_disk_cpu = setup.set_cpus.end() - kMemberCount;
+    setup.disk_cpus.assign(first_disk_cpu, setup.set_cpus.end());
+    setup.control_cpus.assign(first_disk_cpu - kControlCpuCount, first_disk_cpu);
+  }
   if (setup.writes_per_second == 0) {
     setup.writes_per_second =
         std::round(kReferenceWritesPerSecond * std::min(set_cpu_count, kReferenceSetCpuCount) / kReferenceSetCpuCount);

@@ -9,7 +9,6 @@
 
 namespace ecvol {
 
-inline constexpr size_t kReferenceSetCpuCount = 26;
 inline constexpr uint32_t kDataDiskCount = 10;
 inline constexpr uint32_t kParityDiskCount = 2;
 inline constexpr uint32_t kMemberCount = kDataDiskCount + kParityDiskCount;
@@ -26,6 +25,10 @@ struct BenchmarkSetup {
   uint32_t load_thread_count = 0;
   std::vector<int> load_cpus;
   std::vector<int> set_cpus;
+  // Both are among set_cpus, and empty with fewer than the reference count. On the disks' CPUs the controller has only
+  // rebuild threads, which yield to them. The benchmark's own threads run beside the controller's destage.
+  std::vector<int> disk_cpus;
+  std::vector<int> control_cpus;
 
   Duration healthy_duration = 20s;
   Duration cycle_duration = 60s;

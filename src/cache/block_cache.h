@@ -7,11 +7,16 @@
 #include <optional>
 
 #include "cache/records.h"
+#include "layout/options.h"
 
 namespace ecvol {
 
 // Shared by all lanes.
 struct CacheBudget {
+  bool is_overloaded(const EngineOptions& options) const {
+    return dirty_bytes.load(std::memory_order_relaxed) > options.max_dirty_bytes / 2;
+  }
+
   alignas(64) std::atomic<uint64_t> dirty_bytes = 0;      // Admitted, and not yet published by a destage.
   alignas(64) std::atomic<uint64_t> journal_bytes = 0;    // Held by untrimmed records.
   alignas(64) std::atomic<uint64_t> unsettled_bytes = 0;  // Data that is published and not yet trimmed.

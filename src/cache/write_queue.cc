@@ -11,6 +11,8 @@ constexpr uint32_t kMaxWholeRecordBlockCount = 128;
 constexpr size_t kMaxPartCount = 6;
 constexpr size_t kMaxSharedPartCount = 1;
 constexpr Duration kSharingTime = 10ms;
+// Under overload writes wait for the destage anyway, and larger records leave it more CPU time.
+constexpr int kOverloadDelayFactor = 4;
 constexpr Duration kThrottlePollInterval = 1ms;
 
 }  // namespace
@@ -53,7 +55,9 @@ Task<> WriteQueue::run() {
     const uint64_t ticket = wake_.get_ticket();
     if (context_.scope.is_stopped()) break;
     const TimePoint now = get_time();
-    const TimePoint next_record_time = whole_record_time_ + context_.options.group_commit_delay;
+    const TimePoint next_record_time =
+        whole_record_time_ +
+        context_.options.group_commit_delay * (budget_.is_overloaded(context_.options) ? kOverloadDelayFactor : 1);
     const bool is_too_early = whole_record_count_ > 0 && now < next_record_time;
     is_waiting_for_space_ = false;
     bool has_appended = whole_record_count_ < kMaxWholeRecordCount && !is_too_early && append_whole_record();

@@ -48,15 +48,27 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       foreground_channels_(add_channels(resources.executors.foreground, TrafficClass::kForeground)),
       destage_channels_(add_channels(resources.executors.destage, TrafficClass::kDestage)),
       helper_channels_(add_channels(resources.executors.rebuild, TrafficClass::kDestage)),
-      rebuild_channels_(
-          add_channels(concatenate(resources.executors.destage, resources.executors.rebuild), TrafficClass::kBulk)),
-      quiet_channels_(add_channels(resources.executors.foreground, TrafficClass::kBulk)),
-      recovery_(context_, sessions_, space_, concatenate(quiet_channels_, rebuild_channels_)),
+      bulk_channels_(add_channels(concatenate(concatenate(resources.executors.rebuild, resources.executors.destage),
+                                              resources.executors.foreground),
+                                  TrafficClass::kBulk)),
+      recovery_(context_, sessions_, space_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
              assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
-      pacer_(context_, resources.pacer_settings, kWindowsPerRebuildExecutor * rebuild_channels_.size(),
+      pacer_(context_, resources.pacer_settings,
+             kWindowsPerRebuildExecutor * (bulk_channels_.size() - foreground_channels_.size()),
              [this] { return read_pacer_inputs(); }),
-      walker_(array_, membership_, pacer_, rebuild_channels_, quiet_channels_) {}
+      walker_(array_, membership_, pacer_, make_window_workers()) {}
+
+std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
+  const ControllerExecutors& executors = resources_.executors;
+  std::vector<ThreadRole> roles(executors.rebuild.size(), ThreadRole::kRebuild);
+  roles.insert(roles.end(), executors.destage.size(), ThreadRole::kDestage);
+  roles.insert(roles.end(), executors.foreground.size(), ThreadRole::kForeground);
+  std::vector<std::unique_ptr<WindowWorker>> workers;
+  for (size_t index = 0; index < roles.size(); ++index)
+    workers.push_back(std::make_unique<WindowWorker>(array_, *bulk_channels_[index], roles[index]));
+  return workers;
+}
 
 std::vector<Channels*> ActiveSet::add_channels(const std::vector<Executor*>& executors, TrafficClass traffic_class) {
   std::vector<Channels*> added;
@@ -158,7 +170,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
                           index == 0 ? control_channels_.front() : foreground_channels_[thread],
                           foreground_channels_,
                           destage_channels_[index % destage_channels_.size()],
-                          concatenate(destage_channels_, helper_channels_)};
+                          helper_channels_};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(

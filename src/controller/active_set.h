@@ -51,6 +51,7 @@ class ActiveSet {
 
  private:
   std::vector<Channels*> add_channels(const std::vector<Executor*>& executors, TrafficClass traffic_class);
+  std::vector<std::unique_ptr<WindowWorker>> make_window_workers();
   Task<Status> recover(TakeoverResult takeover);
   bool is_ready_to_scan(BitMask slow_members) const;
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);
@@ -72,9 +73,8 @@ class ActiveSet {
   const std::vector<Channels*> control_channels_;
   const std::vector<Channels*> foreground_channels_;
   const std::vector<Channels*> destage_channels_;
-  const std::vector<Channels*> helper_channels_;   // Destage on the rebuild threads.
-  const std::vector<Channels*> rebuild_channels_;  // On the destage and rebuild threads.
-  const std::vector<Channels*> quiet_channels_;    // Rebuild on the foreground threads.
+  const std::vector<Channels*> helper_channels_;  // Destage on the rebuild threads.
+  const std::vector<Channels*> bulk_channels_;    // On the rebuild, destage and foreground threads.
   JournalRecovery recovery_;
   Array array_;
   CacheBudget budget_;

@@ -35,7 +35,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler {
   void close();
 
  private:
-  struct Request : ServerRequest {
+  struct Request : ServerRequest, CachedFrame {
     using ServerRequest::ServerRequest;
     bool is_admitted = false;
     uint64_t guaranteed_bytes = 0;  // Its memory is charged to the connection's guarantee or to the shared budget.

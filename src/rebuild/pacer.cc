@@ -37,6 +37,12 @@ double Pacer::get_rate() const {
   return options.max_bytes_per_second != 0 ? std::min(rate, static_cast<double>(options.max_bytes_per_second)) : rate;
 }
 
+bool Pacer::has_spare_time(ThreadRole role) const {
+  // A rebuild thread may share its CPU with a disk, which is the bottleneck of a rebuild without load.
+  if (role == ThreadRole::kRebuild) return !is_quiet_ || is_destage_behind_;
+  return !is_destage_behind_ && (role == ThreadRole::kDestage || is_quiet_);
+}
+
 Task<bool> Pacer::start_window(uint64_t byte_count) {
   if (waiter_count_++ == 0 && window_count_ == 0) started_.notify_all();
   while (!context_.scope.is_stopped()) {
@@ -79,6 +85,7 @@ Task<> Pacer::run() {
     }
     PacerInputs inputs = read_inputs_();
     const uint64_t request_count = inputs.request_count - std::exchange(previous_request_count_, inputs.request_count);
+    is_destage_behind_ = inputs.is_destage_behind;
     is_quiet_ = static_cast<double>(request_count) <= kMaxQuietRequestsPerSecond * to_seconds(get_time() - start_time);
     const LatencyHistogram total = inputs.write_latencies;
     inputs.write_latencies -= std::exchange(previous_latencies_, total);

@@ -7,6 +7,7 @@
 
 #include "base/latency_histogram.h"
 #include "membership/context.h"
+#include "rebuild/window_worker.h"
 
 namespace ecvol {
 
@@ -46,8 +47,8 @@ class Pacer {
   // Waits until a window may read `byte_count` bytes from each member. Returns false if the scope stops.
   Task<bool> start_window(uint64_t byte_count);
   void finish_window();
-  // Whether tenants send so few requests that their threads can work on windows.
-  bool is_quiet() const { return is_quiet_; }
+  // Whether threads of this role should get windows now.
+  bool has_spare_time(ThreadRole role) const;
   const char* get_limit() const { return limit_.load(); }
 
  private:
@@ -67,6 +68,7 @@ class Pacer {
   uint64_t interval_byte_count_ = 0;
   uint64_t previous_request_count_ = 0;
   bool is_quiet_ = true;
+  bool is_destage_behind_ = false;
   bool was_delayed_ = false;
   LatencyHistogram previous_latencies_;
   LatencyHistogram idle_latencies_;  // Collected while no window runs.

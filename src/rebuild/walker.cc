@@ -42,8 +42,7 @@ class ZeroRangeSizer {
 
 }  // namespace
 
-Walker::Walker(Array& array, Membership& membership, Pacer& pacer, const std::vector<Channels*>& channels,
-               const std::vector<Channels*>& quiet_channels)
+Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers)
     : array_(array),
       context_(array.context),
       validity_(array.validity),
@@ -53,10 +52,7 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, const std::ve
                         kBlockSize),
       progress_(context_.layout.get_slot_count()),
       progress_generations_(progress_.size()) {
-  for (Channels* worker_channels : channels)
-    workers_.push_back(std::make_unique<WindowWorker>(array, *worker_channels));
-  for (Channels* worker_channels : quiet_channels)
-    workers_.emplace_back(std::make_unique<WindowWorker>(array, *worker_channels))->serves_tenants = true;
+  workers_ = std::move(workers);
 }
 
 void Walker::start() {

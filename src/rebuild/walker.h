@@ -18,9 +18,7 @@ struct RebuildProgress {
 // Belongs to the control thread.
 class Walker {
  public:
-  // `quiet_channels` are on threads that serve tenants, and get windows only while those send few requests.
-  Walker(Array& array, Membership& membership, Pacer& pacer, const std::vector<Channels*>& channels,
-         const std::vector<Channels*>& quiet_channels);
+  Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers);
   void start();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 

@@ -5,7 +5,6 @@
 namespace ecvol {
 namespace {
 constexpr size_t kMaxFencedWindowCount = 512;
-constexpr int kDurationDecayDivisor = 1024;
 }  // namespace
 
 WindowPipeline::WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers,
@@ -32,26 +31,19 @@ void WindowPipeline::add_window(std::unique_ptr<RowLocks::Fence> fence, std::vec
 }
 
 WindowWorker& WindowPipeline::choose_worker() const {
-  const auto get_cost = [this](const std::unique_ptr<WindowWorker>& worker) {
-    return std::tuple(worker->serves_tenants && !pacer_.is_quiet(),
-                      worker->mean_window_duration * (worker->window_count + 1), worker->window_count);
-  };
-  // The estimates decay, so that a worker that was slow once is tried again.
-  for (const std::unique_ptr<WindowWorker>& worker : workers_)
-    worker->mean_window_duration -= worker->mean_window_duration / kDurationDecayDivisor;
-  return **std::ranges::min_element(workers_, {}, get_cost);
+  return **std::ranges::min_element(workers_, {}, [this](const std::unique_ptr<WindowWorker>& worker) {
+    return std::pair(!pacer_.has_spare_time(worker->role), worker->window_count);
+  });
 }
 
 Task<> WindowPipeline::process_window(Window& window) {
   WindowWorker& worker = choose_worker();
-  const size_t concurrent_count = ++worker.window_count;
+  ++worker.window_count;
   const TimePoint start_time = get_time();
   window.result = co_await run_on(worker.get_executor(),
                                   window.rows.empty() ? worker.zero_range(*window.fence, *target_)
                                                       : worker.process_rows(*window.fence, window.rows, target_));
   window.duration = get_time() - start_time;
-  worker.mean_window_duration +=
-      (window.duration / static_cast<int64_t>(concurrent_count) - worker.mean_window_duration) / 4;
   --worker.window_count;
   pacer_.finish_window();
   if (target_ && window.result.is_successful) {

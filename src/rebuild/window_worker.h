@@ -23,10 +23,14 @@ struct WindowResult {
   uint64_t corrupt_row_count = 0;
 };
 
+// What else a worker's thread does.
+enum class ThreadRole : uint8_t { kRebuild, kDestage, kForeground };
+
 // Belongs to the executor of its channels.
 class WindowWorker {
  public:
-  WindowWorker(Array& array, Channels& channels) : array_(array), channels_(channels) {}
+  WindowWorker(Array& array, Channels& channels, ThreadRole thread_role)
+      : role(thread_role), array_(array), channels_(channels) {}
   Executor& get_executor() const { return channels_.get_executor(); }
 
   // `rows` ascend and lie in the fence. Without a target, the rows are only verified. The writes are durable on
@@ -35,10 +39,8 @@ class WindowWorker {
                                   std::optional<WindowTarget> target);
   Task<WindowResult> zero_range(RowLocks::Fence& fence, WindowTarget target);
 
-  // Kept by the control thread, which gives the next window to the worker that is expected to finish it first.
-  size_t window_count = 0;
-  Duration mean_window_duration{};  // Per window in progress.
-  bool serves_tenants = false;
+  const ThreadRole role;
+  size_t window_count = 0;  // Kept by the control thread, which gives the next window to the least busy worker.
 
  private:
   Array& array_;
