@@ -49,11 +49,16 @@ bool Destager::is_urgent() const {
          budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
 }
 
-// The intent's thread has the parity in its cache, so helpers take only the extra batches of a lane that is far behind
-// the rest, or all batches once the intents and the home writes fill the destage threads.
+// The intent's thread has the parity in its cache, so the others only help a lane that is behind.
 bool Destager::needs_help() const {
   return budget_.is_overloaded(context_.options) ||
          3 * cache_.get_block_count() * kBlockSize > budget_.dirty_bytes.load(std::memory_order_relaxed);
+}
+
+// The destage threads then need all their time for the intents and the home writes, and helpers take every batch.
+bool Destager::are_home_writers_behind() const {
+  return budget_.is_overloaded(context_.options) &&
+         budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 4;
 }
 
 TimePoint Destager::get_due_time() const {
@@ -118,7 +123,7 @@ void Destager::start_batch(TimePoint now) {
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
                            std::vector<uint64_t> rows) {
   const uint64_t data_sequence = cache_.get_head();
-  const bool is_helped = budget_.is_overloaded(context_.options) || own_count_ == kMaxRunningBatchCount;
+  const bool is_helped = are_home_writers_behind() || own_count_ == kMaxRunningBatchCount;
   if (!is_helped) ++own_count_;
   Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]
                                  : intent_journal_.get_channels();

@@ -38,6 +38,7 @@ class Destager {
 
   bool is_urgent() const;
   bool needs_help() const;
+  bool are_home_writers_behind() const;
   TimePoint get_due_time() const;
   void start_batch(TimePoint now);
   Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows);
