@@ -39,8 +39,11 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
                          .controller_arguments = options.controller_arguments,
                          .is_bound_to_parent = true,
                          .program_directory = options.program_directory};
+  // A floor at the cap keeps the rebuild's duration independent of the load.
+  const uint64_t cap = get_rebuild_rate_cap(options);
+  cluster.controller_arguments.push_back(fmt::format("--set=pacer.max_bytes_per_second={}", cap));
   cluster.controller_arguments.push_back(
-      fmt::format("--set=pacer.max_bytes_per_second={}", get_rebuild_rate_cap(options)));
+      fmt::format("--set=pacer.min_bytes_per_second={}", std::min(cap, PacerOptions{}.min_bytes_per_second)));
   return cluster;
 }
 

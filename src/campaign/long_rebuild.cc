@@ -94,7 +94,8 @@ class LongRebuild {
   Status remove_rate_cap() {
     const Result<ActiveController> controller = testbed_.wait_for_active_controller(kActivationTimeout);
     if (!controller.ok()) return controller.status();
-    return controller->client.send_request("rebuild/set", {{"max_bytes_per_second", 0}}).status();
+    const Json rates = {{"min_bytes_per_second", PacerOptions{}.min_bytes_per_second}, {"max_bytes_per_second", 0}};
+    return controller->client.send_request("rebuild/set", rates).status();
   }
 
   // Compares the peaks of the two halves of the samples: the first half includes the process's warm-up.

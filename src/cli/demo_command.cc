@@ -153,12 +153,13 @@ class Demo {
   Status start_set() {
     // On the command line, because the cap has to survive the controller's restart.
     const std::string cap_argument = fmt::format("--set=pacer.max_bytes_per_second={}", get_rebuild_cap());
+    const std::string floor_argument = fmt::format("--set=pacer.min_bytes_per_second={}", get_rebuild_cap());
     const ClusterOptions options{.data_count = kDataCount,
                                  .parity_count = kParityCount,
                                  .extra_disk_count = 1,
                                  .disk_size = plan_.disk_size,
                                  .disk_profile = "nvme",
-                                 .controller_arguments = {cap_argument},
+                                 .controller_arguments = {cap_argument, floor_argument},
                                  .is_bound_to_parent = true};
     Result<LocalCluster> cluster = LocalCluster::create_cluster(directory_, options);
     if (!cluster.ok()) return cluster.status();
@@ -231,7 +232,7 @@ class Demo {
   }
 
   Status finish_rebuild() {
-    ECVOL_RETURN_IF_ERROR(make_client().send_request("rebuild/set", {{"max_bytes_per_second", 0}}).status());
+    ECVOL_RETURN_IF_ERROR(make_client().send_request("rebuild/set", Json(PacerOptions{})).status());
     ECVOL_RETURN_IF_ERROR(watch_until([&] { return set_.state == SetState::kHealthy; }));
     ECVOL_RETURN_IF_ERROR(watch_for(2s));
     generator_->stop_load();

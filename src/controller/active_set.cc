@@ -219,13 +219,15 @@ Task<Status> ActiveSet::drain() {
 
 PacerInputs ActiveSet::read_pacer_inputs() const {
   PacerInputs inputs;
-  LatencyHistogram others;
+  LatencyHistogram all_latencies;
   for (const LatencyRecorders& latencies : resources_.latencies) {
     latencies.small_writes.add_to(inputs.write_latencies);
-    latencies.large_writes.add_to(others);
-    latencies.reads.add_to(others);
+    latencies.large_writes.add_to(all_latencies);
+    latencies.reads.add_to(all_latencies);
   }
-  inputs.request_count = inputs.write_latencies.get_count() + others.get_count();
+  all_latencies += inputs.write_latencies;
+  inputs.request_count = all_latencies.get_count();
+  inputs.overdue_count = inputs.request_count - all_latencies.count_at_most(context_.options.io_timeout / 10);
   inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes / 3;
   inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
   return inputs;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "layout/pacer_floor.h"
+
 namespace ecvol {
 namespace {
 
@@ -33,7 +35,7 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t max_window_
 
 double Pacer::get_rate() const {
   const PacerOptions options = settings_.get_options();
-  const double rate = std::max(rate_, static_cast<double>(options.min_bytes_per_second));
+  const double rate = std::max(rate_, static_cast<double>(get_effective_floor(options, has_redundancy_)));
   return options.max_bytes_per_second != 0 ? std::min(rate, static_cast<double>(options.max_bytes_per_second)) : rate;
 }
 
@@ -89,6 +91,7 @@ Task<> Pacer::run() {
     is_quiet_ = static_cast<double>(request_count) <= kMaxQuietRequestsPerSecond * to_seconds(get_time() - start_time);
     const LatencyHistogram total = inputs.write_latencies;
     inputs.write_latencies -= std::exchange(previous_latencies_, total);
+    inputs.overdue_count -= std::exchange(previous_overdue_count_, inputs.overdue_count);
     if (was_active) {
       adapt_rate(inputs, get_time() - start_time);
     } else {
@@ -108,13 +111,19 @@ void Pacer::adapt_rate(const PacerInputs& inputs, Duration elapsed) {
   const uint64_t count = inputs.write_latencies.get_count();
   sample_count_ = sample_count_ * 0.75 + static_cast<double>(count);
   slow_count_ = slow_count_ * 0.75 + static_cast<double>(count - inputs.write_latencies.count_at_most(goal));
-  const bool is_slow = slow_count_ > kSlowShare * std::max(sample_count_, kMinSampleCount) && count != 0;
+  const bool misses_goal = slow_count_ > kSlowShare * std::max(sample_count_, kMinSampleCount);
+  // A saturated link endangers the timeout of large requests, which are too rare for a quantile. One of them is enough.
+  if (inputs.overdue_count != 0) backoff_end_time_ = get_time() + context_.options.io_timeout;
+  const bool is_slow = (misses_goal && count != 0) || get_time() < backoff_end_time_;
+  // On such a link writes complete in bursts. Doubling in the intervals between them would restore the cap at once.
+  const bool is_between_bursts = misses_goal && is_cap_below_floor(options);
+  has_redundancy_ = inputs.has_redundancy;
 
   const double achieved_rate = static_cast<double>(interval_byte_count_) / to_seconds(elapsed);
   const bool is_backing_off = is_slow || (inputs.is_destage_behind && inputs.has_redundancy);
   if (is_backing_off) {
     rate_ = (was_delayed_ ? get_rate() : std::min(rate_, std::max(achieved_rate, rate_ / 2))) * 0.9;
-  } else if (was_delayed_) {
+  } else if (was_delayed_ && !is_between_bursts) {
     rate_ = get_rate() * (sample_count_ < kMinSampleCount ? 2 : 1.1);
   }
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);

@@ -32,6 +32,7 @@ class PacerSettings {
 struct PacerInputs {
   LatencyHistogram write_latencies;  // Of small writes, since the controller started.
   uint64_t request_count = 0;        // Of all reads and writes, since then.
+  uint64_t overdue_count = 0;        // Of those that took over a tenth of io_timeout.
   bool is_destage_behind = false;
   bool has_redundancy = true;
 };
@@ -67,6 +68,9 @@ class Pacer {
   uint64_t window_byte_count_ = 0;  // Of the last window.
   uint64_t interval_byte_count_ = 0;
   uint64_t previous_request_count_ = 0;
+  uint64_t previous_overdue_count_ = 0;
+  TimePoint backoff_end_time_;  // The rate keeps falling for io_timeout after an overdue request.
+  bool has_redundancy_ = true;
   bool is_quiet_ = true;
   bool is_destage_behind_ = false;
   bool was_delayed_ = false;

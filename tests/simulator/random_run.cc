@@ -33,6 +33,7 @@ ClusterOptions draw_options(uint64_t seed) {
   if (random.draw_one_in(4)) engine.max_journal_bytes = 8 * format.max_request_size;
   engine.rebuild_window_size = random.draw_choice<uint64_t>({16, 32, 128}) * kKiB;
   engine.pacer.max_bytes_per_second = random.draw_choice<uint64_t>({0, 2'000'000, 8'000'000});
+  if (engine.pacer.max_bytes_per_second != 0) engine.pacer.min_bytes_per_second = engine.pacer.max_bytes_per_second;
   return options;
 }
 

@@ -218,6 +218,7 @@ Result<Superblock> read_superblock(SimulatedDisk& disk) {
 
 ClusterOptions limit_rebuild_rate(ClusterOptions options, Duration duration) {
   options.engine.pacer.max_bytes_per_second = static_cast<double>(options.stripe_area_size) / to_seconds(duration);
+  options.engine.pacer.min_bytes_per_second = options.engine.pacer.max_bytes_per_second;
   return options;
 }
 
