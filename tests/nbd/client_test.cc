@@ -50,6 +50,23 @@ struct StreamedRead {
   };
 };
 
+// Three ranges of two, one and three buffers, which hold one byte each.
+struct ScatteredRequest {
+  ScatteredRequest(Command command, std::string content) : request(command, 0, std::move(content), 1) {
+    request.ranges = kRanges;
+    request.on_complete = [this] { ++completion_count; };
+  }
+
+  static constexpr std::array<ByteRange, 3> kRanges{{{8192, 2}, {0, 1}, {4096, 3}}};
+  using Headers = std::array<RequestHeader, kRanges.size()>;
+  TestRequest request;
+  std::atomic<int> completion_count = 0;
+};
+
+std::string encode_reply(const RequestHeader& header, uint32_t error = 0) {
+  return encode_messages(SimpleReplyHeader{.error = error, .cookie = header.cookie});
+}
+
 class ClientTest : public ServerFixture {
  protected:
   ~ClientTest() override {
@@ -82,6 +99,11 @@ class ClientTest : public ServerFixture {
     });
   }
 
+  ScatteredRequest::Headers submit_scattered_read(const RawPeer& peer, ScatteredRequest& read) {
+    loop.run_function([&] { client->submit(read.request); });
+    return peer.receive_message<ScatteredRequest::Headers>();
+  }
+
   // Returns when the client has taken `data` from the socket, so that it gets the next piece separately.
   static void send_piece(const RawPeer& peer, const std::string& data) {
     peer.send_bytes(data);
@@ -92,7 +114,7 @@ class ClientTest : public ServerFixture {
   std::unique_ptr<NbdClient> client;
 };
 
-TEST_F(ClientTest, PipelinesScatteredRequestsOfMixedSizes) {
+TEST_F(ClientTest, PipelinesVectoredRequestsOfMixedSizes) {
   start_server();
   add_export("volume", 64 * kMiB);
   ASSERT_TRUE(connect_client("volume").ok());
@@ -137,6 +159,86 @@ TEST_F(ClientTest, MatchesRepliesInAnyOrder) {
   EXPECT_EQ(requests[1].wait_for_result(), ErrorCode::kDataLoss);
   EXPECT_EQ(requests[2].wait_for_result(), ErrorCode::kOk);
   EXPECT_EQ(requests[0].data + requests[1].data + requests[2].data, "a?c");
+}
+
+TEST_F(ClientTest, ScatteredWriteSendsEachRangeWithItsBuffers) {
+  const RawPeer peer = connect_to_raw_server();
+  ScatteredRequest write(Command::kWrite, "abcdef");
+  write.request.force_unit_access = true;
+  loop.run_function([&] { client->submit(write.request); });
+  std::string payloads;
+  std::string replies;
+  for (const ByteRange& range : ScatteredRequest::kRanges) {
+    const auto header = peer.receive_message<RequestHeader>();
+    EXPECT_EQ((ByteRange{header.offset, header.length}), range);
+    EXPECT_EQ(header.flags, kCmdFlagFua);
+    payloads += peer.receive_bytes(header.length) + ";";
+    replies.insert(0, encode_reply(header));
+  }
+  EXPECT_EQ(payloads, "ab;c;def;");
+  peer.send_bytes(replies);
+  EXPECT_EQ(write.request.wait_for_result(), ErrorCode::kOk);
+}
+
+TEST_F(ClientTest, ScatteredReadsMatchInterleavedRepliesInAnyOrder) {
+  const RawPeer peer = connect_to_raw_server();
+  ScatteredRequest first(Command::kRead, "??????");
+  ScatteredRequest second(Command::kRead, "??????");
+  const auto first_headers = submit_scattered_read(peer, first);
+  const auto second_headers = submit_scattered_read(peer, second);
+  const std::string replies = encode_reply(first_headers[2]) + "def" + encode_reply(second_headers[1]) + "C" +
+                              encode_reply(first_headers[0]) + "ab" + encode_reply(second_headers[2]) + "DEF" +
+                              encode_reply(second_headers[0]) + "AB";
+  for (const char byte : replies) send_piece(peer, {byte});
+  EXPECT_EQ(second.request.wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(first.completion_count, 0);
+  peer.send_bytes(encode_reply(first_headers[1]) + "c");
+  EXPECT_EQ(first.request.wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(first.request.data + second.request.data, "abcdefABCDEF");
+}
+
+TEST_F(ClientTest, ScatteredReadReportsTheFirstErrorAfterItsLastReply) {
+  const RawPeer peer = connect_to_raw_server();
+  ScatteredRequest failed(Command::kRead, "??????");
+  const auto headers = submit_scattered_read(peer, failed);
+  send_piece(peer, encode_reply(headers[1], kErrorIo) + encode_reply(headers[0], kErrorNoSpace));
+  loop.run_function([&] { EXPECT_EQ(failed.completion_count, 0); });
+  peer.send_bytes(encode_reply(headers[2]) + "def");
+  EXPECT_EQ(failed.request.wait_for_result(), ErrorCode::kDataLoss);
+  EXPECT_EQ(failed.request.data, "???def");
+
+  // The next request reuses the slot, without its error.
+  ScatteredRequest next(Command::kRead, "??????");
+  const auto next_headers = submit_scattered_read(peer, next);
+  peer.send_bytes(encode_reply(next_headers[0]) + "ab" + encode_reply(next_headers[1]) + "c" +
+                  encode_reply(next_headers[2]) + "def");
+  EXPECT_EQ(next.request.wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(next.request.data, "abcdef");
+}
+
+TEST_F(ClientTest, DuplicateReplyDoesNotCompleteAnotherRange) {
+  const RawPeer peer = connect_to_raw_server();
+  ScatteredRequest read(Command::kRead, "??????");
+  const auto headers = submit_scattered_read(peer, read);
+  peer.send_bytes(encode_reply(headers[0]) + "ab" + encode_reply(headers[1]) + "c" + encode_reply(headers[0]) + "xy");
+  EXPECT_EQ(read.request.wait_for_result(), ErrorCode::kUnavailable);
+  EXPECT_EQ(read.request.data, "abc???");
+  EXPECT_TRUE(peer.wait_for_close());
+}
+
+TEST_F(ClientTest, DuplicateReplyDoesNotMatchTheNextRequestInItsSlot) {
+  const RawPeer peer = connect_to_raw_server();
+  ScatteredRequest first(Command::kRead, "??????");
+  const auto headers = submit_scattered_read(peer, first);
+  const std::string replies =
+      encode_reply(headers[0]) + "ab" + encode_reply(headers[1]) + "c" + encode_reply(headers[2]) + "def";
+  peer.send_bytes(replies);
+  EXPECT_EQ(first.request.wait_for_result(), ErrorCode::kOk);
+  ScatteredRequest second(Command::kRead, "??????");
+  submit_scattered_read(peer, second);
+  peer.send_bytes(replies);
+  EXPECT_EQ(second.request.wait_for_result(), ErrorCode::kUnavailable);
+  EXPECT_EQ(second.request.data, "??????");
 }
 
 TEST_F(ClientTest, FailsAReadWhosePayloadIsCutOff) {
