@@ -103,11 +103,11 @@ absl::InlinedVector<PositionBlock, 3> Overlay::get_blocks(uint64_t row) const {
   return blocks;
 }
 
-bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, uint32_t version, RowMark mark) {
+bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark) {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
   const Node* const node = bucket.find_node(row).get();
-  if (bucket.get_version(position) != version ||
+  if ((version && bucket.get_version(position) != *version) ||
       (node != nullptr && find_position(node->entries, position) != node->entries.end())) {
     return false;
   }

@@ -10,6 +10,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/small_mutex.h"
@@ -54,8 +55,9 @@ class Overlay {
   void prefetch_update(const RowUpdate& update) const;
   absl::InlinedVector<PositionBlock, 3> get_blocks(uint64_t row) const;
 
-  // Marks the stored block unless it has changed since `version`, or is about to be overwritten.
-  bool try_mark_invalid(uint64_t row, uint32_t position, uint32_t version, RowMark mark);
+  // Marks the stored block unless it has changed since `version`, or is about to be overwritten. A caller that holds
+  // the row passes no version, because another row of the bucket may change it at any time.
+  bool try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark);
   // Makes readers of the row start again.
   void invalidate_reads(uint64_t row);
 

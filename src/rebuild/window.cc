@@ -251,7 +251,7 @@ bool Window::try_mark_lost(const Row& row, BitMask positions) {
 void Window::mark_invalid(uint64_t row, uint32_t position, RowMark mark) {
   // A block that is invalid already is decoded by its own walker.
   if (array_.validity.get_invalid_members(row).contains(layout_.get_member(row, position))) return;
-  array_.overlay.try_mark_invalid(row, position, array_.overlay.get_version(row, position), mark);
+  array_.overlay.try_mark_invalid(row, position, std::nullopt, mark);
   array_.sessions.changed.notify_all();
 }
 
