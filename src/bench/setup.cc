@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kReferenceCpuCount = 32;
 constexpr size_t kReferenceLoadCpuCount = 6;
 constexpr size_t kReferenceSetCpuCount = kReferenceCpuCount - kReferenceLoadCpuCount;
-constexpr size_t kControlCpuCount = 6;
+constexpr size_t kDestageCpuCount = 6;
 constexpr double kReferenceWritesPerSecond = 150'000;
 constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
 constexpr uint64_t kDiskSizeStep = 256 * kMiB;
@@ -54,7 +54,7 @@ BenchmarkSetup fit_to_machine(BenchmarkSetup setup, const MachineResources& reso
   if (set_cpu_count >= kReferenceSetCpuCount) {
     const auto first_disk_cpu = setup.set_cpus.end() - kMemberCount;
     setup.disk_cpus.assign(first_disk_cpu, setup.set_cpus.end());
-    setup.control_cpus.assign(first_disk_cpu - kControlCpuCount, first_disk_cpu);
+    setup.destage_cpus.assign(first_disk_cpu - kDestageCpuCount, first_disk_cpu);
   }
   if (setup.writes_per_second == 0) {
     setup.writes_per_second =

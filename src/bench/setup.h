@@ -26,9 +26,9 @@ struct BenchmarkSetup {
   std::vector<int> load_cpus;
   std::vector<int> set_cpus;
   // Both are among set_cpus, and empty with fewer than the reference count. On the disks' CPUs the controller has only
-  // rebuild threads, which yield to them. The benchmark's own threads run beside the controller's destage.
+  // rebuild threads, which yield to them. On the six before them it has its destage threads.
   std::vector<int> disk_cpus;
-  std::vector<int> control_cpus;
+  std::vector<int> destage_cpus;
 
   Duration healthy_duration = 20s;
   Duration cycle_duration = 60s;

@@ -36,7 +36,7 @@ BenchmarkSetup prepare_process(const BenchmarkSetup& setup) {
   spdlog::set_pattern("%T %v");
   install_interruption_handler();
   BenchmarkSetup fitted = fit_to_machine(setup, measure_resources(setup.parent_directory));
-  ECVOL_CHECK(set_allowed_cpus(fitted.control_cpus.empty() ? fitted.set_cpus : fitted.control_cpus).ok());
+  ECVOL_CHECK(set_allowed_cpus(fitted.set_cpus).ok());
   return fitted;
 }
 

@@ -75,14 +75,15 @@ Result<Measurement> measure_sequential_rate(const ScenarioContext& context, doub
   return result->measurement;
 }
 
-// Filling a 32 MiB request takes milliseconds, so this generator has its own thread, on the set's CPUs.
-Result<std::unique_ptr<LoadGenerator>> connect_bulk_writer(const BenchmarkSet& set) {
+// Filling a 32 MiB request takes milliseconds, so this generator has its own thread, on one of the set's CPUs that
+// answers no request.
+Result<std::unique_ptr<LoadGenerator>> connect_bulk_writer(const BenchmarkSet& set, const BenchmarkSetup& setup) {
   const Result<SetStatus> status = set.get_admin().get_status();
   if (!status.ok()) return status.status();
   ECVOL_RETURN_IF_ERROR(set.get_admin().create_volume(kBulkVolumeName, std::min(status->free_bytes, kGiB)));
   LoadOptions options = set.make_load_options();
   options.volume_names = {kBulkVolumeName};
-  options.cpus.clear();
+  options.cpus = setup.destage_cpus;
   options.is_polling = false;
   return LoadGenerator::connect(std::move(options));
 }
@@ -174,7 +175,7 @@ Result<Measurement> measure_hot_volume(const ScenarioContext& context) {
 }
 
 Result<Measurement> measure_bulk_writer(const ScenarioContext& context) {
-  Result<std::unique_ptr<LoadGenerator>> writer = connect_bulk_writer(*context.set);
+  Result<std::unique_ptr<LoadGenerator>> writer = connect_bulk_writer(*context.set, context.setup);
   if (!writer.ok()) return writer.status();
   const TimePoint start_time = get_steady_time();
   ECVOL_RETURN_IF_ERROR((*writer)->start_load(

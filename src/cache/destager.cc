@@ -8,7 +8,7 @@ namespace ecvol {
 namespace {
 
 // More batches in flight only push each other out of the processor's cache, unless other threads help.
-constexpr size_t kMaxRunningBatchCount = 2;
+constexpr size_t kMaxRunningBatchCount = 4;
 constexpr size_t kMaxHelpedBatchCount = 6;
 constexpr size_t kMaxBatchBlockCount = 640;
 constexpr Duration kRetryDelay = 10ms;

@@ -6,8 +6,6 @@
 
 namespace ecvol {
 namespace {
-// One window is on the disks while the other is decoded.
-constexpr size_t kWindowsPerRebuildExecutor = 2;
 
 template <typename T>
 std::vector<T> concatenate(std::vector<T> first, const std::vector<T>& second) {
@@ -54,8 +52,7 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       recovery_(context_, sessions_, space_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
              assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
-      pacer_(context_, resources.pacer_settings,
-             kWindowsPerRebuildExecutor * (bulk_channels_.size() - foreground_channels_.size()),
+      pacer_(context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
              [this] { return read_pacer_inputs(); }),
       walker_(array_, membership_, pacer_, make_window_workers()) {}
 

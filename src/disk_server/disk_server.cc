@@ -85,7 +85,7 @@ Status DiskServer::start_serving(const DiskServerOptions& options, const SocketA
   address_ = listener->address;
   // The connections of one controller share a few export names.
   const NbdServerOptions nbd_options{.description = std::string(kDiskServerDescription),
-                                     .max_bytes_per_turn = 128 * kKiB,
+                                     .max_bytes_per_turn = kMiB,
                                      .max_requests_per_connection = 4096,
                                      .guaranteed_bytes_per_connection = kMiB,
                                      .max_bytes_per_export = 256 * kMiB};

@@ -19,11 +19,16 @@ constexpr unsigned kCompletionEntryCount = 2048;
 constexpr int kMaxPollCredit = 8;
 // Without credit, one wait in this many still polls, to detect that the load has risen.
 constexpr uint32_t kPollProbeInterval = 16;
-// Polling and yielding pause when longer yields add up to a third of the interval.
+// Polling and yielding pause when longer yields fill four fifths of the interval.
 constexpr Duration kMaxYieldDuration = 2ms;
 constexpr Duration kContentionInterval = 50ms;
+constexpr Duration kContentionPause = 1s;
 // Background handlers start no further turn after this time in one iteration.
 constexpr Duration kBackgroundTimeLimit = 30us;
+// A turn takes about 25 us for 128 KiB. Larger ones save system calls once nothing else has run for a while.
+constexpr size_t kSharedTurnSize = 128 * kKiB;
+constexpr size_t kExclusiveTurnSize = 512 * kKiB;
+constexpr uint64_t kMinBackgroundOnlyCount = 16;
 // A sleeping thread resumes about 25 us after its timeout in a virtual machine, so its timeout is this much earlier.
 constexpr Duration kTimerAdvance = 20us;
 // Without credit, a loop that may poll still polls for a timer that is this close.
@@ -239,8 +244,8 @@ TimePoint EventLoop::yield_cpu(TimePoint start_time) {
     contended_duration_ = {};
   }
   contended_duration_ += now - start_time;
-  if (contended_duration_ > kContentionInterval / 3) {
-    contention_end_time_ = now + 4 * kContentionInterval;
+  if (contended_duration_ > kContentionInterval * 4 / 5) {
+    contention_end_time_ = now + kContentionPause;
     poll_credit_ = 0;
   }
   return now;
@@ -315,6 +320,7 @@ void EventLoop::run_callbacks() {
 
 void EventLoop::run_batch_handlers() {
   const size_t handler_count = batch_handlers_.size();
+  if (handler_count != 0) background_only_count_ = 0;
   for (size_t index = 0; index < handler_count; ++index) {
     if (BatchHandler* const handler = std::exchange(batch_handlers_[index], nullptr)) {
       handler->is_scheduled_ = false;
@@ -324,8 +330,14 @@ void EventLoop::run_batch_handlers() {
   batch_handlers_.erase(batch_handlers_.begin(), batch_handlers_.begin() + handler_count);
 }
 
+size_t EventLoop::get_background_turn_size() const {
+  return options_.is_cooperative || background_only_count_ < kMinBackgroundOnlyCount ? kSharedTurnSize
+                                                                                     : kExclusiveTurnSize;
+}
+
 void EventLoop::run_background_handlers() {
   if (background_handlers_.empty()) return;
+  ++background_only_count_;
   const TimePoint deadline = get_time() + kBackgroundTimeLimit;
   do {
     BatchHandler* const handler = background_handlers_.front();

@@ -17,6 +17,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/executor.h"
 #include "base/status.h"
 #include "io/file_descriptor.h"
@@ -95,6 +96,8 @@ class EventLoop final : public Executor {
   // batch handler runs at the end of the next iteration. A background handler may wait for more iterations.
   void schedule_batch(BatchHandler& handler);
   void cancel_batch(BatchHandler& handler);
+  // How many bytes a background handler should transfer in one turn: few, if it may be delaying something else.
+  size_t get_background_turn_size() const;
 
   // Returns a submission entry for one io_uring_prep_*() call, which is submitted at the end of this iteration. The
   // caller leaves its user data alone and keeps `operation` alive until it completes.
@@ -129,6 +132,7 @@ class EventLoop final : public Executor {
   std::vector<Callback> running_callbacks_;
   std::vector<BatchHandler*> batch_handlers_;
   std::deque<BatchHandler*> background_handlers_;
+  uint64_t background_only_count_ = 0;  // Consecutive iterations with background handlers and no others.
   TimePoint contention_start_time_;
   Duration contended_duration_{};  // Spent in long yields since then.
   TimePoint contention_end_time_;

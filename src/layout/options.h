@@ -24,7 +24,7 @@ struct FormatOptions {
 
 // May be changed while the controller runs.
 struct PacerOptions {
-  uint64_t min_bytes_per_second = 400'000'000;
+  uint64_t min_bytes_per_second = 800'000'000;
   uint64_t max_bytes_per_second = 0;  // Zero is unlimited. A cap below the floor wins.
   Duration latency_goal = 1ms;        // For the tenants' write p99.
 };

@@ -12,7 +12,6 @@ namespace {
 
 // A connection yields its event loop after it has received or sent this much.
 constexpr size_t kMaxBytesPerTurn = 512 * kKiB;
-constexpr size_t kMaxBackgroundBytesPerTurn = 128 * kKiB;
 // A streamed read passes through a buffer of this size, which stays in the processor's cache.
 constexpr size_t kStreamPartSize = 128 * kKiB;
 
@@ -150,6 +149,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     return slot;
   }
 
+  size_t get_turn_size() const { return is_background() ? loop_.get_background_turn_size() : kMaxBytesPerTurn; }
+
   Status check_request(const NbdRequest& request) const {
     const uint16_t missing_flags = get_required_flags(request) & ~export_.flags;
     if (!failure_.ok() || missing_flags == 0) return failure_;
@@ -175,7 +176,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   void process_batch() override {
     const std::shared_ptr<Connection> self = shared_from_this();
     receive_replies();
-    output_.send_to(channel_, max_bytes_per_turn_);
+    output_.send_to(channel_, get_turn_size());
     finish_turn();
   }
 
@@ -191,7 +192,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
 
   void receive_replies() {
     size_t total_length = 0;
-    while (total_length < max_bytes_per_turn_ && channel_.is_readable()) {
+    while (total_length < get_turn_size() && channel_.is_readable()) {
       total_length += payload_slot_ == nullptr ? receive_header() : receive_payload();
     }
   }
@@ -235,7 +236,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     const size_t length = request.consumer != nullptr
                               ? stream_payload(request)
                               : channel_.receive(request.buffers.subspan(part.first_buffer, part.buffer_count),
-                                                 received_length_, max_bytes_per_turn_, read_ahead_length_);
+                                                 received_length_, get_turn_size(), read_ahead_length_);
     received_length_ += length;
     if (received_length_ == part.header.length) {
       received_length_ = 0;
@@ -270,7 +271,6 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   }
 
   EventLoop& loop_ = EventLoop::get_current();
-  const size_t max_bytes_per_turn_ = is_background() ? kMaxBackgroundBytesPerTurn : kMaxBytesPerTurn;
   nbd::Channel channel_;
   nbd::NegotiatedExport export_;
   Status failure_;

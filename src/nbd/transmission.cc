@@ -112,7 +112,7 @@ bool Transmission::has_disconnect_command(Bytes input) const {
 }
 
 void Transmission::receive_requests() {
-  for (size_t cost = 0; cost < options_.max_bytes_per_turn && can_receive();) {
+  for (size_t cost = 0; cost < get_turn_size() && can_receive();) {
     if (incoming_request_ == nullptr) {
       if (!channel_.is_readable()) return;
       receive_header();
@@ -197,7 +197,7 @@ DetachedTask Transmission::become_writer() {
 
 size_t Transmission::receive_payload() {
   const size_t max_length =
-      std::min<size_t>(incoming_request_->get_payload_length() - received_length_, options_.max_bytes_per_turn);
+      std::min<size_t>(incoming_request_->get_payload_length() - received_length_, get_turn_size());
   const bool is_discarded = incoming_request_->is_rejected();
   const PayloadBuffer discarded_data(is_discarded ? std::min<size_t>(max_length, 64 * kKiB) : 0);
   const iovec buffer = make_iovec(is_discarded ? discarded_data.get_bytes() : incoming_request_->get_buffer());
@@ -235,7 +235,7 @@ void Transmission::finish_operation() {
 }
 
 void Transmission::send_replies() {
-  output_.send_to(channel_, options_.max_bytes_per_turn);
+  output_.send_to(channel_, get_turn_size());
   while (!replying_requests_.empty() &&
          replying_requests_.front()->output_end_position <= output_.get_sent_position()) {
     release_request(std::move(replying_requests_.front()));

@@ -50,6 +50,9 @@ class Transmission final : private DescriptorWatcher, private BatchHandler {
   void check_peer_closed();
   bool has_disconnect_command(Bytes input) const;
 
+  size_t get_turn_size() const {
+    return is_background() ? loop_.get_background_turn_size() : options_.max_bytes_per_turn;
+  }
   bool can_receive() const { return is_receiving_ && !is_blocked_ && !channel_.is_suspended(); }
   bool is_receiving_payload() const { return incoming_request_ != nullptr && incoming_request_->is_admitted; }
   void receive_requests();

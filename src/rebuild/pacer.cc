@@ -11,6 +11,8 @@ constexpr Duration kActiveInterval = 10ms;
 constexpr Duration kIdleInterval = 250ms;
 // Windows may start this much earlier than their turn, which makes up for late timers.
 constexpr Duration kMaxCredit = 1ms;
+// Without tenants, one window is on the disks while the other is decoded.
+constexpr size_t kQuietWindowsPerWorker = 2;
 constexpr double kInitialRate = 1e9;
 constexpr double kMinRate = 1e6;
 constexpr double kMaxRate = 1e11;
@@ -22,11 +24,11 @@ constexpr double kMaxQuietRequestsPerSecond = 10'000;
 
 }  // namespace
 
-Pacer::Pacer(Context& context, const PacerSettings& settings, size_t max_window_count,
+Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_count,
              std::function<PacerInputs()> read_inputs)
     : context_(context),
       settings_(settings),
-      max_window_count_(max_window_count),
+      worker_count_(worker_count),
       read_inputs_(std::move(read_inputs)),
       rate_(kInitialRate) {
   context.scope.watch(finished_);
@@ -52,7 +54,7 @@ Task<bool> Pacer::start_window(uint64_t byte_count) {
     const TimePoint now = get_time();
     const TimePoint turn =
         start_time_ + Duration(static_cast<int64_t>(1e9 * static_cast<double>(window_byte_count_) / get_rate()));
-    if (window_count_ >= max_window_count_) {
+    if (window_count_ >= worker_count_ * (is_quiet_ ? kQuietWindowsPerWorker : 1)) {
       co_await finished_.wait(ticket, now + kActiveInterval);
     } else if (now < turn) {
       was_delayed_ = true;

@@ -40,8 +40,7 @@ struct PacerInputs {
 // Belongs to the control thread, except for get_limit().
 class Pacer {
  public:
-  Pacer(Context& context, const PacerSettings& settings, size_t max_window_count,
-        std::function<PacerInputs()> read_inputs);
+  Pacer(Context& context, const PacerSettings& settings, size_t worker_count, std::function<PacerInputs()> read_inputs);
   // Adapts the rate until the scope stops.
   Task<> run();
 
@@ -58,7 +57,7 @@ class Pacer {
 
   Context& context_;
   const PacerSettings& settings_;
-  const size_t max_window_count_;
+  const size_t worker_count_;
   const std::function<PacerInputs()> read_inputs_;
 
   size_t window_count_ = 0;
