@@ -3,18 +3,13 @@
 #include <algorithm>
 #include <array>
 
+#include "base/mix_bits.h"
+
 namespace ecvol::history {
 namespace {
 
 using Sector = std::array<uint64_t, kWordsPerSector>;
 constexpr size_t kHeaderWordCount = 4;
-
-// The finalizer of SplitMix64.
-uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 void encode_sector(SectorAddress address, int64_t write_id, std::span<uint64_t> words) {
   words[0] = address.recording_id;

@@ -5,7 +5,7 @@
 #include <numbers>
 #include <numeric>
 
-#include "load/sector_content.h"
+#include "base/mix_bits.h"
 
 namespace ecvol {
 namespace {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/mix_bits.h"
+
 namespace ecvol {
 namespace {
 

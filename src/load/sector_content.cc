@@ -3,6 +3,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/mix_bits.h"
+
 namespace ecvol {
 namespace {
 
@@ -33,12 +35,6 @@ void store_word(uint8_t* __restrict sector, size_t index, uint64_t word) {
 }
 
 }  // namespace
-
-uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 uint64_t get_volume_key(std::string_view volume_name) {
   uint64_t key = volume_name.size();

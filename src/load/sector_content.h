@@ -19,8 +19,6 @@ struct SectorLabel {
   bool operator==(const SectorLabel&) const = default;
 };
 
-// A bijective 64-bit hash (the SplitMix64 finalizer).
-uint64_t mix_bits(uint64_t value);
 // The same in every process.
 uint64_t get_volume_key(std::string_view volume_name);
 
