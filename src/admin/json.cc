@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <cmath>
 
 namespace ecvol {
@@ -73,6 +74,16 @@ void to_json(Json& document, const SetStatus& value) {
 
 void from_json(const Json& document, SetStatus& value) {
   ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_FIELD, ECVOL_SET_FIELDS)
+}
+
+void to_json(Json& document, SetState state) {
+  document = get_state_name(state);
+}
+
+void from_json(const Json& document, SetState& state) {
+  const auto* const name =
+      std::ranges::find_if(kSetStateNames, [&](const char* candidate) { return document == candidate; });
+  state = name == kSetStateNames.end() ? SetState::kUnavailable : static_cast<SetState>(name - kSetStateNames.begin());
 }
 
 }  // namespace ecvol

@@ -39,13 +39,11 @@ std::string get_name(Enum value) {
   return Json(value).get<std::string>();
 }
 
+void to_json(Json& document, SetState state);
+// A name that this version does not know is read as kUnavailable.
+void from_json(const Json& document, SetState& state);
+
 // The first entry of each list also stands for a name that this version does not know.
-NLOHMANN_JSON_SERIALIZE_ENUM(SetState, {{SetState::kUnavailable, "unavailable"},
-                                        {SetState::kHealthy, "healthy"},
-                                        {SetState::kDegraded, "degraded"},
-                                        {SetState::kRebuilding, "rebuilding"},
-                                        {SetState::kRecovering, "recovering"},
-                                        {SetState::kStandby, "standby"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(MemberState, {{MemberState::kFailed, "failed"},
                                            {MemberState::kInSync, "in_sync"},
                                            {MemberState::kAbsent, "absent"},

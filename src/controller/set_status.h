@@ -1,6 +1,7 @@
 // What the controller reports about a set.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -14,6 +15,14 @@ namespace ecvol {
 enum class SetState : uint8_t { kHealthy, kDegraded, kRebuilding, kUnavailable, kRecovering, kStandby };
 enum class MemberState : uint8_t { kInSync, kAbsent, kCatchingUp, kRebuilding, kFailed };
 enum class ScrubState : uint8_t { kIdle, kRunning, kPaused };
+
+// Indexed by SetState.
+inline constexpr std::array kSetStateNames = {"healthy",     "degraded",   "rebuilding",
+                                              "unavailable", "recovering", "standby"};
+
+constexpr const char* get_state_name(SetState state) {
+  return kSetStateNames.at(static_cast<size_t>(state));
+}
 
 // Byte counts refer to one member's stripe area.
 struct RebuildStatus {

@@ -1,7 +1,6 @@
 #include "controller/status_report.h"
 
 #include <algorithm>
-#include <array>
 
 namespace ecvol {
 namespace {
@@ -82,11 +81,6 @@ SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const 
     status.state = lost_count != 0 ? SetState::kDegraded : SetState::kHealthy;
   }
   return status;
-}
-
-const char* get_state_name(SetState state) {
-  constexpr std::array kNames = {"healthy", "degraded", "rebuilding", "unavailable", "recovering", "standby"};
-  return kNames.at(static_cast<size_t>(state));
 }
 
 }  // namespace ecvol

@@ -8,6 +8,5 @@ namespace ecvol {
 
 SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const Checkpoint& checkpoint,
                               BitMask reachable_slots);
-const char* get_state_name(SetState state);
 
 }  // namespace ecvol
