@@ -51,7 +51,7 @@ Status record_events(history::HistoryWriter& writer, const RecordArguments& argu
 
 Result<int> record_history(RecordArguments arguments) {
   for (const std::string& text : arguments.addresses) {
-    const Result<history::ServerAddress> address = history::parse_server_address(text);
+    const Result<HostPort> address = history::parse_server_address(text);
     if (!address.ok()) return address.status();
     arguments.client.addresses.push_back(*address);
   }

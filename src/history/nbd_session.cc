@@ -3,7 +3,6 @@
 #include <libnbd.h>
 
 #include <cerrno>
-#include <regex>
 
 namespace ecvol::history {
 namespace {
@@ -31,21 +30,17 @@ int64_t start_command(nbd_handle* handle, Command& command) {
 
 }  // namespace
 
-Result<ServerAddress> parse_server_address(std::string_view text) {
-  static const std::regex kPattern(R"((?:nbd://)?(?:\[([^\]]+)\]|([^:/\[]+)):([0-9]{1,5})/?)");
-  std::match_results<std::string_view::const_iterator> match;
-  if (text.size() > 300 || !std::regex_match(text.begin(), text.end(), match, kPattern) ||
-      std::stoi(match[3]) > UINT16_MAX) {
-    return make_error(ErrorCode::kInvalidArgument, "address \"{}\" is not HOST:PORT", text);
-  }
-  return ServerAddress{match[1].str() + match[2].str(), match[3]};
+Result<HostPort> parse_server_address(std::string_view text) {
+  constexpr std::string_view kNbdScheme = "nbd://";
+  if (text.starts_with(kNbdScheme)) text.remove_prefix(kNbdScheme.size());
+  if (text.ends_with('/')) text.remove_suffix(1);
+  return parse_host_port(text);
 }
 
-NbdSession::NbdSession(const ServerAddress& address, const std::string& export_name)
-    : handle_(nbd_create(), nbd_close) {
+NbdSession::NbdSession(const HostPort& address, const std::string& export_name) : handle_(nbd_create(), nbd_close) {
   ECVOL_CHECK(handle_ != nullptr);
   if (nbd_set_export_name(handle_.get(), export_name.c_str()) < 0 ||
-      nbd_aio_connect_tcp(handle_.get(), address.host.c_str(), address.port.c_str()) < 0) {
+      nbd_aio_connect_tcp(handle_.get(), address.host.c_str(), std::to_string(address.port).c_str()) < 0) {
     last_error_ = get_libnbd_error();
     handle_.reset();
   }

@@ -9,18 +9,14 @@
 #include <vector>
 
 #include "history/event.h"
+#include "io/socket.h"
 
 struct nbd_handle;
 
 namespace ecvol::history {
 
-struct ServerAddress {
-  std::string host;
-  std::string port;
-};
-
 // Accepts HOST:PORT and [IPV6]:PORT, with an optional nbd:// prefix.
-Result<ServerAddress> parse_server_address(std::string_view text);
+Result<HostPort> parse_server_address(std::string_view text);
 
 struct Command {
   RequestEvent request;
@@ -31,7 +27,7 @@ struct Command {
 
 class NbdSession {
  public:
-  NbdSession(const ServerAddress& address, const std::string& export_name);
+  NbdSession(const HostPort& address, const std::string& export_name);
 
   bool is_ready() const;
   bool is_closed() const { return !handle_; }

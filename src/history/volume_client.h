@@ -12,7 +12,7 @@
 namespace ecvol::history {
 
 struct ClientOptions {
-  std::vector<ServerAddress> addresses;
+  std::vector<HostPort> addresses;
   uint32_t connection_count = 3;  // Per volume and address.
   uint32_t queue_depth = 6;       // Per connection.
   uint64_t max_span = kGiB;       // Only this prefix of a volume is used, which bounds the checker's memory.
