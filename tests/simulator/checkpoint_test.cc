@@ -91,10 +91,7 @@ TEST(CheckpointTest, CutOffControllerAnswersNoReadFromItsCache) {
   TestSet set(options);
   VolumeModel& volume = set.create_volume("volume", kBlockSize);
   ASSERT_TRUE(set.write_blocks(volume, 0).ok());
-  Node& old_node = set.get_node();
-  for (uint32_t index = 0; index < 5; ++index) set.get_disk(index).set_link_state(old_node.host, LinkState::kCutOff);
-  set.start_controller();
-  set.wait_for_state(SetState::kHealthy);
+  Node& old_node = set.depose_controller();
   ASSERT_TRUE(set.write_blocks(volume, 0).ok());
   set.select_node(old_node);
   EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kUnavailable);

@@ -325,10 +325,7 @@ TEST(MembershipTest, DeposedControllerDoesNotRejectRequestsByAnOldSize) {
   TestSet set(3, 2);
   VolumeModel& volume = set.create_volume("volume", kBlockSize);
   ASSERT_TRUE(set.write_blocks(volume, 0).ok());
-  Node& old_node = set.get_node();
-  for (uint32_t index = 0; index < 5; ++index) set.get_disk(index).set_link_state(old_node.host, LinkState::kCutOff);
-  set.start_controller();
-  set.wait_for_state(SetState::kHealthy);
+  Node& old_node = set.depose_controller();
   ASSERT_TRUE(set.call(set.get_controller().resize_volume("volume", 2 * kBlockSize)).ok());
   set.select_node(old_node);
   EXPECT_EQ(set.read_blocks(volume, 1).code(), ErrorCode::kUnavailable);

@@ -173,6 +173,16 @@ void TestSet::restart_controller() {
   wait_until(is_serving);
 }
 
+Node& TestSet::depose_controller() {
+  Node& old_node = get_node();
+  for (uint32_t index = 0; index < get_cluster().get_member_count(); ++index) {
+    get_disk(index).set_link_state(old_node.host, LinkState::kCutOff);
+  }
+  start_controller();
+  wait_for_state(SetState::kHealthy);
+  return old_node;
+}
+
 void TestSet::remove_member(uint32_t index) {
   get_disk(index).power_off();
   wait_for_member_state(index, MemberState::kAbsent);

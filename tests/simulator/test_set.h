@@ -78,6 +78,8 @@ class TestSet {
   void select_node(Node& node) { node_ = &node; }
   // Crashes the controller if it runs, and waits until a new one serves.
   void restart_controller();
+  // Cuts the selected controller off from every member, and waits until a new one is healthy. Returns the old one.
+  Node& depose_controller();
   // Powers the member's disk off and waits until it is absent.
   void remove_member(uint32_t index);
   SimulatedDisk& replace_member(uint32_t index, Controller::ReplaceOptions options = {});
