@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
-#include <future>
-#include <list>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <vector>
 
 namespace ecvol {
 namespace {
@@ -11,22 +13,52 @@ namespace {
 constexpr size_t kMaxRequestBodySize = 64 * kKiB;
 constexpr time_t kIdleTimeoutSeconds = 2;
 
-// cpp-httplib calls it from the accepting thread only.
-class ThreadPerConnectionQueue final : public httplib::TaskQueue {
+// Starts a thread only when all others are busy, and keeps it until shutdown(). A thread's start and exit change the
+// address space, which interrupts the pinned threads with TLB shootdowns. cpp-httplib calls it from the accepting
+// thread only.
+class ConnectionThreadPool final : public httplib::TaskQueue {
  public:
   void enqueue(std::function<void()> serve_connection) override {
-    while (true) {
-      connections_.remove_if(
-          [](const auto& connection) { return connection.wait_for(0s) == std::future_status::ready; });
-      if (connections_.size() < HttpServer::kMaxConnectionCount) break;
-      std::this_thread::sleep_for(5ms);
-    }
-    connections_.push_back(std::async(std::launch::async, std::move(serve_connection)));
+    std::unique_lock lock(mutex_);
+    connection_closed_.wait(lock, [this] { return connection_count_ < HttpServer::kMaxConnectionCount; });
+    queued_connections_.push_back(std::move(serve_connection));
+    if (++connection_count_ > threads_.size()) threads_.emplace_back([this] { serve_connections(); });
+    connection_queued_.notify_one();
   }
-  void shutdown() override { connections_.clear(); }
+
+  void shutdown() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_stopping_ = true;
+    }
+    connection_queued_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+    threads_.clear();
+  }
 
  private:
-  std::list<std::future<void>> connections_;
+  void serve_connections() {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      connection_queued_.wait(lock, [this] { return is_stopping_ || !queued_connections_.empty(); });
+      if (queued_connections_.empty()) return;
+      const std::function<void()> serve_connection = std::move(queued_connections_.front());
+      queued_connections_.pop_front();
+      lock.unlock();
+      serve_connection();
+      lock.lock();
+      --connection_count_;
+      connection_closed_.notify_one();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable connection_queued_;
+  std::condition_variable connection_closed_;
+  std::deque<std::function<void()>> queued_connections_;
+  size_t connection_count_ = 0;  // Queued or being served.
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
 };
 
 int get_http_status(ErrorCode code) {
@@ -55,7 +87,7 @@ int get_http_status(ErrorCode code) {
 }  // namespace
 
 HttpServer::HttpServer() {
-  new_task_queue = [] { return new ThreadPerConnectionQueue; };
+  new_task_queue = [] { return new ConnectionThreadPool; };
   set_keep_alive_max_count(1);
   set_keep_alive_timeout(kIdleTimeoutSeconds);
   set_read_timeout(kIdleTimeoutSeconds);

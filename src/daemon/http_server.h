@@ -10,7 +10,7 @@
 
 namespace ecvol {
 
-// Each connection has a thread and carries one request, so a blocked request delays no other.
+// Each connection has a thread and carries one request, so a blocked request delays no other. Threads are reused.
 class HttpServer final : public httplib::Server {
  public:
   // Further connections wait in the listen queue.

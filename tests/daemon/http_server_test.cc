@@ -1,0 +1,58 @@
+#include "daemon/http_server.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <future>
+#include <set>
+
+namespace ecvol {
+namespace {
+
+class HttpServerTest : public testing::Test {
+ protected:
+  void start_server(httplib::Server::Handler handler) {
+    Listener listener = listen_on("127.0.0.1:0", false).value();
+    port_ = get_port(listener.address);
+    server_.Get("/", std::move(handler));
+    server_.start_serving(std::move(listener));
+  }
+
+  std::string send_request() const {
+    httplib::Client client("127.0.0.1", port_);
+    client.set_read_timeout(60s);
+    const httplib::Result response = client.Get("/");
+    return response ? response->body : "no response";
+  }
+
+ private:
+  HttpServer server_;
+  uint16_t port_ = 0;
+};
+
+TEST_F(HttpServerTest, SequentialRequestsReuseThreads) {
+  constexpr size_t kRequestCount = 100;
+  start_server([](const httplib::Request&, httplib::Response& response) { response.body = std::to_string(gettid()); });
+  std::set<int> thread_ids;
+  for (size_t index = 0; index < kRequestCount; ++index) thread_ids.insert(std::stoi(send_request()));
+  // A request can arrive before the thread of the previous one is idle again.
+  EXPECT_LT(thread_ids.size(), kRequestCount / 2);
+}
+
+TEST_F(HttpServerTest, BlockedRequestsDelayNoOther) {
+  constexpr size_t kRequestCount = 32;
+  const auto started_count = std::make_shared<std::atomic<size_t>>(0);
+  start_server([started_count](const httplib::Request&, httplib::Response& response) {
+    ++*started_count;
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    while (*started_count < kRequestCount && std::chrono::steady_clock::now() < deadline)
+      std::this_thread::sleep_for(1ms);
+    response.body = std::to_string(*started_count);
+  });
+  std::vector<std::future<std::string>> responses(kRequestCount);
+  for (auto& response : responses) response = std::async(std::launch::async, [this] { return send_request(); });
+  for (auto& response : responses) EXPECT_EQ(response.get(), std::to_string(kRequestCount));
+}
+
+}  // namespace
+}  // namespace ecvol
