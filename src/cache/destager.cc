@@ -196,9 +196,15 @@ void Destager::trim_journals() {
   if (cache_.advance_tail() == previous_data_tail && batches.empty()) return;
   space_.set_tails(lane_, cache_.get_tail(), intent_tail_);
   array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
-  trimmed_.notify_all();
   // The rows leave the overlay only now, so that a checkpoint which lacks them has the new tail.
-  context_.scope.get_tasks().spawn_on(intent_journal_.get_executor(), release_batches(std::move(batches)));
+  context_.scope.get_tasks().spawn(finish_trim(previous_data_tail, std::move(batches)));
+}
+
+Task<> Destager::finish_trim(uint64_t previous_data_tail, std::vector<std::shared_ptr<Batch>> batches) {
+  const auto entry = releasing_tails_.insert(previous_data_tail);
+  if (!batches.empty()) co_await run_on(intent_journal_.get_executor(), release_batches(std::move(batches)));
+  releasing_tails_.erase(entry);
+  trimmed_.notify_all();
 }
 
 Task<> Destager::release_batches(std::vector<std::shared_ptr<Batch>> batches) {
@@ -215,8 +221,9 @@ Task<bool> Destager::wait_until_trimmed(TimePoint deadline) {
   const uint64_t head = cache_.get_head();
   ++trim_waiter_count_;
   wake_.notify_all();
-  const bool is_trimmed =
-      co_await context_.scope.wait_until(trimmed_, [&] { return cache_.get_tail() >= head; }, deadline);
+  const bool is_trimmed = co_await context_.scope.wait_until(
+      trimmed_, [&] { return (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head; },
+      deadline);
   --trim_waiter_count_;
   co_return is_trimmed;
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "array/array.h"
 #include "cache/write_queue.h"
@@ -22,7 +23,8 @@ class Destager {
   // Publishes the combined effect of the recovered intents before `end_sequence`.
   void publish_recovered_rows(std::vector<RowUpdate> updates, uint64_t end_sequence);
   void notify_commit();
-  // Returns when the tails have passed every data record that is committed now. False at `deadline`.
+  // Returns when the tails have passed every data record that is committed now, and their rows have left the overlay,
+  // where the next owner of a freed extent would find them (V2). False at `deadline`.
   Task<bool> wait_until_trimmed(TimePoint deadline);
 
  private:
@@ -44,6 +46,7 @@ class Destager {
   Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows);
   void publish_batch(const std::shared_ptr<Batch>& batch);
   void trim_journals();
+  Task<> finish_trim(uint64_t previous_data_tail, std::vector<std::shared_ptr<Batch>> batches);
   Task<> release_batches(std::vector<std::shared_ptr<Batch>> batches);
 
   Array& array_;
@@ -62,6 +65,7 @@ class Destager {
 
   std::map<uint64_t, std::shared_ptr<Batch>> published_;  // By the sequence of their first intent.
   uint64_t intent_tail_;
+  std::multiset<uint64_t> releasing_tails_;  // The data tail before each trim whose rows are still in the overlay.
   size_t running_count_ = 0;
   size_t own_count_ = 0;  // Of those, on the intent's thread.
   size_t helped_count_ = 0;

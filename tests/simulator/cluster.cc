@@ -107,6 +107,14 @@ void Cluster::format_disks() {
 }
 
 ControllerExecutors Cluster::create_executors(Node& node) {
+  if (options_.separate_destage_thread_count != 0) {
+    while (node.executors.size() < 2 + options_.separate_destage_thread_count)
+      node.executors.push_back(&scheduler_.create_executor());
+    return {node.executors[0],
+            {node.executors[1]},
+            {node.executors.begin() + 2, node.executors.end()},
+            {node.executors[0]}};
+  }
   Random& random = scheduler_.get_random();
   for (uint64_t count = random.draw_between(1, 6); count > 0; --count) {
     node.executors.push_back(&scheduler_.create_executor());

@@ -21,6 +21,8 @@ struct ClusterOptions {
   EngineOptions engine;
   uint64_t stripe_area_size = 512 * kKiB;  // Bytes of one member.
   Duration disk_latency = 80us;
+  // Instead of a random arrangement: one thread each for control and rebuild, foreground, and this many for destage.
+  uint32_t separate_destage_thread_count = 0;
 };
 
 // A small set whose timeouts are a tenth of the defaults.

@@ -335,6 +335,28 @@ TEST(JournalTest, ExtentsOfADeletedVolumeReadAsZeros) {
   }
 }
 
+TEST(JournalTest, ReusedExtentShowsNoOldRowsWhileTheIntentThreadLags) {
+  ClusterOptions options = postpone_destage(make_cluster_options(2, 1));
+  // The last thread gets the volume lane's intents and no home writer.
+  options.separate_destage_thread_count = 2;
+  TestSet set(options);
+  const uint64_t size = set.get_status().free_bytes;
+  VolumeModel& old_volume = set.get_tenant().add_volume("old", size);
+  ASSERT_TRUE(set.call(set.get_controller().create_volume("old", size)).ok());
+  const uint64_t extent_block_count = set.get_status().extent_bytes / kBlockSize;
+  for (uint64_t block = 0; block < size / kBlockSize; block += extent_block_count)
+    ASSERT_TRUE(set.write_blocks(old_volume, block).ok());
+  set.get_node().open_volumes.clear();
+  set.get_node().executors.back()->set_post_delay(200ms);
+  ASSERT_TRUE(set.call(set.get_controller().delete_volume("old")).ok());
+  set.wait_until([&](const SetStatus& status) { return status.free_bytes == size; });
+  VolumeModel& volume = set.create_volume("new", size);
+  for (uint64_t block = 0; block < size / kBlockSize; block += extent_block_count) {
+    ASSERT_TRUE(set.write_blocks(volume, block + 1).ok());
+    ASSERT_TRUE(set.read_blocks(volume, block).ok());
+  }
+}
+
 TEST(JournalTest, DeletingManyVolumesEvictsNoDiskThatZeroesSlowly) {
   constexpr uint64_t kVolumeCount = 12;
   ClusterOptions options = make_cluster_options(2, 1);
