@@ -64,6 +64,7 @@ TEST(SetupTest, ReferenceMachineHasNoDeviation) {
   const BenchmarkSetup setup = fit_to_machine({}, resources);
   EXPECT_THAT(setup.load_cpus, testing::ElementsAre(26, 27, 28, 29, 30, 31));
   EXPECT_EQ(setup.set_cpus.size(), 26U);
+  EXPECT_THAT(setup.disk_cpus, testing::ElementsAreArray(std::span(setup.set_cpus).last(12)));
   EXPECT_EQ(setup.get_requests_per_second(), 200'000);
   EXPECT_THAT(list_deviations(setup), testing::IsEmpty());
 }

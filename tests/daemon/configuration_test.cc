@@ -94,6 +94,28 @@ TEST(ConfigurationTest, ListsOnlyTheChangesThatNeedARestart) {
   EXPECT_THAT(list_keys_needing_restart(*load_text(""), changed), testing::ElementsAre("engine.io_timeout"));
 }
 
+TEST(ResourcesTest, DefaultThreadsFitTheCpusThatTheyArePinnedTo) {
+  for (size_t cpu_count = 8; cpu_count <= 128; ++cpu_count) {
+    const ResourceOptions options = choose_resources(cpu_count, kGiB);
+    EXPECT_TRUE(options.pins_threads);
+    EXPECT_LE(options.foreground_thread_count + options.destage_thread_count + options.rebuild_thread_count, cpu_count);
+  }
+}
+
+TEST(ResourcesTest, PinsThreadsOnlyIfEachGetsACpu) {
+  const std::vector<int> cpus = get_allowed_cpus();
+  for (const uint32_t rebuild_thread_count : {size_t{1}, cpus.size()}) {
+    // Pinning restricts the calling thread too.
+    std::jthread([&] {
+      DaemonThreads threads;
+      ASSERT_TRUE(threads.start_threads({.rebuild_thread_count = rebuild_thread_count, .pins_threads = true}).ok());
+      Executor& executor = *threads.get_executors().rebuild.front();
+      EXPECT_EQ(start_with_future(executor, call_on(executor, get_allowed_cpus)).get(),
+                2 + rebuild_thread_count <= cpus.size() ? std::vector{cpus[2]} : cpus);
+    }).join();
+  }
+}
+
 TEST(ResourcesTest, EveryMachineGetsEachKindOfThread) {
   for (const size_t cpu_count : {1, 2, 26, 1024}) {
     const ResourceOptions options = choose_resources(cpu_count, kGiB);

@@ -97,6 +97,33 @@ TEST(EventLoopTest, CallsABatchHandlerOncePerIteration) {
   EXPECT_EQ(loop.run_function([&] { return std::pair(scheduled.call_count, cancelled.call_count); }), std::pair(1, 0));
 }
 
+struct RepeatingHandler final : BatchHandler {
+  RepeatingHandler(char letter, bool is_background, std::string& log)
+      : BatchHandler(is_background), name(letter), calls(log) {}
+  void process_batch() override {
+    calls += name;
+    if (++call_count < 3) EventLoop::get_current().schedule_batch(*this);
+  }
+  char name;
+  std::string& calls;
+  int call_count = 0;
+};
+
+TEST(EventLoopTest, BackgroundHandlersTakeTurnsAfterTheOthersAndDoNotStarve) {
+  TestLoop loop;
+  std::string calls;
+  RepeatingHandler first('a', true, calls);
+  RepeatingHandler second('b', true, calls);
+  RepeatingHandler cancelled('c', true, calls);
+  RepeatingHandler foreground('F', false, calls);
+  loop.run_function([&] {
+    for (RepeatingHandler* handler : {&first, &cancelled, &second, &foreground})
+      loop.get_loop().schedule_batch(*handler);
+    loop.get_loop().cancel_batch(cancelled);
+  });
+  EXPECT_TRUE(wait_until([&] { return loop.run_function([&] { return calls; }) == "FaFbFabab"; }));
+}
+
 TEST(EventLoopTest, CompletesMoreRingOperationsThanTheRingHolds) {
   struct CountingOperation final : RingOperation {
     void complete_operation(int result) override { success_count += result == 0 ? 1 : 0; }
