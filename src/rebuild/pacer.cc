@@ -78,6 +78,11 @@ void Pacer::finish_window() {
 
 Task<> Pacer::run() {
   const auto is_active = [this] { return window_count_ + waiter_count_ + interval_byte_count_ != 0; };
+  // The inputs include the controller's earlier terms, whose latencies are no measure of an idle set.
+  const PacerInputs first_inputs = read_inputs_();
+  previous_latencies_ = first_inputs.write_latencies;
+  previous_request_count_ = first_inputs.request_count;
+  previous_overdue_count_ = first_inputs.overdue_count;
   while (!context_.scope.is_stopped()) {
     const TimePoint start_time = get_time();
     const bool was_active = is_active();
@@ -96,7 +101,7 @@ Task<> Pacer::run() {
     inputs.overdue_count -= std::exchange(previous_overdue_count_, inputs.overdue_count);
     if (was_active) {
       adapt_rate(inputs, get_time() - start_time);
-    } else {
+    } else if (inputs.overdue_count == 0) {  // Writes that waited for the end of an outage must not raise the goal.
       idle_latencies_ += inputs.write_latencies;
       if (idle_latencies_.get_count() >= kIdleSampleCount) {
         idle_p99_ = std::exchange(idle_latencies_, {}).get_quantile(0.99);
@@ -117,15 +122,16 @@ void Pacer::adapt_rate(const PacerInputs& inputs, Duration elapsed) {
   // A saturated link endangers the timeout of large requests, which are too rare for a quantile. One of them is enough.
   if (inputs.overdue_count != 0) backoff_end_time_ = get_time() + context_.options.io_timeout;
   const bool is_slow = (misses_goal && count != 0) || get_time() < backoff_end_time_;
-  // On such a link writes complete in bursts. Doubling in the intervals between them would restore the cap at once.
-  const bool is_between_bursts = misses_goal && is_cap_below_floor(options);
   has_redundancy_ = inputs.has_redundancy;
 
   const double achieved_rate = static_cast<double>(interval_byte_count_) / to_seconds(elapsed);
   const bool is_backing_off = is_slow || (inputs.is_destage_behind && inputs.has_redundancy);
   if (is_backing_off) {
     rate_ = (was_delayed_ ? get_rate() : std::min(rate_, std::max(achieved_rate, rate_ / 2))) * 0.9;
-  } else if (was_delayed_ && !is_between_bursts) {
+  } else if (was_delayed_ && is_cap_below_floor(options)) {
+    // At such rates windows are many intervals apart. Growth in each interval would reach the cap before any feedback.
+    if (interval_byte_count_ != 0 && !misses_goal) rate_ = get_rate() * 1.1;
+  } else if (was_delayed_) {
     rate_ = get_rate() * (sample_count_ < kMinSampleCount ? 2 : 1.1);
   }
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);

@@ -17,6 +17,7 @@ struct PacerScenario {
   uint32_t burst_request_count = 4;
   Duration burst_interval = 25ms;
   Duration tenant_delay = 3ms;  // Of each disk operation in the foreground class.
+  std::function<void(TestSet&, VolumeModel&)> prepare_set = [](TestSet&, VolumeModel&) {};
 };
 
 // Returns the rebuild's rate as a fraction of kCap, while a tenant sends bursts of requests.
@@ -27,6 +28,7 @@ double measure_rebuild_rate(const PacerScenario& scenario) {
   options.engine.pacer = scenario.options;
   TestSet set(options);
   VolumeModel& volume = set.create_full_volume();
+  scenario.prepare_set(set, volume);
   set.remove_member(0);
   set.replace_member(0);
   set.set_delay_function([&](const OperationInfo& operation) {
@@ -51,12 +53,52 @@ double measure_rebuild_rate(const PacerScenario& scenario) {
   return static_cast<double>(byte_count) / to_seconds(kMeasuredDuration) / kCap;
 }
 
+// Completes enough small writes, each taking at least `delay`, for the pacer to measure their p99.
+void run_delayed_writes(TestSet& set, VolumeModel& volume, Duration delay) {
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? delay : Duration(); });
+  for (uint64_t block = 0; block < 2200; ++block) {
+    set.start_request(volume, {RequestType::kWrite, block * kBlockSize, kBlockSize});
+    set.run_for(delay / 2);
+  }
+  set.run_for(500ms);
+  set.set_delay_function(nullptr);
+  set.wait_until_destaged();
+}
+
 TEST(PacerTest, BacksOffToAnEighthOfACapBelowTheFloor) {
   EXPECT_NEAR(measure_rebuild_rate({}), 0.125, 0.03);
 }
 
 TEST(PacerTest, KeepsHalfOfACapBelowTheFloorWithoutRedundancy) {
   EXPECT_NEAR(measure_rebuild_rate({.parity_count = 1, .tenant_delay = 10ms}), 0.5, 0.05);
+}
+
+TEST(PacerTest, LatenciesWithoutARebuildRaiseTheGoalUnlessTheyAreOverdue) {
+  for (const auto& [delay, expected_rate] : {std::pair{10ms, 1.0}, {50ms, 0.125}}) {
+    const auto prepare_set = [&](TestSet& set, VolumeModel& volume) { run_delayed_writes(set, volume, delay); };
+    EXPECT_NEAR(measure_rebuild_rate({.prepare_set = prepare_set}), expected_rate, 0.1) << "delay=" << delay.count();
+  }
+}
+
+TEST(PacerTest, LatenciesOfAnEarlierTermDoNotRaiseTheGoal) {
+  const auto prepare_set = [](TestSet& set, VolumeModel& volume) {
+    run_delayed_writes(set, volume, 10ms);
+    const uint64_t first_term = set.get_status().term;
+    const auto set_links = [&](LinkState state) {
+      for (uint32_t index = 0; index < set.get_member_addresses().size(); ++index)
+        set.get_disk(index).set_link_state(set.get_node().host, state);
+    };
+    Node& standby = set.get_cluster().start_controller();
+    set_links(LinkState::kCutOff);
+    set.run_for(1s);
+    set.get_cluster().crash_controller(standby);
+    set_links(LinkState::kOpen);
+    set.wait_until(
+        [&](const SetStatus& status) { return status.term > first_term && status.state == SetState::kHealthy; });
+    set.run_for(500ms);
+  };
+  EXPECT_NEAR(measure_rebuild_rate({.prepare_set = prepare_set}), 0.125, 0.03);
 }
 
 TEST(PacerTest, FloorEqualToTheCapFixesTheRate) {
