@@ -62,6 +62,7 @@ std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
   roles.insert(roles.end(), executors.destage.size(), ThreadRole::kDestage);
   roles.insert(roles.end(), executors.foreground.size(), ThreadRole::kForeground);
   std::vector<std::unique_ptr<WindowWorker>> workers;
+  workers.reserve(roles.size());
   for (size_t index = 0; index < roles.size(); ++index)
     workers.push_back(std::make_unique<WindowWorker>(array_, *bulk_channels_[index], roles[index]));
   return workers;
