@@ -1,5 +1,7 @@
 #include "array/array.h"
 
+#include <algorithm>
+
 namespace ecvol {
 
 Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& shared_validity,
@@ -40,19 +42,39 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_
     parts[member].batch_id = batch_id;
     parts[member].writes.reserve(4 * updates.size() / parts.size());
   }
+  std::vector<HomeWrites> held_parts;
+  if (std::ranges::any_of(updates, [](const RowUpdate& update) { return !update.witnesses.empty(); })) {
+    for (const HomeWrites& part : parts) held_parts.push_back({.member = part.member, .batch_id = batch_id});
+  }
   for (const RowUpdate& update : updates) overlay.prefetch_update(update);
   for (const RowUpdate& update : updates) {
     overlay.publish_row(update, batch_id);
     for (const PositionBlock& content : update.blocks) {
       if (!content.block) continue;
-      parts[context.layout.get_member(update.row, content.position)].writes.push_back(
+      const bool is_held = !update.witnesses.empty() && content.position < context.layout.data_count;
+      (is_held ? held_parts : parts)[context.layout.get_member(update.row, content.position)].writes.push_back(
           {update.row, content.block.is_zero_block() ? nullptr : content.block.data(),
            overlay.get_version(update.row, content.position)});
     }
   }
   std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });
+  if (!held_parts.empty()) {
+    on_settled = [this, handle = held_writes.hold_parts(std::move(held_parts)),
+                  on_settled = std::move(on_settled)]() mutable {
+      context.scope.get_tasks().spawn(release_held_writes(handle, std::move(on_settled)));
+    };
+  }
   distribute_writes(std::move(parts), std::move(on_settled));
   return batch_id;
+}
+
+Task<> Array::release_held_writes(HeldWrites::Handle handle, Callback on_settled) {
+  // The next controller must know which parity blocks were omitted, and must reject a copy of a disk from before the
+  // parity writes. Otherwise it takes an old parity sector as proof that the data is old.
+  if (!(co_await checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok()) co_return;
+  std::vector<HomeWrites> parts = held_writes.release_parts(handle);
+  std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });
+  distribute_writes(std::move(parts), std::move(on_settled));
 }
 
 void Array::distribute_writes(std::vector<HomeWrites> parts, Callback on_settled) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "array/held_writes.h"
 #include "array/home_writer.h"
 #include "array/row_locks.h"
 
@@ -30,7 +31,8 @@ class Array {
   bool try_omit_parity(uint64_t row, uint32_t member);
   // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.
   // `on_settled` keeps `updates` alive, and is called on any executor. The rows stay in the overlay until its
-  // remove_rows() gets the returned id.
+  // remove_rows() gets the returned id. The data writes of ordered rows are queued after all the others are durably
+  // settled.
   uint64_t publish_rows(const std::vector<RowUpdate>& updates, Callback on_settled);
   // Zeroes rows of freeing extents on every member, and returns when that is settled or the scope stops.
   Task<> zero_rows(std::vector<RowRange> ranges);
@@ -43,9 +45,11 @@ class Array {
   Checkpointer& checkpointer;
   Overlay overlay;
   RowLocks locks;
+  HeldWrites held_writes;
 
  private:
   void distribute_writes(std::vector<HomeWrites> parts, Callback on_settled);
+  Task<> release_held_writes(HeldWrites::Handle handle, Callback on_settled);
   void post_writes(uint32_t slot, HomeWrites writes);
 
   std::vector<std::atomic<ExtentState>> extent_states_;

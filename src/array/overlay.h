@@ -13,6 +13,7 @@
 #include <optional>
 #include <vector>
 
+#include "array/parity_witness.h"
 #include "base/small_mutex.h"
 #include "membership/validity.h"
 
@@ -26,6 +27,8 @@ struct PositionBlock {
 struct RowUpdate {
   uint64_t row = 0;
   absl::InlinedVector<PositionBlock, 3> blocks;
+  // If there are any, the row is ordered: its intent holds these in place of the parity blocks.
+  std::vector<ParityWitness> witnesses{};
 };
 
 // What a reader has of one row.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cache/ordered_destage.h"
 #include "cache/parity_update.h"
 
 namespace ecvol {
@@ -197,6 +198,10 @@ void Destager::trim_journals() {
   space_.set_tails(lane_, cache_.get_tail(), intent_tail_);
   array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
   trimmed_.notify_all();
+  if (is_ordered_destage_enabled(context_) && !batches.empty()) {
+    context_.scope.get_tasks().spawn(release_after_checkpoint(std::move(batches), previous_data_tail));
+    return;
+  }
   // The rows leave the overlay only now, so that a checkpoint which lacks them has the new tail.
   context_.scope.get_tasks().spawn_on(intent_journal_.get_executor(), release_batches(std::move(batches)));
 }
@@ -211,12 +216,24 @@ Task<> Destager::release_batches(std::vector<std::shared_ptr<Batch>> batches) {
   }
 }
 
+// A row that is not in the overlay may be ordered, so no recovery must find an earlier intent of it.
+Task<> Destager::release_after_checkpoint(std::vector<std::shared_ptr<Batch>> batches, uint64_t previous_data_tail) {
+  const auto entry = unreleased_tails_.insert(previous_data_tail);
+  if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok()) co_return;
+  co_await run_on(intent_journal_.get_executor(), release_batches(std::move(batches)));
+  unreleased_tails_.erase(entry);
+  trimmed_.notify_all();
+}
+
 Task<bool> Destager::wait_until_trimmed(TimePoint deadline) {
   const uint64_t head = cache_.get_head();
   ++trim_waiter_count_;
   wake_.notify_all();
-  const bool is_trimmed =
-      co_await context_.scope.wait_until(trimmed_, [&] { return cache_.get_tail() >= head; }, deadline);
+  // The caller may free an extent, whose next volume must not find these rows in the overlay.
+  const auto has_passed_head = [&] {
+    return cache_.get_tail() >= head && (unreleased_tails_.empty() || *unreleased_tails_.begin() >= head);
+  };
+  const bool is_trimmed = co_await context_.scope.wait_until(trimmed_, has_passed_head, deadline);
   --trim_waiter_count_;
   co_return is_trimmed;
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "array/array.h"
 #include "cache/write_queue.h"
@@ -45,6 +46,7 @@ class Destager {
   void publish_batch(const std::shared_ptr<Batch>& batch);
   void trim_journals();
   Task<> release_batches(std::vector<std::shared_ptr<Batch>> batches);
+  Task<> release_after_checkpoint(std::vector<std::shared_ptr<Batch>> batches, uint64_t previous_data_tail);
 
   Array& array_;
   Context& context_;
@@ -61,6 +63,7 @@ class Destager {
   const uint64_t reserved_block_count_;  // For one intent.
 
   std::map<uint64_t, std::shared_ptr<Batch>> published_;  // By the sequence of their first intent.
+  std::multiset<uint64_t> unreleased_tails_;  // The `previous_data_tail` of each running release_after_checkpoint().
   uint64_t intent_tail_;
   size_t running_count_ = 0;
   size_t own_count_ = 0;  // Of those, on the intent's thread.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cache/destager.h"
+#include "cache/ordered_recovery.h"
 #include "cache/replay.h"
 
 namespace ecvol {
@@ -31,6 +32,8 @@ class Lane {
 
   // Makes the recovered records fully redundant (J5), and keeps them for start().
   Task<Status> recover(RecoveredJournal data, RecoveredJournal intents);
+  // Completes the replay with the parity of the ordered rows. To be repeated while it fails for unreachable members.
+  Task<Status> restore_parity() { return restore_ordered_parity(array_, channels_, replay_.updates); }
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
 

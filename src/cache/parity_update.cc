@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "array/row_reader.h"
+#include "cache/ordered_destage.h"
 #include "cache/records.h"
 
 namespace ecvol {
@@ -21,15 +22,17 @@ void encode_parity(const Context& context, RowUpdate& update, BitMask parities, 
 bool apply_read(const Context& context, RowUpdate& update, RowRead& read) {
   const BitMask parities = read.first_choice & context.layout.get_parity_positions();
   CodewordBuffers buffers;
-  if (read.present.contains_all(*read.second_choice)) {
+  const bool is_ordered = !read.second_choice;
+  if (!is_ordered && read.present.contains_all(*read.second_choice)) {
     for (const uint32_t position : *read.second_choice) buffers[position] = read.blocks[position].data();
     encode_parity(context, update, parities, buffers);
     return false;
   }
+  const bool needs_old_parity = is_ordered && (read.first_choice - parities).get_count() > 1;
   for (auto& [position, block] : update.blocks) {
     if (!parities.contains(position)) continue;
     Block& old = read.blocks[position];
-    block = old.is_unique() ? std::move(old) : Block::copy_from(old.data());
+    block = old.is_unique() && !needs_old_parity ? std::move(old) : Block::copy_from(old.data());
     buffers[position] = block.data();
   }
   for (const auto& [position, block] : update.blocks) {
@@ -37,6 +40,7 @@ bool apply_read(const Context& context, RowUpdate& update, RowRead& read) {
     context.code.add_to_parity(position, read.blocks[position].data(), parities, buffers);
     context.code.add_to_parity(position, block.data(), parities, buffers);
   }
+  if (is_ordered) add_witnesses(context.layout, read, update);
   return true;
 }
 
@@ -76,7 +80,8 @@ Task<std::vector<uint64_t>> add_parity(Array& array, Channels& channels, std::ve
     RowRead& read = reads.emplace_back();
     read.row = update.row;
     read.first_choice = changed | parities;
-    read.second_choice = layout.get_data_positions() - changed;
+    if (!can_order_row(array, update.row, changed, parities))
+      read.second_choice = layout.get_data_positions() - changed;
     read_updates.push_back(&update);
   }
 
@@ -92,6 +97,8 @@ Task<std::vector<uint64_t>> add_parity(Array& array, Channels& channels, std::ve
   }
   std::erase_if(updates, [&](const RowUpdate& update) { return std::ranges::binary_search(failed_rows, update.row); });
   context.counters.full_rows.add(full_count);
+  context.counters.ordered_rows.add(
+      std::ranges::count_if(updates, [](const RowUpdate& update) { return !update.witnesses.empty(); }));
   context.counters.read_modify_write_rows.add(modified_count);
   context.counters.reconstruct_write_rows.add(reads.size() - failed_rows.size() - modified_count);
   context.counters.deferred_rows.add(failed_rows.size());

@@ -1,6 +1,7 @@
 #include "cache/records.h"
 
 #include "base/archive.h"
+#include "cache/ordered_destage.h"
 
 namespace ecvol {
 namespace {
@@ -21,7 +22,8 @@ struct IntentDescriptor {
   struct Row {
     uint64_t row_increment = 0;
     BitMask data_positions;
-    BitMask parities;  // In the payload; bit 0 is position k. The others were omitted, unless the row is full.
+    BitMask parities;  // In the payload; bit 0 is position k. The others were omitted, unless the row is full or they
+                       // have witnesses.
     static void visit_fields(auto& self, auto& archive) {
       archive(self.row_increment, self.data_positions, self.parities);
     }
@@ -103,12 +105,13 @@ RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> r
     for (const auto& [position, block] : update.blocks) {
       if (position < layout.data_count) {
         row.data_positions.insert(position);
-      } else if (block && !is_full_row(update, layout)) {
+      } else if (block && !is_full_row(update, layout) && update.witnesses.empty()) {
         row.parities.insert(position - layout.data_count);
         content.payload.push_back(block);
       }
     }
   }
+  encode_witnesses(rows, content.payload);
   content.descriptor = encode_value(descriptor);
   return content;
 }
@@ -132,7 +135,8 @@ Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
       update.blocks.push_back({layout.data_count + parity, row.parities.contains(parity) ? *next_block++ : Block()});
     }
   }
-  if (next_block != content.payload.end()) return make_malformed_error("an intent");
+  if (!decode_witnesses({next_block, content.payload.end()}, layout, intent.rows))
+    return make_malformed_error("an intent");
   return intent;
 }
 

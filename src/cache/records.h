@@ -46,7 +46,8 @@ struct Intent {
   // The intent's data blocks are not in its payload. They are the newest versions in the data records before this one.
   uint64_t data_sequence = 0;
   // In row order. Each has its changed data positions and every parity position. After decoding, the data blocks are
-  // null, and so is the parity of a row with all data positions, which the caller computes.
+  // null, and so is the parity of a row with all data positions, which the caller computes, and a parity that has a
+  // witness.
   std::vector<RowUpdate> rows;
 };
 

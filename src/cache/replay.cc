@@ -51,6 +51,8 @@ const Block* find_version(const VersionIndex& versions, uint64_t address, uint64
 
 void merge_update(RowUpdate& merged, RowUpdate update) {
   merged.row = update.row;
+  // A later intent has the whole parity of the row, so the order of the home writes no longer matters.
+  merged.witnesses = std::move(update.witnesses);
   for (PositionBlock& content : update.blocks) {
     auto* const old = std::ranges::find(merged.blocks, content.position, &PositionBlock::position);
     (old != merged.blocks.end() ? *old : merged.blocks.emplace_back()) = std::move(content);

@@ -179,12 +179,28 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(recoveries)));
   space_.set_states(states);
   ECVOL_CO_RETURN_IF_ERROR(co_await checkpointer_.commit_checkpoint(kNoDeadline));
+  ECVOL_CO_RETURN_IF_ERROR(co_await restore_parity());
 
   TaskGroup starts;
   for (Lane& lane : lanes_) starts.spawn(call_on(lane.get_executor(), [&lane] { lane.start(); }));
   co_await starts.join();
   catalog_ = std::make_unique<Catalog>(array_, lanes_.front(), std::move(volume_lanes));
   co_return Status{};
+}
+
+Task<Status> ActiveSet::restore_parity() {
+  while (true) {
+    const uint64_t ticket = sessions_.changed.get_ticket();
+    std::vector<Task<Status>> restorations;
+    for (Lane& lane : lanes_) restorations.push_back(run_on(lane.get_executor(), lane.restore_parity()));
+    const Status status = co_await run_all_checked(std::move(restorations));
+    if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
+    set_recovery_problem(get_message(status));
+    if (status.ok()) co_return status;
+    context_.counters.recovery_waits.add();
+    co_await sessions_.changed.wait(ticket, get_time() + context_.options.io_timeout);
+    co_await context_.scope.sleep_for(context_.options.reconnect_grace);
+  }
 }
 
 Task<Status> ActiveSet::load_catalog(bool has_slow_members) {

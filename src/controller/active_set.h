@@ -56,6 +56,7 @@ class ActiveSet {
   bool is_ready_to_scan(BitMask slow_members) const;
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
+  Task<Status> restore_parity();
   Task<Status> load_catalog(bool has_slow_members);
   void set_recovery_problem(std::string problem);
   PacerInputs read_pacer_inputs() const;

@@ -60,6 +60,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.destage_delay", engine.destage_delay, make_duration_codec(0s, 1h)),
       bind_setting("engine.max_mirrored_block_count", engine.max_mirrored_block_count, make_count_codec(0, 8192)),
       bind_setting("engine.destage_batch_row_count", engine.destage_batch_row_count, make_count_codec(1, 8192)),
+      bind_setting("engine.ordered_destage", engine.ordered_destage, make_boolean_codec()),
       bind_setting("engine.max_dirty_bytes", engine.max_dirty_bytes, make_size_codec(kMiB)),
       bind_setting("engine.max_journal_bytes", engine.max_journal_bytes, make_size_codec(kMiB)),
       bind_setting("engine.rebuild_window_size", engine.rebuild_window_size,

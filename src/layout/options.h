@@ -41,6 +41,10 @@ struct EngineOptions {
   Duration destage_delay = 100ms;         // Time in which writes to one row merge.
   uint32_t max_mirrored_block_count = 8;  // Larger journal records are erasure-coded.
   uint32_t destage_batch_row_count = 96;
+  // Writes a row's parity before its data and keeps the parity out of the intent, if p <= 2. This saves about 2.5 block
+  // writes for each random write. It is off because recovery then depends on reading the rows; turn it on where drive
+  // endurance matters more than takeover time (journal/ordered-destage.md).
+  bool ordered_destage = false;
   uint64_t max_dirty_bytes = 384 * kMiB;      // Acknowledged data that destage has not started on.
   uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
   uint64_t rebuild_window_size = 512 * kKiB;  // Bytes of one member.

@@ -24,6 +24,8 @@ namespace ecvol {
   COUNTER(read_modify_write_rows) COUNTER(reconstruct_write_rows) COUNTER(full_rows) COUNTER(fenced_rows)              \
   COUNTER(deferred_rows) COUNTER(repeated_home_writes) COUNTER(omitted_home_writes) COUNTER(rebuilt_rows)              \
   COUNTER(zeroed_rows) COUNTER(caught_up_rows) COUNTER(scrubbed_rows) COUNTER(corrupt_rows) COUNTER(undecodable_rows)  \
+  COUNTER(ordered_rows) COUNTER(skipped_held_rows) COUNTER(recovered_ordered_rows) COUNTER(decoded_ordered_rows)       \
+  COUNTER(mismatched_ordered_rows) COUNTER(unrestored_parity_blocks)                                                   \
   COUNTER(allocated_extents) COUNTER(freed_extents) COUNTER(evictions)
 // clang-format on
 

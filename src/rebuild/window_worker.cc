@@ -1,5 +1,7 @@
 #include "rebuild/window_worker.h"
 
+#include <algorithm>
+
 #include "rebuild/streamed_window.h"
 #include "rebuild/window.h"
 
@@ -14,6 +16,11 @@ Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vecto
                   [&](uint64_t row) { return !array_.validity.get_invalid_members(row).contains(target->member); });
     if (rows.empty()) co_return WindowResult{.is_successful = true};
   }
+  // The overlay has the new content of a held block, which must not reach the disk before the parity has.
+  const std::vector<uint64_t> held_rows =
+      target ? array_.held_writes.extract_held_rows(target->member, rows) : std::vector<uint64_t>();
+  if (!held_rows.empty()) array_.context.counters.skipped_held_rows.add(held_rows.size());
+  if (rows.empty()) co_return WindowResult{.skipped_rows = held_rows};
   AlignedBuffer buffer = spare_buffers_.take_buffer(0);
   std::optional<WindowResult> result;
   if (const RowRange range{rows.front(), rows.back() + 1}; range.get_count() == rows.size()) {
@@ -25,6 +32,9 @@ Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vecto
     result = co_await window.process();
   }
   spare_buffers_.put_buffer(std::move(buffer));
+  std::vector<uint64_t>& skipped_rows = result->skipped_rows;
+  skipped_rows.insert(skipped_rows.end(), held_rows.begin(), held_rows.end());
+  std::ranges::sort(skipped_rows);
   co_return *std::move(result);
 }
 

@@ -26,6 +26,7 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .lease_duration = 75ms,
                      .checkpoint_interval = 5ms,
                      .destage_delay = 5ms,
+                     .ordered_destage = std::getenv("ECVOL_SIMULATOR_ORDERED_DESTAGE") != nullptr,
                      .rebuild_window_size = 32 * kKiB}};
 }
 

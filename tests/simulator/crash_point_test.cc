@@ -14,18 +14,20 @@ struct Geometry {
 struct CrashCase {
   Geometry geometry;
   std::vector<uint32_t> missing_members;
+  bool is_ordered = false;
 };
 
 void PrintTo(const CrashCase& crash_case, std::ostream* stream) {
   *stream << crash_case.geometry.data_count << "+" << crash_case.geometry.parity_count << "_without";
   for (const uint32_t index : crash_case.missing_members) *stream << "_" << index;
+  if (crash_case.is_ordered) *stream << "_ordered";
 }
 
 std::vector<CrashCase> enumerate_cases() {
   std::vector<CrashCase> cases;
   for (const Geometry geometry : {Geometry{2, 1}, Geometry{3, 2}}) {
-    for (auto& subset : enumerate_subsets(geometry.data_count + geometry.parity_count, geometry.parity_count)) {
-      cases.push_back({geometry, std::move(subset)});
+    for (const auto& subset : enumerate_subsets(geometry.data_count + geometry.parity_count, geometry.parity_count)) {
+      for (const bool is_ordered : {false, true}) cases.push_back({geometry, subset, is_ordered});
     }
   }
   return cases;
@@ -37,6 +39,7 @@ class CrashPointTest : public testing::TestWithParam<CrashCase> {
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(GetParam().geometry.data_count, GetParam().geometry.parity_count);
     options.stripe_area_size = 128 * kKiB;
+    options.engine.ordered_destage = GetParam().is_ordered;
     return options;
   }
 
@@ -85,6 +88,7 @@ TEST_P(CrashPointTest, PartialStripeWriteIsOldOrNew) {
 
     set_missing_members_powered(set, false);
     set.restart_controller();
+    EXPECT_EQ(set.get_status().counters.at("mismatched_ordered_rows"), 0);
     set.verify_volumes();
     ASSERT_TRUE(set.write_blocks(volume, 0).ok());
     for (const uint32_t index : GetParam().missing_members) {
@@ -95,6 +99,40 @@ TEST_P(CrashPointTest, PartialStripeWriteIsOldOrNew) {
   }
   // At least the record, the reads, the intent, the home writes and their flushes.
   EXPECT_GT(operation_count, 5 * (GetParam().geometry.parity_count + 1));
+}
+
+// The first recovery lacks one of the missing members, and loses power while it writes the row again.
+TEST_P(CrashPointTest, RepeatedDestageOfARowSurvivesTwoCrashes) {
+  uint64_t operation_count = 1;
+  for (;; ++operation_count) {
+    ClusterOptions options = make_options();
+    options.seed = operation_count;
+    TestSet set(options);
+    VolumeModel& volume = set.create_full_volume();
+    Random& random = set.get_scheduler().get_random();
+    schedule_power_loss(set, operation_count);
+    set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+    set.run_for(random.draw_duration(5ms, 35ms));
+    set.start_request(volume, {RequestType::kWrite, 2 * kBlockSize, kBlockSize});
+    set.run_for(25ms);
+    if (!run_until_crash(set, [&] { return set.get_status().destage_backlog_bytes == 0; })) break;
+
+    if (!GetParam().missing_members.empty()) set.get_disk(GetParam().missing_members.back()).power_off();
+    set.restart_controller();
+    set.run_for(random.draw_duration({}, 25ms));
+    set.crash_controller();
+    for (uint32_t index = 0; index < set.get_cluster().get_member_count(); ++index) {
+      set.get_disk(index).power_off();
+      set.get_disk(index).power_on();
+    }
+    set_missing_members_powered(set, false);
+    set.restart_controller();
+    EXPECT_EQ(set.get_status().counters.at("mismatched_ordered_rows"), 0);
+    set.verify_volumes();
+    set_missing_members_powered(set, true);
+    set.verify_set();
+  }
+  EXPECT_GT(operation_count, 10 * (GetParam().geometry.parity_count + 1));
 }
 
 TEST_P(CrashPointTest, RebuildWindowLosesNothing) {

@@ -65,6 +65,10 @@ class RandomRun {
     monitor_.stop();
     co_await observers.join();
     co_await verify_set(*monitor_.get_active_node());
+    for (const char* name : {"engine.mismatched_ordered_rows", "engine.unrestored_parity_blocks"}) {
+      if (scheduler_.get_counters()[name] != 0 && !monitor_.is_data_loss_permitted())
+        scheduler_.fail("{} is {} although no row had more than p bad blocks", name, scheduler_.get_counters()[name]);
+    }
   }
 
  private:
