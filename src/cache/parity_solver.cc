@@ -24,6 +24,9 @@ class ParitySolver {
   }
 
   SolverOutcome solve_row() {
+    // Any k blocks that are old or new determine the row.
+    const SolverOutcome failure =
+        present_.get_count() < layout_.data_count ? SolverOutcome::kTooFewBlocks : SolverOutcome::kChecksumMismatch;
     for (const ParityWitness& witness : update_.witnesses) {
       if (present_.contains(witness.position)) load_stored_parity(witness);
     }
@@ -31,7 +34,7 @@ class ParitySolver {
     const BitMask missing = layout_.get_data_positions() - present_ - changed_;
     for (const uint32_t position : missing) new_blocks_[position] = Block::allocate();
     for (uint32_t sector = 0; sector < kSectorsPerBlock; ++sector) {
-      if (!try_decode_sector(sector, missing)) return SolverOutcome::kTooFewBlocks;
+      if (!try_decode_sector(sector, missing)) return failure;
     }
     for (const ParityWitness& witness : update_.witnesses) {
       new_blocks_[witness.position] = Block::allocate();
@@ -40,7 +43,7 @@ class ParitySolver {
                               buffers);
       try_accept_parity(witness);
     }
-    return is_solved() ? SolverOutcome::kSolved : SolverOutcome::kChecksumMismatch;
+    return is_solved() ? SolverOutcome::kSolved : failure;
   }
 
  private:

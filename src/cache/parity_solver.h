@@ -11,8 +11,9 @@ using StoredBlocks = std::array<Block, kMaxMemberCount>;
 
 enum class SolverOutcome : uint8_t {
   kSolved,
-  kTooFewBlocks,
-  kChecksumMismatch,  // A stored block is corrupt, or was replaced because the row has lost data.
+  kTooFewBlocks,      // More than p are missing.
+  kChecksumMismatch,  // A stored block is corrupt, or a window has zeroed it in a freeing extent or a row with lost
+                      // data.
 };
 
 // `update` has the new data blocks and the witnesses. Sets each witnessed parity block for which `stored` yields a

@@ -25,7 +25,7 @@ namespace ecvol {
   COUNTER(deferred_rows) COUNTER(repeated_home_writes) COUNTER(omitted_home_writes) COUNTER(rebuilt_rows)              \
   COUNTER(zeroed_rows) COUNTER(caught_up_rows) COUNTER(scrubbed_rows) COUNTER(corrupt_rows) COUNTER(undecodable_rows)  \
   COUNTER(ordered_rows) COUNTER(skipped_held_rows) COUNTER(recovered_ordered_rows) COUNTER(decoded_ordered_rows)       \
-  COUNTER(mismatched_ordered_rows) COUNTER(unrestored_parity_blocks)                                                   \
+  COUNTER(mismatched_ordered_rows) COUNTER(unrestored_parity_blocks) COUNTER(recovered_freeing_extents)                \
   COUNTER(allocated_extents) COUNTER(freed_extents) COUNTER(evictions)
 // clang-format on
 

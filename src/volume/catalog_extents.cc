@@ -51,6 +51,7 @@ Task<Status> Catalog::load(TimePoint deadline) {
         EventSeverity::kCritical, "catalog_damaged",
         "both copies of a catalog block are bad; unmapped ranges return errors, and volumes cannot be changed");
   }
+  context_.counters.recovered_freeing_extents.add(freeing_extents.size());
   if (!freeing_extents.empty()) context_.scope.get_tasks().spawn(free_extents(std::move(freeing_extents), nullptr));
   if (store_.is_complete()) context_.scope.get_tasks().spawn(repair_bad_blocks());
   update_totals();

@@ -135,6 +135,8 @@ TEST(ParitySolverTest, NeverReturnsAParityComputedFromACorruptBlock) {
       stored[corrupt_position].data()[7] ^= 1;
       const SolverOutcome outcome = row.solve_row(stored);
       if (missing.is_empty()) EXPECT_EQ(outcome, SolverOutcome::kSolved);
+      // Recovery waits for unreachable members on this outcome, and p of them may never return.
+      if (missing.get_count() <= 2) EXPECT_NE(outcome, SolverOutcome::kTooFewBlocks);
     }
   }
 }

@@ -65,8 +65,11 @@ class RandomRun {
     monitor_.stop();
     co_await observers.join();
     co_await verify_set(*monitor_.get_active_node());
+    // After a recovery, a window zeroes blocks of a deleted volume although their rows are still being destaged.
+    const bool may_mismatch =
+        monitor_.is_data_loss_permitted() || scheduler_.get_counters()["engine.recovered_freeing_extents"] != 0;
     for (const char* name : {"engine.mismatched_ordered_rows", "engine.unrestored_parity_blocks"}) {
-      if (scheduler_.get_counters()[name] != 0 && !monitor_.is_data_loss_permitted())
+      if (scheduler_.get_counters()[name] != 0 && !may_mismatch)
         scheduler_.fail("{} is {} although no row had more than p bad blocks", name, scheduler_.get_counters()[name]);
     }
   }
