@@ -8,13 +8,28 @@ void RowLocks::remove_blocker(FenceEntry& fence) {
   if (--fence.blocker_count == 0) fence.unblocked.notify_all();
 }
 
-RowLocks::BatchLock::BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows) : locks_(locks) {
+RowLocks::BatchLock::BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows, bool waits_for_fences)
+    : locks_(locks) {
   const std::lock_guard lock(locks_.mutex_);
+  entry_ = locks_.batches_.emplace(locks_.batches_.end());
   for (const FenceEntry& fence : locks_.fences_) {
-    sorted_rows.erase(std::ranges::lower_bound(sorted_rows, fence.range.begin),
-                      std::ranges::lower_bound(sorted_rows, fence.range.end));
+    const auto begin = std::ranges::lower_bound(sorted_rows, fence.range.begin);
+    const auto end = std::ranges::lower_bound(sorted_rows, fence.range.end);
+    fenced_row_count_ += end - begin;
+    if (!waits_for_fences) {
+      sorted_rows.erase(begin, end);
+    } else if (begin != end) {
+      entry_->awaited_fences.push_back(&fence);
+    }
   }
-  entry_ = locks_.batches_.insert(locks_.batches_.end(), {.rows = sorted_rows});
+  entry_->rows = sorted_rows;
+}
+
+Task<> RowLocks::BatchLock::wait_until_unfenced() {
+  co_await entry_->unblocked.wait_until([this] {
+    const std::lock_guard lock(locks_.mutex_);
+    return entry_->awaited_fences.empty();
+  });
 }
 
 RowLocks::BatchLock::~BatchLock() {
@@ -43,7 +58,10 @@ RowLocks::Fence::~Fence() {
   for (auto later = std::next(entry_); later != locks_.fences_.end(); ++later) {
     if (later->range.overlaps(entry_->range)) remove_blocker(*later);
   }
-  for (BatchEntry& batch : locks_.batches_) std::erase(batch.blocked_fences, &*entry_);
+  for (BatchEntry& batch : locks_.batches_) {
+    std::erase(batch.blocked_fences, &*entry_);
+    if (std::erase(batch.awaited_fences, &*entry_) != 0 && batch.awaited_fences.empty()) batch.unblocked.notify_all();
+  }
   locks_.fences_.erase(entry_);
 }
 

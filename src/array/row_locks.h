@@ -10,8 +10,9 @@
 
 namespace ecvol {
 
-// Thread-safe. A destage never waits for a fence: it skips the fenced rows and takes them later. A fence waits for the
-// destages and the earlier fences that it overlaps. Destages do not exclude each other, because a row has one lane.
+// Thread-safe. A destage either skips the fenced rows and takes them later, or waits for their fences. A fence waits
+// for the destages and the fences that it overlaps. Every wait is for an entry that was created earlier, so there is no
+// cycle. Destages do not exclude each other, because a row has one lane.
 class RowLocks {
   struct FenceEntry {
     RowRange range;
@@ -21,21 +22,28 @@ class RowLocks {
   struct BatchEntry {
     std::vector<uint64_t> rows;
     std::vector<FenceEntry*> blocked_fences;
+    std::vector<const FenceEntry*> awaited_fences;
+    Notifier unblocked;
   };
 
  public:
   // Holds a batch's rows until it is destroyed.
   class BatchLock {
    public:
-    // Removes the fenced rows from `sorted_rows`, and locks the others.
-    BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows);
+    // Locks `sorted_rows`. The fenced ones are removed from it, unless `waits_for_fences` is set.
+    BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows, bool waits_for_fences);
     BatchLock(const BatchLock&) = delete;
     BatchLock& operator=(const BatchLock&) = delete;
     ~BatchLock();
+    // The rows that were fenced at construction, counted once for each fence.
+    size_t get_fenced_row_count() const { return fenced_row_count_; }
+    // Every fence is lifted when the scope stops, so this always ends.
+    Task<> wait_until_unfenced();
 
    private:
     RowLocks& locks_;
     std::list<BatchEntry>::iterator entry_;
+    size_t fenced_row_count_ = 0;
   };
 
   // From construction to destruction no destage starts in the range.

@@ -102,9 +102,9 @@ void Destager::start_batch(TimePoint now) {
   const TimePoint dirty_before = is_urgent() ? now : now - context_.options.destage_delay / 2;
   const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count_, kMaxBatchBlockCount);
   std::vector<uint64_t> rows = taken_rows;
-  auto lock = std::make_unique<RowLocks::BatchLock>(array_.locks, rows);
+  auto lock = std::make_unique<RowLocks::BatchLock>(array_.locks, rows, context_.options.blocking_fence);
+  if (lock->get_fenced_row_count() != 0) context_.counters.fenced_rows.add(lock->get_fenced_row_count());
   if (rows.size() != taken_rows.size()) {
-    context_.counters.fenced_rows.add(taken_rows.size() - rows.size());
     for (const uint64_t row : taken_rows) {
       if (!std::ranges::binary_search(rows, row)) cache_.return_row(row, now + kRetryDelay, now);
     }
@@ -113,15 +113,17 @@ void Destager::start_batch(TimePoint now) {
     space_.release_reservation(reserved_block_count_);
     return;
   }
-  const auto batch = std::make_shared<Batch>();
-  batch->updates.reserve(rows.size());
-  for (const uint64_t row : rows) batch->updates.push_back(cache_.pick_blocks(row, batch->pins));
   ++running_count_;
-  context_.scope.get_tasks().spawn(run_batch(batch, std::move(lock), std::move(rows)));
+  context_.scope.get_tasks().spawn(run_batch(std::move(lock), std::move(rows)));
 }
 
-Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
-                           std::vector<uint64_t> rows) {
+Task<> Destager::run_batch(std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows) {
+  if (context_.options.blocking_fence) co_await lock->wait_until_unfenced();
+  if (context_.scope.is_stopped()) co_return;
+  // The blocks are picked after the wait, because the intent names the newest versions before `data_sequence`.
+  auto batch = std::make_shared<Batch>();
+  batch->updates.reserve(rows.size());
+  for (const uint64_t row : rows) batch->updates.push_back(cache_.pick_blocks(row, batch->pins));
   const uint64_t data_sequence = cache_.get_head();
   const bool is_helped = are_home_writers_behind() || own_count_ == kMaxRunningBatchCount;
   if (!is_helped) ++own_count_;

@@ -41,7 +41,7 @@ class Destager {
   bool are_home_writers_behind() const;
   TimePoint get_due_time() const;
   void start_batch(TimePoint now);
-  Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows);
+  Task<> run_batch(std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows);
   void publish_batch(const std::shared_ptr<Batch>& batch);
   void trim_journals();
   Task<> release_batches(std::vector<std::shared_ptr<Batch>> batches);

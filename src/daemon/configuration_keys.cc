@@ -64,6 +64,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.max_journal_bytes", engine.max_journal_bytes, make_size_codec(kMiB)),
       bind_setting("engine.rebuild_window_size", engine.rebuild_window_size,
                    make_size_codec(kBlockSize, 64 * kMiB, kBlockSize)),
+      bind_setting("engine.blocking_fence", engine.blocking_fence, make_boolean_codec()),
 
       bind_setting("resources.foreground_thread_count", resources.foreground_thread_count, thread_count),
       bind_setting("resources.destage_thread_count", resources.destage_thread_count, thread_count),

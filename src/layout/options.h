@@ -44,6 +44,9 @@ struct EngineOptions {
   uint64_t max_dirty_bytes = 384 * kMiB;      // Acknowledged data that destage has not started on.
   uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
   uint64_t rebuild_window_size = 512 * kKiB;  // Bytes of one member.
+  // A destage batch waits for the fences on its rows instead of skipping those rows. This saves their retries. It is
+  // off because the batch's other rows wait too; turn it on to compare the two (journal/rebuild-cursor.md).
+  bool blocking_fence = false;
   PacerOptions pacer;
 };
 

@@ -58,6 +58,28 @@ TEST(RebuildTest, DelayedWindowNeverOverwritesNewerData) {
   }
 }
 
+TEST(RebuildTest, BlockingFenceDelaysDestageAndLosesNoWrite) {
+  uint64_t fenced_row_count = 0;
+  for (uint64_t seed = 0; seed < 2 * kSeedCount; ++seed) {
+    ClusterOptions options = make_cluster_options(3, 2, seed);
+    options.stripe_area_size = 128 * kKiB;
+    options.engine.destage_delay = {};
+    options.engine.blocking_fence = true;
+    TestSet set(options);
+    set.create_full_volume();
+    for (const uint32_t index : {1, 3}) set.remove_member(index);
+    set.start_load();
+    // Two walkers interleave their fences with the waiting batches.
+    for (const uint32_t index : {1, 3})
+      set.replace_member(index).set_delay_function(delay_home_writes(set, TrafficClass::kBulk, 20ms));
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    fenced_row_count += set.get_status().counters.at("fenced_rows");
+    set.verify_set();
+  }
+  EXPECT_GT(fenced_row_count, 0);
+}
+
 TEST(RebuildTest, CheckpointIsNeverAheadOfFlushedData) {
   for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
     TestSet set(limit_rebuild_rate(make_cluster_options(3, 2, seed), 300ms));
