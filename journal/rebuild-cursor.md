@@ -19,8 +19,18 @@ controller crash: 24 ms.
 ## A fence that makes destage skip, or block
 
 A batch holds about 100 unrelated rows. If it waited for one fenced row it would hold the others for a checkpoint interval, and
-they would hold up the next windows. So destage skips fenced rows and takes them again after 10 ms. **The blocking variant was
-not built, so this is reasoning and not a measurement.** Tenants wait for neither, because they wait only for the journal.
+they would hold up the next windows. So destage skips fenced rows and takes them again after 10 ms. Tenants wait for neither, because they wait only for the journal.
+
+Commit `b0d6585` has the other side behind `engine.blocking_fence`: a batch locks all its rows and waits for the earlier fences.
+It passed 6,000 simulator seeds. Of 3,000 more on an earlier base, seed 2157 had a needless takeover after a connection reset that was
+noticed late, apparently unrelated to the fence. Three runs in turn under the uniform load, on a host that took up to 3 CPUs:
+
+| Fence | Rebuild, GB/s | Write p99, ms | Rise of the backlog, MiB |
+|---|---|---|---|
+| Skip (chosen) | 0.28, 0.45, 0.65 | 111, 5.1, 3.0 | 312, 133, 42 |
+| Block | 0.28, 0.29, 0.29 | 1,208, 3.5, 4.1 | 264, 220, 211 |
+
+The first run of each lost the most CPU time to the host. With blocking the destage always falls behind, and the rebuild gives way.
 
 ## One walker for each replacement
 

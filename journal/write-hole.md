@@ -8,7 +8,7 @@ disks may be missing at the next start, so this applies to writes on a healthy s
 
 ## Options
 
-These were compared by reasoning and by counting block writes. Only the chosen one was built.
+These were compared by reasoning and by counting block writes. The last two were built.
 
 | Option | Block writes per 4 KiB write | Verdict |
 |---|---|---|
@@ -16,7 +16,7 @@ These were compared by reasoning and by counting block writes. Only the chosen o
 | Read, then journal data and parity, then acknowledge | about 6.75 | A disk read and the rebuild fence are in the tenant's latency |
 | Journal the data and acknowledge; later journal an intent with the new data and parity | about 8 | Simplest recovery, but above the target of 7 |
 | **The same, with an intent that refers to the data records** | 6.75 plus headers | Chosen. Measured: 5.9 to 6.4 at the sustained rate, where rows merge; 7.5 to 7.9 at 150,000/s, where records are narrow |
-| Ordered destage: flush parity, then data, with one changed byte per sector in the intent | about 4.3 | **Not built.** It would also save about a fifth of the block transfers, which is the scarce resource (`write-path-cpu.md`). It needs a second flush, a recovery that decodes, and a proof for p > 2 |
+| Ordered destage: flush parity, then data, with one changed byte per sector in the intent | about 4.3 | Built later, measured and not adopted: `ordered-destage.md` |
 
 ## Decisions within the chosen design
 

@@ -80,8 +80,8 @@ Settings tried by themselves:
   per loop iteration. With 128 (`8a2595c`) the p99 fell to 12 to 19 ms.
 - That a paused disk stalled writes for a second because of placement. The journal's retry loop had missed a wake-up (`ae82174`).
 
-## Not tried
+## What followed
 
-Ordered destage (`write-hole.md`) would remove 2.5 of the 11.5 block transfers of a write. Fragment headers of 512 bytes would
-remove about one more. Batching degraded reads across lanes would save up to 1.3 cores at the start of a rebuild. On local NVMe,
+`cpu-placement.md` continues from here. It found the cause, which this page guessed wrongly: not memory bandwidth, but cache
+misses and wake-ups. On local NVMe,
 DMA replaces all socket copies and the disks' 8 cores, but no such machine was measured.
