@@ -86,7 +86,15 @@ from 3.7 to 2.0 cores, and reused frames took the disks' allocator from 0.23 to 
 Wide records cost the healthy load about 80 µs of median latency, so small ones stay mirrored. At this load the pacer sits at its
 floor, so fixed and adaptive are the same; without load only the adaptive one reaches 2.9 GB/s.
 
-@@LAST@@
+A later sitting, three runs each, on a host that took up to 1.5 CPUs:
+
+| Setting | Rebuild, GB/s | Write p99, ms | Kept |
+|---|---|---|---|
+| Window of 256 KiB | 0.55, 0.57, 0.72 | 3.7, 2.2, 1.6 | No |
+| The same, with a 4 ms time slice for the rebuild threads, so that each yield forfeits more | 0.65, 0.63, 0.69 | 2.0, 2.2, 1.7 | No |
+| That slice with 512 KiB | 0.56, 0.74, 0.92 | 3.8, 2.4, 1.6 | Yes |
+| Window of 128 KiB | 0.51, 0.49, 0.45 | 1.9, 2.2, 1.8 | No |
+| The same, with the group commit delay after every record of two or more writes | 0.43, 0.51, 0.51 | 7.6, 2.3, 1.6 | No. It writes 4% fewer bytes, but would delay every client with a small queue |
 ## Where the time goes now
 
 Cores that do work, without polling, from timer profiles of the uniform load:

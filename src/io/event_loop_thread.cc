@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kMaxThreadNameLength = 15;
 constexpr Duration kTimeSlice = 400us;
+// A yield forfeits the rest of the slice, so a long one puts a cooperative loop behind its neighbour.
+constexpr Duration kCooperativeTimeSlice = 4ms;
 
 // The new thread inherits a mask that blocks every signal except those of faults and profilers.
 std::thread start_thread_without_signals(Callback body) {
@@ -40,7 +42,7 @@ Status set_affinity(pthread_t thread, const std::vector<int>& cpus) {
 
 // From Linux 6.12 a thread with a short time slice preempts others sooner, and delays them less. Older kernels ignore
 // it.
-void shorten_time_slice() {
+void set_time_slice(Duration slice) {
   // glibc 2.36 has no sched_setattr(), and the kernel's header for its argument conflicts with <sched.h>.
   struct {
     uint32_t size = 48;
@@ -48,10 +50,11 @@ void shorten_time_slice() {
     uint64_t flags = 0;
     int32_t nice = getpriority(PRIO_PROCESS, 0);
     uint32_t priority = 0;
-    uint64_t runtime = Duration(kTimeSlice).count();
+    uint64_t runtime = 0;
     uint64_t deadline = 0;
     uint64_t period = 0;
   } attributes;
+  attributes.runtime = slice.count();
   static_assert(sizeof(attributes) == 48);
   if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
@@ -74,7 +77,7 @@ Result<std::unique_ptr<EventLoopThread>> EventLoopThread::start(EventLoopThreadO
   std::thread loop_thread = start_thread_without_signals([&options, creation = std::move(creation)]() mutable {
     Result<std::unique_ptr<EventLoop>> new_loop = EventLoop::create(options.loop);
     EventLoop* const runnable_loop = new_loop.ok() ? new_loop->get() : nullptr;
-    shorten_time_slice();
+    set_time_slice(options.loop.is_cooperative ? kCooperativeTimeSlice : kTimeSlice);
     creation.set_value(std::move(new_loop));
     if (runnable_loop != nullptr) runnable_loop->run();
   });
