@@ -53,7 +53,10 @@ fills, the same checker limits, and one fixed list of faults. No fill or read-ba
 | 979d9f9 | 1,234,000 | 4.54 s | None |
 | 550d934 | 571,000 | 6.82 s | Six: a 32 MiB write, two small requests behind it, and three 32 MiB reads. All succeeded. |
 | b369c86 | 822,000 | 3.91 s | None |
-| c7ce281 | 517,000 | 7.81 s | 13, in seven groups, each a request of about 32 MiB and those behind it. **Not fixed.** |
+| c7ce281 | 517,000 | 7.81 s | 13, in seven groups, each a request of about 32 MiB and those behind it |
+| 167bb1c | 919,000 | 4.42 s | None |
+| 42e5a05 | 971,000 | 3.73 s | None |
+| dd2deb0 | 926,000 | 3.44 s | None |
 
 The network was slower in the second recording: the controller's round trip was 40 to 50 ms at those times, against 12 to 20 ms for most
 of the first. So the clean third recording is weaker evidence than the simulator tests, which fix the round trip.
@@ -61,8 +64,32 @@ of the first. So the clean third recording is weaker evidence than the simulator
 The fourth had the slowest network, with 66 to 119 ms between proxy and controller while the late payloads were in transfer. The sender's
 socket held over 1 MB of them for 1.0 to 4.5 s. The two groups of errors fit that time plus the 3.4 s of an outage. The late successes
 also spent about 3 to 4 s in the controller. The saturated link was the controller's and not the client's, so these are violations.
-Two untried remedies follow from it. The rebuild received 220 MB/s on that link and could not back off, because its default floor was
-above its cap. And a read's reply could be streamed.
+
+### The rebuild could not back off below a small cap
+
+The 20 MB/s cap was below the default floor, so the pacer ran at a fixed rate. A rebuild was running or resuming at each of the seven
+groups. The controller with the late replies needed about 50 s for a copy that takes 22 s at the cap, so its link and not the cap limited
+the rebuild. The cause is inferred from that; no recording without a rebuild was made on that network.
+
+| Change | Rate without it, as a fraction of the cap, in `PacerTest` | With it |
+|---|---|---|
+| A cap below the floor lowers the floor to an eighth of the cap, or to half without redundancy | 1.0 | 0.125; 0.5 |
+| No doubling in the intervals between bursts of completions. Later replaced by 10% of growth for each window. | 0.96 | 0.125 |
+| A read or write that took a tenth of the timeout lowers the rate for one timeout | 1.0 | The floor |
+| A new term does not take the process's earlier writes for idle latency | 1.0 | 0.125 |
+| Nor does an interval with an overdue request count as idle | 0.99 | 0.125 |
+
+A quarter of the cap was rejected because it is still half of what that link carried. The price of an eighth is a rebuild that takes up
+to eight times as long under load. The campaign, the demo and the simulator set the floor to their cap, which keeps their timing.
+
+167bb1c and 42e5a05 have the first three changes, and passed although they worked only in part. Samples of the status, once a second,
+showed the rebuild at its cap in 202 of 507 samples of 42e5a05, beginning with a controller's second term. That led to the last two
+changes, after which dd2deb0 was at its cap in 59 of 502 and at its floor in 422.
+
+These three recordings ran on other machines, with a median round trip of 12 to 30 ms against 54 ms on the controller that failed, so they
+do not prove the fix. A fourth, of 181,000 requests on dd2deb0, limited the controllers to 900 Mbit/s and alternated the floor in four
+phases of 40 s, with no other fault. The slowest replies took 2.7 and 1.8 s with the new floor, and 3.7 and 2.9 s at a fixed rate. Neither
+setting reproduced a late reply.
 
 ### The timeout starts after the transfer
 
@@ -138,6 +165,7 @@ Test: `RebuildTest.DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService`.
 | A standby's reason named a replaced disk | It took the first error of any address that it had ever watched | `MembershipTest.StandbyNamesAMissingMemberAndNotAReplacedDisk` |
 | A replacement showed its predecessor's traffic and disconnects | The counters belonged to the index | `MembershipTest.ReplacementDoesNotInheritTheCountersOfTheOldDisk` |
 | Failover from a paused controller took 2.1 to 2.3 s, of which the standby needed 1.1 s | HAProxy waited for two 1 s check timeouts. With 500 ms: 1.2 to 1.4 s. | Only the failover itself, in `test_haproxy.py` |
+| A window could drop its mark on a wrong block (found by review) | It read the block's version before taking the lock, and another row that shares the version could change it. It now passes none. | `OverlayTest.VersionCollisionDropsOnlyAMarkThatNamesAVersion`; not the race itself |
 | `format` of 24 × 30.72 TB took 17 to 18 s | One request at a time on each disk. With eight: 2.2 to 3.2 s. | Only the format itself, in `test_scale.py` |
 
 ## Wrong guesses
@@ -154,6 +182,9 @@ Test: `RebuildTest.DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService`.
 ## Left as it is
 
 - A read's reply starts only when all of it has been read. On a connection that carried 12 MB/s, 32 MiB leave the engine 2.2 s of the 5 s.
+- Fills and read-backs keep three requests of 1 MiB outstanding for each volume, so no recording applies the 5 s bound to deep queues.
+- A scattered request counts as an answer only when all of its up to 128 ranges are done. By reading, not by test: a disk that serves
+  fewer than that in one absence timeout is disconnected.
 - Two standbys that start together both take over, and the second preempts the first. It happened at three of four simultaneous starts, and
   costs at most 0.85 s.
 - `ecvol check` reads free extents too, because it also proves that they are zero. At 373 MB/s a member, 7.68 TB would take 5.7 hours.
