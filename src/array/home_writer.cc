@@ -112,7 +112,8 @@ void HomeWriter::restart_items(SessionId session_id) {
   }
   for (Item& item : queued_) {
     item.next_write = 0;
-    item.start_time = get_time();
+    // A new session forgives only part of the lag, or a disk that keeps reconnecting would never be left out.
+    item.start_time = std::max(item.start_time, get_time() - context_.options.absence_timeout);
   }
   publish_lag();
 }

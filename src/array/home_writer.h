@@ -42,7 +42,7 @@ class HomeWriter {
     HomeWrites content;
     size_t next_write = 0;
     uint64_t settle_sequence = 0;
-    TimePoint start_time;  // In the current session.
+    TimePoint start_time;
   };
 
   Task<> write_items();

@@ -36,6 +36,8 @@ struct DiskRequest {
   //   kPermissionDenied   the connection does not hold the reservation
   //   kUnavailable        the connection is lost; a write may still execute, until the next reservation
   virtual void complete(Status status) = 0;
+  // Called when one of `ranges` is answered and others are not. It must not use the connection.
+  virtual void record_progress() {}
 
   DiskOperation operation = DiskOperation::kRead;
   bool force_unit_access = false;  // For kWrite and kWriteZeroes.

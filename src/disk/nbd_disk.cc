@@ -40,6 +40,7 @@ class ForwardedRequest final : public NbdRequest {
     delete this;
     request.complete(std::move(status));
   }
+  void record_progress() override { request_.record_progress(); }
 
  private:
   DiskRequest& request_;

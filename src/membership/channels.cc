@@ -201,6 +201,7 @@ void Channels::end_silent_sessions(TimePoint now, bool was_paused) {
   const Duration timeout = context_.options.absence_timeout;
   for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
     Channel& channel = channels_[slot];
+    if (std::exchange(channel.has_partial_progress, false)) channel.progress_time = now;
     if (channel.requests.empty()) continue;
     if (was_paused) {
       // The answers may be waiting in the socket.

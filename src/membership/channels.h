@@ -67,6 +67,7 @@ class Channels {
  private:
   struct Request final : DiskRequest {
     void complete(Status status) override { owner->finish_request(*this, status); }
+    void record_progress() override { owner->channels_[slot].has_partial_progress = true; }
     Channels* owner = nullptr;
     uint32_t slot = 0;
     SessionId session_id = kNoSession;
@@ -82,7 +83,8 @@ class Channels {
     std::unique_ptr<DiskConnection> connection;
     std::list<Request> requests;  // In submission order.
     TimePoint progress_time;
-    uint64_t read_bytes = 0;  // Both are not yet in the shared statistics.
+    bool has_partial_progress = false;  // A range was answered since the last check for silence.
+    uint64_t read_bytes = 0;            // Both are not yet in the shared statistics.
     uint64_t written_bytes = 0;
     TimePoint penalty_end_time;
     Duration penalty_latency{};

@@ -37,7 +37,7 @@ struct SlotStatistics {
   std::atomic<uint64_t> written_bytes = 0;
   std::atomic<uint64_t> media_error_count = 0;
   std::atomic<uint64_t> disconnect_count = 0;
-  // Since when the oldest home write of the session waits to be settled.
+  // Since when the oldest home write waits to be settled.
   std::atomic<TimePoint> oldest_unsettled_time = kNoDeadline;
 };
 

@@ -34,7 +34,10 @@ class SplitRequest {
 
   void finish_part(Status status) {
     status_.Update(std::move(status));
-    if (++finished_count_ < parts_.size()) return;
+    if (++finished_count_ < parts_.size()) {
+      whole_.record_progress();
+      return;
+    }
     const std::unique_ptr<SplitRequest> self(this);
     whole_.complete(status_);
   }

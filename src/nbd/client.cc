@@ -265,7 +265,10 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
 
   void complete_part(Slot& slot) {
     if (slot.error == 0) slot.error = reply_.error;
-    if (--slot.unanswered_count != 0) return;
+    if (--slot.unanswered_count != 0) {
+      slot.request->record_progress();
+      return;
+    }
     free_slot_indexes_.push_back(slot.index);
     std::exchange(slot.request, nullptr)->complete(decode_error(slot.error));
   }

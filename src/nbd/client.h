@@ -28,6 +28,8 @@ struct NbdRequest {
   //   kPermissionDenied   EPERM
   //   kInvalidArgument    any other error reply, or a command or flag that the server did not advertise
   virtual void complete(Status status) = 0;
+  // Called when one of `ranges` is answered and others are not. It must not use the client.
+  virtual void record_progress() {}
 
   NbdCommand command = NbdCommand::kRead;  // Not kDisconnect or kBlockStatus.
   bool force_unit_access = false;

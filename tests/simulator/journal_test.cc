@@ -357,6 +357,41 @@ TEST(JournalTest, ReusedExtentShowsNoOldRowsWhileTheIntentThreadLags) {
   }
 }
 
+TEST(JournalTest, DiskThatAnswersABatchOneBlockAtATimeIsNotSilent) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.engine.destage_delay = 50ms;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  // With this member lost, no other one is left out for its lag.
+  ASSERT_TRUE(set.call(set.get_controller().set_disk_offline(2)).ok());
+  const uint64_t disconnect_count = set.get_status().counters.at("disconnects");
+  // Three home writes take longer than the absence timeout.
+  const uint64_t first_home_block = read_superblock(set.get_disk(0))->layout.get_row_offset(0) / kBlockSize;
+  TimePoint end_time;
+  set.get_disk(0).set_delay_function([&](const OperationInfo& operation) {
+    if (operation.operation != DiskOperation::kWrite || operation.first_block < first_home_block) return Duration();
+    const TimePoint now = set.get_cluster().get_scheduler().get_time();
+    end_time = std::max(end_time, now) + options.engine.absence_timeout * 45 / 100;
+    return end_time - now;
+  });
+  const uint64_t stripe_block_count = 2 * options.format.strip_size / kBlockSize;
+  for (uint64_t index = 0; index < 9; ++index) ASSERT_TRUE(set.write_blocks(volume, index * stripe_block_count).ok());
+  set.wait_until_destaged();
+  EXPECT_EQ(set.get_status().counters.at("disconnects"), disconnect_count);
+}
+
+TEST(JournalTest, DiskThatReconnectsButNeverAnswersAHomeWriteIsLeftOut) {
+  TestSet set(make_cluster_options(2, 1));
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t first_home_block = read_superblock(set.get_disk(0))->layout.get_row_offset(0) / kBlockSize;
+  set.get_disk(0).set_delay_function([=](const OperationInfo& operation) {
+    return operation.is_write() && operation.first_block >= first_home_block ? Duration(1min) : Duration();
+  });
+  set.fill_volume(volume);
+  set.wait_until([](const SetStatus& status) { return status.destage_backlog_bytes == 0; });
+  EXPECT_GE(set.get_status().counters.at("evictions"), 1);
+}
+
 TEST(JournalTest, DeletingManyVolumesEvictsNoDiskThatZeroesSlowly) {
   constexpr uint64_t kVolumeCount = 12;
   ClusterOptions options = make_cluster_options(2, 1);
