@@ -51,6 +51,22 @@ These were found outside the simulator. Each test fails when the commit of its f
   fixed bound of 10/9 of the I/O timeout. The check now starts the timeout no earlier than half a timeout before the volume's
   last commit, which is the engine's rule. Without commits the bound is unchanged.
 
+## After the change of threads and requests
+
+Seeds 1-100000 at `dd2deb0`: five failed, all with an error that P4 does not allow, and none with wrong data.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 92445 | A slow disk timed out, reconnected at once and had its lag reset, again and again. It was never left out, and the tails stood still | Fixed in `a33dc31`. Reading the trace also showed that a scattered request hid a slow disk's progress, so that its round was repeated forever |
+| 55894, 87995, 88975 | A standby's takeover failed after it had promised a term on one disk. The working controller read that promise when the disk returned, and stepped down as M4 demands | **Not fixed.** It costs one failover. Ignoring a promise that reached fewer than k disks would change M4 and M5 |
+| 39840 | A standby took over from a controller that had lost more than p members; the request was aborted | **Not fixed**, and probably correct |
+
+The check is unchanged. It sees a step-down only if a request falls into the 10 ms before its next poll, so such failovers are
+more frequent than these seeds suggest.
+
+A review found a wrong answer that no seed had: a deleted volume's extent became free while its rows were still in the overlay, so
+with a lagging intent thread the next volume read them. `dd7d04d` fixes it, and the mutation `V2-overlay` restores it.
+
 ## Mutations
 
 27 of the first 30 mutations were detected. The other three were faults of the tests or of the mutation:
