@@ -61,7 +61,7 @@ Seeds 1-100000 at `dd2deb0`: five failed, all with an error that P4 does not all
 | 55894, 87995, 88975 | A standby's takeover failed after it had promised a term on one disk. The working controller read that promise when the disk returned, and stepped down as M4 demands | **Not fixed.** It costs one failover. Ignoring a promise that reached fewer than k disks would change M4 and M5 |
 | 39840 | A standby took over from a controller that had lost more than p members; the request was aborted | **Not fixed**, and probably correct |
 
-The check is unchanged. It sees a step-down only if a request falls into the 10 ms before its next poll, so such failovers are
+At `a33dc31` the same seeds had three failures: 39840, 55894 and 88975. The check is unchanged. It sees a step-down only if a request falls into the 10 ms before its next poll, so such failovers are
 more frequent than these seeds suggest.
 
 A review found a wrong answer that no seed had: a deleted volume's extent became free while its rows were still in the overlay, so
