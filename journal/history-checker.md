@@ -57,3 +57,31 @@ and 18 MiB queued for each volume took over 5 s. The bound was measuring bandwid
 gives up their coverage of a slow `fsync`, and the fills keep 3 MiB for each volume, or 6 MiB for each generator thread,
 outstanding. Limits, seeds and the load during the faults are unchanged. A deeper journal window for small disks would be the
 product's own fix; it needs larger recovery reserves, and so a new format version.
+
+## Two failed P4 checks
+
+Eleven runs of 2b91b97 and 6d59e03 followed the changes to the request path and the threads. Neither failed run was repeated.
+
+**Seed 9324, `write_without_quorum`, 2+1.** Members 0 and 2 were killed, and member 0's file was copied after its kill. That copy,
+which was therefore current, started at another address 38.8 s into the run. The standby assembled it with member 1 and served
+writes until the copy was cut off at 41.1 s. `FaultInjector::start_older_clone` adds the disk to the member's `disk_indexes`
+after `restore_node`, which is the call that records the conditions, and the following `disconnect_disk` drew a killed disk and
+recorded nothing. So `excess_unreachable` stayed set. With that condition cleared from 38.848 to 41.074 s the history has no
+violation. The fix, not yet applied, is to add the disk before `restore_node`.
+
+**Seed 9303, `unexpected_error`, 10+2, not pinned.** Two members were killed 29.7 s into the run. The controller then lost all
+twelve, and the standby's handshake with a disk without a fault timed out. Requests completed again at 34.0 s. The injector needed
+2.4 s to kill two processes and 2.5 s to start one, and run 9301 took 4.9 s for the first step of an episode at the same time. A
+guest image build and other tests were starting. That points to the machine, but no probe was running. In the six runs of 6d59e03,
+a probe that sleeps for 20 ms never took over 40 ms, and no such error occurred.
+
+## Coverage
+
+- The default load of 400 requests per second and volume stays below the 10,000 at which the rebuild threads take over from the
+  foreground threads. Runs with `--rate 4000` cover both, and the changes between them.
+- Five edits of a clean recorded history were each reported: a read changed to zeros, to an older write and to one zero sector, a
+  checkpoint changed to 0, and the removal of the `excess_loss` periods.
+- The campaign's scratch volumes are 8 MiB. A separate script created a volume of all free space (323 MiB, pinned 4+2) beside fio
+  at up to 15,000 writes/s, allocated it with 512-byte writes, compared every byte, filled it, closed its connection with writes in
+  flight and deleted it. Every second cycle also compared without two disks, and every third killed the controller after the
+  deletion. No byte was wrong in 29 cycles (13 on 2b91b97, 16 on 6d59e03).
