@@ -289,9 +289,10 @@ Status FaultInjector::start_older_clone() {
   copied_members_.erase(member_index);
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(disk, NodeFault::kKilled));
   ECVOL_RETURN_IF_ERROR(rename_file(get_copy_path(member_index), disk.file_path));
-  ECVOL_RETURN_IF_ERROR(restore_node(disk));
+  // The copy may be current, so the conditions that restore_node() records must count it.
   std::vector<size_t>& disk_indexes = testbed_.get_members()[member_index].disk_indexes;
   disk_indexes.insert(disk_indexes.begin(), *disk_index);
+  ECVOL_RETURN_IF_ERROR(restore_node(disk));
   return disconnect_disk(member_index);
 }
 
