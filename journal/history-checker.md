@@ -67,7 +67,7 @@ which was therefore current, started at another address 38.8 s into the run. The
 writes until the copy was cut off at 41.1 s. `FaultInjector::start_older_clone` adds the disk to the member's `disk_indexes`
 after `restore_node`, which is the call that records the conditions, and the following `disconnect_disk` drew a killed disk and
 recorded nothing. So `excess_unreachable` stayed set. With that condition cleared from 38.848 to 41.074 s the history has no
-violation. The fix, not yet applied, is to add the disk before `restore_node`.
+violation. The disk is now added before `restore_node`.
 
 **Seed 9303, `unexpected_error`, 10+2, not pinned.** Two members were killed 29.7 s into the run. The controller then lost all
 twelve, and the standby's handshake with a disk without a fault timed out. Requests completed again at 34.0 s. The injector needed
