@@ -60,14 +60,14 @@ product's own fix; it needs larger recovery reserves, and so a new format versio
 
 ## Two failed P4 checks
 
-Eleven runs of 2b91b97 and 6d59e03 followed the changes to the request path and the threads. Neither failed run was repeated.
+Eleven runs of 2b91b97 and 6d59e03 followed the changes to the request path and the threads. Neither failed run was repeated on the same code.
 
 **Seed 9324, `write_without_quorum`, 2+1.** Members 0 and 2 were killed, and member 0's file was copied after its kill. That copy,
 which was therefore current, started at another address 38.8 s into the run. The standby assembled it with member 1 and served
 writes until the copy was cut off at 41.1 s. `FaultInjector::start_older_clone` adds the disk to the member's `disk_indexes`
 after `restore_node`, which is the call that records the conditions, and the following `disconnect_disk` drew a killed disk and
 recorded nothing. So `excess_unreachable` stayed set. With that condition cleared from 38.848 to 41.074 s the history has no
-violation. The disk is now added before `restore_node`.
+violation. The disk is now added before `restore_node`, and one run of the same command then had no violation in 205 faults.
 
 **Seed 9303, `unexpected_error`, 10+2, not pinned.** Two members were killed 29.7 s into the run. The controller then lost all
 twelve, and the standby's handshake with a disk without a fault timed out. Requests completed again at 34.0 s. The injector needed
