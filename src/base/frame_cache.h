@@ -6,6 +6,8 @@
 #include <new>
 #include <utility>
 
+#include "base/buffer.h"
+
 namespace ecvol {
 
 // A base for promise types. Each thread reuses the frame that it released last, which is still in its cache. A general
@@ -15,7 +17,7 @@ class CachedFrame {
   static void* operator new(size_t size) {  // NOLINT(misc-new-delete-overloads): the sized form matches it.
     if (size > kMaxCachedSize) return ::operator new(size);
     FreeList& list = get_list(size);
-    if (list.first == nullptr) return ::operator new((size + kSizeStep - 1) / kSizeStep * kSizeStep);
+    if (list.first == nullptr) return ::operator new(round_up(size, kSizeStep));
     --list.count;
     return std::exchange(list.first, list.first->next);
   }
