@@ -83,6 +83,9 @@ from 3.7 to 2.0 cores, and reused frames took the disks' allocator from 0.23 to 
 | Floor 1.2 GB/s | 0.56, 0.83, 0.82 | 4.5, 2.5, 2.5 | |
 | Fixed at 0.8 GB/s | 0.54, 0.67, 0.74 | 4.7, 2.7, 1.7 | |
 
+Mirrors now spread over all four groups of members, because a polling disk gains nothing from getting its fragments together. In
+single runs, four groups against two gave 0.93 and 0.92 GB/s, at a p99 of 2.9 and 3.2 ms. The default floor became 0.8 GB/s.
+
 Wide records cost the healthy load about 80 µs of median latency, so small ones stay mirrored. At this load the pacer sits at its
 floor, so fixed and adaptive are the same; without load only the adaptive one reaches 2.9 GB/s.
 

@@ -79,7 +79,7 @@ The same single runs, under the uniform load. A floor above what the pacer would
 | 150,000 | floor 0.6 GB/s | 0.59 | 189 ms (healthy: 11) |
 | 150,000 | floor 2 GB/s, rebuild threads at `SCHED_IDLE` | 0.22 | 1,023 ms |
 
-At the reference load this machine has no slack, so the pacer sits at its floor. The default floor is 0.4 GB/s: the highest of
+At the reference load this machine has no slack, so the pacer sits at its floor. The default floor was then 0.4 GB/s (`cpu-placement.md` doubles it): the highest of
 these that the destage kept up with. **That was a wrong guess from one cycle.** Over 60 s of cycles the uniform load fills the
 cache and the write p99 is 1.5 to 5.1 s. A floor of 0.2 GB/s over 25 s gave 17, 3.3 and 2.0 s, on a host that was stealing CPU
 time, so it is no cure: the degraded set's extra reads exceed what is left by themselves. The floor stayed, because it halves the
