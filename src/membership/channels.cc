@@ -25,7 +25,7 @@ Channels::Channels(Context& context, Sessions& sessions, DiskConnector& connecto
       channels_(context.layout.get_slot_count()) {}
 
 Task<> Channels::run() {
-  const Duration period = context_.options.absence_timeout / 4;
+  const Duration period = sessions_.pause_detector.get_period();
   while (true) {
     const uint64_t ticket = sessions_.changed.get_ticket();
     const bool is_stopped = context_.scope.is_stopped();
@@ -34,6 +34,7 @@ Task<> Channels::run() {
       follow_session(slot);
     }
     if (is_stopped) co_return;
+    sessions_.pause_detector.record_heartbeat(get_time());
     const TimePoint deadline = get_time() + period;
     co_await sessions_.changed.wait(ticket, deadline);
     end_silent_sessions(get_time(), get_time() > deadline + period);

@@ -11,6 +11,8 @@ namespace {
 
 // Partition tables, file systems and other arrays keep a signature this close to the start or the end.
 constexpr uint64_t kSignatureAreaSize = kMiB;
+// A timeout is a sequence of waits, so a pause of this process uses up one of them however long it lasts.
+constexpr int kTimeoutSliceCount = 10;
 
 struct AwaitedRequest final : DiskRequest {
   void complete(Status status) override {
@@ -60,9 +62,10 @@ Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offs
     if (data != nullptr) request.buffers = {&buffer, 1};
     connection_->submit(request);
     const auto is_complete = [&] { return request.result.has_value(); };
-    // The second wait lets an answer arrive if the first one ended because this process was paused.
-    if (!co_await request.completed.wait_until(is_complete, get_time() + options_.timeout * 9 / 10) &&
-        !co_await request.completed.wait_until(is_complete, get_time() + options_.timeout / 10)) {
+    for (int index = 0; index < kTimeoutSliceCount && !is_complete(); ++index) {
+      co_await request.completed.wait_until(is_complete, get_time() + options_.timeout / kTimeoutSliceCount);
+    }
+    if (!is_complete()) {
       close();
       co_await request.completed.wait_until(is_complete);
       co_return make_error(ErrorCode::kUnavailable, "disk {}: no answer in {} s", address_,

@@ -3,7 +3,10 @@
 namespace ecvol {
 
 Sessions::Sessions(Context& context, Validity& validity)
-    : context_(context), validity_(validity), slots_(context.layout.get_slot_count()) {
+    : pause_detector(context.options.absence_timeout / 4),
+      context_(context),
+      validity_(validity),
+      slots_(context.layout.get_slot_count()) {
   context.scope.watch(changed);
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "membership/context.h"
+#include "membership/pause_detector.h"
 #include "membership/validity.h"
 
 namespace ecvol {
@@ -59,11 +60,14 @@ class Sessions {
   bool has_quorum() const { return get_connected_members().get_count() >= context_.layout.data_count; }
   // Whether a request gives up waiting. While more than p members are lost it does so a quarter of the I/O timeout
   // before `deadline`, because the client's bound (P4) includes the transfer of payloads, which precedes the timeout.
+  // A pause of the controller postpones `deadline` by its duration.
   bool has_expired(TimePoint deadline, TimePoint now) const {
+    deadline = postpone_deadline(deadline, now);
     return now >= deadline || (now >= get_outage_deadline(deadline) && has_excess_loss());
   }
   // The next time at which has_expired() is to be tested.
   TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
+    deadline = postpone_deadline(deadline, now);
     return now < get_outage_deadline(deadline) || has_excess_loss() ? get_outage_deadline(deadline) : deadline;
   }
   // Notifier::wait_until() for a request.
@@ -88,6 +92,8 @@ class Sessions {
   // Members that get journal fragments only if there are too few others.
   std::atomic<BitMask> avoided_members;
   std::atomic<IncomingCopy> incoming_copy;
+  // Gets its heartbeats from Channels::run().
+  PauseDetector pause_detector;
 
  private:
   struct alignas(64) Slot {
@@ -101,6 +107,11 @@ class Sessions {
     return (get_connected_members() - avoided_members.load()).get_count() < context_.layout.data_count;
   }
   TimePoint get_outage_deadline(TimePoint deadline) const { return deadline - context_.options.io_timeout / 4; }
+  TimePoint postpone_deadline(TimePoint deadline, TimePoint now) const {
+    // The heartbeats end when the scope stops.
+    if (now < get_outage_deadline(deadline) || context_.scope.is_stopped()) return deadline;
+    return deadline + pause_detector.get_paused_duration(deadline - context_.options.io_timeout, now);
+  }
 
   Context& context_;
   Validity& validity_;

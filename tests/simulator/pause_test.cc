@@ -1,0 +1,71 @@
+// A pause of the controller, or of its whole machine, costs time and fails no request.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// Parameters: whether the disks are paused together with the controller, and the number of absent members.
+class PauseTest : public testing::TestWithParam<std::tuple<bool, uint32_t>> {
+ protected:
+  static void pause_processes(TestSet& set, Duration duration) {
+    const auto set_paused = [&](bool is_paused) {
+      set.get_cluster().set_controller_paused(set.get_node(), is_paused);
+      if (!std::get<0>(GetParam())) return;
+      for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.set_paused(is_paused);
+    };
+    set_paused(true);
+    set.run_for(duration);
+    set_paused(false);
+  }
+};
+
+TEST_P(PauseTest, FailsNoRequestAndDisconnectsNoDisk) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    TestSet set(4, 2, seed);
+    set.create_full_volume();
+    for (uint32_t index = 0; index < std::get<1>(GetParam()); ++index) set.remove_member(index);
+    const uint64_t disconnect_count = set.get_status().counters.at("disconnects");
+    // The I/O timeout is 450 ms. The second pause of a pair begins before the requests of the first have completed.
+    for (const Duration duration : {200ms, 400ms, 600ms, 5000ms}) {
+      SCOPED_TRACE(fmt::format("seed={} duration={} s", seed, to_seconds(duration)));
+      set.start_load(16, 200us);
+      set.run_for(10ms);
+      pause_processes(set, duration);
+      set.run_for(50us);
+      pause_processes(set, duration);
+      set.run_for(10ms);
+      const TestSet::LoadReport report = set.stop_load();
+      EXPECT_GT(report.max_latency, duration * 3 / 2) << "no request spans both pauses";
+      EXPECT_EQ(report.error_count, 0);
+      EXPECT_EQ(set.get_status().counters.at("disconnects"), disconnect_count);
+    }
+    set.verify_volumes();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, PauseTest, testing::Combine(testing::Bool(), testing::Values(0U, 2U)));
+
+TEST(PauseDuringOutageTest, PostponesTheErrorByNoMoreThanItsDuration) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  for (const uint32_t index : {0, 1, 2}) set.get_disk(index).set_paused(true);
+  set.run_for(200ms);
+  const auto result = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+  set.run_for(100ms);
+  set.get_cluster().set_controller_paused(set.get_node(), true);
+  set.run_for(2s);
+  set.get_cluster().set_controller_paused(set.get_node(), false);
+  // An outage fails a request after 337.5 ms of running time.
+  set.run_for(200ms);
+  EXPECT_FALSE(result->has_value());
+  set.run_for(50ms);
+  ASSERT_TRUE(result->has_value());
+  EXPECT_TRUE(absl::IsUnavailable(**result));
+  for (const uint32_t index : {0, 1, 2}) set.get_disk(index).set_paused(false);
+  set.verify_set();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
