@@ -12,7 +12,7 @@
 namespace ecvol::history {
 namespace {
 
-constexpr std::array<std::string_view, 3> kRequestNames = {"read", "write", "zero"};
+constexpr std::array<std::string_view, 4> kRequestNames = {"read", "write", "zero", "trim"};
 constexpr std::array<std::string_view, 4> kOutcomeNames = {"ok", "error", "disconnected", "abandoned"};
 constexpr std::array<std::string_view, 4> kConditionNames = {"excess_loss", "excess_unreachable", "controller_down",
                                                              "controller_paused"};

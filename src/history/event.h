@@ -30,7 +30,12 @@ struct SectorRun {
   bool operator==(const SectorRun&) const = default;
 };
 
-enum class RequestType : uint8_t { kRead, kWrite, kWriteZeroes };
+enum class RequestType : uint8_t { kRead, kWrite, kWriteZeroes, kTrim };
+
+// NBD leaves the content of a trimmed range undefined, but ecvol promises zeros.
+inline bool is_zeroing_type(RequestType type) {
+  return type == RequestType::kWriteZeroes || type == RequestType::kTrim;
+}
 
 enum class Outcome : uint8_t {
   kSuccess,

@@ -129,8 +129,9 @@ class HistoryChecker {
   static Status add_event(const NoteEvent& /*event*/) { return Status{}; }
 
   void count_request(const RequestEvent& request, Outcome outcome) {
-    static const std::array<std::string, 3> kCountNames = {"reads", "writes", "write_zeroes"};
-    static const std::array<std::string, 3> kByteNames = {"read_bytes", "written_bytes", "zeroed_bytes"};
+    static const std::array<std::string, 4> kCountNames = {"reads", "writes", "write_zeroes", "trims"};
+    static const std::array<std::string, 4> kByteNames = {"read_bytes", "written_bytes", "zeroed_bytes",
+                                                          "trimmed_bytes"};
     static const std::array<std::string, 4> kFailureNames = {"", "requests_with_error", "requests_disconnected",
                                                              "requests_abandoned"};
     if (outcome == Outcome::kSuccess) {

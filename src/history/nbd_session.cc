@@ -24,6 +24,8 @@ int64_t start_command(nbd_handle* handle, Command& command) {
     case RequestType::kWriteZeroes:
       return nbd_aio_zero(handle, request.length, request.offset, no_callback,
                           request.request_id % 2 == 0 ? 0 : LIBNBD_CMD_FLAG_NO_HOLE);
+    case RequestType::kTrim:
+      return nbd_aio_trim(handle, request.length, request.offset, no_callback, 0);
   }
   return -1;
 }

@@ -13,6 +13,7 @@ constexpr uint64_t kHotRegionSize = 32 * kKiB;
 constexpr uint64_t kSweepRequestSize = 512 * kKiB;
 constexpr size_t kRecentWriteCount = 64;
 constexpr size_t kMaxVerificationCount = 256;
+constexpr uint64_t kZeroingRequestsPerTrim = 3;
 
 }  // namespace
 
@@ -83,8 +84,10 @@ std::optional<PlannedRequest> MixedWorkload::take_request(TimePoint now) {
     next_time_ = std::max(next_time_, now - 50ms) + Duration(std::llround(seconds * 1e9 * planned_requests_.size()));
   }
   if (planned_requests_.empty()) return std::nullopt;
-  const PlannedRequest request = planned_requests_.front();
+  PlannedRequest request = planned_requests_.front();
   planned_requests_.pop_front();
+  if (is_zeroing_type(request.type) && ++zeroing_count_ % kZeroingRequestsPerTrim == 0)
+    request.type = RequestType::kTrim;
   return request;
 }
 

@@ -57,8 +57,8 @@ struct WorkloadOptions {
 
 Status validate_workload(const WorkloadOptions& options);
 
-// Random reads, writes and write-zeroes of all sizes, with bursts of overlapping requests. An overwrite hides a lost
-// write, so after a failure it first reads the ranges of the failed and the last acknowledged writes.
+// Random reads, writes, write-zeroes and trims of all sizes, with bursts of overlapping requests. An overwrite hides a
+// lost write, so after a failure it first reads the ranges of the failed and the last acknowledged writes.
 class MixedWorkload : public RequestSource {
  public:
   // Setting `is_large_write_due` from another thread makes the next request a large write.
@@ -89,6 +89,7 @@ class MixedWorkload : public RequestSource {
   std::deque<PlannedRequest> verifications_;
   uint64_t sweep_offset_ = 0;
   uint64_t hot_offset_ = 0;
+  uint64_t zeroing_count_ = 0;
 };
 
 }  // namespace ecvol::history

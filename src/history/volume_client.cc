@@ -29,10 +29,10 @@ class ConnectionWait : public RequestSource {
   std::stop_token stop_token_;
 };
 
-// An abandoned write-zeroes request would excuse zeros in its range for the rest of the history.
-bool has_write_zeroes(const NbdSession& session) {
+// An abandoned zeroing request would excuse zeros in its range for the rest of the history.
+bool has_zeroing_request(const NbdSession& session) {
   return std::any_of(session.get_commands().begin(), session.get_commands().end(),
-                     [](const auto& entry) { return entry.second.request.type == RequestType::kWriteZeroes; });
+                     [](const auto& entry) { return is_zeroing_type(entry.second.request.type); });
 }
 
 }  // namespace
@@ -148,7 +148,7 @@ void VolumeClient::submit_due_requests(RequestSource& source, TimePoint now) {
     Connection* connection = candidates[random_() % candidates.size()];
     NbdSession& session = *connection->session;
     submit_request(*connection, *request, now);
-    if (stale_read_probe_ && now + 10ms > connection->reconnect_time && !has_write_zeroes(session) &&
+    if (stale_read_probe_ && now + 10ms > connection->reconnect_time && !has_zeroing_request(session) &&
         std::bernoulli_distribution(kAbandonProbability)(random_)) {
       session.close_connection(Outcome::kAbandoned);
     }
@@ -166,7 +166,7 @@ void VolumeClient::submit_request(Connection& connection, const PlannedRequest& 
                               .connection_id = connection.id},
                   .submit_time = now};
   RequestEvent& request = command.request;
-  if (request.type != RequestType::kWriteZeroes) command.words.resize(request.length / sizeof(uint64_t));
+  if (!is_zeroing_type(request.type)) command.words.resize(request.length / sizeof(uint64_t));
   if (volume_index_) request.request_id = writer_.append_request(request);
   if (request.type == RequestType::kWrite) {
     encode_sectors(get_sector_address(request.offset), request.request_id, command.words);

@@ -25,7 +25,7 @@ void VolumeModel::add_request(Timestamp time, const RequestEvent& request) {
                                                    .first_sector = request.offset / kHistorySectorSize,
                                                    .end_sector = (request.offset + request.length) / kHistorySectorSize,
                                                    .submit_time = time,
-                                                   .is_zeroing = request.type == RequestType::kWriteZeroes});
+                                                   .is_zeroing = is_zeroing_type(request.type)});
   outstanding_writes_[write->id] = write;
   for (uint64_t index = write->first_sector / kSectorsPerBlock; index * kSectorsPerBlock < write->end_sector; ++index) {
     get_block_writes(index).push_back(write);
@@ -48,7 +48,7 @@ std::string VolumeModel::describe_write(const Write& write) {
   if (write.id == 0) return "the initial zeros";
   const std::string_view state = !write.outcome ? "in flight" : write.has_failed() ? "failed" : "acknowledged";
   return fmt::format("{} {} ({}, offset={} length={}, sent at {}, due by {})",
-                     write.is_zeroing ? "write-zeroes" : "write", write.id, state,
+                     write.is_zeroing ? "zeroing request" : "write", write.id, state,
                      write.first_sector * kHistorySectorSize,
                      (write.end_sector - write.first_sector) * kHistorySectorSize, format_timestamp(write.submit_time),
                      write.deadline == Timestamp::max() ? "no time" : format_timestamp(write.deadline));

@@ -26,6 +26,7 @@ def test_random_faults_keep_every_promise(memory_directory, seed, data, parity):
     statistics = report["history"]["statistics"]
     assert report["fault_count"] >= 25
     assert statistics["writes"] > 0 and statistics["reads"] > 0 and statistics["volume_read_backs"] >= 4
+    assert statistics["write_zeroes"] > 0 and statistics["trims"] > 0
 
 
 def test_capped_rebuild_resumes_after_crashes(memory_directory):

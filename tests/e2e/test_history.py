@@ -14,8 +14,8 @@ from harness import BIN_DIRECTORY, MIB, run_program
 BENCH = BIN_DIRECTORY / "ecvol-bench"
 VOLUME_SIZE = 4 * MIB
 NBD_OPT_GO, NBD_REP_ACK, NBD_REP_INFO, NBD_REP_ERR_UNSUP = 7, 1, 3, 2**31 + 1
-NBD_CMD_READ, NBD_CMD_WRITE = 0, 1
-TRANSMISSION_FLAGS = 1 | 1 << 6  # NBD_FLAG_HAS_FLAGS and NBD_FLAG_SEND_WRITE_ZEROES.
+NBD_CMD_READ, NBD_CMD_WRITE, NBD_CMD_TRIM = 0, 1, 4
+TRANSMISSION_FLAGS = 1 | 1 << 5 | 1 << 6  # NBD_FLAG_HAS_FLAGS, NBD_FLAG_SEND_TRIM and NBD_FLAG_SEND_WRITE_ZEROES.
 WRITES_PER_CRASH = 100
 
 
@@ -78,7 +78,7 @@ class NbdHandler(socketserver.StreamRequestHandler):
         with self.server.lock:
             if command == NBD_CMD_READ:
                 data = self.server.read_bytes(offset, length)
-            else:
+            elif command != NBD_CMD_TRIM or self.server.defect != "ignored_trim":
                 self.server.write_bytes(offset, data)
         self.wfile.write(struct.pack(">IIQ", 0x67446698, 0, cookie) + (data if command == NBD_CMD_READ else b""))
 
@@ -103,7 +103,8 @@ def record_history(path, port, *arguments, **keywords):
 
 
 @pytest.mark.parametrize("defect, expected_violation", [
-    ("none", None), ("lost", "P1 lost_write"), ("torn", "P2 torn_write"), ("stale", "P3 stale_read")])
+    ("none", None), ("lost", "P1 lost_write"), ("torn", "P2 torn_write"), ("stale", "P3 stale_read"),
+    ("ignored_trim", "P1 lost_write")])
 def test_recorded_history_reveals_defect(tmp_path, defect, expected_violation):
     with run_server(defect) as server:
         record_history(tmp_path / "history", server.server_address[1], "--duration", "3s", "--rate", 1000, "--fill",

@@ -73,6 +73,22 @@ TEST_F(HistoryCheckerTest, AcceptsSequentialWritesAndInitialZeros) {
   EXPECT_THAT(get_violations(), IsEmpty());
 }
 
+TEST_F(HistoryCheckerTest, TrimmedRangeMustReadAsZeros) {
+  const int64_t write = add_write(0, 16);
+  add_reply(send_request(RequestType::kTrim, 3, 9));
+  add_read(0, {{3, write}, {9, kZeroSector}, {4, write}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add_read(8, {{1, write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, CatchesTrimBeyondItsRange) {
+  const int64_t write = add_write(0, 16);
+  add_reply(send_request(RequestType::kTrim, 8, 7));
+  add_read(0, {{8, write}, {8, kZeroSector}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnexpectedZeros));
+}
+
 TEST_F(HistoryCheckerTest, CatchesWriteLostInCrash) {
   const int64_t old_write = add_write(0, 8);
   add_write(0, 8);
