@@ -69,11 +69,54 @@ after `restore_node`, which is the call that records the conditions, and the fol
 recorded nothing. So `excess_unreachable` stayed set. With that condition cleared from 38.848 to 41.074 s the history has no
 violation. The disk is now added before `restore_node`, and one run of the same command then had no violation in 205 faults.
 
-**Seed 9303, `unexpected_error`, 10+2, not pinned.** Two members were killed 29.7 s into the run. The controller then lost all
-twelve, and the standby's handshake with a disk without a fault timed out. Requests completed again at 34.0 s. The injector needed
-2.4 s to kill two processes and 2.5 s to start one, and run 9301 took 4.9 s for the first step of an episode at the same time. A
-guest image build and other tests were starting. That points to the machine, but no probe was running. In the six runs of 6d59e03,
-a probe that sleeps for 20 ms never took over 40 ms, and no such error occurred.
+**Seed 9303, `unexpected_error`, 10+2, not pinned.** The machine ran very slowly from 29.25 to 34.7 s, and a `disk_swap` killed
+members 10 and 11 at 29.73 s.
+
+| Evidence | Then | Otherwise |
+|---|---|---|
+| Median latency of requests sent from 29.3 to 29.5 s, before the swap | over 200 ms | 3 ms in the 0.7 s before |
+| The swap's two kills | 2.39 s | 10 to 150 ms in the 16 other swaps of four runs |
+| The start of one `ecvol-disk` | 2.52 s | 20 to 52 ms |
+| Longest time without a log line from any of the three concurrent runs | 4.44 s, from 29.23 s | 1.94 s, among 1,582 lines |
+| `disk replace` in run 9301 | 1.16 s, from 33.67 s | Median 0.13 s and at most 0.56 s in 61 others |
+| The idle standby's handshake with a disk without a fault | Timeout | |
+
+Separate processes and separate sets were slow at the same instant, so the controller was not the source. It was no pause either:
+replies kept arriving, with latencies that rose to 1 s by 31 s. A third member was disconnected at 32.55 s and all twelve by 33.6 s.
+The 25 errors came between 33.66 and 34.12 s, after the outage timeout of 3.375 s, and the ten disks were connected again at 34.4 s.
+With its disks silent for over `absence_timeout`, the controller did what P4 requires, and the campaign did not know of that outage.
+The campaign is unchanged: excusing errors by the controller's own status would hide a wrongly disconnected disk. What slowed the
+machine is unknown. The kernel log is empty, the probe started six minutes later, and a guest image build and other tests were running.
+Commit a33dc31 concerns a slow disk that still answers; the errors reproduce with it.
+
+The first guess was a pause of the controller or of the machine. That was wrong for this run, but the experiment found a real defect.
+The table shows errors under `history record` at 4,000 requests per second on 10+2, on four CPUs, one run for each cell.
+
+| Signals or load | Killed members | 2b91b97 | With the fix |
+|---|---|---|---|
+| Each disk runs 2 ms in every 1.2 s, for 4.4 s | 2 | 70, after 3.4 to 4.2 s: **the pattern of run 9303** | 72, the same |
+| Each disk runs 2 ms in every 0.6 s, for 4.4 s | 2 | 0 | 1, after 4.7 s |
+| SIGSTOP of the controller, or of every process, for 4 s | 2 | 0 and 0 | |
+| SIGSTOP of the controller for 6 s | 0 | **27** | 0 |
+| SIGSTOP of every process for 6 s | 2 | **41** | 0 |
+| Every process runs 2 ms in every 0.6 s, or 1.2 s, for 5 s | 2 | **16** and **68** | 0 and 0 |
+| Every process at nice 19 beside 16, or 48, busy loops for 5 s | 2 | 92 and 23 | 42 and 0 |
+
+## A pause failed requests
+
+A request's deadline ran on while the controller was paused. After a pause longer than `io_timeout`, a request in flight failed
+although its disks had answered, or because the lease was not yet renewed. The campaign could not see this, because it excuses errors
+that overlap a pause of a controller.
+
+| Option | Verdict |
+|---|---|
+| A clock that stops in a pause | The lease needs real time, so every use of time would have to choose between two clocks. Not built. |
+| A new timeout after a pause | A short pause during an outage would nearly double the time to an error. Not built. |
+| Add the paused time to the deadline | Chosen. `PauseDetector` gets a heartbeat from every thread each quarter of `absence_timeout`. A request consults it only after three quarters of its timeout. |
+
+`PauseTest` then found a second defect. A checkpoint write waited in two steps, to survive one pause. Two pauses 50 µs apart used up
+both, and all four working disks were disconnected. The wait now has ten steps. Removing either fix fails the test. Admin operations and
+NBD handshakes with the disks still count paused time; a handshake that times out is repeated.
 
 ## Coverage
 
