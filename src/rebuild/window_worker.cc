@@ -1,5 +1,7 @@
 #include "rebuild/window_worker.h"
 
+#include <algorithm>
+
 #include "rebuild/streamed_window.h"
 #include "rebuild/window.h"
 
@@ -8,11 +10,16 @@ namespace ecvol {
 Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
                                               std::optional<WindowTarget> target) {
   co_await fence.wait_until_exclusive();
+  std::vector<uint64_t> valid_rows;
   if (target && target->slot == target->member) {
-    // A destage may have replaced a bad block while the fence waited for it.
-    std::erase_if(rows,
-                  [&](uint64_t row) { return !array_.validity.get_invalid_members(row).contains(target->member); });
-    if (rows.empty()) co_return WindowResult{.is_successful = true};
+    // A destage or a zeroing may have replaced a bad block while the fence waited for it. If that write is omitted, the
+    // row becomes dirty, and this window must not clear the mark.
+    std::erase_if(rows, [&](uint64_t row) {
+      const bool is_valid = !array_.validity.get_invalid_members(row).contains(target->member);
+      if (is_valid) valid_rows.push_back(row);
+      return is_valid;
+    });
+    if (rows.empty()) co_return WindowResult{.is_successful = true, .skipped_rows = std::move(valid_rows)};
   }
   AlignedBuffer buffer = spare_buffers_.take_buffer(0);
   std::optional<WindowResult> result;
@@ -25,6 +32,8 @@ Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vecto
     result = co_await window.process();
   }
   spare_buffers_.put_buffer(std::move(buffer));
+  result->skipped_rows.insert(result->skipped_rows.end(), valid_rows.begin(), valid_rows.end());
+  std::ranges::sort(result->skipped_rows);
   co_return *std::move(result);
 }
 

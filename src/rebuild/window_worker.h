@@ -17,7 +17,7 @@ struct WindowTarget {
 struct WindowResult {
   bool is_successful = false;
   bool has_unreachable_member = false;  // One of its valid blocks was not read.
-  std::vector<uint64_t> skipped_rows;   // Not decodable until a member returns.
+  std::vector<uint64_t> skipped_rows;   // Not written: valid already, or not decodable until a member returns.
   uint64_t decoded_row_count = 0;
   uint64_t repaired_block_count = 0;  // On members other than the target; marked for their own repair.
   uint64_t corrupt_row_count = 0;
