@@ -139,24 +139,24 @@ std::vector<VolumeInfo> Catalog::list_volumes() const {
 Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline) {
   if (!store_.is_complete())
     co_return absl::DataLossError("a part of the catalog is unreadable, so volumes cannot be changed");
-  // Disks that only lost their connections are back in a moment.
-  co_await context_.scope.wait_until(
-      array_.sessions.changed, [this] { return array_.sessions.has_quorum(); },
-      get_time() + context_.options.absence_timeout);
   const auto is_ready = [&] {
     const uint64_t size = extent_count * layout_.get_extent_size();
     return !is_changing_ && (size <= totals_.free_bytes || size > totals_.free_bytes + totals_.freeing_bytes);
   };
-  if (!co_await context_.scope.wait_until(changed_, is_ready, deadline)) {
-    co_return context_.make_wait_error(is_changing_ ? "an earlier change of a volume"
-                                                    : "the space of a deleted volume");
-  }
-  if (services_.is_closed) co_return absl::AbortedError("the controller is stopping");
-  if (!array_.sessions.has_quorum()) {
-    co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of a volume needs {}",
-                         array_.sessions.get_connected_members().get_count(), layout_.data_count);
-  }
-  co_return Status{};
+  const auto has_quorum = [this] { return array_.sessions.has_quorum(); };
+  do {
+    if (!co_await context_.scope.wait_until(changed_, is_ready, deadline)) {
+      co_return context_.make_wait_error(is_changing_ ? "an earlier change of a volume"
+                                                      : "the space of a deleted volume");
+    }
+    if (services_.is_closed) co_return absl::AbortedError("the controller is stopping");
+    if (has_quorum()) co_return Status{};
+    // Disks that only lost their connections are back in a moment.
+  } while (co_await context_.scope.wait_until(array_.sessions.changed, has_quorum,
+                                              std::min(deadline, get_time() + context_.options.absence_timeout)) ||
+           context_.scope.is_stopped());
+  co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of a volume needs {}",
+                       array_.sessions.get_connected_members().get_count(), layout_.data_count);
 }
 
 Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {

@@ -338,6 +338,32 @@ TEST(MembershipTest, VolumeChangeWaitsForDisksThatReconnect) {
   EXPECT_EQ(set.call(set.get_controller().create_volume("volume", kBlockSize)), Status());
 }
 
+TEST(MembershipTest, QueuedVolumeChangeWaitsForDisksThatReconnect) {
+  TestSet set(4, 1);
+  std::vector<uint32_t> unused_members = {0, 1, 2, 3, 4};
+  for (const uint32_t index : unused_members) {
+    set.get_disk(index).set_delay_function([&, index](const OperationInfo& operation) {
+      if (!set.is_data_record_write(operation)) return Duration();
+      std::erase(unused_members, index);
+      return Duration(5ms);
+    });
+  }
+  TaskGroup changes;
+  for (const char* name : {"first", "second"}) {
+    changes.spawn_on(set.get_scheduler().get_main_executor(), [](Task<Status> change) -> Task<> {
+      EXPECT_EQ(co_await change, Status());
+    }(set.get_cluster().call_node(set.get_node(), set.get_controller().create_volume(name, kBlockSize))));
+  }
+  // One change commits on its two members while the set has no quorum, and the other one is queued behind it.
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return unused_members.size() == 3; }, 1s));
+  const std::vector<uint32_t> lost_members = unused_members;
+  for (const uint32_t index : lost_members) set.get_disk(index).power_off();
+  set.run_for(20ms);
+  for (const uint32_t index : lost_members) set.get_disk(index).power_on();
+  set.get_scheduler().run_task(changes.join());
+  set.set_delay_function(nullptr);
+}
+
 TEST(MembershipTest, ReplacementDoesNotInheritTheCountersOfTheOldDisk) {
   for (const bool is_old_disk_working : {false, true}) {
     TestSet set(3, 2);
