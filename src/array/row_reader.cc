@@ -23,12 +23,14 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       ++round_;
       round_request_count_ = 0;
       const Outcome outcome = advance_rows(now);
-      if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !options.waits_for_members) ||
-          array_.sessions.has_expired(options.deadline, now)) {
+      const bool waits_for_members = options.waits_for_members && !array_.sessions.is_failing_fast();
+      if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !waits_for_members) ||
+          array_.sessions.try_expire_request(options.deadline, now)) {
         break;
       }
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
-      co_await answered_.wait(answered_.get_ticket(), now + delay);
+      co_await answered_.wait(answered_.get_ticket(),
+                              std::min(now + delay, array_.sessions.get_wake_time(options.deadline, now)));
     }
     is_finished_ = true;
     co_return std::move(rows_);

@@ -87,7 +87,11 @@ void Checkpointer::build_version() {
   extend_log(checkpoint);
   if (context_.scope.is_stopped()) return;
   newest_ = std::make_shared<const Version>(Version{std::move(checkpoint), log_, get_time()});
-  if (uncommitted_.size() == kMaxUncommittedCount) uncommitted_.erase(uncommitted_.begin() + kMaxUncommittedCount / 2);
+  if (uncommitted_.size() == kMaxUncommittedCount) {
+    auto evicted = uncommitted_.begin() + kMaxUncommittedCount / 2;
+    if ((*evicted)->checkpoint.id.sequence == switch_sequence_) ++evicted;
+    uncommitted_.erase(evicted);
+  }
   uncommitted_.push_back(newest_);
   built_.notify_all();
 }
@@ -161,6 +165,11 @@ Task<Status> Checkpointer::write_version(DiskHandle& disk, Superblock& superbloc
                          is_new_log ? 0 : written->checkpoint.state_log_length));
   superblock.checkpoint = version.checkpoint;
   co_return co_await disk.write_superblock(superblock);
+}
+
+uint64_t Checkpointer::request_switch_checkpoint() {
+  switch_sequence_ = request_checkpoint(Urgency::kNow);
+  return switch_sequence_;
 }
 
 Task<Status> Checkpointer::write_to_old_disk(uint32_t slot, uint64_t sequence, DiskHandle& disk,

@@ -44,6 +44,9 @@ class Checkpointer {
   Task<> run(Hooks hooks);
   // Writes each new checkpoint to one disk until the session ends. `superblock` is the disk's newest.
   Task<> write_checkpoints(uint32_t slot, SessionId session_id, DiskHandle& disk, Superblock superblock);
+  // Requests a checkpoint that stays available to write_to_old_disk() until it is committed. The next copy starts only
+  // after that, so one is pending at most.
+  uint64_t request_switch_checkpoint();
   // Counts the slot's previous disk toward the commit of `sequence`, the checkpoint that replaces that disk. It counts
   // toward no later checkpoint and no lease, because a takeover that knows of the replacement does not read it.
   Task<Status> write_to_old_disk(uint32_t slot, uint64_t sequence, DiskHandle& disk, Superblock superblock);
@@ -93,6 +96,7 @@ class Checkpointer {
 
   std::shared_ptr<const Version> newest_;
   std::deque<std::shared_ptr<const Version>> uncommitted_;
+  uint64_t switch_sequence_ = 0;  // Never evicted from `uncommitted_`.
   std::shared_ptr<LogBytes> log_;
   uint32_t log_crc_ = 0;
   uint64_t snapshot_length_ = 0;

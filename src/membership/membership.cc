@@ -90,11 +90,22 @@ Task<> Membership::supervise() {
       avoided.insert(state_.copied_member);
     }
     sessions_.avoided_members = avoided;
+    report_outage();
     publish_view();
     const bool is_steady = get_lost_members().is_empty() && !has_slot(layout_.get_incoming_slot());
     co_await sessions_.changed.wait(
         ticket, get_time() + (is_steady ? context_.options.absence_timeout / 4 : context_.options.checkpoint_interval));
   }
+}
+
+// Recovery repeats its reads until they succeed, so they must not fail fast.
+void Membership::report_outage() {
+  sessions_.set_outage(is_in_service_ && !is_recovery_blocked_ && has_excess_loss());
+}
+
+void Membership::set_recovery_blocked(bool is_blocked) {
+  is_recovery_blocked_ = is_blocked;
+  report_outage();
 }
 
 void Membership::update_slot(uint32_t slot) {
@@ -217,7 +228,7 @@ void Membership::try_finish_copy() {
   slots_[member].expendable_sequence = 0;
   slots_[member].is_switching = !record.is_out_of_sync;
   validity_.reset_slot(member, layout_.get_row_count());
-  slots_[member].identity_sequence = checkpointer_.request_checkpoint(Urgency::kNow);
+  slots_[member].identity_sequence = checkpointer_.request_switch_checkpoint();
   slots_[member].disconnect_time = get_time() + context_.options.absence_timeout;
   if (record.is_out_of_sync) slots_[member].out_of_sync_sequence = slots_[member].identity_sequence;
   cancel_copy();

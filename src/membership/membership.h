@@ -56,7 +56,7 @@ class Membership {
   // Members that are neither connected nor known to be unreachable.
   BitMask get_undecided_members() const;
   BitMask get_members_with_lost_fragments() const;
-  void set_recovery_blocked(bool is_blocked) { is_recovery_blocked_ = is_blocked; }
+  void set_recovery_blocked(bool is_blocked);
   // The caller requests a checkpoint for its changes.
   ScrubRecord& get_scrub_record() { return state_.scrub; }
   bool is_rebuild_paused() const { return state_.is_rebuild_paused; }
@@ -80,6 +80,7 @@ class Membership {
     TimePoint disconnect_time;
     std::optional<TimePoint> failure_time;  // Of the last session or attempt.
     TimePoint next_search_time;
+    std::string found_address;    // From the last background search; the next attempt tries it first.
     TimePoint next_connect_time;  // After an eviction.
     std::string reason;
     bool is_failed = false;
@@ -93,6 +94,7 @@ class Membership {
 
   // membership.cc
   Task<> supervise();
+  void report_outage();
   void update_slot(uint32_t slot);
   void record_out_of_sync(uint32_t slot);
   void update_expendable_slots();
@@ -103,6 +105,7 @@ class Membership {
   void handle_commit(const Checkpoint& checkpoint);
   void publish_view();
   BitMask get_out_of_sync_members() const;
+  bool has_excess_loss() const { return get_lost_members().get_count() > layout_.parity_count; }
   bool has_slot(uint32_t slot) const { return slot < state_.slots.size(); }
 
   // membership_connect.cc
@@ -111,9 +114,12 @@ class Membership {
   Task<Status> connect_slot(uint32_t slot);
   Task<Probe> probe_address(std::string address);
   Task<std::optional<Probe>> search_disk(uint32_t slot);
-  Status check_term(const Superblock& superblock);
+  Task<> search_in_background(uint32_t slot);
+  Task<Status> check_term(const Superblock& superblock);
+  Task<bool> prove_takeover_failed();
   Task<Status> run_session(uint32_t slot, std::string address);
   Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
+  Task<Status> check_old_disk(uint32_t member, const MemberRecord& old_record, const Result<Superblock>& superblock);
   Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
 
   // membership_replace.cc

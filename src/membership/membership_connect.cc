@@ -36,8 +36,12 @@ Task<> Membership::keep_connected(uint32_t slot) {
           status.ok() ? options.absence_timeout + 2 * options.reconnect_grace : options.lease_duration / 4;
       retry_delay = std::min(std::max(2 * retry_delay, options.lease_duration / 64), limit);
     }
+    const TimePoint retry_time = std::max(get_time() + retry_delay, state.next_connect_time);
     co_await context_.scope.wait_until(sessions_.changed, is_reassigned,
-                                       std::max(get_time() + retry_delay, state.next_connect_time));
+                                       std::min(retry_time, get_time() + options.lease_duration / 4));
+    // While more than p members are lost, a longer delay would prolong the outage until a standby takes over.
+    co_await context_.scope.wait_until(
+        sessions_.changed, [&] { return is_reassigned() || has_excess_loss(); }, retry_time);
   }
 }
 
@@ -68,33 +72,46 @@ Task<std::optional<Membership::Probe>> Membership::search_disk(uint32_t slot) {
   co_return newest;
 }
 
+// A former member that hangs delays a search by the absence timeout, which must not delay the next attempt to connect.
+Task<> Membership::search_in_background(uint32_t slot) {
+  slots_[slot].next_search_time = kNoDeadline;
+  const std::optional<Probe> found = co_await search_disk(slot);
+  if (found && sessions_.get_session_id(slot) == kNoSession) slots_[slot].found_address = found->address;
+  slots_[slot].next_search_time = get_time() + context_.options.absence_timeout;
+}
+
 // Returns after the session, if there was one.
 Task<Status> Membership::connect_slot(uint32_t slot) {
   const Uuid disk_uuid = state_.slots[slot].disk_uuid;
   const auto is_reassigned = [&] { return !has_slot(slot) || state_.slots[slot].disk_uuid != disk_uuid; };
-  Probe probe = co_await probe_address(state_.slots[slot].address);
-  if (is_reassigned()) co_return Status{};
-  const bool is_unreachable = absl::IsUnavailable(probe.superblock.status());
-  const bool is_member = probe.superblock.ok() && probe.superblock->disk_uuid == disk_uuid;
+  const auto is_member = [&](const Probe& copy) {
+    return copy.superblock.ok() && copy.superblock->disk_uuid == disk_uuid;
+  };
   const auto is_stale = [&](const Probe& copy) {
     return copy.superblock->checkpoint.id < state_.slots[slot].confirmed;
   };
-  if (!is_member || is_stale(probe)) {
+  const auto is_current = [&](const Probe& copy) { return is_member(copy) && !is_stale(copy); };
+  Probe probe;
+  if (!slots_[slot].found_address.empty())
+    probe = co_await probe_address(std::exchange(slots_[slot].found_address, {}));
+  if (is_reassigned()) co_return Status{};
+  // An older copy at another address may be a backup. It must not displace a disk that is only unreachable.
+  if (!is_current(probe)) probe = co_await probe_address(state_.slots[slot].address);
+  if (is_reassigned()) co_return Status{};
+  if (!is_current(probe)) {
     slots_[slot].failure_time = get_time();
-    if (is_unreachable) slots_[slot].reason = get_message(probe.superblock.status());
-    std::optional<Probe> found;
-    if (!is_unreachable || get_time() >= slots_[slot].next_search_time) {
-      found = co_await search_disk(slot);
-      slots_[slot].next_search_time = get_time() + context_.options.absence_timeout;
+    if (absl::IsUnavailable(probe.superblock.status())) {
+      if (get_time() >= slots_[slot].next_search_time) context_.scope.get_tasks().spawn(search_in_background(slot));
+      co_return probe.superblock.status();
     }
+    std::optional<Probe> found = co_await search_disk(slot);
     if (is_reassigned()) co_return Status{};
-    // An older copy at another address may be a backup. It must not displace a disk that is only unreachable.
-    if (found && is_stale(*found) && (is_unreachable || is_member)) found.reset();
-    if (!found && is_unreachable) co_return probe.superblock.status();
-    if (!found && !is_member) co_return co_await reclaim_disk(slot, false);
+    if (found && is_stale(*found) && is_member(probe)) found.reset();
+    if (!found && !is_member(probe)) co_return co_await reclaim_disk(slot, false);
     if (found) probe = *std::move(found);
   }
-  ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*probe.superblock));
+  if (is_reassigned()) co_return Status{};
   if (is_stale(probe)) {
     state_.move_slot(slot, probe.address);
     co_return co_await reclaim_disk(slot, true);
@@ -102,9 +119,28 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
   co_return co_await run_session(slot, probe.address);
 }
 
-Status Membership::check_term(const Superblock& superblock) {
-  if (superblock.set_uuid == set_uuid_ && superblock.promised_term > context_.term) context_.scope.stop();
-  return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
+// Stops the controller if `superblock`, which was just read, has a higher term that another controller holds or may
+// still get (M4). A promise without a checkpoint of a higher term may be left from a takeover that failed.
+Task<Status> Membership::check_term(const Superblock& superblock) {
+  if (superblock.set_uuid == set_uuid_ && superblock.promised_term > context_.term &&
+      (superblock.checkpoint.id.term > context_.term || !co_await prove_takeover_failed())) {
+    context_.scope.stop();
+  }
+  co_return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
+}
+
+// Returns true only if no takeover whose promise was read before this call has k promises or can get them (M5).
+//
+// A takeover makes all its reservations before its first promise. A member that confirms a checkpoint built after that
+// promise is therefore reserved by this controller, and rejects the takeover's writes from now on. It holds no promise
+// of the takeover either, or its session would have needed this proof first. With k such members, at most p are left.
+Task<bool> Membership::prove_takeover_failed() {
+  const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNow);
+  const TimePoint deadline = get_time() + 2 * context_.options.absence_timeout;
+  while (!checkpointer_.is_committed(sequence) && sessions_.has_quorum() && get_time() < deadline) {
+    if (!co_await context_.scope.sleep_for(context_.options.lease_duration / 64)) break;
+  }
+  co_return checkpointer_.is_committed(sequence);
 }
 
 Task<Status> Membership::run_session(uint32_t slot, std::string address) {
@@ -114,7 +150,7 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
   // The disk may have changed between the probe and the reservation.
   Result<Superblock> superblock = co_await disk->read_superblock();
   if (!superblock.ok()) co_return superblock.status();
-  ECVOL_CO_RETURN_IF_ERROR(check_term(*superblock));
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*superblock));
   const auto check_identity = [&]() -> Status {
     if (should_connect(slot) && state_.slots[slot].disk_uuid == disk_uuid && superblock->disk_uuid == disk_uuid &&
         superblock->checkpoint.id >= state_.slots[slot].confirmed) {
@@ -127,9 +163,14 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {} bytes; the set needs {}", address,
                          disk->get_size(), layout_.get_required_disk_size());
   }
+  const uint64_t previous_promise = superblock->promised_term;
   ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
-  ECVOL_CO_RETURN_IF_ERROR(check_term(*superblock));
+  if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
   ECVOL_CO_RETURN_IF_ERROR(check_identity());
+  if (previous_promise > context_.term) {
+    context_.emit_event(EventSeverity::kInfo, "promise_discarded",
+                        "disk {} had promised term {} to a takeover that failed", address, previous_promise);
+  }
 
   if (state_.slots[slot].address != address) {
     context_.counters.moved_disks.add();
@@ -163,22 +204,25 @@ Task<> Membership::complete_switch(uint32_t member, MemberRecord old_record, uin
   }
 }
 
+Task<Status> Membership::check_old_disk(uint32_t member, const MemberRecord& old_record,
+                                        const Result<Superblock>& superblock) {
+  ECVOL_CO_RETURN_IF_ERROR(superblock.status());
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*superblock));
+  if (superblock->disk_uuid == old_record.disk_uuid && superblock->checkpoint.id >= old_record.confirmed)
+    co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable, "disk {} is not the old disk of member {}", old_record.address, member);
+}
+
 Task<Status> Membership::confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence) {
-  const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
-    ECVOL_RETURN_IF_ERROR(superblock.status());
-    ECVOL_RETURN_IF_ERROR(check_term(*superblock));
-    if (superblock->disk_uuid == old_record.disk_uuid && superblock->checkpoint.id >= old_record.confirmed) return {};
-    return make_error(ErrorCode::kUnavailable, "disk {} is not the old disk of member {}", old_record.address, member);
-  };
   // The first check comes before the reservation, which would disturb the disk's owner.
   const Probe probe = co_await probe_address(old_record.address);
-  ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_old_disk(member, old_record, probe.superblock));
   if (checkpointer_.is_committed(sequence)) co_return Status{};
   Result<DiskHandle> disk =
       co_await DiskHandle::reserve(connector_, old_record.address, context_.options.absence_timeout);
   if (!disk.ok()) co_return disk.status();
   Result<Superblock> superblock = co_await disk->read_superblock();
-  ECVOL_CO_RETURN_IF_ERROR(check_disk(superblock));
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_old_disk(member, old_record, superblock));
   ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
   co_return co_await checkpointer_.write_to_old_disk(member, sequence, *disk, *std::move(superblock));
 }

@@ -10,6 +10,14 @@ Sessions::Sessions(Context& context, Validity& validity)
   context.scope.watch(changed);
 }
 
+void Sessions::set_outage(bool is_outage) {
+  if (is_outage) {
+    change_outage_state(OutageState::kNone, OutageState::kWaiting);
+  } else {
+    outage_state_ = OutageState::kNone;
+  }
+}
+
 Session Sessions::get_session(uint32_t slot) const {
   const std::lock_guard lock(mutex_);
   return slots_[slot].session;

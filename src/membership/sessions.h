@@ -61,20 +61,30 @@ class Sessions {
   // Whether a request gives up waiting. While more than p members are lost it does so a quarter of the I/O timeout
   // before `deadline`, because the client's bound (P4) includes the transfer of payloads, which precedes the timeout.
   // A pause of the controller postpones `deadline` by its duration.
-  bool has_expired(TimePoint deadline, TimePoint now) const {
+  bool try_expire_request(TimePoint deadline, TimePoint now) {
     deadline = postpone_deadline(deadline, now);
-    return now >= deadline || (now >= get_outage_deadline(deadline) && has_excess_loss());
+    if (now < deadline && (now < get_outage_deadline(deadline) || !has_excess_loss())) return false;
+    change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
+    return true;
   }
-  // The next time at which has_expired() is to be tested.
+  // The next time at which try_expire_request() is to be called.
   TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
     deadline = postpone_deadline(deadline, now);
     return now < get_outage_deadline(deadline) || has_excess_loss() ? get_outage_deadline(deadline) : deadline;
   }
+  // Once a request has expired in an outage, the others that the outage blocks fail at once. They may have been queued
+  // behind it where the engine could not see them, and that time counts toward P4's bound.
+  bool is_failing_fast() const { return outage_state_.load() == OutageState::kFailingFast; }
+  // Whether that applies to requests that wait for a write or a lease.
+  bool is_refusing_waits() const { return is_failing_fast() && !has_quorum(); }
+  // The control thread reports whether the set is in service with more than p members lost.
+  void set_outage(bool is_outage);
   // Notifier::wait_until() for a request.
   template <typename Predicate>
-  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline) const {
+  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline) {
+    if (is_refusing_waits()) co_return predicate();
     while (!co_await notifier.wait_until(predicate, get_wake_time(deadline, get_time()))) {
-      if (has_expired(deadline, get_time())) co_return false;
+      if (try_expire_request(deadline, get_time())) co_return false;
     }
     co_return true;
   }
@@ -96,6 +106,7 @@ class Sessions {
   PauseDetector pause_detector;
 
  private:
+  enum class OutageState : uint8_t { kNone, kWaiting, kFailingFast };
   struct alignas(64) Slot {
     std::atomic<SessionId> session_id = kNoSession;
     Session session;
@@ -112,12 +123,16 @@ class Sessions {
     if (now < get_outage_deadline(deadline) || context_.scope.is_stopped()) return deadline;
     return deadline + pause_detector.get_paused_duration(deadline - context_.options.io_timeout, now);
   }
+  void change_outage_state(OutageState expected, OutageState next) {
+    outage_state_.compare_exchange_strong(expected, next);
+  }
 
   Context& context_;
   Validity& validity_;
   mutable std::mutex mutex_;
   std::vector<Slot> slots_;
   std::atomic<uint64_t> connected_slots_ = 0;
+  std::atomic<OutageState> outage_state_ = OutageState::kNone;
   SessionId last_session_id_ = kNoSession;
 };
 

@@ -21,7 +21,7 @@ struct LatencyRecorders {
 // What all volumes share.
 struct VolumeServices {
   Context& context;
-  const Sessions& sessions;
+  Sessions& sessions;
   Checkpointer& checkpointer;
   // Commits the mapping of one of a volume's extents (V1).
   std::function<Task<Result<uint32_t>>(uint32_t volume_id, uint32_t volume_extent)> allocate_extent;

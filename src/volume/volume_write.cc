@@ -63,6 +63,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
+  if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
 
   const auto request = std::make_shared<WriteRequest>();
   request->writes = *std::move(writes);
@@ -91,7 +92,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
   // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
   if (services_.sessions.has_quorum()) deadline = std::max(deadline, commit_time_ + context_.options.io_timeout / 2);
-  return !services_.sessions.has_expired(deadline, get_time());
+  return !services_.sessions.is_refusing_waits() && !services_.sessions.try_expire_request(deadline, get_time());
 }
 
 // The lane keeps the order of queued writes. A write that reads the old data also needs the earlier ones committed.

@@ -23,7 +23,8 @@ Task<> Monitor::run() {
 
 void Monitor::poll_status() {
   was_outage_since({});
-  active_node_ = nullptr;
+  const Node* const previous_node = std::exchange(active_node_, nullptr);
+  const uint64_t previous_term = status_.term;
   claiming_nodes_.clear();
   for (Node* node : cluster_.get_running_nodes()) {
     SetStatus status = node->controller->get_status();
@@ -37,9 +38,19 @@ void Monitor::poll_status() {
     traced_status_ = describe_status(status_);
     scheduler_.trace("status: {}", traced_status_);
   }
+  if (previous_node != nullptr && (active_node_ != previous_node || status_.term != previous_term))
+    check_failover_cause(*previous_node, previous_term);
+  poll_time_ = get_time();
   const bool is_status_current = active_node_ != nullptr && is_serving(status_);
   if (is_status_current) check_status();
   update_disk_states(is_status_current && controller_fault_count_ == 0);
+}
+
+// `node` was the active controller of `term` at the previous poll, and no longer is.
+void Monitor::check_failover_cause(const Node& node, uint64_t term) {
+  if (was_outage_since(poll_time_) || is_data_loss_permitted_) return;
+  scheduler_.fail("P4: term {} of host {} has ended without a controller fault or more than p lost members", term,
+                  node.host);
 }
 
 void Monitor::check_status() {

@@ -1,4 +1,5 @@
-// Follows the controllers' status during a random run: which members count as lost, and whether cursors move back.
+// Follows the controllers' status during a random run: which members count as lost, whether cursors move back, and
+// whether each failover has a cause.
 #pragma once
 
 #include "simulator/cluster.h"
@@ -54,6 +55,7 @@ class Monitor {
   };
 
   void update_disk_states(bool is_status_current);
+  void check_failover_cause(const Node& node, uint64_t term);
   void check_status();
   uint32_t count_members(const std::function<bool(const SimulatedDisk&, const DiskState&)>& predicate) const;
 
@@ -66,6 +68,7 @@ class Monitor {
   std::string traced_status_;
   uint32_t controller_fault_count_ = 0;
   TimePoint last_outage_time_;
+  TimePoint poll_time_;
   bool are_bad_blocks_expected_ = false;
   bool is_data_loss_permitted_ = false;
   bool is_stopped_ = false;

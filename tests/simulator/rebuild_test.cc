@@ -300,5 +300,67 @@ TEST(RebuildTest, DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService) {
   }
 }
 
+TEST(RebuildTest, CatchUpClearsNoMarkOfARowThatItDidNotWrite) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 2, seed), 1s);
+    options.separate_destage_thread_count = 1;
+    TestSet set(options);
+    VolumeModel& volume = set.create_full_volume();
+    const uint64_t block_count = volume.size / kBlockSize;
+    DiskMedia& media = set.get_disk(0).get_media();
+    std::vector<Home> homes;
+    for (uint64_t block = 1; block < block_count; block += 2) homes.push_back(set.find_home(volume, block));
+    for (const Home& home : homes) {
+      if (home.member_index == 0) media.set_media_error(home.disk_block);
+    }
+    // Member 0 gets bad blocks in the odd rows, and misses writes to the even rows.
+    set.verify_volumes();
+    set.remove_member(0);
+    for (uint64_t block = 0; block < block_count; block += 2) set.require_ok(set.write_blocks(volume, block));
+    set.wait_until_destaged();
+    set.get_disk(0).power_on();
+    set.wait_for_member_state(0, MemberState::kCatchingUp);
+
+    // Freeing removes the marks of the bad blocks. A catch-up window leaves those rows out, and is still unsettled when
+    // the home writer omits the zeroing and marks them dirty.
+    set.get_node().executors[2]->set_post_delay(15ms);
+    set.get_disk(0).set_delay_function([](const OperationInfo& operation) {
+      return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset ? Duration(20ms) : Duration();
+    });
+    set.get_node().open_volumes.clear();
+    set.require_ok(set.call(set.get_controller().delete_volume(volume.name)));
+    set.wait_until(
+        [](const SetStatus& status) { return status.state == SetState::kHealthy && status.freeing_bytes == 0; });
+    EXPECT_EQ(media.count_media_errors(), 0) << "seed " << seed;
+  }
+}
+
+TEST(RebuildTest, OldDiskConfirmsASwitchThatWasBuiltDuringALongStall) {
+  ClusterOptions options = limit_rebuild_rate(make_cluster_options(2, 1), 1s);
+  // The sessions outlast the stall, during which a checkpoint is built every 15 ms.
+  options.engine.absence_timeout = 10s;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  set.replace_member(0);
+  for (const uint32_t index : {1, 2}) {
+    set.get_disk(index).set_delay_function([](const OperationInfo& operation) {
+      return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset ? Duration(3s) : Duration();
+    });
+  }
+  // More than 32 uncommitted checkpoints precede the one of the switch, and more than 32 follow it.
+  set.run_for(600ms);
+  ASSERT_EQ(set.get_status().counters.at("completed_copies"), 0);
+  set.run_for(1s);
+  ASSERT_EQ(set.get_status().counters.at("completed_copies"), 1);
+  set.run_for(600ms);
+  set.set_delay_function(nullptr);
+  set.get_disk(1).power_off();
+  set.run_for(2s);
+  ASSERT_EQ(set.get_status().state, SetState::kDegraded) << describe_status(set.get_status());
+  set.fill_volume(volume);
+  set.get_disk(1).power_on();
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
