@@ -58,6 +58,8 @@ class DiskConnection {
   virtual uint64_t get_size() const = 0;
   virtual bool can_stream_reads() const { return false; }
   virtual bool can_scatter() const { return false; }
+  // Whether the connection is known to be lost, which needs no outstanding request.
+  virtual bool is_lost() const { return false; }
   // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.
   virtual void submit(DiskRequest& request) = 0;
   // Completes outstanding and later requests with kUnavailable, without waiting for a remote disk.

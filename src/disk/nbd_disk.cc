@@ -52,6 +52,7 @@ class NbdDiskConnection final : public DiskConnection {
   uint64_t get_size() const override { return client_->get_size(); }
   bool can_stream_reads() const override { return true; }
   bool can_scatter() const override { return true; }
+  bool is_lost() const override { return !client_->is_connected(); }
   void submit(DiskRequest& request) override { client_->submit(*new ForwardedRequest(request)); }
   void close() override { client_->close(); }
 

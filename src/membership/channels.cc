@@ -203,8 +203,11 @@ void Channels::end_silent_sessions(TimePoint now, bool was_paused) {
   for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
     Channel& channel = channels_[slot];
     if (std::exchange(channel.has_partial_progress, false)) channel.progress_time = now;
-    if (channel.requests.empty()) continue;
-    if (was_paused) {
+    if (channel.requests.empty()) {
+      // Otherwise the next request would end the session, possibly when another member is lost.
+      if (channel.connection && channel.connection->is_lost())
+        sessions_.end_session(slot, channel.session_id, "the connection is lost");
+    } else if (was_paused) {
       // The answers may be waiting in the socket.
       channel.progress_time = now;
       for (Request& request : channel.requests) request.start_time = now;

@@ -104,6 +104,9 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
       if (get_time() >= slots_[slot].next_search_time) context_.scope.get_tasks().spawn(search_in_background(slot));
       co_return probe.superblock.status();
     }
+    // Another member on this address shows a higher term too, and the search may take an absence timeout.
+    if (probe.superblock.ok()) ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*probe.superblock));
+    if (is_reassigned()) co_return Status{};
     std::optional<Probe> found = co_await search_disk(slot);
     if (is_reassigned()) co_return Status{};
     if (found && is_stale(*found) && is_member(probe)) found.reset();
@@ -198,8 +201,12 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
 Task<> Membership::complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence) {
   const auto is_committed = [&] { return checkpointer_.is_committed(sequence); };
   const auto is_blocked = [&] { return sessions_.get_connected_members().get_count() + 1 == layout_.data_count; };
-  while (co_await context_.scope.wait_until(sessions_.changed, [&] { return is_committed() || is_blocked(); }) &&
-         !is_committed() && !(co_await confirm_switch(member, old_record, sequence)).ok()) {
+  // A member that hangs keeps its session for longer than a standby waits for a checkpoint.
+  co_await context_.scope.wait_until(
+      sessions_.changed, [&] { return is_committed() || is_blocked(); },
+      get_time() + context_.options.lease_duration / 4);
+  while (!context_.scope.is_stopped() && !is_committed() &&
+         !(co_await confirm_switch(member, old_record, sequence)).ok()) {
     co_await context_.scope.sleep_for(context_.options.lease_duration / 4);
   }
 }

@@ -120,5 +120,35 @@ TEST(FailoverTest, HungFormerMemberDoesNotDelayAReconnection) {
   }
 }
 
+TEST(FailoverTest, DiskThatHangsDuringTheSwitchToACopyEndsNoTerm) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(2, 1), 200ms));
+  set.create_full_volume();
+  Node& standby = set.get_cluster().start_controller();
+  set.replace_member(0);
+  // Member 1 hangs before the checkpoint of the switch reaches it, and keeps its session for longer than a lease.
+  set.get_disk(1).set_delay_function([host = set.get_node().host](const OperationInfo& operation) {
+    return operation.host == host ? Duration(5ms) : Duration();
+  });
+  set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+  set.get_disk(1).set_link_state(set.get_node().host, LinkState::kCutOff);
+  set.run_for(300ms);
+  ASSERT_EQ(standby.controller->get_status().counters.at("takeovers"), 0);
+  set.get_disk(1).set_link_state(set.get_node().host, LinkState::kOpen);
+  set.verify_set();
+}
+
+TEST(FailoverTest, HigherTermOnAnotherMembersAddressEndsTheTermBeforeASearch) {
+  for (Duration duration = 200ms; duration < 300ms; duration += 25ms) {
+    TestSet set(2, 1);
+    set.get_cluster().swap_addresses(set.get_disk(1), set.get_disk(2));
+    Node& old_node = set.depose_controller();
+    set.run_for(duration);
+    // A search waits for member 0, which stays cut off.
+    for (const uint32_t index : {1, 2}) set.get_disk(index).set_link_state(old_node.host, LinkState::kOpen);
+    set.run_for(set.get_cluster().get_options().engine.lease_duration / 2);
+    EXPECT_FALSE(old_node.controller->get_status().is_active) << "duration " << to_seconds(duration);
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -364,6 +364,20 @@ TEST(MembershipTest, QueuedVolumeChangeWaitsForDisksThatReconnect) {
   set.set_delay_function(nullptr);
 }
 
+TEST(MembershipTest, ResetOfAnIdleConnectionIsNoticedBeforeItsNextUse) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    TestSet set(3, 2, seed);
+    set.create_full_volume();
+    // Some seeds reset only connections that carry nothing while the set is idle.
+    set.get_disk(0).reset_connections(/*one_in=*/4);
+    set.run_for(set.get_cluster().get_options().engine.absence_timeout / 2);
+    const uint64_t disconnect_count = set.get_status().members[0].disconnect_count;
+    set.wait_for_state(SetState::kHealthy);
+    set.complete_scrub();
+    EXPECT_EQ(set.get_status().members[0].disconnect_count, disconnect_count) << "seed " << seed;
+  }
+}
+
 TEST(MembershipTest, ReplacementDoesNotInheritTheCountersOfTheOldDisk) {
   for (const bool is_old_disk_working : {false, true}) {
     TestSet set(3, 2);
