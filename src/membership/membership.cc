@@ -15,6 +15,7 @@ Membership::Membership(Context& context, Sessions& sessions, Validity& validity,
       journals_(journals),
       connector_(connector),
       set_uuid_(takeover.newest.set_uuid),
+      observed_members_(takeover.observed_members),
       view_handler_(std::move(view_handler)),
       state_(takeover.newest.checkpoint),
       committed_(state_),
@@ -319,7 +320,10 @@ BitMask Membership::get_lost_members() const {
 BitMask Membership::get_undecided_members() const {
   BitMask members;
   for (const uint32_t member : layout_.get_all_members() - sessions_.get_connected_members()) {
-    if (!slots_[member].failure_time && should_connect(member)) members.insert(member);
+    // Another standby may have preempted the first attempt, and the disk may hold the only copy of a record.
+    const bool is_retrying = !is_in_service_ && observed_members_.contains(member) &&
+                             get_time() < slots_[member].disconnect_time + context_.options.lease_duration / 4;
+    if ((!slots_[member].failure_time || is_retrying) && should_connect(member)) members.insert(member);
   }
   return members;
 }

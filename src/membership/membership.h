@@ -142,6 +142,7 @@ class Membership {
   JournalTracker& journals_;
   DiskConnector& connector_;
   const Uuid set_uuid_;
+  const BitMask observed_members_;  // Were reachable during the takeover.
   const std::function<void()> view_handler_;
 
   Checkpoint state_;

@@ -25,7 +25,9 @@ Task<> Membership::keep_connected(uint32_t slot) {
       continue;
     }
     if (!status.ok()) state.reason = get_message(status);
-    state.is_failed = !status.ok() && !absl::IsUnavailable(status);
+    // One reservation conflict shows another controller's takeover, and no defect of the disk.
+    const bool is_preempted = absl::IsPermissionDenied(status) && retry_delay == Duration{};
+    state.is_failed = !status.ok() && !absl::IsUnavailable(status) && !is_preempted;
     state.is_switching = false;
     state.failure_time = get_time();
     // A disk that fails right after each reconnect must stay away for longer than the grace, so that it is recorded.

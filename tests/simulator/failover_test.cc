@@ -150,5 +150,29 @@ TEST(FailoverTest, HigherTermOnAnotherMembersAddressEndsTheTermBeforeASearch) {
   }
 }
 
+TEST(FailoverTest, RecoveryWaitsForAMemberWhoseFirstConnectionFails) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    TestSet set(2, 1, seed);
+    VolumeModel& volume = set.create_full_volume();
+    std::map<SimulatedDisk*, DiskImage> images;
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) images[&disk] = disk.get_media().copy_image();
+    const auto holders = std::make_shared<std::vector<SimulatedDisk*>>();
+    set.get_cluster().add_observer([&set, holders](SimulatedDisk& disk, const OperationInfo& operation) {
+      if (set.is_data_record_write(operation)) holders->push_back(&disk);
+    });
+    set.require_ok(set.write_blocks(volume, 0));
+    set.crash_controller();
+    // One copy of the record is lost unnoticeably. The other disk fails for a moment, as when a standby preempts it.
+    holders->at(0)->restore_image(images[holders->at(0)]);
+    set.start_controller();
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return set.get_status().is_active; }, 1s));
+    holders->at(1)->power_off();
+    set.run_for(5ms);
+    holders->at(1)->power_on();
+    set.wait_until(is_serving);
+    set.verify_volumes();
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
