@@ -183,6 +183,7 @@ Test: `RebuildTest.DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService`.
 
 - A read's reply starts only when all of it has been read. On a connection that carried 12 MB/s, 32 MiB leave the engine 2.2 s of the 5 s.
 - Fills and read-backs keep three requests of 1 MiB outstanding for each volume, so no recording applies the 5 s bound to deep queues.
+  The simulator now does ([needless-failovers.md](needless-failovers.md)).
 - A scattered request counts as an answer only when all of its up to 128 ranges are done. By reading, not by test: a disk that serves
   fewer than that in one absence timeout is disconnected.
 - Two standbys that start together both take over, and the second preempts the first. It happened at three of four simultaneous starts, and

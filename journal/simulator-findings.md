@@ -62,7 +62,7 @@ Seeds 1-100000 at `dd2deb0`: five failed, all with an error that P4 does not all
 | 39840 | A standby took over from a controller that had lost more than p members; the request was aborted | **Not fixed**, and probably correct |
 
 At `a33dc31` the same seeds had three failures: 39840, 55894 and 88975. The check is unchanged. It sees a step-down only if a request falls into the 10 ms before its next poll, so such failovers are
-more frequent than these seeds suggest.
+more frequent than these seeds suggest. All three were fixed later ([needless-failovers.md](needless-failovers.md)).
 
 A review found a wrong answer that no seed had: a deleted volume's extent became free while its rows were still in the overlay, so
 with a lagging intent thread the next volume read them. `dd7d04d` fixes it, and the mutation `V2-overlay` restores it.
