@@ -19,10 +19,13 @@ constexpr unsigned kCompletionEntryCount = 2048;
 constexpr int kMaxPollCredit = 8;
 // Without credit, one wait in this many still polls, to detect that the load has risen.
 constexpr uint32_t kPollProbeInterval = 16;
-// Polling and yielding pause when longer yields fill four fifths of the interval.
+// Polling pauses when longer yields fill four fifths of the interval.
 constexpr Duration kMaxYieldDuration = 2ms;
 constexpr Duration kContentionInterval = 50ms;
 constexpr Duration kContentionPause = 1s;
+// Meanwhile a cooperative loop yields only after running for this long. Its neighbour may be a saturated disk, which
+// looks like any other busy process and must not wait for a whole time slice.
+constexpr Duration kContendedRunDuration = 300us;
 // Background handlers start no further turn after this time in one iteration.
 constexpr Duration kBackgroundTimeLimit = 30us;
 // A turn takes about 25 us for 128 KiB. Larger ones save system calls once nothing else has run for a while.
@@ -202,7 +205,10 @@ bool EventLoop::has_ready_work() const {
 }
 
 void EventLoop::wait_for_events() {
-  if (options_.is_cooperative && get_time() >= contention_end_time_) yield_cpu(get_time());
+  if (options_.is_cooperative) {
+    const TimePoint now = get_time();
+    if (now >= contention_end_time_ || now >= run_start_time_ + kContendedRunDuration) run_start_time_ = yield_cpu(now);
+  }
   if (has_ready_work()) {
     collect_events();
     return;
@@ -218,6 +224,7 @@ void EventLoop::wait_for_events() {
     if (has_found_work || timer_deadline <= get_time()) return;
   }
   sleep_for_events(timer_deadline);
+  if (options_.is_cooperative) run_start_time_ = get_time();
 }
 
 bool EventLoop::should_poll() {

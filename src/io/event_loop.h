@@ -135,6 +135,7 @@ class EventLoop final : public Executor {
   uint64_t background_only_count_ = 0;  // Consecutive iterations with background handlers and no others.
   TimePoint contention_start_time_;
   Duration contended_duration_{};  // Spent in long yields since then.
+  TimePoint run_start_time_;       // Of a cooperative loop: when it last woke up or yielded.
   TimePoint contention_end_time_;
   int poll_credit_ = 0;
   uint32_t skipped_poll_count_ = 0;
