@@ -20,8 +20,8 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
       intent_journal_(context_, array.sessions, space, *setup.intent_channels, 2 * setup.index + 1, intent_state),
       cache_(context_.layout, budget, data_state.tail),
-      write_queue_(context_, space, data_journal_, cache_, budget, SegmentFloors(setup.lane_count), setup.index == 0,
-                   [this] { destager_.notify_commit(); }),
+      write_queue_(context_, space, data_journal_, cache_, budget, setup.helper_channels,
+                   SegmentFloors(setup.lane_count), setup.index == 0, [this] { destager_.notify_commit(); }),
       destager_(array, space, intent_journal_, cache_, budget, write_queue_, setup.helper_channels, get_executor(),
                 SegmentFloors(setup.lane_count), setup.index, intent_state.tail),
       recovered_intent_end_(intent_state.complete_sequence) {}

@@ -14,7 +14,7 @@ struct LaneSetup {
   Channels* channels = nullptr;
   std::vector<Channels*> foreground_channels;  // Of all lanes.
   Channels* intent_channels = nullptr;
-  std::vector<Channels*> helper_channels;  // For the destage, when it is behind.
+  std::vector<Channels*> helper_channels;  // For large writes, and for a destage that is behind.
 };
 
 struct BlockReads {

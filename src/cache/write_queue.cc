@@ -8,9 +8,13 @@ namespace {
 constexpr size_t kMaxWholeRecordCount = 4;
 constexpr uint32_t kMaxWholeRecordBlockCount = 128;
 // Small writes commit after the parts that are in flight, so there are fewer of those while small writes arrive.
-constexpr size_t kMaxPartCount = 6;
+constexpr size_t kMaxPartCount = 10;
 constexpr size_t kMaxSharedPartCount = 1;
 constexpr Duration kSharingTime = 10ms;
+// A stream of large requests saturates the lane's thread. It uses few helpers, so that they stay awake, and none for a
+// short burst or beside small writes, which would wait for the helper's part.
+constexpr size_t kHelperCount = 4;
+constexpr size_t kMinHelpedPartCount = 2;
 // Under overload writes wait for the destage anyway, and larger records leave it more CPU time.
 constexpr int kOverloadDelayFactor = 4;
 constexpr Duration kThrottlePollInterval = 1ms;
@@ -18,12 +22,14 @@ constexpr Duration kThrottlePollInterval = 1ms;
 }  // namespace
 
 WriteQueue::WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-                       SegmentFloors floors, bool is_catalog, std::function<void()> on_commit)
+                       std::vector<Channels*> helper_channels, SegmentFloors floors, bool is_catalog,
+                       std::function<void()> on_commit)
     : context_(context),
       space_(space),
       journal_(journal),
       cache_(cache),
       budget_(budget),
+      helper_channels_(std::move(helper_channels)),
       floors_(floors),
       is_catalog_(is_catalog),
       on_commit_(std::move(on_commit)),
@@ -178,25 +184,32 @@ bool WriteQueue::append_request_part() {
   return true;
 }
 
+Channels* WriteQueue::choose_helper() {
+  if (part_count_ < kMinHelpedPartCount || get_time() < whole_record_time_ + kSharingTime) return nullptr;
+  return helper_channels_[++helped_count_ % std::min(kHelperCount, helper_channels_.size())];
+}
+
 void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
                                uint64_t reserved_count) {
   const bool is_part = record.kind != RecordKind::kWhole;
   ++(is_part ? part_count_ : whole_record_count_);
   cache_.update_budget();
   RecordContent content = encode_data_record(record);
-  journal_.append_record(std::move(content), {.segment_floor = floors_.data, .is_wide = is_part},
-                         [this, record = std::move(record), accounts = std::move(accounts), request_count,
-                          reserved_count, is_part]() mutable {
-                           --(is_part ? part_count_ : whole_record_count_);
-                           space_.release_reservation(reserved_count);
-                           cache_.apply_record(std::move(record), accounts, get_time());
-                           for (; request_count > 0; --request_count, submitted_.pop_front()) {
-                             submitted_.front()->state = WriteRequest::State::kCommitted;
-                             submitted_.front()->finished.notify_all();
-                           }
-                           if (!streams_.empty()) wake_.notify_all();
-                           on_commit_();
-                         });
+  journal_.append_record(
+      std::move(content),
+      {.segment_floor = floors_.data, .is_wide = is_part, .helper_channels = is_part ? choose_helper() : nullptr},
+      [this, record = std::move(record), accounts = std::move(accounts), request_count, reserved_count,
+       is_part]() mutable {
+        --(is_part ? part_count_ : whole_record_count_);
+        space_.release_reservation(reserved_count);
+        cache_.apply_record(std::move(record), accounts, get_time());
+        for (; request_count > 0; --request_count, submitted_.pop_front()) {
+          submitted_.front()->state = WriteRequest::State::kCommitted;
+          submitted_.front()->finished.notify_all();
+        }
+        if (!streams_.empty()) wake_.notify_all();
+        on_commit_();
+      });
 }
 
 void WriteQueue::abort_requests() {

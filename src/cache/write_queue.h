@@ -32,13 +32,16 @@ class WriteQueue {
  public:
   // `on_commit` is called after each record has entered the cache.
   WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-             SegmentFloors floors, bool is_catalog, std::function<void()> on_commit);
+             std::vector<Channels*> helper_channels, SegmentFloors floors, bool is_catalog,
+             std::function<void()> on_commit);
   // Until the scope stops; then it aborts every request.
   Task<> run();
 
   void enqueue_request(WriteStream& stream, std::shared_ptr<WriteRequest> request);
   // Fails once the request is submitted (J8).
   bool try_cancel_request(WriteStream& stream, const std::shared_ptr<WriteRequest>& request);
+  // Another thread for the per-byte work of a large request, or null if this one should do it.
+  Channels* choose_helper();
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
 
  private:
@@ -64,6 +67,7 @@ class WriteQueue {
   Journal& journal_;
   BlockCache& cache_;
   CacheBudget& budget_;
+  const std::vector<Channels*> helper_channels_;
   const SegmentFloors floors_;
   const bool is_catalog_;
   const std::function<void()> on_commit_;
@@ -75,6 +79,7 @@ class WriteQueue {
   std::optional<LargeRequest> large_request_;
   size_t whole_record_count_ = 0;  // In flight.
   size_t part_count_ = 0;          // In flight.
+  size_t helped_count_ = 0;
   TimePoint whole_record_time_ = TimePoint::min();
   bool is_waiting_for_space_ = false;
   bool is_sleeping_ = false;

@@ -163,12 +163,15 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   std::vector<Task<Status>> recoveries;
   for (uint32_t index = 0; index < lane_count; ++index) {
     const size_t thread = (index + foreground_channels_.size() - 1) % foreground_channels_.size();
+    // Each lane starts with other helpers.
+    std::vector<Channels*> helpers = helper_channels_;
+    std::ranges::rotate(helpers, helpers.begin() + index * helpers.size() / lane_count);
     const LaneSetup setup{index,
                           lane_count,
                           index == 0 ? control_channels_.front() : foreground_channels_[thread],
                           foreground_channels_,
                           destage_channels_[index % destage_channels_.size()],
-                          helper_channels_};
+                          std::move(helpers)};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(

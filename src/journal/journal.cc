@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kPlacementInterval = 8ms;
 // From this size on, the bytes of a record cost more than its messages, and it takes the largest width.
 constexpr uint32_t kMinFullWidthBlockCount = 48;
+
+BitMask get_responsive_members(const Channels& channels, TimePoint now) {
+  return channels.get_responsive_members(now, channels.get_hedge_delay());
+}
 }  // namespace
 
 Journal::Journal(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t index,
@@ -35,7 +39,7 @@ Task<> Journal::run() {
   while (co_await context_.scope.wait_until(appended_, has_records)) {
     co_await sleep_for(sessions_.has_quorum() ? std::min<Duration>(channels_.get_hedge_delay() / 2, 20ms) : 20ms);
     const TimePoint now = get_time();
-    const BitMask responsive = channels_.get_responsive_members(now, channels_.get_hedge_delay());
+    const BitMask responsive = get_responsive_members(channels_, now);
     for (size_t index = 0; index < dispatched_count_; ++index) send_fragments(records_[index], responsive, now);
   }
 }
@@ -73,31 +77,53 @@ void Journal::dispatch_records() {
     dispatched_block_count_ += 1 + record.header.record_block_count;
     if (space_.get_head(index_) <= record.header.sequence) space_.set_head(index_, record.header.sequence + 1);
     const TimePoint now = get_time();
-    const BitMask responsive = channels_.get_responsive_members(now, channels_.get_hedge_delay());
-    encode_record(record, (responsive - sessions_.avoided_members.load()).get_count());
+    const BitMask responsive = get_responsive_members(channels_, now);
+    record.header.complete_sequence = committed_sequence_;
+    record.header.width = choose_width(record, responsive);
+    (record.header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
+    if (record.options.helper_channels != nullptr) {
+      context_.scope.get_tasks().spawn(encode_on_helper(record));
+      continue;
+    }
+    encode_record(record);
+    record.is_encoded = true;
     send_fragments(record, responsive, now);
   }
 }
 
-void Journal::encode_record(Record& record, uint32_t preferred_count) {
+uint32_t Journal::choose_width(const Record& record, BitMask responsive) const {
   const Layout& layout = context_.layout;
-  FragmentHeader& header = record.header;
-  header.complete_sequence = committed_sequence_;
-  header.width = 1;
-  if (header.record_block_count > (record.options.is_wide ? 0 : context_.options.max_mirrored_block_count)) {
-    // One responsive member stays unused, for a fragment that is late.
-    uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
-                                    layout.get_min_wide_record_width(), layout.get_max_record_width());
-    if (!record.options.is_wide && header.record_block_count < kMinFullWidthBlockCount) {
-      // The width that minimizes the cost of messages and bytes grows with the square root of the size.
-      const double size_ratio =
-          header.record_block_count / std::max(1.0, 1.0 * context_.options.max_mirrored_block_count);
-      max_width = std::min(max_width, static_cast<uint32_t>(std::ceil(std::sqrt(size_ratio))));
-    }
-    header.width =
-        divide_rounding_up(header.record_block_count, divide_rounding_up(header.record_block_count, max_width));
+  const uint32_t block_count = record.header.record_block_count;
+  if (block_count <= (record.options.is_wide ? 0 : context_.options.max_mirrored_block_count)) return 1;
+  // One responsive member stays unused, for a fragment that is late.
+  const uint32_t preferred_count = (responsive - sessions_.avoided_members.load()).get_count();
+  uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
+                                  layout.get_min_wide_record_width(), layout.get_max_record_width());
+  if (!record.options.is_wide && block_count < kMinFullWidthBlockCount) {
+    // The width that minimizes the cost of messages and bytes grows with the square root of the size.
+    const double size_ratio = block_count / std::max(1.0, 1.0 * context_.options.max_mirrored_block_count);
+    max_width = std::min(max_width, static_cast<uint32_t>(std::ceil(std::sqrt(size_ratio))));
   }
-  (header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
+  return divide_rounding_up(block_count, divide_rounding_up(block_count, max_width));
+}
+
+// The record cannot commit meanwhile, so the reference stays valid.
+Task<> Journal::encode_on_helper(Record& record) {
+  const Channels& helper = *record.options.helper_channels;
+  context_.counters.offloaded_records.add();
+  // A slow member shows on the channels that carry the fragments.
+  const BitMask responsive = co_await call_on(helper.get_executor(), [&] {
+    encode_record(record);
+    return get_responsive_members(helper, get_time());
+  });
+  record.is_encoded = true;
+  const TimePoint now = get_time();
+  send_fragments(record, responsive & get_responsive_members(channels_, now), now);
+}
+
+void Journal::encode_record(Record& record) const {
+  const Layout& layout = context_.layout;
+  const FragmentHeader& header = record.header;
   record.blocks = encode_fragments(std::move(record.blocks), header.width, layout.parity_count);
   record.fragments.resize(header.width + layout.parity_count);
   for (uint32_t index = 0; index < record.fragments.size(); ++index) {
@@ -108,7 +134,7 @@ void Journal::encode_record(Record& record, uint32_t preferred_count) {
 }
 
 void Journal::send_fragments(Record& record, BitMask responsive, TimePoint now) {
-  if (context_.scope.is_stopped()) return;
+  if (context_.scope.is_stopped() || !record.is_encoded) return;
   const BitMask preferred = responsive - sessions_.avoided_members.load();
   for (uint32_t index = 0; index < record.fragments.size(); ++index) {
     const Fragment& fragment = record.fragments[index];
@@ -145,6 +171,8 @@ bool Journal::try_send_fragment(Record& record, uint32_t index, BitMask candidat
   if (!is_narrow) next_member_ = (placement->member + 1) % member_count;
   record.used_members.insert(placement->member);
   Fragment& fragment = record.fragments[index];
+  // A repeated attempt does not depend on the helper, which may be what was late.
+  const bool is_helped = record.options.helper_channels != nullptr && fragment.attempt_time == TimePoint::min();
   ++fragment.attempt_count;
   fragment.attempt_time = now;
 
@@ -157,12 +185,13 @@ bool Journal::try_send_fragment(Record& record, uint32_t index, BitMask candidat
   for (const Block& block : record.get_fragment_blocks(index)) io.add_block(block);
   Attempt& attempt = attempt_queues_[placement->member].attempts.emplace_back(header.sequence, index,
                                                                               placement->session_id, std::nullopt);
-  channels_.submit(placement->member, placement->session_id, std::move(io),
-                   [this, &attempt, placement = *placement](const Status& status, MemberIo&) {
-                     space_.finish_write(placement);
-                     attempt.is_successful = status.ok();
-                     finish_attempts(placement.member);
-                   });
+  channels_.submit_through(is_helped ? *record.options.helper_channels : channels_, placement->member,
+                           placement->session_id, std::move(io),
+                           [this, &attempt, placement = *placement](const Status& status, MemberIo&) {
+                             space_.finish_write(placement);
+                             attempt.is_successful = status.ok();
+                             finish_attempts(placement.member);
+                           });
   return true;
 }
 
@@ -182,16 +211,15 @@ void Journal::finish_attempts(uint32_t member) {
     } else {
       record.used_members.erase(member);
       const TimePoint now = get_time();
-      if (!fragment.is_durable)
-        send_fragments(record, channels_.get_responsive_members(now, channels_.get_hedge_delay()), now);
+      if (!fragment.is_durable) send_fragments(record, get_responsive_members(channels_, now), now);
     }
   }
   commit_records();
 }
 
 void Journal::commit_records() {
-  while (dispatched_count_ > 0 && records_.front().durable_count == records_.front().fragments.size() &&
-         !context_.scope.is_stopped()) {
+  while (dispatched_count_ > 0 && records_.front().is_encoded &&
+         records_.front().durable_count == records_.front().fragments.size() && !context_.scope.is_stopped()) {
     Callback on_commit = std::move(records_.front().on_commit);
     dispatched_block_count_ -= 1 + records_.front().header.record_block_count;
     --dispatched_count_;

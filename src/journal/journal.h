@@ -17,6 +17,8 @@ class Journal {
   struct AppendOptions {
     uint32_t segment_floor = 0;
     bool is_wide = false;  // Even if it is small enough to be mirrored.
+    // Of another executor, which encodes the record and makes the first attempt for each fragment.
+    Channels* helper_channels = nullptr;
   };
 
   Journal(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t index,
@@ -48,7 +50,8 @@ class Journal {
     std::vector<Block> blocks;  // The payload, and from dispatch on the result of encode_fragments().
     AppendOptions options;
     Callback on_commit;
-    absl::InlinedVector<Fragment, 4> fragments;
+    absl::InlinedVector<Fragment, 4> fragments;  // Only the helper uses them and `blocks` until is_encoded is set.
+    bool is_encoded = false;
     uint32_t durable_count = 0;
     BitMask used_members;  // Hold a durable fragment, or have an attempt.
   };
@@ -65,7 +68,9 @@ class Journal {
   };
 
   void dispatch_records();
-  void encode_record(Record& record, uint32_t preferred_count);
+  uint32_t choose_width(const Record& record, BitMask responsive) const;
+  void encode_record(Record& record) const;
+  Task<> encode_on_helper(Record& record);
   void send_fragments(Record& record, BitMask responsive, TimePoint now);
   bool try_send_fragment(Record& record, uint32_t index, BitMask candidates, TimePoint now);
   void finish_attempts(uint32_t member);

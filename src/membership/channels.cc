@@ -105,6 +105,24 @@ void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completi
   }
 }
 
+void Channels::submit_through(Channels& sender, uint32_t slot, SessionId session_id, MemberIo io,
+                              Completion completion) {
+  if (&sender == this) {
+    submit(slot, session_id, std::move(io), std::move(completion));
+    return;
+  }
+  scope_entry_.add_user();
+  Completion relay = [this, completion = std::move(completion)](const Status& status, MemberIo& finished_io) mutable {
+    executor_.post([this, status, io = std::move(finished_io), completion = std::move(completion)]() mutable {
+      completion(status, io);
+      scope_entry_.remove_user();
+    });
+  };
+  sender.executor_.post([&sender, slot, session_id, io = std::move(io), relay = std::move(relay)]() mutable {
+    sender.submit(slot, session_id, std::move(io), std::move(relay));
+  });
+}
+
 void Channels::send_request(Request& request) {
   request.is_sent = true;
   request.operation = request.io.operation;

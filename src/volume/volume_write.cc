@@ -11,6 +11,13 @@ constexpr uint64_t kMaxSmallWriteSize = 64 * kKiB;
 // A large write lets other requests run after copying this many blocks.
 constexpr size_t kCopyBlockCount = 64;
 
+Task<> copy_payload(std::span<BlockWrite> writes, const uint8_t* data) {
+  for (size_t index = 0; index < writes.size(); ++index) {
+    writes[index].block = Block::copy_from(data + index * kBlockSize);
+    if ((index + 1) % kCopyBlockCount == 0) co_await yield_execution();
+  }
+}
+
 }  // namespace
 
 Task<Status> VolumeState::write_bytes(uint64_t offset, Bytes data) {
@@ -121,6 +128,8 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
     co_return writes;
   }
   const uint64_t end = offset + length;
+  const bool is_large = source.data != nullptr && length > kCopyBlockCount * kBlockSize;
+  if (source.data != nullptr) writes.reserve(divide_rounding_up(end, kBlockSize) - offset / kBlockSize);
   for (uint64_t block = offset / kBlockSize; block * kBlockSize < end; ++block) {
     // Only zeros go to an unmapped extent, which reads as zeros already.
     if (!is_mapped(block)) continue;
@@ -129,7 +138,9 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
     const uint64_t byte_count = std::min(end, (block + 1) * kBlockSize) - begin;
     const uint8_t* const data =
         source.data != nullptr ? source.data + (begin - offset) : Block::get_zero_block().data();
-    if (byte_count == kBlockSize) {
+    if (byte_count == kBlockSize && is_large) {
+      writes.push_back({address, {}});
+    } else if (byte_count == kBlockSize) {
       writes.push_back({address, source.data != nullptr ? Block::copy_from(data) : Block::get_zero_block()});
     } else {
       context_.counters.partial_block_writes.add();
@@ -138,7 +149,14 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
       writes.push_back({address, Block::copy_from(old.blocks.front().data())});
       std::memcpy(writes.back().block.data() + begin % kBlockSize, data, byte_count);
     }
-    if (source.data != nullptr && writes.size() % kCopyBlockCount == 0) co_await yield_execution();
+  }
+  if (is_large) {
+    const uint64_t whole_offset = round_up(offset, kBlockSize);
+    const auto whole_writes =
+        std::span(writes).subspan(whole_offset != offset ? 1 : 0, (end - whole_offset) / kBlockSize);
+    const Channels* const helper = lane_.get_write_queue().choose_helper();
+    co_await run_on(helper != nullptr ? helper->get_executor() : get_executor(),
+                    copy_payload(whole_writes, source.data + (whole_offset - offset)));
   }
   co_return writes;
 }
