@@ -3,6 +3,10 @@
 #include <algorithm>
 
 namespace ecvol {
+namespace {
+// A member that loses this many sessions during its scan counts as unreachable.
+constexpr uint32_t kMaxScanCount = 4;
+}  // namespace
 
 Task<Result<bool>> JournalRecovery::scan_member(uint32_t member, Session session, Findings& findings) {
   SegmentScan scan(context_.layout, get_channels(member), member, std::move(session));
@@ -22,14 +26,60 @@ Task<Result<bool>> JournalRecovery::scan_member(uint32_t member, Session session
   co_return !scan.is_damaged();
 }
 
-Task<> JournalRecovery::record_scan(uint32_t member, Session session, Findings& findings) {
-  const Result<bool> is_whole =
-      co_await run_on(get_channels(member).get_executor(), scan_member(member, std::move(session), findings));
+Task<bool> JournalRecovery::wait_for_next_session(uint32_t member, Findings& findings) {
+  Session& session = findings.sessions[member];
+  if (session.id == kNoSession || findings.is_timed_out) co_return false;
+  const TimePoint start_time = get_time();
+  Session next;
+  const auto has_next = [&] {
+    next = sessions_.get_session(member);
+    return next.id != kNoSession && next.id != session.id;
+  };
+  while (!has_next()) {
+    const TimePoint deadline = get_deadline(start_time, context_.options.absence_timeout);
+    if (get_time() >= deadline || context_.scope.is_stopped()) co_return false;
+    findings.rescan_time = std::max(findings.rescan_time, deadline);
+    co_await context_.scope.wait_until(sessions_.changed, has_next, deadline);
+  }
+  if (next.disk_uuid != session.disk_uuid || findings.is_timed_out) co_return false;
+  findings.rescan_time = std::max(findings.rescan_time, get_time());
+  session = std::move(next);
+  co_return true;
+}
+
+// A disk that only lost its connection, for example to a standby's reservation, is scanned again. It may hold the last
+// copy of a record, if a witness was rolled back unnoticed.
+Task<> JournalRecovery::record_scan(uint32_t member, Findings& findings) {
+  Result<bool> is_whole;
+  for (uint32_t scan_count = 1;; ++scan_count) {
+    is_whole =
+        co_await run_on(get_channels(member).get_executor(), scan_member(member, findings.sessions[member], findings));
+    if (is_whole.ok() || scan_count == kMaxScanCount || !co_await wait_for_next_session(member, findings)) break;
+  }
   findings.finished_members.insert(member);
   if (is_whole.ok()) findings.scanned_members.insert(member);
   if (is_whole.value_or(false) && !findings.members_with_lost_fragments.contains(member))
     findings.witnesses.insert(member);
   findings.progressed.notify_all();
+}
+
+// Once k members in sync have answered, one that is much slower counts as unreachable, as it would if it were hung.
+Task<> JournalRecovery::wait_for_scans(Findings& findings) {
+  const Layout& layout = context_.layout;
+  const TimePoint start_time = get_time();
+  const auto is_finished = [&] { return findings.finished_members == layout.get_all_members(); };
+  co_await findings.progressed.wait_until([&] {
+    return is_finished() || (findings.witnesses - sessions_.avoided_members.load()).get_count() >= layout.data_count;
+  });
+  const Duration scan_duration = get_time() - start_time;
+  const Duration absence_timeout = context_.options.absence_timeout;
+  const Duration timeout = scan_duration + std::min(2 * absence_timeout, absence_timeout / 2 + 2 * scan_duration);
+  while (!is_finished()) {
+    const TimePoint deadline = get_deadline(std::max(start_time, findings.rescan_time), timeout);
+    if (get_time() >= deadline) break;
+    co_await findings.progressed.wait_until(is_finished, deadline);
+  }
+  findings.is_timed_out = true;
 }
 
 Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMask members_with_lost_fragments) {
@@ -38,23 +88,12 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
   findings.records.resize(findings.states.size());
   findings.live_segments.resize(layout.get_member_count());
   findings.members_with_lost_fragments = members_with_lost_fragments;
-  const TimePoint start_time = get_time();
-  std::vector<Session> sessions;
+  for (const uint32_t member : layout.get_all_members()) findings.sessions.push_back(sessions_.get_session(member));
   TaskGroup scans;
-  for (const uint32_t member : layout.get_all_members()) {
-    sessions.push_back(sessions_.get_session(member));
-    scans.spawn(record_scan(member, sessions.back(), findings));
-  }
-  // Once k members in sync have answered, one that is much slower counts as unreachable, as it would if it were hung.
-  const auto is_finished = [&] { return findings.finished_members == layout.get_all_members(); };
-  co_await findings.progressed.wait_until([&] {
-    return is_finished() || (findings.witnesses - sessions_.avoided_members.load()).get_count() >= layout.data_count;
-  });
-  const Duration timeout = context_.options.absence_timeout;
-  co_await findings.progressed.wait_until(
-      is_finished, get_time() + std::min(2 * timeout, timeout / 2 + 2 * (get_time() - start_time)));
+  for (const uint32_t member : layout.get_all_members()) scans.spawn(record_scan(member, findings));
+  co_await wait_for_scans(findings);
   for (const uint32_t member : layout.get_all_members() - findings.finished_members) {
-    sessions_.end_session(member, sessions[member].id, "too slow to read its journal");
+    sessions_.end_session(member, findings.sessions[member].id, "too slow to read its journal");
   }
   co_await scans.join();
   const BitMask witnesses = findings.witnesses;
@@ -72,7 +111,7 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
   }
   for (const uint32_t member : layout.get_all_members()) {
     if (findings.scanned_members.contains(member))
-      space_.load_member(member, sessions[member], findings.live_segments[member]);
+      space_.load_member(member, findings.sessions[member], findings.live_segments[member]);
   }
   co_return journals;
 }

@@ -39,6 +39,9 @@ class JournalRecovery {
   struct Findings {
     std::vector<JournalState> states;
     BitMask members_with_lost_fragments;
+    std::vector<Session> sessions;             // By member: of its last scan.
+    TimePoint rescan_time = TimePoint::min();  // The latest time at which a scan starts again.
+    bool is_timed_out = false;                 // No scan starts again.
     BitMask finished_members;
     BitMask scanned_members;
     BitMask witnesses;  // Showed every fragment that they were sent.
@@ -51,7 +54,14 @@ class JournalRecovery {
   Channels& get_channels(uint32_t member) const { return *channels_[member % channels_.size()]; }
   // Returns whether the member showed every fragment that it holds.
   Task<Result<bool>> scan_member(uint32_t member, Session session, Findings& findings);
-  Task<> record_scan(uint32_t member, Session session, Findings& findings);
+  Task<> record_scan(uint32_t member, Findings& findings);
+  // Returns whether the disk whose session was lost has another one, and stores it in `findings`.
+  Task<bool> wait_for_next_session(uint32_t member, Findings& findings);
+  Task<> wait_for_scans(Findings& findings);
+  // A pause of this process shows nothing about a disk, so it does not count toward `timeout`.
+  TimePoint get_deadline(TimePoint start_time, Duration timeout) const {
+    return start_time + timeout + sessions_.pause_detector.get_paused_duration(start_time, get_time());
+  }
   Result<RecoveredJournal> assemble_journal(uint32_t journal, Findings& findings);
 
   Context& context_;

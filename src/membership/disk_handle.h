@@ -32,7 +32,7 @@ class DiskHandle {
   Task<Result<Superblock>> read_superblock();
   // Increments write_count, which selects the disk's older slot (M1).
   Task<Status> write_superblock(Superblock& superblock);
-  // Durably sets the promised term of `superblock`, which was just read from this disk, and keeps its checkpoint
+  // Durably raises the promised term of `superblock`, which was just read from this disk, and keeps its checkpoint
   // (M5).
   Task<Status> write_promise(Superblock& superblock, uint64_t term);
   // Fails with kFailedPrecondition unless the disk may be overwritten without an explicit request (M6). A disk that was

@@ -91,6 +91,7 @@ Task<> Membership::supervise() {
       avoided.insert(state_.copied_member);
     }
     sessions_.avoided_members = avoided;
+    slots_changed_.notify_all();
     report_outage();
     publish_view();
     const bool is_steady = get_lost_members().is_empty() && !has_slot(layout_.get_incoming_slot());
@@ -321,9 +322,12 @@ BitMask Membership::get_undecided_members() const {
   BitMask members;
   for (const uint32_t member : layout_.get_all_members() - sessions_.get_connected_members()) {
     // Another standby may have preempted the first attempt, and the disk may hold the only copy of a record.
-    const bool is_retrying = !is_in_service_ && observed_members_.contains(member) &&
-                             get_time() < slots_[member].disconnect_time + context_.options.lease_duration / 4;
-    if ((!slots_[member].failure_time || is_retrying) && should_connect(member)) members.insert(member);
+    const Slot& state = slots_[member];
+    // disconnect_time is set only when the session's last request has completed.
+    const bool is_recent =
+        state.session_id != kNoSession || get_time() < state.disconnect_time + context_.options.lease_duration / 4;
+    const bool is_retrying = !is_in_service_ && observed_members_.contains(member) && is_recent;
+    if ((!state.failure_time || is_retrying) && should_connect(member)) members.insert(member);
   }
   return members;
 }

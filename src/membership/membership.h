@@ -113,13 +113,13 @@ class Membership {
   bool should_connect(uint32_t slot) const;
   Task<Status> connect_slot(uint32_t slot);
   Task<Probe> probe_address(std::string address);
+  Task<> store_probe(std::string address, std::shared_ptr<std::optional<Probe>> probe);
+  Task<Probe> probe_slot(uint32_t slot);
   Task<std::optional<Probe>> search_disk(uint32_t slot);
   Task<> search_in_background(uint32_t slot);
-  Task<Status> check_term(const Superblock& superblock);
-  Task<bool> prove_takeover_failed();
+  Status check_term(const Superblock& superblock);
   Task<Status> run_session(uint32_t slot, std::string address);
   Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
-  Task<Status> check_old_disk(uint32_t member, const MemberRecord& old_record, const Result<Superblock>& superblock);
   Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
 
   // membership_replace.cc
@@ -148,6 +148,7 @@ class Membership {
   Checkpoint state_;
   Checkpoint committed_;
   std::vector<Slot> slots_;
+  Notifier slots_changed_;  // A probe has ended, or a slot may have another disk. It wakes no other thread.
   std::vector<std::string> known_addresses_;
   std::optional<TimePoint> quorum_time_;  // Since when k members are connected.
   TimePoint serving_time_;                // When the controller was last able to serve.

@@ -53,6 +53,21 @@ Task<Membership::Probe> Membership::probe_address(std::string address) {
   co_return Probe{address, co_await disk->read_superblock()};
 }
 
+Task<> Membership::store_probe(std::string address, std::shared_ptr<std::optional<Probe>> probe) {
+  *probe = co_await probe_address(std::move(address));
+  slots_changed_.notify_all();
+}
+
+// Returns early if the slot gets another disk: the previous one may hang for longer than a standby waits.
+Task<Membership::Probe> Membership::probe_slot(uint32_t slot) {
+  const MemberRecord record = state_.slots[slot];
+  const auto probe = std::make_shared<std::optional<Probe>>();
+  context_.scope.get_tasks().spawn(store_probe(record.address, probe));
+  co_await slots_changed_.wait_until(
+      [&] { return probe->has_value() || !has_slot(slot) || state_.slots[slot].disk_uuid != record.disk_uuid; });
+  co_return std::move(*probe).value_or(Probe{record.address, absl::UnavailableError("the disk was replaced")});
+}
+
 Task<std::optional<Membership::Probe>> Membership::search_disk(uint32_t slot) {
   std::vector<std::string> addresses = known_addresses_;
   for (const MemberRecord& record : state_.slots) addresses.push_back(record.address);
@@ -98,7 +113,7 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
     probe = co_await probe_address(std::exchange(slots_[slot].found_address, {}));
   if (is_reassigned()) co_return Status{};
   // An older copy at another address may be a backup. It must not displace a disk that is only unreachable.
-  if (!is_current(probe)) probe = co_await probe_address(state_.slots[slot].address);
+  if (!is_current(probe)) probe = co_await probe_slot(slot);
   if (is_reassigned()) co_return Status{};
   if (!is_current(probe)) {
     slots_[slot].failure_time = get_time();
@@ -107,16 +122,14 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
       co_return probe.superblock.status();
     }
     // Another member on this address shows a higher term too, and the search may take an absence timeout.
-    if (probe.superblock.ok()) ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*probe.superblock));
-    if (is_reassigned()) co_return Status{};
+    if (probe.superblock.ok()) ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
     std::optional<Probe> found = co_await search_disk(slot);
     if (is_reassigned()) co_return Status{};
     if (found && is_stale(*found) && is_member(probe)) found.reset();
     if (!found && !is_member(probe)) co_return co_await reclaim_disk(slot, false);
     if (found) probe = *std::move(found);
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*probe.superblock));
-  if (is_reassigned()) co_return Status{};
+  ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
   if (is_stale(probe)) {
     state_.move_slot(slot, probe.address);
     co_return co_await reclaim_disk(slot, true);
@@ -124,28 +137,10 @@ Task<Status> Membership::connect_slot(uint32_t slot) {
   co_return co_await run_session(slot, probe.address);
 }
 
-// Stops the controller if `superblock`, which was just read, has a higher term that another controller holds or may
-// still get (M4). A promise without a checkpoint of a higher term may be left from a takeover that failed.
-Task<Status> Membership::check_term(const Superblock& superblock) {
-  if (superblock.set_uuid == set_uuid_ && superblock.promised_term > context_.term &&
-      (superblock.checkpoint.id.term > context_.term || !co_await prove_takeover_failed())) {
-    context_.scope.stop();
-  }
-  co_return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
-}
-
-// Returns true only if no takeover whose promise was read before this call has k promises or can get them (M5).
-//
-// A takeover makes all its reservations before its first promise. A member that confirms a checkpoint built after that
-// promise is therefore reserved by this controller, and rejects the takeover's writes from now on. It holds no promise
-// of the takeover either, or its session would have needed this proof first. With k such members, at most p are left.
-Task<bool> Membership::prove_takeover_failed() {
-  const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNow);
-  const TimePoint deadline = get_time() + 2 * context_.options.absence_timeout;
-  while (!checkpointer_.is_committed(sequence) && sessions_.has_quorum() && get_time() < deadline) {
-    if (!co_await context_.scope.sleep_for(context_.options.lease_duration / 64)) break;
-  }
-  co_return checkpointer_.is_committed(sequence);
+// Stops the controller if `superblock` has a higher term, even one that a failed takeover has left (M4).
+Status Membership::check_term(const Superblock& superblock) {
+  if (superblock.set_uuid == set_uuid_ && superblock.promised_term > context_.term) context_.scope.stop();
+  return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
 }
 
 Task<Status> Membership::run_session(uint32_t slot, std::string address) {
@@ -155,7 +150,7 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
   // The disk may have changed between the probe and the reservation.
   Result<Superblock> superblock = co_await disk->read_superblock();
   if (!superblock.ok()) co_return superblock.status();
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*superblock));
+  ECVOL_CO_RETURN_IF_ERROR(check_term(*superblock));
   const auto check_identity = [&]() -> Status {
     if (should_connect(slot) && state_.slots[slot].disk_uuid == disk_uuid && superblock->disk_uuid == disk_uuid &&
         superblock->checkpoint.id >= state_.slots[slot].confirmed) {
@@ -168,14 +163,9 @@ Task<Status> Membership::run_session(uint32_t slot, std::string address) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {} bytes; the set needs {}", address,
                          disk->get_size(), layout_.get_required_disk_size());
   }
-  const uint64_t previous_promise = superblock->promised_term;
   ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
   if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
   ECVOL_CO_RETURN_IF_ERROR(check_identity());
-  if (previous_promise > context_.term) {
-    context_.emit_event(EventSeverity::kInfo, "promise_discarded",
-                        "disk {} had promised term {} to a takeover that failed", address, previous_promise);
-  }
 
   if (state_.slots[slot].address != address) {
     context_.counters.moved_disks.add();
@@ -213,25 +203,22 @@ Task<> Membership::complete_switch(uint32_t member, MemberRecord old_record, uin
   }
 }
 
-Task<Status> Membership::check_old_disk(uint32_t member, const MemberRecord& old_record,
-                                        const Result<Superblock>& superblock) {
-  ECVOL_CO_RETURN_IF_ERROR(superblock.status());
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*superblock));
-  if (superblock->disk_uuid == old_record.disk_uuid && superblock->checkpoint.id >= old_record.confirmed)
-    co_return Status{};
-  co_return make_error(ErrorCode::kUnavailable, "disk {} is not the old disk of member {}", old_record.address, member);
-}
-
 Task<Status> Membership::confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence) {
+  const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
+    ECVOL_RETURN_IF_ERROR(superblock.status());
+    ECVOL_RETURN_IF_ERROR(check_term(*superblock));
+    if (superblock->disk_uuid == old_record.disk_uuid && superblock->checkpoint.id >= old_record.confirmed) return {};
+    return make_error(ErrorCode::kUnavailable, "disk {} is not the old disk of member {}", old_record.address, member);
+  };
   // The first check comes before the reservation, which would disturb the disk's owner.
   const Probe probe = co_await probe_address(old_record.address);
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_old_disk(member, old_record, probe.superblock));
+  ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
   if (checkpointer_.is_committed(sequence)) co_return Status{};
   Result<DiskHandle> disk =
       co_await DiskHandle::reserve(connector_, old_record.address, context_.options.absence_timeout);
   if (!disk.ok()) co_return disk.status();
   Result<Superblock> superblock = co_await disk->read_superblock();
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_old_disk(member, old_record, superblock));
+  ECVOL_CO_RETURN_IF_ERROR(check_disk(superblock));
   ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
   co_return co_await checkpointer_.write_to_old_disk(member, sequence, *disk, *std::move(superblock));
 }

@@ -48,7 +48,7 @@ Task<Status> Membership::check_new_disk(DiskHandle& disk, bool force, std::optio
   const Result<Superblock> superblock = co_await disk.read_superblock();
   if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
   if (superblock.ok()) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await check_term(*superblock));
+    ECVOL_CO_RETURN_IF_ERROR(check_term(*superblock));
     if (superblock->disk_uuid == expendable_uuid) co_return Status{};
     if (const std::optional<uint32_t> slot = state_.find_slot(superblock->disk_uuid)) {
       co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as member {}", disk.get_address(),

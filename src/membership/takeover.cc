@@ -260,7 +260,6 @@ Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> address
   std::vector<Task<Candidate>> reservations;
   reservations.reserve(addresses.size());
   for (const std::string& address : addresses) reservations.push_back(reserve_disk(address));
-  // Membership::prove_takeover_failed() requires that no reservation follows the first promise.
   std::vector<Candidate> candidates = co_await run_all(std::move(reservations));
   std::vector<const Superblock*> superblocks;
   Status error = make_error(ErrorCode::kUnavailable, "too few members could be reserved");

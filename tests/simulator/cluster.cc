@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "layout/superblock.h"
-
 namespace ecvol::simulator {
 
 ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, uint64_t seed) {
@@ -241,10 +239,17 @@ TimePoint Cluster::get_running_time(const Node& node) const {
 }
 
 void Cluster::check_duration(const Node& node, Duration duration, uint32_t timeout_count) {
-  // The default I/O timeout is 4.5 s, and the promised bound is 5 s.
-  const Duration limit = timeout_count * options_.engine.io_timeout * 10 / 9;
+  const Duration limit = timeout_count * get_reply_bound();
   if (duration <= limit || node.is_crashed) return;
   scheduler_.fail("P4: a request to host {} took {} s, limit {} s", node.host, to_seconds(duration), to_seconds(limit));
+}
+
+Result<Superblock> read_superblock(SimulatedDisk& disk) {
+  std::vector<uint8_t> slots(kStateLogOffset);
+  for (uint64_t offset = 0; offset < slots.size(); offset += kBlockSize) {
+    std::memcpy(&slots[offset], get_content(disk.get_media().get_block(offset / kBlockSize)), kBlockSize);
+  }
+  return decode_superblock_slots(slots);
 }
 
 std::string describe_status(const SetStatus& status) {

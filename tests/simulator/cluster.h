@@ -10,6 +10,7 @@
 #include "base/task_group.h"
 #include "controller/controller.h"
 #include "controller/offline.h"
+#include "layout/superblock.h"
 #include "simulator/simulated_disk.h"
 
 namespace ecvol::simulator {
@@ -74,6 +75,7 @@ class Cluster {
   void swap_addresses(SimulatedDisk& first, SimulatedDisk& second);
   // Observers see the operations of every disk, in the order of their registration.
   void add_observer(SimulatedDisk::Observer observer) { observers_.push_back(std::move(observer)); }
+  void remove_last_observer() { observers_.pop_back(); }
 
   // Formats the first k + p disks.
   void format_disks();
@@ -117,6 +119,8 @@ class Cluster {
 
   // A clock that stands still while the node is paused.
   TimePoint get_running_time(const Node& node) const;
+  // The default I/O timeout is 4.5 s, and the bound of promise P4 is 5 s.
+  Duration get_reply_bound() const { return options_.engine.io_timeout * 10 / 9; }
   void check_duration(const Node& node, Duration duration, uint32_t timeout_count);
 
  private:
@@ -146,6 +150,8 @@ inline bool is_serving(const SetStatus& status) {
          status.state == SetState::kRebuilding;
 }
 
+// Reads the disk without a connection, so no time passes.
+Result<Superblock> read_superblock(SimulatedDisk& disk);
 std::string describe_status(const SetStatus& status);
 
 }  // namespace ecvol::simulator

@@ -1,6 +1,7 @@
-// A controller keeps its term unless another one has, or may still get, the promises of k members.
+// When a controller's term ends, and which members the next controller waits for.
 #include <gtest/gtest.h>
 
+#include "simulator/monitor.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -33,30 +34,70 @@ void interrupt_takeover(TestSet& set, uint32_t promise_count) {
   cluster.crash_controller(standby);
 }
 
-TEST(FailoverTest, PromisesOfAFailedTakeoverEndNoTerm) {
+// Leaves the promise of a failed takeover on members 0 to `promise_count` - 1, which the controller cannot reach yet.
+void leave_promises(TestSet& set, uint32_t promise_count) {
+  const uint64_t term = set.get_status().term;
+  interrupt_takeover(set, promise_count);
+  for (uint32_t index = 0; index < promise_count; ++index)
+    set.get_disk(index).set_link_state(set.get_node().host, LinkState::kCutOff);
+  set.get_cluster().set_controller_paused(set.get_node(), false);
+  set.run_for(300ms);
+  ASSERT_EQ(set.get_status().state, SetState::kDegraded);
+  ASSERT_GT(get_promised_term(set, 0), term);
+}
+
+// Runs the checks of a random run for `duration`, and calls `action` once the monitor has settled.
+void monitor_action(TestSet& set, Duration duration, const std::function<void()>& action) {
+  Monitor monitor(set.get_cluster());
+  TaskGroup tasks;
+  tasks.spawn_on(set.get_scheduler().get_main_executor(), monitor.run());
+  set.run_for(100ms);
+  action();
+  set.run_for(duration);
+  monitor.stop();
+  set.get_scheduler().run_task(tasks.join());
+  set.get_cluster().remove_last_observer();
+}
+
+TEST(FailoverTest, PromiseOfAFailedTakeoverCostsOneFailover) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const uint32_t promise_count = 1 + seed % 2;
     TestSet set(3, 2, seed);
     set.create_full_volume();
-    const uint64_t term = set.get_status().term;
-    const HostId host = set.get_node().host;
-    interrupt_takeover(set, promise_count);
-    for (uint32_t index = 0; index < promise_count; ++index)
-      set.get_disk(index).set_link_state(host, LinkState::kCutOff);
-    set.get_cluster().set_controller_paused(set.get_node(), false);
-    set.run_for(300ms);
-    ASSERT_EQ(set.get_status().state, SetState::kDegraded);
-    ASSERT_GT(get_promised_term(set, 0), term);
-
+    leave_promises(set, promise_count);
+    const uint64_t promised_term = get_promised_term(set, 0);
     set.start_load();
-    for (uint32_t index = 0; index < promise_count; ++index) set.get_disk(index).set_link_state(host, LinkState::kOpen);
-    set.wait_for_state(SetState::kHealthy);
-    EXPECT_EQ(set.stop_load().error_count, 0);
-    EXPECT_EQ(set.get_status().term, term);
-    EXPECT_EQ(get_promised_term(set, 0), term);
+    monitor_action(set, 1s, [&] {
+      for (uint32_t index = 0; index < promise_count; ++index)
+        set.get_disk(index).set_link_state(set.get_node().host, LinkState::kOpen);
+    });
+    EXPECT_GT(set.get_status().term, promised_term);
+    EXPECT_EQ(set.get_status().counters.at("depositions"), 1);
+    EXPECT_EQ(set.get_scheduler().get_counters()["monitor.promise_failovers"], 1);
     set.verify_set();
   }
+}
+
+TEST(FailoverDeathTest, MonitorRequiresServiceAfterThePromiseOfAFailedTakeover) {
+  TestSet set(3, 2);
+  leave_promises(set, /*promise_count=*/1);
+  const auto block_next_takeover = [&] {
+    set.get_disk(0).set_link_state(set.get_node().host, LinkState::kOpen);
+    set.wait_until([](const SetStatus& status) { return !status.is_active; });
+    for (const uint32_t index : {0, 1, 2}) set.get_disk(index).power_off();
+  };
+  EXPECT_DEATH(monitor_action(set, 1s, block_next_takeover), "no controller serves");
+}
+
+TEST(FailoverDeathTest, MonitorDoesNotExcuseThePromisesOfASuccessfulTakeover) {
+  TestSet set(3, 2);
+  // The monitor is not told of this fault. The old controller reads the new promise on the members that it reaches.
+  const auto take_over = [&] {
+    for (const uint32_t index : {0, 1, 2}) set.get_disk(index).set_link_state(set.get_node().host, LinkState::kCutOff);
+    set.get_cluster().start_controller();
+  };
+  EXPECT_DEATH(monitor_action(set, 1s, take_over), "has ended without");
 }
 
 TEST(FailoverTest, OnePromiseOfATakeoverWithKPromisesEndsTheTerm) {
@@ -150,27 +191,100 @@ TEST(FailoverTest, HigherTermOnAnotherMembersAddressEndsTheTermBeforeASearch) {
   }
 }
 
+// Writes a block to a 2+1 set, crashes the controller, and rolls one of the record's two disks back unnoticeably.
+// Returns the other disk.
+SimulatedDisk& crash_with_one_copy_of_a_record(TestSet& set) {
+  VolumeModel& volume = set.create_full_volume();
+  std::map<SimulatedDisk*, DiskImage> images;
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) images[&disk] = disk.get_media().copy_image();
+  std::vector<SimulatedDisk*> holders;
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (set.is_data_record_write(operation)) holders.push_back(&disk);
+  });
+  set.require_ok(set.write_blocks(volume, 0));
+  set.get_cluster().remove_last_observer();
+  set.crash_controller();
+  holders.at(0)->restore_image(images[holders.at(0)]);
+  return *holders.at(1);
+}
+
+// Starts a controller, and returns when `disk` has executed the first read of its journal scan.
+void run_until_scan(TestSet& set, const SimulatedDisk& disk) {
+  bool is_scanning = false;
+  set.get_cluster().add_observer([&](SimulatedDisk& source, const OperationInfo& operation) {
+    is_scanning |= &source == &disk && operation.traffic_class == TrafficClass::kBulk;
+  });
+  set.start_controller();
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_scanning; }, 1s));
+  set.get_cluster().remove_last_observer();
+}
+
 TEST(FailoverTest, RecoveryWaitsForAMemberWhoseFirstConnectionFails) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     TestSet set(2, 1, seed);
-    VolumeModel& volume = set.create_full_volume();
-    std::map<SimulatedDisk*, DiskImage> images;
-    for (SimulatedDisk& disk : set.get_cluster().get_disks()) images[&disk] = disk.get_media().copy_image();
-    const auto holders = std::make_shared<std::vector<SimulatedDisk*>>();
-    set.get_cluster().add_observer([&set, holders](SimulatedDisk& disk, const OperationInfo& operation) {
-      if (set.is_data_record_write(operation)) holders->push_back(&disk);
-    });
-    set.require_ok(set.write_blocks(volume, 0));
-    set.crash_controller();
-    // One copy of the record is lost unnoticeably. The other disk fails for a moment, as when a standby preempts it.
-    holders->at(0)->restore_image(images[holders->at(0)]);
+    SimulatedDisk& disk = crash_with_one_copy_of_a_record(set);
     set.start_controller();
     ASSERT_TRUE(set.get_scheduler().run_until([&] { return set.get_status().is_active; }, 1s));
-    holders->at(1)->power_off();
+    // The disk fails for a moment, as when a standby preempts it.
+    disk.power_off();
     set.run_for(5ms);
-    holders->at(1)->power_on();
+    disk.power_on();
     set.wait_until(is_serving);
     set.verify_volumes();
+  }
+}
+
+TEST(FailoverTest, RecoveryRescansAMemberThatIsPreemptedDuringTheScan) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TestSet set(2, 1, seed);
+    SimulatedDisk& disk = crash_with_one_copy_of_a_record(set);
+    run_until_scan(set, disk);
+    const auto preempt = [&]() -> Task<Status> {
+      co_return (co_await disk.connect_host(0, {.access = DiskAccess::kReserve, .reservation_key = 1})).status();
+    };
+    set.require_ok(set.get_scheduler().run_task(preempt()));
+    set.wait_until(is_serving);
+    set.verify_set();
+  }
+}
+
+TEST(FailoverTest, RecoveryRescansAMemberThatRestartsDuringTheScan) {
+  for (const Duration duration : {0ms, 5ms, 30ms, 70ms}) {
+    TestSet set(2, 1);
+    SimulatedDisk& disk = crash_with_one_copy_of_a_record(set);
+    run_until_scan(set, disk);
+    disk.power_off();
+    set.run_for(duration);
+    disk.power_on();
+    set.wait_until(is_serving);
+    set.verify_set();
+  }
+}
+
+TEST(FailoverTest, RecoveryEndsWithoutAMemberThatDiesDuringTheScan) {
+  TestSet set(2, 1);
+  set.require_ok(set.write_blocks(set.create_full_volume(), 0));
+  set.crash_controller();
+  run_until_scan(set, set.get_disk(0));
+  set.get_disk(0).power_off();
+  set.run_for(2 * set.get_cluster().get_options().engine.absence_timeout);
+  EXPECT_EQ(set.get_status().state, SetState::kDegraded);
+  set.verify_volumes();
+}
+
+TEST(FailoverTest, HungSourceDoesNotDelayTheConnectionToItsCopy) {
+  for (Duration delay = 0ms; delay < 100ms; delay += 20ms) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(2, 1), 500ms));
+    set.create_full_volume();
+    SimulatedDisk& source = set.get_disk(0);
+    set.replace_member(0);
+    set.run_for(delay);
+    source.set_paused(true);
+    set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+    set.run_for(set.get_cluster().get_options().engine.lease_duration / 4);
+    EXPECT_TRUE(set.get_status().members[0].is_reachable) << "delay " << to_seconds(delay);
+    source.set_paused(false);
+    set.verify_set();
   }
 }
 

@@ -34,8 +34,9 @@ class Monitor {
   bool has_fault(const SimulatedDisk& disk) const;
   // Also counts `additional_disks`, and the members that the status shows as out of sync.
   uint32_t count_lost_members(const std::vector<SimulatedDisk*>& additional_disks = {}) const;
-  // Whether injected faults have made more than p members count as lost at any time since `start_time`. The status
-  // alone excuses no error, because a defective controller could report healthy members as lost.
+  // Whether injected faults, or a failover that M4 required, have made more than p members count as lost at any time
+  // since `start_time`. The status alone excuses no error, because a defective controller could report healthy members
+  // as lost.
   bool was_outage_since(TimePoint start_time);
   // Permits the disk's rebuild to start again, because the disk has lost content.
   void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
@@ -49,15 +50,22 @@ class Monitor {
     uint32_t fault_count = 0;
     bool is_lost = true;            // Because of an injected fault.
     bool is_reported_lost = false;  // According to the controller's status.
+    bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
     TimePoint in_sync_time = kNoDeadline;
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };
+  struct PromiseRead {
+    uint64_t term = 0;  // Of the controller that read the promise.
+    TimePoint time;
+  };
 
+  void record_superblock_read(SimulatedDisk& disk, HostId host);
+  void check_resumption(bool is_serving_now);
   void update_disk_states(bool is_status_current);
   void check_failover_cause(const Node& node, uint64_t term);
   void check_status();
-  uint32_t count_members(const std::function<bool(const SimulatedDisk&, const DiskState&)>& predicate) const;
+  uint32_t count_members(const std::function<bool(SimulatedDisk&, const DiskState&)>& predicate) const;
 
   Cluster& cluster_;
   Scheduler& scheduler_;
@@ -69,6 +77,8 @@ class Monitor {
   uint32_t controller_fault_count_ = 0;
   TimePoint last_outage_time_;
   TimePoint poll_time_;
+  PromiseRead failed_promise_read_;  // The last read of a promise that a failed takeover has left.
+  TimePoint resumption_deadline_ = kNoDeadline;
   bool are_bad_blocks_expected_ = false;
   bool is_data_loss_permitted_ = false;
   bool is_stopped_ = false;

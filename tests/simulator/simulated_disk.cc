@@ -138,6 +138,7 @@ Result<std::shared_ptr<SimulatedDisk::Session>> SimulatedDisk::open_session(Host
   if (options.access == DiskAccess::kReserve) {
     scheduler_.trace("{} is reserved by host {}", name_, host);
     replace_reservation(options.reservation_key);
+    reservation_host_ = host;
   } else if (options.access == DiskAccess::kJoin && options.reservation_key != reservation_key_) {
     return make_error(ErrorCode::kPermissionDenied, "{} is reserved under another key", name_);
   }

@@ -41,6 +41,7 @@ class SimulatedDisk {
 
   const std::string& get_name() const { return name_; }
   DiskMedia& get_media() { return media_; }
+  bool is_reserved_by(HostId host) const { return reservation_key_ != 0 && reservation_host_ == host; }
   Task<Result<std::unique_ptr<DiskConnection>>> connect_host(HostId host, DiskConnectOptions options);
 
   // Drops the connections, and keeps, drops or tears each volatile write. Connections are refused until power_on().
@@ -102,6 +103,7 @@ class SimulatedDisk {
   bool is_paused_ = false;
   bool is_full_ = false;
   uint64_t reservation_key_ = 0;
+  HostId reservation_host_ = 0;
   uint64_t reservation_serial_ = 0;
   uint64_t power_cycle_count_ = 0;
   uint64_t address_serial_ = 0;

@@ -218,14 +218,6 @@ void TestSet::verify_set() {
   verify_volumes();
 }
 
-Result<Superblock> read_superblock(SimulatedDisk& disk) {
-  std::vector<uint8_t> slots(kStateLogOffset);
-  for (uint64_t offset = 0; offset < slots.size(); offset += kBlockSize) {
-    std::memcpy(&slots[offset], get_content(disk.get_media().get_block(offset / kBlockSize)), kBlockSize);
-  }
-  return decode_superblock_slots(slots);
-}
-
 ClusterOptions limit_rebuild_rate(ClusterOptions options, Duration duration) {
   options.engine.pacer.max_bytes_per_second = static_cast<double>(options.stripe_area_size) / to_seconds(duration);
   options.engine.pacer.min_bytes_per_second = options.engine.pacer.max_bytes_per_second;

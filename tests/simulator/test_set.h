@@ -2,7 +2,6 @@
 // aborts the process if a promise is broken or a step that the test relies on fails.
 #pragma once
 
-#include "layout/superblock.h"
 #include "simulator/tenant.h"
 
 namespace ecvol::simulator {
@@ -103,8 +102,6 @@ class TestSet {
   bool is_load_running_ = false;
 };
 
-// Reads the disk without a connection, so no time passes.
-Result<Superblock> read_superblock(SimulatedDisk& disk);
 // Limits the rebuild so that it takes `duration` on a full set.
 ClusterOptions limit_rebuild_rate(ClusterOptions options, Duration duration);
 // Every set of at most `max_size` indexes below `index_count`, including the empty one.

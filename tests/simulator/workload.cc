@@ -89,6 +89,11 @@ void Workload::check_error(const Node& node, const Status& status, TimePoint sta
   if (is_undecided(status) && monitor_.was_outage_since(start_time)) return;
   if (monitor_.is_data_loss_permitted() && (is_undecided(status) || status.code() == ErrorCode::kDataLoss)) return;
   if (status.code() == ErrorCode::kAborted && &node != monitor_.get_active_node()) return;
+  if (status.code() == ErrorCode::kAborted) {
+    // The term may have ended since the last poll. The monitor fails the run unless that had a cause.
+    monitor_.poll_status();
+    if (monitor_.was_outage_since(start_time)) return;
+  }
   scheduler_.fail("P4: a request to host {} from {} s ago failed with {} members lost: {}; status: {}", node.host,
                   to_seconds(get_time() - start_time), monitor_.count_lost_members(), status.ToString(),
                   describe_status(monitor_.get_status()));
