@@ -67,10 +67,11 @@ void Monitor::record_superblock_read(SimulatedDisk& disk, HostId host) {
 
 // `node` was the active controller of `term` at the previous poll, and no longer is.
 void Monitor::check_failover_cause(const Node& node, uint64_t term) {
-  if (was_outage_since(poll_time_) || is_data_loss_permitted_) return;
+  if (was_outage_since(get_time()) || is_data_loss_permitted_) return;
   // A search acts on a superblock when its other probes have ended, each after a connection and a read.
   const Duration max_reaction_time = 2 * cluster_.get_options().engine.absence_timeout;
   if (failed_promise_read_.term != term || failed_promise_read_.time + max_reaction_time < poll_time_) {
+    if (was_outage_since(poll_time_)) return;
     scheduler_.fail(
         "P4: term {} of host {} has ended without a controller fault, more than p lost members or the promise of a "
         "failed takeover",
