@@ -7,7 +7,7 @@
 namespace ecvol {
 namespace {
 // A lane with this many requests in progress is behind, and has other threads do its small disk reads.
-constexpr size_t kMaxUnsharedRequestCount = 96;
+constexpr size_t kMaxUnsharedRequestCount = 16;
 constexpr size_t kMaxSharedReadBlockCount = 16;
 }  // namespace
 
@@ -20,7 +20,7 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
       intent_journal_(context_, array.sessions, space, *setup.intent_channels, 2 * setup.index + 1, intent_state),
       cache_(context_.layout, budget, data_state.tail),
-      write_queue_(context_, space, data_journal_, cache_, budget, setup.helper_channels,
+      write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
                    SegmentFloors(setup.lane_count), setup.index == 0, [this] { destager_.notify_commit(); }),
       destager_(array, space, intent_journal_, cache_, budget, write_queue_, setup.helper_channels, get_executor(),
                 SegmentFloors(setup.lane_count), setup.index, intent_state.tail),

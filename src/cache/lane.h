@@ -14,7 +14,8 @@ struct LaneSetup {
   Channels* channels = nullptr;
   std::vector<Channels*> foreground_channels;  // Of all lanes.
   Channels* intent_channels = nullptr;
-  std::vector<Channels*> helper_channels;  // For large writes, and for a destage that is behind.
+  std::vector<Channels*> helper_channels;       // For the destage, when it is behind.
+  std::vector<Channels*> large_write_channels;  // Of the threads that help with a stream of large writes.
 };
 
 struct BlockReads {

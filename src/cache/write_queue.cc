@@ -8,12 +8,10 @@ namespace {
 constexpr size_t kMaxWholeRecordCount = 4;
 constexpr uint32_t kMaxWholeRecordBlockCount = 128;
 // Small writes commit after the parts that are in flight, so there are fewer of those while small writes arrive.
-constexpr size_t kMaxPartCount = 10;
+constexpr size_t kMaxPartCount = 6;
 constexpr size_t kMaxSharedPartCount = 1;
 constexpr Duration kSharingTime = 10ms;
-// A stream of large requests saturates the lane's thread. It uses few helpers, so that they stay awake, and none for a
-// short burst or beside small writes, which would wait for the helper's part.
-constexpr size_t kHelperCount = 4;
+// With fewer parts in flight, a change of threads would only add latency.
 constexpr size_t kMinHelpedPartCount = 2;
 // Under overload writes wait for the destage anyway, and larger records leave it more CPU time.
 constexpr int kOverloadDelayFactor = 4;
@@ -184,9 +182,13 @@ bool WriteQueue::append_request_part() {
   return true;
 }
 
+// Small writes would wait for the helper's part, and under overload the destage needs the helpers' CPUs.
 Channels* WriteQueue::choose_helper() {
-  if (part_count_ < kMinHelpedPartCount || get_time() < whole_record_time_ + kSharingTime) return nullptr;
-  return helper_channels_[++helped_count_ % std::min(kHelperCount, helper_channels_.size())];
+  if (part_count_ < kMinHelpedPartCount || get_time() < whole_record_time_ + kSharingTime ||
+      budget_.is_overloaded(context_.options)) {
+    return nullptr;
+  }
+  return helper_channels_[++helped_count_ % helper_channels_.size()];
 }
 
 void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,

@@ -13,6 +13,11 @@ std::vector<T> concatenate(std::vector<T> first, const std::vector<T>& second) {
   return first;
 }
 
+// Four threads encode and send more than the destage can take, and more would sleep between their parts.
+std::vector<Executor*> get_large_write_executors(const ControllerExecutors& executors) {
+  return {executors.rebuild.begin(), executors.rebuild.begin() + std::min<size_t>(executors.rebuild.size(), 4)};
+}
+
 // Gives each slot's home writer to the destage thread that has the least work, besides its lanes.
 std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
                                            const std::vector<Channels*>& channels) {
@@ -46,6 +51,7 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       foreground_channels_(add_channels(resources.executors.foreground, TrafficClass::kForeground)),
       destage_channels_(add_channels(resources.executors.destage, TrafficClass::kDestage)),
       helper_channels_(add_channels(resources.executors.rebuild, TrafficClass::kDestage)),
+      large_write_channels_(add_channels(get_large_write_executors(resources.executors), TrafficClass::kForeground)),
       bulk_channels_(add_channels(concatenate(concatenate(resources.executors.rebuild, resources.executors.destage),
                                               resources.executors.foreground),
                                   TrafficClass::kBulk)),
@@ -163,15 +169,13 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   std::vector<Task<Status>> recoveries;
   for (uint32_t index = 0; index < lane_count; ++index) {
     const size_t thread = (index + foreground_channels_.size() - 1) % foreground_channels_.size();
-    // Each lane starts with other helpers.
-    std::vector<Channels*> helpers = helper_channels_;
-    std::ranges::rotate(helpers, helpers.begin() + index * helpers.size() / lane_count);
     const LaneSetup setup{index,
                           lane_count,
                           index == 0 ? control_channels_.front() : foreground_channels_[thread],
                           foreground_channels_,
                           destage_channels_[index % destage_channels_.size()],
-                          std::move(helpers)};
+                          helper_channels_,
+                          large_write_channels_};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(
