@@ -208,6 +208,10 @@ SimulatedDisk& crash_with_one_copy_of_a_record(TestSet& set) {
   return *holders.at(1);
 }
 
+Task<Status> reserve_disk(SimulatedDisk& disk) {
+  co_return (co_await disk.connect_host(/*host=*/0, {.access = DiskAccess::kReserve, .reservation_key = 1})).status();
+}
+
 // Starts a controller, and returns when `disk` has executed the first read of its journal scan.
 void run_until_scan(TestSet& set, const SimulatedDisk& disk) {
   bool is_scanning = false;
@@ -239,10 +243,7 @@ TEST(FailoverTest, RecoveryRescansAMemberThatIsPreemptedDuringTheScan) {
     TestSet set(2, 1, seed);
     SimulatedDisk& disk = crash_with_one_copy_of_a_record(set);
     run_until_scan(set, disk);
-    const auto preempt = [&]() -> Task<Status> {
-      co_return (co_await disk.connect_host(0, {.access = DiskAccess::kReserve, .reservation_key = 1})).status();
-    };
-    set.require_ok(set.get_scheduler().run_task(preempt()));
+    set.require_ok(set.get_scheduler().run_task(reserve_disk(disk)));
     set.wait_until(is_serving);
     set.verify_set();
   }

@@ -224,7 +224,6 @@ void SimulatedDisk::submit_request(const std::shared_ptr<Session>& session, Disk
   if (request.operation == DiskOperation::kWrite) {
     operation->blocks.reserve(operation->block_count);
     visit_blocks(request, [&](uint64_t, uint8_t* data) { operation->blocks.push_back(Block::copy_from(data)); });
-    operation->first_written_block = operation->blocks.front();
   }
   if (operation->is_write()) mark_write_outstanding(operation);
   send_message(session->host, Direction::kRequest, delay_function_ ? delay_function_(*operation) : Duration(),

@@ -25,7 +25,6 @@ struct OperationInfo {
   DiskOperation operation = DiskOperation::kRead;
   uint64_t first_block = 0;
   uint64_t block_count = 0;
-  Block first_written_block{};  // Of a kWrite.
 
   bool is_write() const { return operation == DiskOperation::kWrite || operation == DiskOperation::kWriteZeroes; }
 };

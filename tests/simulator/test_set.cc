@@ -3,13 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/archive.h"
-#include "journal/fragment.h"
-
 namespace ecvol::simulator {
 namespace {
-
-constexpr size_t kFragmentPrefixSize = 16;  // Magic, checksum and body length.
 
 Task<> store_result(Task<Status> task, std::shared_ptr<std::optional<Status>> result) {
   *result = co_await task;
@@ -51,17 +46,8 @@ bool TestSet::is_in_stripe_area(const OperationInfo& operation) const {
 
 bool TestSet::is_data_record_write(const OperationInfo& operation) const {
   const DiskDescription& layout = cluster_.get_layout();
-  if (operation.operation != DiskOperation::kWrite ||
-      operation.first_block * kBlockSize - layout.journal_offset >= layout.journal_size) {
-    return false;
-  }
-  // The traffic class does not tell, because helper threads send large records. Data journals have even indexes.
-  const Bytes block = operation.first_written_block.get_bytes();
-  uint32_t body_length = 0;
-  std::memcpy(&body_length, &block[kFragmentPrefixSize - sizeof(body_length)], sizeof(body_length));
-  FragmentHeader header;
-  ECVOL_CHECK(decode_value(block.subspan(kFragmentPrefixSize, body_length), header));
-  return header.journal % 2 == 0;
+  return operation.is_write() && operation.traffic_class == TrafficClass::kForeground &&
+         operation.first_block * kBlockSize - layout.journal_offset < layout.journal_size;
 }
 
 void TestSet::set_delay_function(const SimulatedDisk::DelayFunction& function) {
