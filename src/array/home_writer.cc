@@ -8,10 +8,11 @@
 namespace ecvol {
 namespace {
 
-// A round occupies the disk ahead of tenants' journal writes, so it grows only with the queue.
+// A round occupies the disk ahead of tenants' journal writes, so it grows only with the queue. One round is
+// in flight at a time, so the largest bounds the sustained write rate.
 constexpr size_t kMinRoundBlockCount = 32;
 constexpr size_t kRoundBlocksPerQueuedItem = 4;
-constexpr size_t kMaxRoundBlockCount = 128;
+constexpr size_t kMaxRoundBlockCount = 512;
 
 }  // namespace
 
