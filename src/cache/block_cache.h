@@ -39,6 +39,10 @@ class BlockCache {
   void update_budget();
   // Takes the next record. Its blocks become readable at once, or with the request's last part.
   void apply_record(DataRecord record, std::span<DirtyAccount* const> accounts, TimePoint now);
+  // Whether this lane has over a third of the set's dirty data, so that its threads are busier than the others.
+  bool is_dominant() const {
+    return 3 * block_count_ * kBlockSize > budget_.dirty_bytes.load(std::memory_order_relaxed);
+  }
   const Block* find_block(uint64_t address) const;
   // Drops the block if `block` is still its newest version.
   void drop_block(BlockLocation location, const Block& block);

@@ -51,8 +51,7 @@ bool Destager::is_urgent() const {
 
 // The intent's thread has the parity in its cache, so the others only help a lane that is behind.
 bool Destager::needs_help() const {
-  return budget_.is_overloaded(context_.options) ||
-         3 * cache_.get_block_count() * kBlockSize > budget_.dirty_bytes.load(std::memory_order_relaxed);
+  return budget_.is_overloaded(context_.options) || cache_.is_dominant();
 }
 
 // The destage threads then need all their time for the intents and the home writes, and helpers take every batch.

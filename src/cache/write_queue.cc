@@ -182,10 +182,9 @@ bool WriteQueue::append_request_part() {
   return true;
 }
 
-// Small writes would wait for the helper's part, and under overload the destage needs the helpers' CPUs.
+// Small writes would wait for the helper's part, and if many lanes are busy, no thread has time to spare.
 Channels* WriteQueue::choose_helper() {
-  if (part_count_ < kMinHelpedPartCount || get_time() < whole_record_time_ + kSharingTime ||
-      budget_.is_overloaded(context_.options)) {
+  if (part_count_ < kMinHelpedPartCount || get_time() < whole_record_time_ + kSharingTime || !cache_.is_dominant()) {
     return nullptr;
   }
   return helper_channels_[++helped_count_ % helper_channels_.size()];
