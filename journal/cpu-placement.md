@@ -125,7 +125,49 @@ machine.** The ordered destage would free about 1.3 cores.
 - That smaller receive calls would keep the decoder in the first-level cache. With 64 and 32 KiB the rebuild fell from 1.72 to 1.64 and 1.41 GB/s.
 - That large socket buffers, or an allocator that never returns memory, would matter. Neither was measurable.
 
+## A second search, with latency histograms inside the processes
+
+Single runs in the order given, on dedicated machines, by the method above. Runs in which the host took more than about a tenth of a
+CPU are left out, and so is one whole sitting in which it took up to 4 CPUs and nearly every variant collapsed.
+
+Where a write's time goes under the uniform load, as p50 / p99 in µs:
+
+| Stage | Healthy | Rebuilding |
+|---|---|---|
+| At the client | 418 / 1,030 | 623 / 1,740 |
+| From its receipt to its commit | 285 / 624 | 448 / 869 |
+| One fragment's round trip | 153 / 384 | 235 / 540 |
+| Of that, on the disk's timeline | 27 / 129 | 29 / 203 |
+| One iteration of a foreground loop, weighted by time | 86 / 262 | 92 / 319 |
+
+The inner rows are medians over short windows, so they omit rare stalls. The disk profile is a small part; the rest is queueing for
+CPUs that are 70 to 90% busy.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| A rebuild thread keeps yielding beside a saturated disk. Write p99, ms | Uniform 3.15, skewed 1.97 | 1.84, 1.38 | Yes |
+| A lane shares its reads from 16 requests in progress, not 96. Write p99, ms | Uniform 2.62, 1.67, 1.57; skewed 1.51 | Uniform 1.41; skewed 1.84, and 1.15 and 1.03 at 24 and 8 | Yes, on weak evidence |
+| Rounds of up to 512 home writes, not 128. Sustained writes/s, thousands | 198, 237; degraded 210 | 251, 267; degraded 249 | Yes |
+| The same. Sequential write, GB/s | 3.00, 3.25 | 3.15, 3.09 | |
+| 9 foreground and 5 destage threads. Write p99, ms | 2.62, 1.67, 1.57 | 1.67, 25.7, 1.51 | No. The destage has no margin, and the sustained rate falls from 223,000 to 179,000 |
+| 10 and 4 | | 302 | No |
+| Under overload, helpers compute every batch and send its intent. Sustained, thousands | 219, 205 | 208, 195 | No |
+| Helpers, foreground threads among them, send their batches' intents; rounds of 512 | 251, 267 | 268, 277 | No. 5% for twelve more connections on each thread |
+| `sendfile` turns of 512 KiB; prefetching a disk's small reads. GB/s and p99 | 0.76, 1.84 | 0.82, 1.77; 0.83, 1.70 | No, within the noise |
+| tcmalloc. Sustained, thousands, on the overloaded host | 193 | 124 | No |
+
+The first row was a defect. The test for a neighbour that never yields also matched a saturated disk, more often since the 4 ms slice.
+The rebuild thread then kept its CPU for whole slices, for a second at a time. The row was measured with the test disabled; the code
+keeps it, and yields every 300 µs in that state.
+
+The third row was a limit that no profile shows: one round was in flight for each disk, so 128 blocks for each round trip of about
+2 ms capped the set near 250,000 writes/s with idle helpers. The destage threads are now the limit.
+
+Bare TCP acknowledgements cost about 0.6 cores. The kernel sends one whenever two messages arrive before an answer. Only reading with
+`MSG_PEEK` would avoid it, and that costs a second system call for every message.
+
 ## Not tried
 
-Encoding and sending a large request's records on other threads, which would lift the 0.74 GB/s limit of a single volume. Fragment
+Sending with `vmsplice`, which would save the kernel's zeroing and copying of socket buffers (up to 1.7 cores) but lets an abandoned
+write change after its buffer is reused. Time slots that keep bulk I/O off the members that take mirrors. Fragment
 headers of 512 bytes. GFNI kernels, which Debian's ISA-L lacks.
