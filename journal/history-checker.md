@@ -128,3 +128,110 @@ NBD handshakes with the disks still count paused time; a handshake that times ou
   at up to 15,000 writes/s, allocated it with 512-byte writes, compared every byte, filled it, closed its connection with writes in
   flight and deleted it. Every second cycle also compared without two disks, and every third killed the controller after the
   deletion. No byte was wrong in 29 cycles (13 on 2b91b97, 16 on 6d59e03).
+
+## The check of 4c460d6
+
+[The results](../docs/fault-campaign.md#results) list every run. No failed run was repeated, except to trace it. Two runs of the stream client were started
+again because the script had not passed the geometry to `ecvol format`. `scripts/mutate` detected all 40 mutations. Two checks failed.
+
+**Simulator seed 94005, 5+4: `volume create` timed out with one slow member.** The request needed the space of a volume that had just been deleted.
+Member 0 was catching up and delayed operations by up to 1.5 absence timeouts. It lost its session about every 130 ms and had a new one within 10 ms.
+Timeouts in the simulator are a tenth of the defaults. The times are from a copy with trace output in `Catalog::free_extents`.
+
+| After the deletion | Step |
+|---|---|
+| 94 ms | The creation starts, with a timeout of 450 ms. |
+| 363 ms | The last lane is trimmed, after the member's third new session. A new session repeats the home writes that have not settled. |
+| 544 ms | The creation fails with `UNAVAILABLE`. |
+| 607 ms | `Array::zero_rows` gets its fences. They wait for rebuild windows, and only the slow member had any. |
+| 620 ms | The extents are free. The repeated creation succeeds, and the rest of the run passes. |
+
+No data is affected, and P1 to P5 say nothing of volume changes. The simulator is stricter, because it accepts no error with at most p members
+lost. Neither the engine nor the check has been changed, so the seed still fails.
+
+**Two late replies across machines.** They came 100 s after the last fault, on one connection, while the other connections' reads took at most 1.9 s.
+The controller's socket to the proxy had 1,618,596 bytes in its send queue and an unchanged acknowledged count for 3.6 s of samples, while its
+retransmission timeout rose from 284 to 2,208 ms. It had delivered 32 MiB, and the late read was the connection's 33rd. So the controller had answered,
+and one segment was lost several times. The controller's machine retransmitted 110 segments a second then, at a round trip of 45 ms. The rebuild's
+share of that congestion was not measured. The bound of the checker is unchanged.
+
+**The campaign hardly offloads.** The guess was that `--large-write-interval 300ms` on one volume would exercise the helper threads. Those runs offloaded
+fewer records than the default load of the same geometry, probably because a small write suspends offloading for 10 ms. A client with only large writes
+offloaded about 1,000 records a second.
+
+### Review of the changes to fault tests since 0862f7b
+
+| Change | Verdict |
+|---|---|
+| A term may end on the promise of a failed takeover ([decision](needless-failovers.md)) | The old check was wrong for this case: M4 requires the controller to stop, and the check forbade the resulting abort. The excuse needs the disks' real state, a recent read of the promise and service within the reply bound. It applied in 5 of 200,000 runs. |
+| After that failover every member counts as lost until it has been in sync for 40 ms | It also excuses other errors and another end of a term in that period, exactly as after an injected controller fault. |
+| Any other end of a term without a cause fails | Stricter: the old check needed a request to notice it. The mutations `P4-takeover` and `P4-failover` are detected. |
+| `check_error` polls the status again after `kAborted` | It applies the same condition as before to a newer status, and the poll fails the run if the term ended without a cause. |
+| A third of the campaign's write-zeroes requests are trims | They must read as zeros too, and the random choices are unchanged. |
+
+No other limit, timing, workload or seed of an existing test changed.
+
+## Results of earlier commits
+
+All runs shared a 32-core AMD EPYC virtual machine with builds and other tests. The disks were files in `/dev/shm`.
+
+### Random faults
+
+Release builds on 24 CPUs, two to five runs at once, at a load average of 15 to 62. No run returned wrong data, and each passed
+`ecvol check` and the read-back without p disks. **Two of the eleven runs failed a P4 check.** "Pinned" adds the production
+defaults that a local cluster turns off: `--controller-argument=--set=resources.pin_threads=true
+--controller-argument=--set=resources.background_poll_duration=200us`.
+
+| Commit | Options | Set | Faults | Kills of the active controller | Reads | Writes | Slowest reply | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 6d59e03 | `--seed 9321 --faults 200 --data 3 --disk-size 128MiB --volumes 3` | 3+2 | 210 | 39 | 91,020 | 83,253 | 3.38 s | None |
+| 6d59e03 | `--seed 9322 --faults 200` | 4+2, pinned | 208 | 38 | 159,642 | 153,702 | 3.38 s | None |
+| 6d59e03 | `--seed 9323 --faults 200 --data 10 --disk-size 128MiB` | 10+2 | 211 | 45 | 178,827 | 174,853 | 1.16 s | None |
+| 6d59e03 | `--seed 9324 --faults 200 --data 2 --parity 1 --volumes 2` | 2+1 | 208 | 35 | 68,976 | 64,814 | 3.39 s | **162 `write_without_quorum`** |
+| 6d59e03 | `--seed 9311 --faults 200 --data 10 --disk-size 128MiB --volumes 8 --rate 4000 --max-request-size 1MiB` | 10+2, pinned | 207 | 39 | 1,498,447 | 1,566,186 | 3.38 s | None |
+| 6d59e03 | `--seed 9312 --faults 200 --data 6 --parity 4 --disk-size 128MiB` | 6+4 | 208 | 25 | 104,104 | 99,567 | 3.41 s | None |
+| 2b91b97 | `--seed 9301 --faults 255 --data 3 --disk-size 128MiB --volumes 3` | 3+2 | 255 | 51 | 105,134 | 97,619 | 3.90 s | None |
+| 2b91b97 | `--seed 9302 --faults 255` | 4+2, pinned | 255 | 51 | 156,066 | 146,483 | 3.74 s | None |
+| 2b91b97 | `--seed 9303 --faults 255 --data 10 --disk-size 128MiB` | 10+2 | 258 | 43 | 147,545 | 139,189 | 4.24 s | **25 `unexpected_error`** |
+| 2b91b97 | `--seed 9304 --faults 255 --data 2 --parity 1 --volumes 2` | 2+1 | 257 | 61 | 86,457 | 80,771 | 1.19 s | None |
+| 2b91b97 | `--seed 9305 --faults 200 --rate 4000 --max-request-size 1MiB` | 4+2, pinned | 204 | 48 | 730,221 | 758,425 | 3.38 s | None |
+| Total | | | 2,481 | 475 | 3,326,439 | 3,364,862 | | |
+
+| Failed run | Cause ([journal](#two-failed-p4-checks)) |
+|---|---|
+| 9324 | A defect of the campaign, since fixed. It started a current copy of a killed member at another address, and still counted that member as unreachable. The writes had k members. |
+| 9303 | The whole machine ran very slowly for 5 s, as the three concurrent runs show, while p members were killed. The other disks were silent for longer than `absence_timeout`, so more than p were unreachable, and requests failed after 3.4 to 4.0 s as P4 requires. The campaign counts only injected faults. Starving the disk processes reproduces it; what slowed the machine is unknown. |
+
+Those runs sent no trims. Commit 9d5b642, with `--seed 9401 --faults 200 --data 10 --disk-size 128MiB` on four CPUs, had no violation
+in 211 faults, 138,184 reads, 131,381 writes, 7,918 write-zeroes and 3,931 trims. Its slowest reply took 3.39 s.
+
+The rebuild threads rebuild only above 10,000 requests per second, so only the runs with `--rate 4000` cover them. Run 9311 exceeded
+that rate in 127 of its 238 seconds.
+
+**The 5 s reply bound needs CPU time.** At a load average of 70 to 180, five of eight runs of earlier commits (1,670 faults)
+had replies of 5.0 to 7.1 s, each during a write of 19 to 32 MiB, and one such read failed after 4.7 s for an unknown reason.
+None returned wrong data. The worst case was a defect that is fixed; the others are
+probably overload, to which the campaign applies the bound although the [promises](../docs/promises.md) exempt it.
+
+| Other builds | Faults | Result |
+|---|---|---|
+| ASan and UBSan, commit c46eda5, `--seed 7` | 202 | No report and no violation |
+| TSan, commit ead2d6f, `--seed 21 --rate 200 --disk-size 128MiB --max-request-size 8MiB` | over 110 | No report and no wrong data, but **the run failed**: within one 13 s period, 17 requests took 5.0 to 5.9 s and one got an error. A disk without a fault was silent for 1 s then, which suggests CPU starvation; the cause is not established. |
+| `ecvol-disk` changed to ignore FUA, and changed to ignore flushes | | Both caught within 12 s |
+
+### Takeover with a slow disk
+
+Seconds from the active controller's SIGKILL to the first successful write, under 500 requests per second. The rows with a slow
+disk in sync precede commit ac57941, since which recovery does not wait for that disk; [limits](../docs/limits.md#across-machines) has later times.
+
+| Commit | Set | Slow disk | One standby | Two standbys | One standby, and the killed controller restarts |
+|---|---|---|---|---|---|
+| 8a2595c | 4+2 | 600 ms | 4.6 | 4.5–4.7 | 4.5–5.4 |
+| 8a2595c | 4+2 | 850 ms | 6.0–6.1 | 6.1–6.2 | 6.0–6.3 |
+| 8a2595c | 3+2, another disk cut off | 600 ms | 4.5–4.7 | 4.6–4.9 | 4.5–4.6 |
+| 8a2595c | 3+2, another disk cut off | 850 ms | 6.1–6.3 | 6.2 | 6.0–6.3 |
+| 8a2595c | 2+1 | 850 ms, offline | 0.9–1.3 | 1.1–1.7 | 1.0–1.1 |
+| 8a2595c | 2+1 | 600 ms, offline | 0.9–1.0 | 3 of 342 runs never resumed | 1.0–1.1 |
+| e90ef90 | 2+1 | 600 ms, offline | | 0.9–2.6 in 100 runs, median 1.2 | |
+
+The other cells have three runs each. Commit 2ed0c80 fixes the runs that never resumed.
