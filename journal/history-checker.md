@@ -147,7 +147,10 @@ Timeouts in the simulator are a tenth of the defaults. The times are from a copy
 | 620 ms | The extents are free. The repeated creation succeeds, and the rest of the run passes. |
 
 No data is affected, and P1 to P5 say nothing of volume changes. The simulator is stricter, because it accepts no error with at most p members
-lost. Neither the engine nor the check has been changed, so the seed still fails.
+lost. The cause is the reconnection backoff: it began at 3 ms, while each session held the tails for an absence timeout.
+A member that is out of sync never lags enough for an eviction, because its writes are omitted after each session. A repeated timeout now
+leaves the member out for an absence timeout (`MembershipTest.MemberThatTimesOutAgainIsLeftOutForAnAbsenceTimeout`). The other option, extending
+the creation's deadline, would have needed a weaker check.
 
 **Two late replies across machines.** They came 100 s after the last fault, on one connection, while the other connections' reads took at most 1.9 s.
 The controller's socket to the proxy had 1,618,596 bytes in its send queue and an unchanged acknowledged count for 3.6 s of samples, while its

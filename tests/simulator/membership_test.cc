@@ -364,6 +364,28 @@ TEST(MembershipTest, QueuedVolumeChangeWaitsForDisksThatReconnect) {
   set.set_delay_function(nullptr);
 }
 
+TEST(MembershipTest, MemberThatTimesOutAgainIsLeftOutForAnAbsenceTimeout) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
+  set.get_disk(0).set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && set.is_in_stripe_area(operation) ? 3 * absence_timeout / 2 : Duration();
+  });
+  set.start_load();
+  // The writes of a member that is out of sync are omitted after each session, so it never lags enough for an eviction.
+  set.remove_member(0);
+  set.run_for(5 * absence_timeout);
+  set.get_disk(0).power_on();
+  const uint64_t first_count = set.get_status().members[0].disconnect_count;
+  set.wait_until([&](const SetStatus& status) { return status.members[0].disconnect_count == first_count + 1; });
+  // The session held the journal tails for an absence timeout, and they need time to advance.
+  set.run_for(3 * absence_timeout / 4);
+  EXPECT_FALSE(set.get_status().members[0].is_reachable);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.set_delay_function(nullptr);
+  set.verify_set();
+}
+
 TEST(MembershipTest, ResetOfAnIdleConnectionIsNoticedBeforeItsNextUse) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     TestSet set(3, 2, seed);
