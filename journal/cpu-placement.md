@@ -163,6 +163,17 @@ keeps it, and yields every 300 µs in that state.
 The third row was a limit that no profile shows: one round was in flight for each disk, so 128 blocks for each round trip of about
 2 ms capped the set near 250,000 writes/s with idle helpers. The destage threads are now the limit.
 
+The whole benchmark, three runs each in different sittings, so the hosts differ:
+
+| Measure | Before (`2b91b97`) | After (`4c460d6`) |
+|---|---|---|
+| Skewed: GB/s; write p99, ms | 0.95, 1.08, 1.20; 2.1, 1.7, 1.4 | 1.00, 1.12, 1.12; 1.5, 1.2, 1.2 |
+| Uniform | 0.80, 0.80, 0.82; 12.8, 2.3, 2.2 | 0.83, 0.79, 0.85; 1.5, 1.9, 1.5 |
+| Sustained writes/s, thousands; degraded | 225, 258, 284; 206, 227, 236 | 264, 238, 258; 263, 262, 248 |
+| Sequential write, GB/s | 2.55, 2.79, 3.01 | 3.27, 2.63, 2.73 |
+
+The larger rounds' gain in the healthy sustained rate does not show here.
+
 Bare TCP acknowledgements cost about 0.6 cores. The kernel sends one whenever two messages arrive before an answer. Only reading with
 `MSG_PEEK` would avoid it, and that costs a second system call for every message.
 

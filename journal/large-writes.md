@@ -35,6 +35,9 @@ A late fragment is repeated on the lane's own connections, so a stalled helper d
 | Dedicated | 0.79 | 1.82 (10 parts in flight), 1.87 (6) |
 | Dedicated, final rule, two sittings | | 1.65; 1.78 |
 
+With fio, in one sitting against Vitastor: 1,890, 1,760 and 1,240 MB/s against 1,660, 1,720 and 1,800. The last of ecvol's runs lost
+1.3 CPUs to the host. That is level, and not the factor of two that the project aims for.
+
 The copy's own gain is within the noise; it removes 14% of the lane thread's profile. That thread is still saturated, mostly by
 receiving the payload.
 
