@@ -131,7 +131,10 @@ NBD handshakes with the disks still count paused time; a handshake that times ou
 
 ## The check of 4c460d6
 
-[The results](../docs/fault-campaign.md#results) list every run. No failed run was repeated, except to trace it. Two runs of the stream client were started
+The 16 campaigns (seeds 9303 and 9501 to 9515) had no violation in 4,142 faults, 849 kills of the active controller, 5,201,463 reads and 5,106,265 writes.
+Their slowest reply took 4.51 s. The release streams on 10+2, 4+2 and 2+1 wrote 120, 125 and 90 GB under 106, 104 and 98 faults, with no violation and a
+slowest reply of 3.59 s. Of 200,000 simulator seeds, 199,999 passed. [The results](../docs/fault-campaign.md#results) list the other runs.
+No failed run was repeated, except to trace it. Two runs of the stream client were started
 again because the script had not passed the geometry to `ecvol format`. `scripts/mutate` detected all 40 mutations. Two checks failed.
 
 **Simulator seed 94005, 5+4: `volume create` timed out with one slow member.** The request needed the space of a volume that had just been deleted.
@@ -173,6 +176,44 @@ offloaded about 1,000 records a second.
 | A third of the campaign's write-zeroes requests are trims | They must read as zeros too, and the random choices are unchanged. |
 
 No other limit, timing, workload or seed of an existing test changed.
+
+## The check of 1d3f5c6
+
+The only change to the engine since 4c460d6 is the backoff after a repeated session timeout. The simulator, the 16 campaigns (seed 9303 again, the others
+plus 100) and three streams (seeds 9616 to 9618, 420 s) ran once each. `ecvol-bench` and `ecvol-disk` were builds from before 0e999cf; their own
+directories have not changed since. All 200,000 seeds passed, 94005 included; 12 had a failover on a promise, against 5 before. The streams passed. Two campaigns failed, and neither was repeated.
+
+**Campaign 9613, 10+2 on 128 MiB disks: ten `late_reply`.** Every disk added up to 8.7 ms per request, a scrub was repairing media errors on two members,
+and member 3 was emptied twice and swapped addresses with member 5.
+
+| Write to volume 0 | Sent | Acknowledged |
+|---|---|---|
+| 33.1 MB | 125.05 s | 127.62 s |
+| 33.6 MB | 125.35 s | 129.95 s |
+| 19.0 MB | 125.43 s | 130.73 s |
+
+The third was late, as were nine small writes of that volume that completed with it. No request failed, no read took over 0.7 s, and the CPUs were at least 74% idle.
+The volume kept committing, which is the overload case of the promises. The new backoff did not apply: every reconnection took under 0.15 s.
+The guess is that the writes waited for journal space, since the run counted 6,347 such waits; the counters have no timestamps, so that is not established.
+The checker's bound is unchanged, and the run counts as failed.
+
+**Campaign 9615, 4+3: one `checkpoint_regression`.** Member 6 was being copied to disk0, and member 2 was offline on disk2, which had been emptied.
+
+| Time | Step |
+|---|---|
+| 225.84 s | disk0 is killed. The checkpoint stays at 67,633,152 bytes. |
+| 227.31 s | The campaign exchanges the files of disk0 and disk2. |
+| 227.333 s | disk0 listens, with the empty file. |
+| 227.356 s | disk2 listens, with the partial copy. In the same millisecond the controller, whose search had not found the copy, logs `member_reset` for the incoming slot. |
+| 228.99 s | The copy onto the empty disk finishes, and member 6 is in sync. |
+
+The controller did what M2 prescribes for an empty disk, and the cursor of no disk moved back. The path is `connect_slot`, which the fix does not touch.
+The recorder identifies a target by the member's UUID and the incoming address, and neither changed. The campaign had recorded the reset for member 2 only.
+The checker is unchanged. To tell the disks apart it needs the incoming disk's UUID. A delay before `reclaim_disk` would narrow the race but not close it.
+
+**Review of the fix.** It changes only the delay before a reconnection, which still ends within a quarter of the lease once more than p members are lost.
+The commit adds one test and changes no existing one. The condition is wider than its name: it also holds for a session that ends for any other reason
+after one to four absence timeouts, if a failed connection attempt preceded it. That member is then left out for 1 s instead of at most 375 ms.
 
 ## Results of earlier commits
 
