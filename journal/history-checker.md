@@ -194,7 +194,8 @@ and member 3 was emptied twice and swapped addresses with member 5.
 
 The third was late, as were nine small writes of that volume that completed with it. No request failed, no read took over 0.7 s, and the CPUs were at least 74% idle.
 The volume kept committing, which is the overload case of the promises. The new backoff did not apply: every reconnection took under 0.15 s.
-The guess is that the writes waited for journal space, since the run counted 6,347 such waits; the counters have no timestamps, so that is not established.
+The first guess was a wait for journal space. The limit is the journal's window instead: one segment is in flight, which is 128 KiB on such disks and
+4 MiB on real ones. On an idle set with 8 ms of added latency, one 32 MiB write ran at 14, 28 and 146 MB/s on disks of 128 MiB, 256 MiB and 4 GiB.
 The checker's bound is unchanged, and the run counts as failed.
 
 **Campaign 9615, 4+3: one `checkpoint_regression`.** Member 6 was being copied to disk0, and member 2 was offline on disk2, which had been emptied.
