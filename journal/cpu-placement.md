@@ -172,7 +172,8 @@ The whole benchmark, three runs each in different sittings, so the hosts differ:
 | Sustained writes/s, thousands; degraded | 225, 258, 284; 206, 227, 236 | 264, 238, 258; 263, 262, 248 |
 | Sequential write, GB/s | 2.55, 2.79, 3.01 | 3.27, 2.63, 2.73 |
 
-The larger rounds' gain in the healthy sustained rate does not show here.
+The larger rounds' gain in the healthy sustained rate does not show here. **`bursts` became worse:** its write p99 was 16, 5.4 and 4.5 ms
+before, and 36, 8.9, 24, 37, 73 and 17 ms in two sittings after. The suspects are the earlier sharing of reads and the larger rounds.
 
 Bare TCP acknowledgements cost about 0.6 cores. The kernel sends one whenever two messages arrive before an answer. Only reading with
 `MSG_PEEK` would avoid it, and that costs a second system call for every message.
