@@ -128,7 +128,7 @@ machine.** The ordered destage would free about 1.3 cores.
 ## A second search, with latency histograms inside the processes
 
 Single runs in the order given, on dedicated machines, by the method above. Runs in which the host took more than about a tenth of a
-CPU are left out, and so is one whole sitting in which it took up to 4 CPUs and nearly every variant collapsed.
+CPU are left out, except in the rows that say so. In one whole sitting it took several CPUs, and nearly every variant collapsed.
 
 Where a write's time goes under the uniform load, as p50 / p99 in µs:
 
@@ -151,7 +151,7 @@ CPUs that are 70 to 90% busy.
 | The same. Sequential write, GB/s | 3.00, 3.25 | 3.15, 3.09 | |
 | 9 foreground and 5 destage threads. Write p99, ms | 2.62, 1.67, 1.57 | 1.67, 25.7, 1.51 | No. The destage has no margin, and the sustained rate falls from 223,000 to 179,000 |
 | 10 and 4 | | 302 | No |
-| Under overload, helpers compute every batch and send its intent. Sustained, thousands | 219, 205 | 208, 195 | No |
+| Under overload, helpers compute every batch and send its intent. Sustained, thousands, on a host that took up to 2 CPUs | 219, 205 | 208, 195 | No |
 | Helpers, foreground threads among them, send their batches' intents; rounds of 512 | 251, 267 | 268, 277 | No. 5% for twelve more connections on each thread |
 | `sendfile` turns of 512 KiB; prefetching a disk's small reads. GB/s and p99 | 0.76, 1.84 | 0.82, 1.77; 0.83, 1.70 | No, within the noise |
 | tcmalloc. Sustained, thousands, on the overloaded host | 193 | 124 | No |

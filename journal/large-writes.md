@@ -21,7 +21,8 @@ while 25 other CPUs had little to do. Its profile at 0.66 GB/s:
 | Receive straight into blocks | Not built. It changes the export interface for 14%, which the helpers get as well. |
 | **Helper threads copy, encode and send; the lane keeps the order and the commit** | Chosen |
 
-A late fragment is repeated on the lane's own connections, so a stalled helper delays only the encoding of its part.
+A late fragment is repeated on the lane's own connections. A stalled helper still holds up the lane: records commit in order, and a fragment
+counts only after the earlier ones on its member. That is why a lane with small writes uses no helper.
 
 ## Measurements
 
