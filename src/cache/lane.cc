@@ -31,8 +31,10 @@ Task<bool> Lane::copy_records(Journal& journal, const RecoveredJournal& recovere
   const auto copies = std::span(recovered.records).subspan(recovered.state.start_sequence - recovered.state.tail);
   if (copies.empty()) co_return true;
   context_.counters.copied_records.add(copies.size());
-  for (const RecordContent& content : copies.first(copies.size() - 1)) journal.append_record(content, {}, [] {});
-  co_return (co_await journal.commit_record(copies.back(), {})).has_value();
+  // The journal's window guarantees that wide copies fit one segment (J4).
+  constexpr Journal::AppendOptions kOptions{.is_wide = true};
+  for (const RecordContent& content : copies.first(copies.size() - 1)) journal.append_record(content, kOptions, [] {});
+  co_return (co_await journal.commit_record(copies.back(), kOptions)).has_value();
 }
 
 Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {

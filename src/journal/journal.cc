@@ -69,12 +69,12 @@ Task<std::optional<uint64_t>> Journal::commit_record(RecordContent content, Appe
 }
 
 void Journal::dispatch_records() {
-  // Recovery copies the records that were in flight, and has one segment for them.
+  // Recovery copies the records that were in flight as wide ones, and has one segment on each member for them.
   while (dispatched_count_ < records_.size() &&
-         dispatched_block_count_ + 1 + records_[dispatched_count_].header.record_block_count <=
+         dispatched_block_count_ + get_copy_block_count(records_[dispatched_count_]) <=
              context_.layout.segment_block_count) {
     Record& record = records_[dispatched_count_++];
-    dispatched_block_count_ += 1 + record.header.record_block_count;
+    dispatched_block_count_ += get_copy_block_count(record);
     if (space_.get_head(index_) <= record.header.sequence) space_.set_head(index_, record.header.sequence + 1);
     const TimePoint now = get_time();
     const BitMask responsive = get_responsive_members(channels_, now);
@@ -221,7 +221,7 @@ void Journal::commit_records() {
   while (dispatched_count_ > 0 && records_.front().is_encoded &&
          records_.front().durable_count == records_.front().fragments.size() && !context_.scope.is_stopped()) {
     Callback on_commit = std::move(records_.front().on_commit);
-    dispatched_block_count_ -= 1 + records_.front().header.record_block_count;
+    dispatched_block_count_ -= get_copy_block_count(records_.front());
     --dispatched_count_;
     records_.pop_front();
     ++committed_sequence_;

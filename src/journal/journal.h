@@ -67,6 +67,9 @@ class Journal {
     SessionId broken_session_id = kNoSession;
   };
 
+  uint32_t get_copy_block_count(const Record& record) const {
+    return context_.layout.get_wide_fragment_block_count(record.header.record_block_count);
+  }
   void dispatch_records();
   uint32_t choose_width(const Record& record, BitMask responsive) const;
   void encode_record(Record& record) const;
@@ -85,7 +88,7 @@ class Journal {
   uint64_t previous_term_;
   std::deque<Record> records_;
   size_t dispatched_count_ = 0;
-  uint64_t dispatched_block_count_ = 0;
+  uint64_t dispatched_block_count_ = 0;  // What recovery's copies of the dispatched records would take on a member.
   std::vector<AttemptQueue> attempt_queues_;
   uint32_t next_member_;
   bool is_retry_idle_ = false;

@@ -30,8 +30,7 @@ bool are_unit_sizes_valid(const Layout& layout) {
 }  // namespace
 
 uint64_t Layout::get_request_part_journal_block_count() const {
-  const uint64_t fragment_block_count =
-      1 + divide_rounding_up(get_request_part_block_count(), get_min_wide_record_width());
+  const uint64_t fragment_block_count = get_wide_fragment_block_count(get_request_part_block_count());
   return divide_rounding_up(segment_block_count, segment_block_count / fragment_block_count);
 }
 

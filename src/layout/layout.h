@@ -131,6 +131,10 @@ struct Layout {
   // A record never needs more than k members, so it can complete after any p failures.
   uint32_t get_max_record_width() const { return data_count - parity_count; }
   uint32_t get_min_wide_record_width() const { return std::max(1U, get_max_record_width() - 1); }
+  // The most blocks that a fragment of a wide record takes, with its header.
+  uint32_t get_wide_fragment_block_count(uint32_t record_block_count) const {
+    return 1 + divide_rounding_up(record_block_count, get_min_wide_record_width());
+  }
   // The most journal blocks that one part of a large request takes on one member, with its share of a segment's unused
   // end.
   uint64_t get_request_part_journal_block_count() const;

@@ -33,6 +33,51 @@ ZeroingReport rebuild_free_area(Duration round_trip, Duration block_duration) {
   return report;
 }
 
+// A 10+2 set with the journal segments of the smallest disks.
+ClusterOptions make_small_segment_options() {
+  ClusterOptions options = make_cluster_options(10, 2);
+  options.format.segment_size = 128 * kKiB;
+  options.format.max_request_size = 4 * kMiB;
+  options.stripe_area_size = kMiB;
+  return options;
+}
+
+TEST(NetworkTest, LargeWriteCommitsSeveralSegmentsOfPayloadInEachRoundTrip) {
+  constexpr Duration kRoundTrip = 8ms;
+  const ClusterOptions options = make_small_segment_options();
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  set.set_delay_function([&](const OperationInfo&) { return kRoundTrip; });
+  const auto result = set.start_request(volume, {RequestType::kWrite, 0, options.format.max_request_size});
+  set.run_for(kRoundTrip * (options.format.max_request_size / options.format.segment_size) / 3);
+  EXPECT_EQ(*result, Status());
+  set.set_delay_function(nullptr);
+  set.verify_set();
+}
+
+TEST(NetworkTest, RecoveryCopiesAFullWindowIntoOneSegment) {
+  const ClusterOptions options = make_small_segment_options();
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  set.set_delay_function([](const OperationInfo&) { return Duration(1ms); });
+  set.start_request(volume, {RequestType::kWrite, 0, options.format.max_request_size});
+  // All fragments of the first window reach the disks, and the controller gets no reply.
+  for (uint32_t index = 0; index < set.get_cluster().get_member_count(); ++index)
+    set.get_disk(index).set_link_state(set.get_node().host, LinkState::kRepliesBlocked);
+  set.run_for(1500us);
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  std::map<std::string, uint64_t> copied_block_counts;
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (set.is_data_record_write(operation)) copied_block_counts[disk.get_name()] += operation.block_count;
+  });
+  set.restart_controller();
+  EXPECT_GE(set.get_status().counters.at("copied_records"), 4);
+  for (const auto& [name, block_count] : copied_block_counts)
+    EXPECT_LE(block_count * kBlockSize, options.format.segment_size) << name;
+  set.verify_set();
+}
+
 TEST(NetworkTest, RebuildZeroesFreeExtentsInLongRangesDespiteTheRoundTrip) {
   const uint64_t window_count = kFreeAreaSize / make_cluster_options(2, 1).engine.rebuild_window_size;
   EXPECT_LT(rebuild_free_area(3ms, {}).request_count, window_count / 8);
