@@ -134,7 +134,7 @@ void Membership::update_slot(uint32_t slot) {
   // After an outage of many disks, the last ones to return get their chance before they use up the p records.
   const bool is_unreachable = state.failure_time >= quorum_time_ || !should_connect(slot);
   if (is_unreachable &&
-      get_time() >= std::max(state.disconnect_time, *quorum_time_) + context_.options.reconnect_grace) {
+      std::min(get_absence_duration(slot), get_time() - *quorum_time_) >= context_.options.reconnect_grace) {
     record_out_of_sync(slot);
     context_.counters.absences.add();
     context_.emit_event(EventSeverity::kWarning, "member_absent", "member {} at {} is absent: {}", slot, record.address,
@@ -195,7 +195,7 @@ void Membership::try_finish_copy() {
   const uint32_t incoming = layout_.get_incoming_slot();
   const uint32_t member = state_.copied_member;
   if (sessions_.get_session_id(incoming) == kNoSession) {
-    if (get_time() - slots_[incoming].disconnect_time < context_.options.spare_timeout) return;
+    if (get_absence_duration(incoming) < context_.options.spare_timeout) return;
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
                         member, state_.slots[incoming].address, slots_[incoming].reason);
     cancel_copy();
@@ -228,6 +228,7 @@ void Membership::try_finish_copy() {
   checkpointer_.forget_confirmations(member);
   validity_.set_omittable(member, false);
   slots_[member].expendable_sequence = 0;
+  slots_[member].displacement_time.reset();
   slots_[member].is_switching = !record.is_out_of_sync;
   validity_.reset_slot(member, layout_.get_row_count());
   slots_[member].identity_sequence = checkpointer_.request_switch_checkpoint();
@@ -323,9 +324,7 @@ BitMask Membership::get_undecided_members() const {
   for (const uint32_t member : layout_.get_all_members() - sessions_.get_connected_members()) {
     // Another standby may have preempted the first attempt, and the disk may hold the only copy of a record.
     const Slot& state = slots_[member];
-    // disconnect_time is set only when the session's last request has completed.
-    const bool is_recent =
-        state.session_id != kNoSession || get_time() < state.disconnect_time + context_.options.lease_duration / 4;
+    const bool is_recent = get_absence_duration(member) < context_.options.lease_duration / 4;
     const bool is_retrying = !is_in_service_ && observed_members_.contains(member) && is_recent;
     if ((!state.failure_time || is_retrying) && should_connect(member)) members.insert(member);
   }

@@ -80,8 +80,9 @@ class Membership {
     TimePoint disconnect_time;
     std::optional<TimePoint> failure_time;  // Of the last session or attempt.
     TimePoint next_search_time;
-    std::string found_address;    // From the last background search; the next attempt tries it first.
-    TimePoint next_connect_time;  // After an eviction.
+    std::optional<TimePoint> displacement_time;  // Since when another disk, or an older copy, answers at the address.
+    std::string found_address;                   // From the last background search; the next attempt tries it first.
+    TimePoint next_connect_time;                 // After an eviction.
     std::string reason;
     bool is_failed = false;
     bool is_switching = false;
@@ -105,20 +106,30 @@ class Membership {
   void handle_commit(const Checkpoint& checkpoint);
   void publish_view();
   BitMask get_out_of_sync_members() const;
+  // Zero until the last request of the slot's session has completed.
+  Duration get_absence_duration(uint32_t slot) const {
+    return slots_[slot].session_id != kNoSession ? Duration{} : get_time() - slots_[slot].disconnect_time;
+  }
   bool has_excess_loss() const { return get_lost_members().get_count() > layout_.parity_count; }
   bool has_slot(uint32_t slot) const { return slot < state_.slots.size(); }
+  bool has_disk(uint32_t slot, const Uuid& disk_uuid) const {
+    return has_slot(slot) && state_.slots[slot].disk_uuid == disk_uuid;
+  }
 
   // membership_connect.cc
   Task<> keep_connected(uint32_t slot);
   bool should_connect(uint32_t slot) const;
   Task<Status> connect_slot(uint32_t slot);
+  Task<Status> connect_displaced_slot(uint32_t slot, Probe probe);
+  bool is_slot_disk(uint32_t slot, const Probe& probe) const;
+  bool is_current_slot_disk(uint32_t slot, const Probe& probe) const;
   Task<Probe> probe_address(std::string address);
   Task<> store_probe(std::string address, std::shared_ptr<std::optional<Probe>> probe);
   Task<Probe> probe_slot(uint32_t slot);
   Task<std::optional<Probe>> search_disk(uint32_t slot);
   Task<> search_in_background(uint32_t slot);
   Status check_term(const Superblock& superblock);
-  Task<Status> run_session(uint32_t slot, std::string address);
+  Task<Status> run_session(uint32_t slot, Probe probe);
   Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
   Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
 

@@ -67,8 +67,7 @@ Task<Membership::Probe> Membership::probe_slot(uint32_t slot) {
   const MemberRecord record = state_.slots[slot];
   const auto probe = std::make_shared<std::optional<Probe>>();
   context_.scope.get_tasks().spawn(store_probe(record.address, probe));
-  co_await slots_changed_.wait_until(
-      [&] { return probe->has_value() || !has_slot(slot) || state_.slots[slot].disk_uuid != record.disk_uuid; });
+  co_await slots_changed_.wait_until([&] { return probe->has_value() || !has_disk(slot, record.disk_uuid); });
   co_return std::move(*probe).value_or(Probe{record.address, absl::UnavailableError("the disk was replaced")});
 }
 
@@ -101,44 +100,56 @@ Task<> Membership::search_in_background(uint32_t slot) {
   slots_[slot].next_search_time = get_time() + context_.options.absence_timeout;
 }
 
+bool Membership::is_slot_disk(uint32_t slot, const Probe& probe) const {
+  return probe.superblock.ok() && has_disk(slot, probe.superblock->disk_uuid);
+}
+
+bool Membership::is_current_slot_disk(uint32_t slot, const Probe& probe) const {
+  return is_slot_disk(slot, probe) && probe.superblock->checkpoint.id >= state_.slots[slot].confirmed;
+}
+
 // Returns after the session, if there was one.
 Task<Status> Membership::connect_slot(uint32_t slot) {
   const Uuid disk_uuid = state_.slots[slot].disk_uuid;
-  const auto is_reassigned = [&] { return !has_slot(slot) || state_.slots[slot].disk_uuid != disk_uuid; };
-  const auto is_member = [&](const Probe& copy) {
-    return copy.superblock.ok() && copy.superblock->disk_uuid == disk_uuid;
-  };
-  const auto is_stale = [&](const Probe& copy) {
-    return copy.superblock->checkpoint.id < state_.slots[slot].confirmed;
-  };
-  const auto is_current = [&](const Probe& copy) { return is_member(copy) && !is_stale(copy); };
   Probe probe;
   if (!slots_[slot].found_address.empty())
     probe = co_await probe_address(std::exchange(slots_[slot].found_address, {}));
-  if (is_reassigned()) co_return Status{};
+  if (!has_disk(slot, disk_uuid)) co_return Status{};
   // An older copy at another address may be a backup. It must not displace a disk that is only unreachable.
-  if (!is_current(probe)) probe = co_await probe_slot(slot);
-  if (is_reassigned()) co_return Status{};
-  if (!is_current(probe)) {
-    slots_[slot].failure_time = get_time();
-    if (absl::IsUnavailable(probe.superblock.status())) {
-      if (get_time() >= slots_[slot].next_search_time) context_.scope.get_tasks().spawn(search_in_background(slot));
-      co_return probe.superblock.status();
-    }
-    // Another member on this address shows a higher term too, and the search may take an absence timeout.
-    if (probe.superblock.ok()) ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
-    std::optional<Probe> found = co_await search_disk(slot);
-    if (is_reassigned()) co_return Status{};
-    if (found && is_stale(*found) && is_member(probe)) found.reset();
-    if (!found && !is_member(probe)) co_return co_await reclaim_disk(slot, false);
-    if (found) probe = *std::move(found);
+  if (!is_current_slot_disk(slot, probe)) probe = co_await probe_slot(slot);
+  if (!has_disk(slot, disk_uuid)) co_return Status{};
+  if (is_current_slot_disk(slot, probe)) co_return co_await run_session(slot, std::move(probe));
+
+  slots_[slot].failure_time = get_time();
+  if (!absl::IsUnavailable(probe.superblock.status()))
+    co_return co_await connect_displaced_slot(slot, std::move(probe));
+  slots_[slot].displacement_time.reset();
+  if (get_time() >= slots_[slot].next_search_time) context_.scope.get_tasks().spawn(search_in_background(slot));
+  co_return probe.superblock.status();
+}
+
+// `probe` shows another disk, or an older copy, at the slot's address. Disks that exchange addresses do not start at
+// the same instant, so the slot's own disk is given up only after a search that starts an absence timeout later.
+Task<Status> Membership::connect_displaced_slot(uint32_t slot, Probe probe) {
+  const Uuid disk_uuid = state_.slots[slot].disk_uuid;
+  // Another member on this address shows a higher term too, and the search may take an absence timeout.
+  if (probe.superblock.ok()) ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
+  const TimePoint displacement_time = slots_[slot].displacement_time.value_or(get_time());
+  slots_[slot].displacement_time = displacement_time;
+  const bool is_last_search = get_time() >= displacement_time + context_.options.absence_timeout;
+  std::optional<Probe> found = co_await search_disk(slot);
+  if (!has_disk(slot, disk_uuid)) co_return Status{};
+  if (found && is_current_slot_disk(slot, *found)) co_return co_await run_session(slot, *std::move(found));
+  if (!is_last_search) {
+    co_return make_error(ErrorCode::kUnavailable, "disk {} is not the member's current disk; searching other addresses",
+                         probe.address);
   }
-  ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
-  if (is_stale(probe)) {
+  if (found && !is_slot_disk(slot, probe)) {
+    ECVOL_CO_RETURN_IF_ERROR(check_term(*found->superblock));
+    probe = *std::move(found);
     state_.move_slot(slot, probe.address);
-    co_return co_await reclaim_disk(slot, true);
   }
-  co_return co_await run_session(slot, probe.address);
+  co_return co_await reclaim_disk(slot, is_slot_disk(slot, probe));
 }
 
 // Stops the controller if `superblock` has a higher term, even one that a failed takeover has left (M4).
@@ -147,7 +158,10 @@ Status Membership::check_term(const Superblock& superblock) {
   return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
 }
 
-Task<Status> Membership::run_session(uint32_t slot, std::string address) {
+Task<Status> Membership::run_session(uint32_t slot, Probe probe) {
+  slots_[slot].displacement_time.reset();
+  ECVOL_CO_RETURN_IF_ERROR(check_term(*probe.superblock));
+  const std::string& address = probe.address;
   const Uuid disk_uuid = state_.slots[slot].disk_uuid;
   Result<DiskHandle> disk = co_await DiskHandle::reserve(connector_, address, context_.options.absence_timeout);
   if (!disk.ok()) co_return disk.status();

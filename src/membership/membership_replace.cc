@@ -82,7 +82,7 @@ Task<Result<Uuid>> Membership::claim_new_disk(std::string address, bool force, s
 Task<Status> Membership::reclaim_disk(uint32_t slot, bool is_stale) {
   const MemberRecord record = state_.slots[slot];
   const auto check_slot = [&]() -> Status {
-    if (!has_slot(slot) || state_.slots[slot].disk_uuid != record.disk_uuid) return absl::UnavailableError("replaced");
+    if (!has_disk(slot, record.disk_uuid)) return absl::UnavailableError("replaced");
     if (slot == layout_.get_incoming_slot() || check_failure_budget(slot).ok()) return {};
     return make_error(ErrorCode::kFailedPrecondition,
                       "disk {} is {}, and too many other members are lost to rebuild it", record.address,
@@ -124,6 +124,7 @@ void Membership::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address)
   state.lost_fragment_heads = journals_.get_heads();
   state.disconnect_time = get_time();
   state.failure_time.reset();
+  state.displacement_time.reset();
   state.reason = "connecting to the replacement";
   state.is_failed = false;
   state.was_claimed_automatically = false;
@@ -259,7 +260,7 @@ Task<> Membership::activate_spares() {
       if (state_.spare_addresses.empty() || !quorum_time_ || sessions_.get_session_id(member) != kNoSession ||
           !state_.slots[member].is_out_of_sync || !should_connect(member) || !slots_[member].failure_time ||
           !check_failure_budget(member).ok() ||
-          get_time() < std::max(slots_[member].disconnect_time, *quorum_time_) + timeout) {
+          std::min(get_absence_duration(member), get_time() - *quorum_time_) < timeout) {
         continue;
       }
       // The rotation gives the next attempt another spare.

@@ -197,6 +197,46 @@ TEST(RebuildTest, CopyOfWorkingDiskNeverLowersRedundancy) {
   set.verify_set();
 }
 
+TEST(RebuildTest, CopyThatIsOlderThanTheSpareTimeoutResumesAfterARestartOfItsTarget) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 2s));
+  set.create_full_volume();
+  SimulatedDisk& target = set.replace_member(2);
+  set.run_for(2 * set.get_cluster().get_options().engine.spare_timeout);
+  target.power_off();
+  set.run_for(50ms);
+  target.power_on();
+  set.run_for(1700ms);
+  EXPECT_EQ(set.get_status().members[2].address, set.get_cluster().get_address(target));
+  set.verify_set();
+}
+
+TEST(RebuildTest, TargetThatStartsAfterAnEmptyDiskOnItsAddressKeepsItsProgress) {
+  for (const bool is_copy : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_copy={}", is_copy));
+    TestSet set(limit_rebuild_rate(make_cluster_options(4, 3), 2s));
+    set.create_full_volume();
+    set.require_ok(set.call(set.get_controller().set_disk_offline(5)));
+    SimulatedDisk& empty_disk = set.get_disk(5);
+    empty_disk.restore_image({});
+    if (!is_copy) set.remove_member(1);
+    SimulatedDisk& target = set.replace_member(1);
+    set.run_for(500ms);
+    for (SimulatedDisk* disk : {&target, &empty_disk}) disk->power_off();
+    set.get_cluster().swap_addresses(target, empty_disk);
+    empty_disk.power_on();
+    set.run_for(set.get_cluster().get_options().engine.absence_timeout / 2);
+    target.power_on();
+    const std::string address = set.get_cluster().get_address(target);
+    set.wait_until([&](const SetStatus& status) {
+      return status.counters.at("empty_disks") != 0 ||
+             (status.members[1].state == MemberState::kInSync && status.members[1].address == address);
+    });
+    ASSERT_EQ(set.get_status().counters.at("empty_disks"), 0);
+    set.replace_member(5);
+    set.verify_set();
+  }
+}
+
 TEST(RebuildTest, SpareReplacesAbsentDiskAfterTheTimeout) {
   TestSet set(3, 2);
   set.create_full_volume();
