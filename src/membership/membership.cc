@@ -195,7 +195,9 @@ void Membership::try_finish_copy() {
   const uint32_t incoming = layout_.get_incoming_slot();
   const uint32_t member = state_.copied_member;
   if (sessions_.get_session_id(incoming) == kNoSession) {
-    if (get_absence_duration(incoming) < context_.options.spare_timeout) return;
+    // The target needs time to connect after a takeover, however short the spare timeout is.
+    if (!has_been_absent_for(incoming, std::max(context_.options.spare_timeout, context_.options.absence_timeout)))
+      return;
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
                         member, state_.slots[incoming].address, slots_[incoming].reason);
     cancel_copy();
@@ -313,6 +315,14 @@ BitMask Membership::get_out_of_sync_members() const {
     if (state_.slots[member].is_out_of_sync) members.insert(member);
   }
   return members;
+}
+
+// Time in which the controller was paused or reached fewer than k members shows no failure of this disk.
+bool Membership::has_been_absent_for(uint32_t slot, Duration duration) const {
+  if (!quorum_time_ || sessions_.get_session_id(slot) != kNoSession) return false;
+  const TimePoint now = get_time();
+  const Duration absence = std::min(get_absence_duration(slot), now - *quorum_time_);
+  return absence - sessions_.pause_detector.get_paused_duration(now - absence, now) >= duration;
 }
 
 BitMask Membership::get_lost_members() const {

@@ -110,8 +110,12 @@ class Membership {
   Duration get_absence_duration(uint32_t slot) const {
     return slots_[slot].session_id != kNoSession ? Duration{} : get_time() - slots_[slot].disconnect_time;
   }
+  bool has_been_absent_for(uint32_t slot, Duration duration) const;
   bool has_excess_loss() const { return get_lost_members().get_count() > layout_.parity_count; }
   bool has_slot(uint32_t slot) const { return slot < state_.slots.size(); }
+  bool is_being_copied(uint32_t member) const {
+    return has_slot(layout_.get_incoming_slot()) && state_.copied_member == member;
+  }
   bool has_disk(uint32_t slot, const Uuid& disk_uuid) const {
     return has_slot(slot) && state_.slots[slot].disk_uuid == disk_uuid;
   }
@@ -143,7 +147,9 @@ class Membership {
   Task<Status> reclaim_disk(uint32_t slot, bool is_stale);
   void assign_disk(uint32_t slot, Uuid disk_uuid, std::string address);
   void start_copy(uint32_t member, Uuid disk_uuid, std::string address);
+  bool needs_spare(uint32_t member) const;
   Task<> activate_spares();
+  Task<Status> activate_spare(uint32_t member, std::string address);
 
   Context& context_;
   const Layout& layout_;

@@ -173,7 +173,7 @@ Task<Status> Membership::replace_disk(uint32_t member, std::string address, bool
   if (!disk_uuid.ok()) co_return disk_uuid.status();
   ECVOL_CO_RETURN_IF_ERROR(check_request());
 
-  if (has_slot(layout_.get_incoming_slot()) && state_.copied_member == member) cancel_copy();
+  if (is_being_copied(member)) cancel_copy();
   if (is_working()) {
     start_copy(member, *disk_uuid, address);
   } else {
@@ -218,7 +218,11 @@ Task<Status> Membership::set_online(uint32_t member, std::string address) {
     }
     if (sessions_.get_session_id(member) == kNoSession) state_.move_slot(member, address);
   }
-  state_.slots[member].is_offline = false;
+  if (std::exchange(state_.slots[member].is_offline, false)) {
+    // No attempt to connect was made while the member was offline, so its timeouts start now.
+    slots_[member].disconnect_time = get_time();
+    slots_[member].displacement_time.reset();
+  }
   sessions_.changed.notify_all();
   // So that the next status shows the member catching up.
   co_await context_.scope.wait_until(
@@ -253,29 +257,42 @@ Task<Status> Membership::remove_spare(std::string address) {
   co_return co_await checkpointer_.commit_checkpoint(context_.get_io_deadline());
 }
 
+// A copy goes on without its source, and a spare would start again from zero.
+bool Membership::needs_spare(uint32_t member) const {
+  return state_.slots[member].is_out_of_sync && should_connect(member) && !is_being_copied(member) &&
+         slots_[member].failure_time && check_failure_budget(member).ok() &&
+         has_been_absent_for(member, context_.options.spare_timeout);
+}
+
 Task<> Membership::activate_spares() {
   const Duration timeout = context_.options.spare_timeout;
   while (co_await context_.scope.sleep_for(std::clamp<Duration>(timeout / 4, 10ms, 1s))) {
     for (const uint32_t member : layout_.get_all_members()) {
-      if (state_.spare_addresses.empty() || !quorum_time_ || sessions_.get_session_id(member) != kNoSession ||
-          !state_.slots[member].is_out_of_sync || !should_connect(member) || !slots_[member].failure_time ||
-          !check_failure_budget(member).ok() ||
-          std::min(get_absence_duration(member), get_time() - *quorum_time_) < timeout) {
-        continue;
-      }
+      if (state_.spare_addresses.empty() || !needs_spare(member)) continue;
       // The rotation gives the next attempt another spare.
       const std::string address = state_.spare_addresses.front();
       std::ranges::rotate(state_.spare_addresses, state_.spare_addresses.begin() + 1);
-      const Status status = co_await replace_disk(member, address, false, false);
-      if (status.ok()) {
-        context_.counters.spare_activations.add();
-      } else if (!context_.scope.is_stopped()) {
-        context_.emit_event(EventSeverity::kWarning, "spare_failed", "spare {} cannot replace member {}: {}", address,
-                            member, get_message(status));
-        co_await context_.scope.sleep_for(timeout / 4);
-      }
+      const Status status = co_await activate_spare(member, address);
+      if (status.ok() || context_.scope.is_stopped()) continue;
+      context_.emit_event(EventSeverity::kWarning, "spare_failed", "spare {} cannot replace member {}: {}", address,
+                          member, get_message(status));
+      co_await context_.scope.sleep_for(timeout / 4);
     }
   }
+}
+
+// Does nothing if the member's disk returns, or the operator replaces it or removes the spare, in the meantime. A spare
+// that was claimed in vain holds no checkpoint, and still counts as blank.
+Task<Status> Membership::activate_spare(uint32_t member, std::string address) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await lock_changes());
+  const absl::Cleanup unlock = [this] { unlock_changes(); };
+  if (!needs_spare(member) || std::ranges::count(state_.spare_addresses, address) == 0) co_return Status{};
+  const Result<Uuid> disk_uuid = co_await claim_new_disk(address, false, std::nullopt);
+  if (!disk_uuid.ok() || !needs_spare(member)) co_return disk_uuid.status();
+  assign_disk(member, *disk_uuid, address);
+  context_.counters.spare_activations.add();
+  context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is rebuilt onto {}", member, address);
+  co_return Status{};
 }
 
 }  // namespace ecvol
