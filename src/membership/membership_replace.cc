@@ -39,7 +39,7 @@ Status Membership::check_failure_budget(uint32_t member) const {
                     lost_count, layout_.parity_count);
 }
 
-// A disk with `expendable_uuid` may be overwritten although it is a member.
+// A disk with `expendable_uuid` may be overwritten although it is a member: with `force`, or if it is an older copy.
 Task<Status> Membership::check_new_disk(DiskHandle& disk, bool force, std::optional<Uuid> expendable_uuid) {
   if (disk.get_size() < layout_.get_required_disk_size()) {
     co_return make_error(ErrorCode::kInvalidArgument, "disk {} is too small: it has {} bytes, and the set needs {}",
@@ -49,8 +49,11 @@ Task<Status> Membership::check_new_disk(DiskHandle& disk, bool force, std::optio
   if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
   if (superblock.ok()) {
     ECVOL_CO_RETURN_IF_ERROR(check_term(*superblock));
-    if (superblock->disk_uuid == expendable_uuid) co_return Status{};
-    if (const std::optional<uint32_t> slot = state_.find_slot(superblock->disk_uuid)) {
+    const std::optional<uint32_t> slot = state_.find_slot(superblock->disk_uuid);
+    // The current disk may have taken the address of its older copy since the caller's probe.
+    const bool is_current = slot && superblock->checkpoint.id >= state_.slots[*slot].confirmed;
+    if (superblock->disk_uuid == expendable_uuid && (force || !is_current)) co_return Status{};
+    if (slot) {
       co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as member {}", disk.get_address(),
                            *slot < layout_.get_member_count() ? *slot : state_.copied_member);
     }
@@ -83,6 +86,7 @@ Task<Status> Membership::reclaim_disk(uint32_t slot, bool is_stale) {
   const MemberRecord record = state_.slots[slot];
   const auto check_slot = [&]() -> Status {
     if (!has_disk(slot, record.disk_uuid)) return absl::UnavailableError("replaced");
+    if (state_.slots[slot].is_offline) return absl::UnavailableError("taken offline");
     if (slot == layout_.get_incoming_slot() || check_failure_budget(slot).ok()) return {};
     return make_error(ErrorCode::kFailedPrecondition,
                       "disk {} is {}, and too many other members are lost to rebuild it", record.address,

@@ -39,6 +39,30 @@ class DisplacementTest : public testing::Test {
     set_.verify_set();
   }
 
+  // Rolls member 1 back, and returns its current image during the last search for its disk.
+  DiskImage wait_for_last_search() {
+    SimulatedDisk& former_disk = set_.get_disk(0);
+    set_.replace_member(0);
+    set_.wait_for_state(SetState::kHealthy);
+    SimulatedDisk& disk = set_.get_disk(1);
+    const DiskImage old_image = disk.get_media().copy_image();
+    set_.restart_controller();
+    set_.run_for(100ms);
+    set_.remove_member(1);
+    DiskImage current_image = disk.get_media().copy_image();
+    // Each search waits an absence timeout for the former member.
+    former_disk.set_paused(true);
+    disk.restore_image(old_image);
+    disk.power_on();
+    uint32_t probe_count = 0;
+    set_.get_cluster().add_observer(
+        [&](SimulatedDisk& source, const OperationInfo&) { probe_count += &source == &disk; });
+    set_.wait_until([&](const SetStatus&) { return probe_count == 2; });
+    set_.get_cluster().remove_last_observer();
+    set_.run_for(options_.absence_timeout / 2);
+    return current_image;
+  }
+
   TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
   const EngineOptions& options_ = set_.get_cluster().get_options().engine;
 };
@@ -124,6 +148,23 @@ TEST_F(DisplacementTest, SpareThatWaitedForTheOperatorsReplacementIsNotUsed) {
   EXPECT_EQ(set_.get_status().members[1].address, address);
   EXPECT_EQ(get_counter("spare_activations"), 0);
   set_.verify_volumes();
+}
+
+TEST_F(DisplacementTest, CurrentDiskThatTakesTheAddressOfItsOlderCopyIsNotOverwritten) {
+  set_.get_disk(1).restore_image(wait_for_last_search());
+  set_.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(get_counter("stale_disks"), 0);
+  set_.verify_set();
+}
+
+TEST_F(DisplacementTest, DiskThatIsTakenOfflineDuringTheSearchIsNotClaimed) {
+  wait_for_last_search();
+  set_.require_ok(set_.call(set_.get_controller().set_disk_offline(1)));
+  set_.run_for(options_.spare_timeout);
+  EXPECT_TRUE(set_.get_status().members[1].is_offline);
+  EXPECT_EQ(get_counter("stale_disks"), 0);
+  set_.require_ok(set_.call(set_.get_controller().set_disk_online(1, "")));
+  set_.verify_set();
 }
 
 TEST(ZeroSpareTimeoutTest, CopyCompletesAcrossARestartOfTheController) {
