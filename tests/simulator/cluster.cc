@@ -53,6 +53,9 @@ std::string Cluster::add_disk(uint64_t size) {
     check_checkpoint(source, operation);
     for (const SimulatedDisk::Observer& observer : observers_) observer(source, operation);
   });
+  disk.set_reservation_observer([this](SimulatedDisk& source, uint64_t key, ReservationEvent event) {
+    if (absence_check_) absence_check_->record_reservation(key, event, read_superblock(source));
+  });
   for (const Node& node : nodes_) {
     if (node.is_crashed) disk.ban_host(node.host);
   }
@@ -74,6 +77,7 @@ void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operati
   if (out_of_sync_count > superblock->layout.parity_count) {
     scheduler_.fail("M3: a checkpoint on {} records {} members as out of sync", disk.get_name(), out_of_sync_count);
   }
+  if (absence_check_) absence_check_->check_checkpoint(superblock->checkpoint, get_member_count());
 }
 
 std::string Cluster::get_address(const SimulatedDisk& disk) const {

@@ -11,6 +11,7 @@
 #include "controller/controller.h"
 #include "controller/offline.h"
 #include "layout/superblock.h"
+#include "simulator/absence_check.h"
 #include "simulator/simulated_disk.h"
 
 namespace ecvol::simulator {
@@ -76,6 +77,8 @@ class Cluster {
   // Observers see the operations of every disk, in the order of their registration.
   void add_observer(SimulatedDisk::Observer observer) { observers_.push_back(std::move(observer)); }
   void remove_last_observer() { observers_.pop_back(); }
+  // Requires that no operator's command names the address of a spare as a replacement.
+  void enable_absence_check() { absence_check_.emplace(scheduler_, options_.engine.spare_timeout); }
 
   // Formats the first k + p disks.
   void format_disks();
@@ -131,6 +134,7 @@ class Cluster {
 
   const ClusterOptions options_;
   Scheduler scheduler_;
+  std::optional<AbsenceCheck> absence_check_;
   std::deque<SimulatedDisk> disks_;
   AddressMap address_map_;
   SimulatedConnector connector_{address_map_, 0};

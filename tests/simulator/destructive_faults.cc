@@ -89,6 +89,27 @@ Task<> FaultInjector::replace_working_disk() {
   monitor_.end_fault(disk);
 }
 
+// A real copy lasts much longer than the spare timeout. This one does because the rebuild is paused.
+Task<> FaultInjector::interrupt_long_copy() {
+  const Status status = co_await call_active_node(
+      "pause rebuild", [](Controller& controller) { return controller.set_rebuild_paused(true); });
+  if (status.ok()) {
+    co_await replace_working_disk();
+    if (random_.draw_one_in(2)) co_await kill_disk_with_spare();
+    co_await sleep_for(random_.draw_duration(options_.spare_timeout, 2 * options_.spare_timeout));
+    monitor_.poll_status();
+    Disks targets = monitor_.get_set_disks();
+    std::erase_if(targets, [&](SimulatedDisk* disk) { return find_member_index(*disk) || monitor_.has_fault(*disk); });
+    if (!targets.empty() && monitor_.count_lost_members(targets) <= parity_count_) {
+      record_fault("interrupt_long_copy", targets);
+      monitor_.begin_fault(*targets[0]);
+      co_await interrupt_disk(*targets[0], {}, draw_fault_duration());
+      release_disks(targets);
+    }
+  }
+  co_await resume_rebuild();
+}
+
 std::vector<uint64_t> FaultInjector::get_written_home_blocks(SimulatedDisk& disk) const {
   const uint64_t first_block = cluster_.get_layout().stripe_area_offset / kBlockSize;
   std::vector<uint64_t> blocks;

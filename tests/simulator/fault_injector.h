@@ -59,6 +59,7 @@ class FaultInjector {
   Task<> swap_addresses();
   Task<> set_disk_offline();
   Task<> pause_rebuild();
+  Task<> resume_rebuild();
   Task<> start_scrub();
 
   // controller_faults.cc
@@ -79,6 +80,7 @@ class FaultInjector {
   Task<> blank_disks();
   Task<> roll_disk_back();
   Task<> replace_working_disk();
+  Task<> interrupt_long_copy();
   Task<> add_media_errors();
   void add_excess_media_errors();
   Task<> corrupt_block();

@@ -121,6 +121,7 @@ RunReport run_seed(uint64_t seed, bool is_tracing) {
   const std::string geometry = fmt::format("{}+{}", options.format.data_count, options.format.parity_count);
   scheduler.trace("geometry {}", geometry);
   cluster.format_disks();
+  cluster.enable_absence_check();
   const TimePoint start_time = scheduler.get_time();
   RandomRun run(cluster);
   scheduler.run_task(run.run(), 200s);

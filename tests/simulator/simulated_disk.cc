@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/notifier.h"
+#include "layout/layout.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -72,13 +73,20 @@ struct SimulatedDisk::ConnectAttempt {
 class SimulatedDisk::Connection final : public DiskConnection {
  public:
   Connection(SimulatedDisk& disk, std::shared_ptr<Session> session) : disk_(disk), session_(std::move(session)) {}
-  ~Connection() override { Connection::close(); }
+  ~Connection() override {
+    Connection::close();
+    report_event(has_session_ ? ReservationEvent::kSessionEnd : ReservationEvent::kEndWithoutSession);
+  }
 
   uint64_t get_size() const override { return disk_.media_.get_block_count() * kBlockSize; }
   bool can_stream_reads() const override { return session_->can_stream_reads; }
   bool is_lost() const override { return session_->is_closed; }
   void submit(DiskRequest& request) override {
     check_executor();
+    if (request.operation == DiskOperation::kWrite && request.offset >= kStateLogOffset &&
+        !std::exchange(has_session_, true)) {
+      report_event(ReservationEvent::kSessionStart);
+    }
     disk_.submit_request(session_, request);
   }
   void close() override {
@@ -92,8 +100,14 @@ class SimulatedDisk::Connection final : public DiskConnection {
     disk_.scheduler_.fail("a connection to {} was used on an executor that did not open it", disk_.name_);
   }
 
+  void report_event(ReservationEvent event) const {
+    if (session_->options.access == DiskAccess::kReserve && disk_.reservation_observer_)
+      disk_.reservation_observer_(disk_, session_->options.reservation_key, event);
+  }
+
   SimulatedDisk& disk_;
   const std::shared_ptr<Session> session_;
+  bool has_session_ = false;
 };
 
 SimulatedDisk::SimulatedDisk(Scheduler& scheduler, std::string name, uint64_t size, Duration latency)

@@ -29,8 +29,16 @@ struct OperationInfo {
   bool is_write() const { return operation == DiskOperation::kWrite || operation == DiskOperation::kWriteZeroes; }
 };
 
+// Steps in the life of a reserving connection, at the instant at which its host takes them.
+enum class ReservationEvent : uint8_t {
+  kSessionStart,  // Its first write beyond the superblock slots: every session starts by writing the state log.
+  kSessionEnd,
+  kEndWithoutSession,
+};
+
 class SimulatedDisk {
  public:
+  using ReservationObserver = std::function<void(SimulatedDisk&, uint64_t reservation_key, ReservationEvent)>;
   // Called after an operation has executed and before its reply is sent. It may inject faults.
   using Observer = std::function<void(SimulatedDisk&, const OperationInfo&)>;
   // Returns the time by which an operation is delayed before it executes.
@@ -61,6 +69,7 @@ class SimulatedDisk {
   void set_full(bool is_full) { is_full_ = is_full; }
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
+  void set_reservation_observer(ReservationObserver observer) { reservation_observer_ = std::move(observer); }
 
  private:
   class Connection;
@@ -115,6 +124,7 @@ class SimulatedDisk {
   std::vector<bool> has_outstanding_write_;       // By block, as far as the writer can know (invariant A4).
   DelayFunction delay_function_;
   Observer observer_;
+  ReservationObserver reservation_observer_;
 };
 
 // The disks by address.

@@ -141,6 +141,10 @@ Task<> FaultInjector::pause_rebuild() {
   const Status status = co_await call_active_node(
       "pause rebuild", [](Controller& controller) { return controller.set_rebuild_paused(true); });
   if (status.ok()) co_await sleep_for(draw_fault_duration());
+  co_await resume_rebuild();
+}
+
+Task<> FaultInjector::resume_rebuild() {
   co_await repeat_until_accepted("resume rebuild",
                                  [](Controller& controller) { return controller.set_rebuild_paused(false); });
 }

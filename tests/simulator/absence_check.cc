@@ -1,0 +1,56 @@
+#include "simulator/absence_check.h"
+
+#include <algorithm>
+
+namespace ecvol::simulator {
+
+void AbsenceCheck::record_reservation(uint64_t key, ReservationEvent event, const Result<Superblock>& superblock) {
+  const TimePoint now = scheduler_.get_time();
+  if (event == ReservationEvent::kSessionEnd) {
+    const auto session = sessions_.extract(key);
+    if (session) terms_[session.mapped().first].session_end_times[session.mapped().second] = now;
+  } else if (event == ReservationEvent::kSessionStart && superblock.ok()) {
+    sessions_[key] = {superblock->promised_term, superblock->disk_uuid};
+    Term& term = terms_[superblock->promised_term];
+    term.first_session_time = term.first_session_time.value_or(now);
+    term.session_end_times[superblock->disk_uuid] = kNoDeadline;
+  } else if (superblock.ok() && !superblock->has_checkpoint()) {
+    claim_times_.emplace(superblock->disk_uuid, now);
+  }
+}
+
+void AbsenceCheck::check_checkpoint(const Checkpoint& checkpoint, uint32_t member_count) {
+  Term& term = terms_[checkpoint.id.term];
+  if (checkpoint.id <= term.checkpoint.id) return;
+  const Checkpoint previous = std::exchange(term.checkpoint, checkpoint);
+  if (previous.slots.empty()) return;
+  const bool has_copy_ended = previous.slots.size() > member_count && checkpoint.slots.size() == member_count;
+
+  for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
+    const MemberRecord& record = checkpoint.slots[slot];
+    const uint32_t member = slot < member_count ? slot : checkpoint.copied_member;
+    const bool is_new_disk = !previous.find_slot(record.disk_uuid);
+    const bool is_spare = is_new_disk && std::ranges::count(previous.spare_addresses, record.address) != 0;
+    if (is_spare) {
+      check_absence(term, previous.slots[member], fmt::format("spare {} replaces member {}", record.address, member));
+    }
+    // A copy also ends when it becomes the member, or when the operator gives the member another disk.
+    if (has_copy_ended && slot == previous.copied_member &&
+        (is_spare || record.disk_uuid == previous.slots[slot].disk_uuid)) {
+      check_absence(term, previous.slots.back(), fmt::format("the copy of member {} is cancelled", member));
+    }
+  }
+}
+
+// The absence of a disk that has had no session in `term` starts with the term, or with the claim of the disk.
+void AbsenceCheck::check_absence(Term& term, const MemberRecord& record, const std::string& action) {
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint start_time = std::max({term.first_session_time.value_or(TimePoint()), claim_times_[record.disk_uuid],
+                                         std::min(now, term.session_end_times[record.disk_uuid])});
+  ++scheduler_.get_counters()["monitor.checked_absences"];
+  if (now - start_time >= spare_timeout_) return;
+  scheduler_.fail("P5: {} although disk {} has had no session for only {} s; spare_timeout is {} s", action,
+                  record.address, to_seconds(now - start_time), to_seconds(spare_timeout_));
+}
+
+}  // namespace ecvol::simulator
