@@ -176,7 +176,7 @@ std::vector<MemberIo> HomeWriter::take_round() {
       }
       // A forwarded item repeats the blocks of another one.
       if (!rows.insert(write.row).second) return ios;
-      add_write(ios, write);
+      add_write(ios, write, budget);
       --budget;
     }
     if (item.next_write < content.writes.size()) break;
@@ -186,13 +186,13 @@ std::vector<MemberIo> HomeWriter::take_round() {
   return ios;
 }
 
-void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write) const {
+void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const {
   const uint64_t offset = context_.layout.get_row_offset(write.row);
   if (write.data != nullptr) {
     if (ios.empty() || ios.back().operation != DiskOperation::kWrite) {
       ios.push_back({.operation = DiskOperation::kWrite});
-      ios.back().buffers.reserve(kMaxRoundBlockCount);
-      ios.back().ranges.reserve(kMaxRoundBlockCount);
+      ios.back().buffers.reserve(max_block_count);
+      ios.back().ranges.reserve(max_block_count);
     }
     ios.back().add_range(offset, kBlockSize);
     ios.back().add_buffer({write.data, kBlockSize});

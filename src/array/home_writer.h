@@ -53,7 +53,7 @@ class HomeWriter {
   bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
   bool try_omit(const HomeWrites& content);
   std::vector<MemberIo> take_round();
-  void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write) const;
+  void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const;
   void forward_stale_items();
   void settle_front(std::deque<Item>& items);
   void publish_lag();

@@ -6,8 +6,6 @@
 
 namespace ecvol {
 namespace {
-// A lane with this many requests in progress is behind, and has other threads do its small disk reads.
-constexpr size_t kMaxUnsharedRequestCount = 16;
 constexpr size_t kMaxSharedReadBlockCount = 16;
 }  // namespace
 
@@ -17,11 +15,13 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       context_(array.context),
       channels_(*setup.channels),
       foreground_channels_(setup.foreground_channels),
+      read_balancer_(setup.read_balancer),
+      thread_index_(setup.thread_index),
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
       intent_journal_(context_, array.sessions, space, *setup.intent_channels, 2 * setup.index + 1, intent_state),
       cache_(context_.layout, budget, data_state.tail),
       write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
-                   SegmentFloors(setup.lane_count), setup.index == 0, [this] { destager_.notify_commit(); }),
+                   SegmentFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
       destager_(array, space, intent_journal_, cache_, budget, write_queue_, setup.helper_channels, get_executor(),
                 SegmentFloors(setup.lane_count), setup.index, intent_state.tail),
       recovered_intent_end_(intent_state.complete_sequence) {}
@@ -66,11 +66,14 @@ void Lane::start() {
   context_.scope.get_tasks().spawn(destager_.run());
 }
 
+void Lane::handle_commit() {
+  if (read_balancer_ != nullptr) read_balancer_->record_load(thread_index_, scope_entry_.get_user_count());
+  destager_.notify_commit();
+}
+
 Channels& Lane::choose_read_channels(size_t block_count) {
-  if (scope_entry_.get_user_count() <= kMaxUnsharedRequestCount || block_count > kMaxSharedReadBlockCount)
-    return channels_;
-  // Consecutive reads go to one thread, which gets them in one wake-up.
-  return *foreground_channels_[++shared_read_count_ / 8 % foreground_channels_.size()];
+  if (read_balancer_ == nullptr || block_count > kMaxSharedReadBlockCount) return channels_;
+  return *foreground_channels_[read_balancer_->choose_thread(thread_index_, scope_entry_.get_user_count())];
 }
 
 Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoint deadline) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cache/destager.h"
+#include "cache/read_balancer.h"
 #include "cache/replay.h"
 
 namespace ecvol {
@@ -13,6 +14,8 @@ struct LaneSetup {
   uint32_t lane_count = 0;
   Channels* channels = nullptr;
   std::vector<Channels*> foreground_channels;  // Of all lanes.
+  ReadBalancer* read_balancer = nullptr;       // Null for the catalog's lane, which has no foreground thread.
+  size_t thread_index = 0;                     // In foreground_channels.
   Channels* intent_channels = nullptr;
   std::vector<Channels*> helper_channels;       // For the destage, when it is behind.
   std::vector<Channels*> large_write_channels;  // Of the threads that help with a stream of large writes.
@@ -44,6 +47,7 @@ class Lane {
   Task<bool> wait_until_trimmed(TimePoint deadline) { return destager_.wait_until_trimmed(deadline); }
 
  private:
+  void handle_commit();
   Channels& choose_read_channels(size_t block_count);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 
@@ -51,6 +55,8 @@ class Lane {
   Context& context_;
   Channels& channels_;
   const std::vector<Channels*> foreground_channels_;
+  ReadBalancer* const read_balancer_;
+  const size_t thread_index_;
   Journal data_journal_;
   Journal intent_journal_;
   BlockCache cache_;
@@ -58,7 +64,6 @@ class Lane {
   Destager destager_;
   const uint64_t recovered_intent_end_;
   SharedEntry scope_entry_{context_.scope.get_tasks()};
-  size_t shared_read_count_ = 0;
   LaneReplay replay_;
   DirtyAccount recovered_account_;
 };

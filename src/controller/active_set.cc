@@ -173,6 +173,8 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
                           lane_count,
                           index == 0 ? control_channels_.front() : foreground_channels_[thread],
                           foreground_channels_,
+                          index == 0 ? nullptr : &read_balancer_,
+                          thread,
                           destage_channels_[index % destage_channels_.size()],
                           helper_channels_,
                           large_write_channels_};

@@ -79,6 +79,7 @@ class ActiveSet {
   JournalRecovery recovery_;
   Array array_;
   CacheBudget budget_;
+  ReadBalancer read_balancer_{foreground_channels_.size()};
   std::deque<Lane> lanes_;
   std::unique_ptr<Catalog> catalog_;
   Pacer pacer_;
