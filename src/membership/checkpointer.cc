@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kMinUrgentInterval = 500us;
 constexpr uint64_t kMinCompactedLogLength = 4 * kMiB;
+// A takeover replays the changes one by one, which is far slower than loading a snapshot of the same size.
+constexpr uint64_t kMaxLogChangesLength = 16 * kMiB;
+constexpr uint64_t kLogPartSize = kMiB;
 constexpr size_t kMaxUncommittedCount = 64;
 
 // Returns whether `value` rose.
@@ -99,8 +102,9 @@ void Checkpointer::build_version() {
 void Checkpointer::extend_log(Checkpoint& checkpoint) {
   Encoder changes;
   if (log_) validity_.encode_state(checkpoint, changes, false);
-  const uint64_t max_length =
-      std::min(context_.layout.get_state_log_size(), std::max(kMinCompactedLogLength, 3 * snapshot_length_));
+  const uint64_t max_length = std::min(
+      context_.layout.get_state_log_size(),
+      std::max(kMinCompactedLogLength, snapshot_length_ + std::min(2 * snapshot_length_, kMaxLogChangesLength)));
   if (log_ && log_->size() + changes.get_bytes().size() <= max_length) {
     log_->insert(log_->end(), changes.get_bytes().begin(), changes.get_bytes().end());
     log_crc_ = compute_crc32c(changes.get_bytes(), log_crc_);
@@ -142,27 +146,36 @@ void Checkpointer::compact_log(Checkpoint& checkpoint) {
   }
 }
 
-Task<Status> Checkpointer::write_log(DiskHandle& disk, uint64_t half_offset, const Version& version,
-                                     uint64_t written_length) {
-  const uint64_t length = version.checkpoint.state_log_length;
-  if (length == written_length) co_return Status{};
+Task<Status> Checkpointer::write_log_part(DiskHandle& disk, uint64_t half_offset, const Version& version,
+                                          uint64_t& written_length) {
   // The last block is written again with the same prefix, so a torn write keeps what older checkpoints refer to.
   const uint64_t start = written_length / kBlockSize * kBlockSize;
-  const AlignedBuffer buffer(round_up(length, kBlockSize) - start);
-  std::memcpy(buffer.data(), version.log->data() + start, length - start);
-  std::ranges::fill(buffer.get_bytes().subspan(length - start), 0);
+  const uint64_t length = std::min(version.checkpoint.state_log_length - start, kLogPartSize);
+  const AlignedBuffer buffer(round_up(length, kBlockSize));
+  std::memcpy(buffer.data(), version.log->data() + start, length);
+  std::ranges::fill(buffer.get_bytes().subspan(length), 0);
+  written_length = start + length;
   co_return co_await disk.write_bytes(half_offset + start, buffer.get_bytes());
 }
 
-// `written` is the previous version that this connection wrote, or null.
+// `written` is the previous version that this connection wrote, or null. Writing a long log can outlast the lease, so
+// the disk's superblock is repeated meanwhile. `on_heartbeat` gets the time at which such a write was submitted.
 Task<Status> Checkpointer::write_version(DiskHandle& disk, Superblock& superblock, const Version& version,
-                                         const Version* written) {
+                                         const Version* written, std::function<void(TimePoint)> on_heartbeat) {
   // A new log goes to the half that the disk's newest superblock does not refer to.
   const bool is_new_log = written == nullptr || written->log != version.log;
-  if (is_new_log) superblock.uses_second_log_half = !superblock.uses_second_log_half;
-  ECVOL_CO_RETURN_IF_ERROR(
-      co_await write_log(disk, context_.layout.get_state_log_offset(superblock.uses_second_log_half ? 1 : 0), version,
-                         is_new_log ? 0 : written->checkpoint.state_log_length));
+  const bool uses_second_half = superblock.uses_second_log_half != is_new_log;
+  const uint64_t half_offset = context_.layout.get_state_log_offset(uses_second_half ? 1 : 0);
+  const uint64_t length = version.checkpoint.state_log_length;
+  TimePoint heartbeat_time = TimePoint::min();
+  for (uint64_t written_length = is_new_log ? 0 : written->checkpoint.state_log_length; written_length < length;) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await write_log_part(disk, half_offset, version, written_length));
+    if (written_length == length || get_time() < heartbeat_time + context_.options.lease_duration / 5) continue;
+    heartbeat_time = get_time();
+    ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_superblock(superblock));
+    on_heartbeat(heartbeat_time);
+  }
+  superblock.uses_second_log_half = uses_second_half;
   superblock.checkpoint = version.checkpoint;
   co_return co_await disk.write_superblock(superblock);
 }
@@ -179,7 +192,7 @@ Task<Status> Checkpointer::write_to_old_disk(uint32_t slot, uint64_t sequence, D
     if (pending->checkpoint.id.sequence == sequence) version = pending;
   }
   if (!version) co_return make_error(ErrorCode::kUnavailable, "checkpoint {} is not pending", sequence);
-  ECVOL_CO_RETURN_IF_ERROR(co_await write_version(disk, superblock, *version, nullptr));
+  ECVOL_CO_RETURN_IF_ERROR(co_await write_version(disk, superblock, *version, nullptr, [](TimePoint) {}));
   if (is_committed(sequence) || context_.scope.is_stopped()) co_return Status{};
   slots_[slot].confirmed_sequence = sequence;
   update_commit_and_lease();
@@ -189,11 +202,17 @@ Task<Status> Checkpointer::write_to_old_disk(uint32_t slot, uint64_t sequence, D
 Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, DiskHandle& disk, Superblock superblock) {
   const auto is_session_over = [&] { return sessions_.get_session_id(slot) != session_id; };
   std::shared_ptr<const Version> written;
+  // A takeover counts the lease from the last change of a superblock that holds a checkpoint of this term (M4).
+  const auto renew_lease = [&](TimePoint submission_time) {
+    if (!written || is_session_over()) return;
+    slots_[slot].lease_start_time = submission_time;
+    update_commit_and_lease();
+  };
   request_checkpoint(Urgency::kNow);
   while (co_await context_.scope.wait_until(built_, [&] { return newest_ != written || is_session_over(); }) &&
          !is_session_over()) {
     const std::shared_ptr<const Version> version = newest_;
-    const Status status = co_await write_version(disk, superblock, *version, written.get());
+    const Status status = co_await write_version(disk, superblock, *version, written.get(), renew_lease);
     if (!status.ok()) sessions_.end_session(slot, session_id, get_message(status));
     if (!status.ok() || is_session_over()) break;
     record_confirmation(slot, *version);
@@ -206,20 +225,20 @@ Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, Disk
 void Checkpointer::record_confirmation(uint32_t slot, const Version& version) {
   hooks_.on_confirmation(slot, version.checkpoint.id);
   slots_[slot].confirmed_sequence = version.checkpoint.id.sequence;
-  slots_[slot].confirmed_build_time = version.build_time;
+  slots_[slot].lease_start_time = std::max(slots_[slot].lease_start_time, version.build_time);
   slots_[slot].confirmed.notify_all();
   update_commit_and_lease();
 }
 
 void Checkpointer::update_commit_and_lease() {
   std::vector<uint64_t> sequences;
-  std::vector<TimePoint> build_times;
+  std::vector<TimePoint> start_times;
   for (const uint32_t member : context_.layout.get_all_members()) {
     sequences.push_back(slots_[member].confirmed_sequence);
-    build_times.push_back(slots_[member].confirmed_build_time);
+    start_times.push_back(slots_[member].lease_start_time);
   }
   // Any p + 1 members include one that a new controller has to reserve (M4). The margin covers clock drift.
-  const TimePoint lease_start_time = get_nth_largest(build_times, context_.layout.parity_count + 1);
+  const TimePoint lease_start_time = get_nth_largest(start_times, context_.layout.parity_count + 1);
   const bool had_lease = has_lease();
   lease_end_time_ = std::max(lease_end_time_.load(), lease_start_time + context_.options.lease_duration * 49 / 50);
 
@@ -238,7 +257,7 @@ void Checkpointer::update_commit_and_lease() {
 
 void Checkpointer::forget_confirmations(uint32_t slot) {
   slots_[slot].confirmed_sequence = 0;
-  slots_[slot].confirmed_build_time = TimePoint::min();
+  slots_[slot].lease_start_time = TimePoint::min();
 }
 
 Task<Status> Checkpointer::write_final_checkpoint(TimePoint deadline) {

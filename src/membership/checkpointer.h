@@ -66,16 +66,18 @@ class Checkpointer {
   };
   struct Slot {
     std::atomic<uint64_t> confirmed_sequence = 0;
-    TimePoint confirmed_build_time = TimePoint::min();
+    TimePoint lease_start_time = TimePoint::min();
     Notifier confirmed;
   };
 
   void build_version();
   void extend_log(Checkpoint& checkpoint);
   void compact_log(Checkpoint& checkpoint);
-  static Task<Status> write_log(DiskHandle& disk, uint64_t half_offset, const Version& version,
-                                uint64_t written_length);
-  Task<Status> write_version(DiskHandle& disk, Superblock& superblock, const Version& version, const Version* written);
+  // Advances `written_length`.
+  static Task<Status> write_log_part(DiskHandle& disk, uint64_t half_offset, const Version& version,
+                                     uint64_t& written_length);
+  Task<Status> write_version(DiskHandle& disk, Superblock& superblock, const Version& version, const Version* written,
+                             std::function<void(TimePoint)> on_heartbeat);
   void record_confirmation(uint32_t slot, const Version& version);
   void update_commit_and_lease();
 

@@ -1,0 +1,110 @@
+// Work that grows with the disk size does not outlast the lease or delay a stop. All times are virtual.
+#include <gtest/gtest.h>
+
+#include <cstring>
+
+#include "base/archive.h"
+#include "membership/checkpointer.h"
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+std::vector<uint8_t> read_state_log(SimulatedDisk& disk, const Superblock& superblock) {
+  const uint64_t offset = superblock.layout.get_state_log_offset(superblock.uses_second_log_half ? 1 : 0);
+  std::vector<uint8_t> log;
+  while (log.size() < superblock.checkpoint.state_log_length) {
+    const uint8_t* const content = get_content(disk.get_media().get_block((offset + log.size()) / kBlockSize));
+    log.insert(log.end(), content, content + kBlockSize);
+  }
+  log.resize(superblock.checkpoint.state_log_length);
+  return log;
+}
+
+// The checkpointer of a 2+1 set of 7.68 TB disks, of which only the superblocks and the state logs exist.
+class LargeStateLogTest : public testing::Test {
+ protected:
+  LargeStateLogTest() {
+    checkpoint_.slots.assign(3, {.cursor = context_.layout.get_row_count()});
+    checkpoint_.journals.resize(4);
+    ECVOL_CHECK(validity_.decode_state(checkpoint_, {}));
+    scheduler_.run_task(start_checkpoints());
+    scheduler_.run_for(1s);
+  }
+  ~LargeStateLogTest() override { scheduler_.run_task(stop_checkpoints()); }
+
+  Task<> start_checkpoints() {
+    TaskGroup& tasks = context_.scope.get_tasks();
+    tasks.spawn(checkpointer_.run({.build_checkpoint = [this] { return checkpoint_; },
+                                   .on_confirmation = [](uint32_t, CheckpointId) {},
+                                   .on_commit = [](const Checkpoint&) {}}));
+    for (const uint32_t member : context_.layout.get_all_members()) {
+      const std::string address = fmt::format("nbd://disk{}:1", member);
+      address_map_[address] = &disks_.emplace_back(scheduler_, address, context_.layout.get_segment_offset(0), 80us);
+      DiskHandle& handle = handles_.emplace_back(*co_await DiskHandle::reserve(connector_, address, 1s));
+      tasks.spawn(checkpointer_.write_checkpoints(member, sessions_.start_session(member, {}), handle,
+                                                  {.promised_term = 1, .layout = context_.layout}));
+    }
+  }
+
+  Task<> stop_checkpoints() {
+    context_.scope.stop();
+    co_await context_.scope.get_tasks().join();
+    handles_.clear();
+  }
+
+  Task<bool> has_lease() { co_return checkpointer_.has_lease(); }
+
+  // Each row takes two bytes in a snapshot.
+  void add_dirty_rows(uint64_t row_count) {
+    for (uint64_t index = 0; index < row_count; ++index)
+      validity_.add_mark(0, RowMark::kDirty, 32 * validity_.count_marks(0, RowMark::kDirty));
+  }
+
+  Scheduler scheduler_{1};
+  ecvol::Counters counters_;
+  Context context_{
+      *compute_layout({.data_count = 2, .parity_count = 1}, 7'680'000'000'000), {}, 1, counters_, [](const Event&) {}};
+  Validity validity_{context_.layout};
+  Sessions sessions_{context_, validity_};
+  Checkpointer checkpointer_{context_, sessions_, validity_};
+  Checkpoint checkpoint_;
+  std::deque<SimulatedDisk> disks_;
+  AddressMap address_map_;
+  SimulatedConnector connector_{address_map_, 0};
+  std::deque<DiskHandle> handles_;
+};
+
+TEST_F(LargeStateLogTest, CompactionKeepsTheLeaseAndAValidSuperblock) {
+  for (SimulatedDisk& disk : disks_) {
+    disk.set_delay_function([](const OperationInfo& operation) { return operation.block_count * Duration(1ms); });
+  }
+  add_dirty_rows(2'500'000);
+  for (int step = 0; step < 50; ++step) {
+    scheduler_.run_for(50ms);
+    ASSERT_TRUE(scheduler_.run_task(has_lease())) << "step " << step;
+    const Result<Superblock> superblock = read_superblock(disks_[1]);
+    ASSERT_TRUE(superblock.ok()) << superblock.status();
+    ASSERT_EQ(compute_crc32c(read_state_log(disks_[1], *superblock)), superblock->checkpoint.state_log_crc);
+  }
+  const Superblock superblock = *read_superblock(disks_[1]);
+  Validity restored(context_.layout);
+  ASSERT_TRUE(restored.decode_state(superblock.checkpoint, read_state_log(disks_[1], superblock)));
+  EXPECT_EQ(restored.count_marks(0, RowMark::kDirty), 2'500'000);
+}
+
+TEST_F(LargeStateLogTest, LeaseEndsWhenTheDisksStopDuringACompaction) {
+  for (SimulatedDisk& disk : disks_) {
+    disk.set_delay_function([](const OperationInfo& operation) { return operation.block_count * Duration(1ms); });
+  }
+  add_dirty_rows(2'500'000);
+  scheduler_.run_for(800ms);
+  disks_[0].set_paused(true);
+  disks_[1].set_paused(true);
+  scheduler_.run_for(context_.options.lease_duration);
+  EXPECT_FALSE(scheduler_.run_task(has_lease()));
+  for (SimulatedDisk& disk : disks_) disk.set_paused(false);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
