@@ -7,6 +7,8 @@
 namespace ecvol {
 namespace {
 
+constexpr uint64_t kMaxShortStateLogLength = 64 * kKiB;
+
 template <typename T>
 std::vector<T> concatenate(std::vector<T> first, const std::vector<T>& second) {
   first.insert(first.end(), second.begin(), second.end());
@@ -33,6 +35,16 @@ std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
   }
   return assigned;
 }
+// Changes the disk's superblock five times in a lease, until `scope` stops or a request fails.
+Task<> repeat_promise(Scope& scope, DiskHandle& disk, uint64_t term, Duration lease_duration) {
+  // The caller waits for the last request, and the other disks are silent meanwhile.
+  disk.set_timeout(lease_duration / 4);
+  while (co_await scope.sleep_for(lease_duration / 5)) {
+    Result<Superblock> superblock = co_await disk.read_superblock();
+    if (!superblock.ok() || !(co_await disk.write_promise(*superblock, term)).ok()) co_return;
+  }
+}
+
 }  // namespace
 
 ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeover, EventHandler event_handler,
@@ -83,6 +95,21 @@ std::vector<Channels*> ActiveSet::add_channels(const std::vector<Executor*>& exe
   return added;
 }
 
+// Decoding a long log can outlast the lease. Another standby would take the silence for a failure and preempt this
+// controller, which would then preempt it in turn, without end.
+Task<> ActiveSet::load_state_log(TakeoverResult& takeover) {
+  const auto decode_log = [&] {
+    is_state_log_valid_ = validity_.decode_state(takeover.newest.checkpoint, takeover.state_log);
+  };
+  if (takeover.state_log.size() <= kMaxShortStateLogLength) co_return decode_log();
+  Scope heartbeats;
+  for (DiskHandle& disk : takeover.reservations)
+    heartbeats.get_tasks().spawn(repeat_promise(heartbeats, disk, context_.term, context_.options.lease_duration));
+  co_await call_on(*resources_.executors.destage.front(), decode_log);
+  heartbeats.stop();
+  co_await heartbeats.get_tasks().join();
+}
+
 Task<> ActiveSet::run(TakeoverResult takeover) {
   const Status status = co_await recover(std::move(takeover));
   if (!status.ok() && !context_.scope.is_stopped()) {
@@ -95,7 +122,7 @@ Task<> ActiveSet::run(TakeoverResult takeover) {
 }
 
 Task<Status> ActiveSet::recover(TakeoverResult takeover) {
-  if (!validity_.decode_state(takeover.newest.checkpoint, takeover.state_log)) {
+  if (!is_state_log_valid_) {
     co_return absl::DataLossError("the state log has a valid checksum and malformed content");
   }
   TaskGroup& tasks = context_.scope.get_tasks();

@@ -35,6 +35,8 @@ class ActiveSet {
   // `status_handler` is called when the status may have changed.
   ActiveSet(ControllerResources& resources, const TakeoverResult& takeover, EventHandler event_handler,
             std::function<void()> status_handler);
+  // Precedes run() and every use by another task or thread.
+  Task<> load_state_log(TakeoverResult& takeover);
   // Recovers and serves. Returns when the scope has stopped and all its tasks have ended.
   Task<> run(TakeoverResult takeover);
   Task<Status> drain();
@@ -85,6 +87,7 @@ class ActiveSet {
   Pacer pacer_;
   Walker walker_;
 
+  bool is_state_log_valid_ = false;
   std::atomic<bool> is_serving_ = false;
   mutable std::mutex problem_mutex_;
   std::string recovery_problem_;

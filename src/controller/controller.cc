@@ -98,6 +98,8 @@ class Controller::Implementation {
 
   Task<> run_term(TakeoverResult takeover) {
     const auto active = std::make_shared<ActiveSet>(resources, takeover, event_handler_, [this] { report_state(); });
+    co_await active->load_state_log(takeover);
+    if (is_stopping_) co_return;
     set_active(active);
     resources.counters.takeovers.add();
     event_handler_({EventSeverity::kInfo, "controller_active",

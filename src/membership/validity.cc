@@ -6,6 +6,32 @@ namespace ecvol {
 namespace {
 constexpr std::array kInvalidMarks = {RowMark::kDirty, RowMark::kBad, RowMark::kBlamed};
 constexpr std::array kDamageMarks = {RowMark::kBad, RowMark::kBlamed, RowMark::kLost};
+// Applies single-row changes in row order. In log order each one would miss the processor's cache several times.
+class RowSetUpdater {
+ public:
+  void add_change(RowSet& rows, RowRange range, bool is_insertion) {
+    if (range.get_count() == 1) {
+      changes_.emplace_back(range.begin, changes_.size(), is_insertion);
+      return;
+    }
+    apply_changes(rows);
+    apply_change(rows, range, is_insertion);
+  }
+
+  void apply_changes(RowSet& rows) {
+    std::ranges::sort(changes_);
+    for (const auto& [row, index, is_insertion] : changes_) apply_change(rows, {row, row + 1}, is_insertion);
+    changes_.clear();
+  }
+
+ private:
+  static void apply_change(RowSet& rows, RowRange range, bool is_insertion) {
+    is_insertion ? rows.insert_range(range) : rows.erase_range(range);
+  }
+
+  std::vector<std::tuple<uint64_t, uint32_t, bool>> changes_;  // The row, the index in log order, and is_insertion.
+};
+
 }  // namespace
 
 Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_slot_count()) {}
@@ -169,15 +195,12 @@ void Validity::encode_state(Checkpoint& checkpoint, Encoder& log, bool as_snapsh
 
 bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
   Decoder decoder(log);
-  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
-    Slot& state = slots_[slot];
-    state.cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
+  std::vector<std::array<RowSetUpdater, kRowMarks.size()>> updaters(slots_.size());
+  for (Slot& state : slots_) {
     for (size_t index = 0; index < state.marks.size() && !log.empty(); ++index) {
       RowSet& rows = state.marks[index];
       if (!rows.decode(decoder) || rows.count_range({0, layout_.get_row_count()}) != rows.get_count()) return false;
-      state.mark_counts[index] = rows.get_count();
     }
-    update_summary(slot);
   }
   while (!decoder.is_at_end()) {
     Change change;
@@ -186,8 +209,18 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
         change.first_row > layout_.get_row_count() || change.row_count > layout_.get_row_count() - change.first_row) {
       return false;
     }
-    change_marks(change.slot, change.mark, {change.first_row, change.first_row + change.row_count},
-                 change.is_insertion);
+    const size_t index = to_index(change.mark);
+    updaters[change.slot][index].add_change(
+        slots_[change.slot].marks[index], {change.first_row, change.first_row + change.row_count}, change.is_insertion);
+  }
+  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
+    Slot& state = slots_[slot];
+    state.cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
+    for (size_t index = 0; index < state.marks.size(); ++index) {
+      updaters[slot][index].apply_changes(state.marks[index]);
+      state.mark_counts[index] = state.marks[index].get_count();
+    }
+    update_summary(slot);
   }
   return true;
 }

@@ -106,5 +106,57 @@ TEST_F(LargeStateLogTest, LeaseEndsWhenTheDisksStopDuringACompaction) {
   for (SimulatedDisk& disk : disks_) disk.set_paused(false);
 }
 
+// Appends changes that leave the marks as they are.
+Task<Status> extend_state_log(Cluster& cluster, SimulatedDisk& disk, uint64_t min_length) {
+  Superblock superblock = *read_superblock(disk);
+  Encoder log;
+  log.get_bytes() = read_state_log(disk, superblock);
+  while (log.get_bytes().size() < min_length) {
+    for (const bool is_insertion : {true, false}) log(0U, RowMark::kBad, is_insertion, 7U, 1U);
+  }
+  superblock.checkpoint.state_log_length = log.get_bytes().size();
+  superblock.checkpoint.state_log_crc = compute_crc32c(log.get_bytes());
+  log.get_bytes().resize(round_up(log.get_bytes().size(), kBlockSize));
+  const AlignedBuffer buffer(log.get_bytes().size());
+  std::memcpy(buffer.data(), log.get_bytes().data(), buffer.size());
+  Result<DiskHandle> handle = co_await DiskHandle::reserve(cluster.get_connector(), cluster.get_address(disk), 1s);
+  ECVOL_CO_RETURN_IF_ERROR(handle.status());
+  ECVOL_CO_RETURN_IF_ERROR(co_await handle->write_bytes(
+      superblock.layout.get_state_log_offset(superblock.uses_second_log_half ? 1 : 0), buffer.get_bytes()));
+  co_return co_await handle->write_superblock(superblock);
+}
+
+TEST(LargeStateTest, StandbyDoesNotPreemptTheDecodingOfALongStateLog) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.format.state_log_size = 256 * kKiB;
+  options.separate_destage_thread_count = 1;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  set.remove_member(2);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.crash_controller();
+  set.run_for(10ms);
+  for (const uint32_t member : {0, 1})
+    set.require_ok(set.get_scheduler().run_task(extend_state_log(set.get_cluster(), set.get_disk(member), 128 * kKiB)));
+  const uint64_t old_term = read_superblock(set.get_disk(0))->promised_term;
+
+  // Decoding takes no virtual time, so a pause of its executor stands for a long one.
+  set.start_controller();
+  SimulatedExecutor& decoding_executor = *set.get_node().executors.back();
+  decoding_executor.set_paused(true);
+  ASSERT_TRUE(
+      set.get_scheduler().run_until([&] { return read_superblock(set.get_disk(0))->promised_term > old_term; }, 1s));
+  set.get_cluster().start_controller();
+  set.run_for(10 * options.engine.lease_duration);
+  EXPECT_EQ(read_superblock(set.get_disk(0))->checkpoint.id.term, old_term);
+  EXPECT_EQ(read_superblock(set.get_disk(0))->promised_term, old_term + 1);
+  decoding_executor.set_paused(false);
+  set.get_disk(2).power_on();
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set.get_status().term, old_term + 1);
+  set.verify_volumes();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
