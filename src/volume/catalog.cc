@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxNameLength = 128;
 // A client's connection closes a moment after its program exits.
 constexpr Duration kCloseGrace = 500ms;
+// Bytes per member. Nobody serves during a drain, so it leaves more zeroing than this to the next controller.
+constexpr uint64_t kMaxDrainedZeroSize = kGiB;
 
 class VolumeHandle final : public Volume {
  public:
@@ -294,9 +296,18 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const auto idle_count = std::make_shared<size_t>(0);
   const size_t volume_count = entries_.size();
   for (const auto& [id, entry] : entries_) context_.scope.get_tasks().spawn(count_when_idle(entry.state, idle_count));
-  const auto is_idle = [&] { return *idle_count == volume_count && !is_changing_ && freeing_extent_count_ == 0; };
+  const TimePoint zeroing_deadline = get_time() + context_.options.io_timeout / 4;
+  const auto is_idle = [&] {
+    const uint64_t zero_size = freeing_extent_count_ * layout_.get_extent_row_count() * kBlockSize;
+    return *idle_count == volume_count && !is_changing_ &&
+           (zero_size == 0 || (zero_size > kMaxDrainedZeroSize && get_time() >= zeroing_deadline));
+  };
   if (!co_await context_.scope.wait_until(changed_, is_idle, deadline) || !co_await wait_until_trimmed(deadline)) {
     co_return context_.make_wait_error("the destage");
+  }
+  if (freeing_extent_count_ != 0) {
+    co_return make_error(ErrorCode::kUnavailable, "{} bytes of deleted volumes are not zeroed yet",
+                         freeing_extent_count_ * layout_.get_extent_size());
   }
   co_return Status{};
 }

@@ -47,6 +47,7 @@ class Catalog {
   std::optional<VolumeLocation> locate_address(uint64_t address) const;
 
   // Refuses further requests, and waits until every accepted one is destaged and every extent is freed.
+  // Fails early if the zeroing of deleted volumes is far from its end.
   Task<Status> drain(TimePoint deadline);
 
  private:

@@ -158,5 +158,36 @@ TEST(LargeStateTest, StandbyDoesNotPreemptTheDecodingOfALongStateLog) {
   set.verify_volumes();
 }
 
+TEST(LargeStateTest, StopDoesNotWaitForTheZeroingOfALargeVolume) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.format.extent_stripe_count = 4096;
+  options.stripe_area_size = 1536 * kMiB;
+  TestSet set(options);
+  const uint64_t size = set.get_status().free_bytes;
+  set.require_ok(set.call(set.get_controller().create_volume("volume", size)));
+  const auto allocate_extents = [](Controller& controller, uint64_t extent_size) -> Task<Status> {
+    const std::shared_ptr<Volume> volume = *co_await controller.open_volume("volume");
+    const std::vector<uint8_t> data(kBlockSize, 1);
+    for (uint64_t offset = 0; offset < volume->get_size(); offset += extent_size)
+      ECVOL_CO_RETURN_IF_ERROR(co_await volume->write_bytes(offset, data));
+    co_return Status{};
+  };
+  set.require_ok(set.call(allocate_extents(set.get_controller(), 64 * kMiB)));
+  set.set_delay_function([](const OperationInfo& operation) {
+    return operation.operation == DiskOperation::kWriteZeroes ? Duration(60ms) : 0ns;
+  });
+  set.require_ok(set.call(set.get_controller().delete_volume("volume")));
+
+  const TimePoint start_time = set.get_scheduler().get_time();
+  const Status status =
+      set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain));
+  EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+  EXPECT_LT(to_seconds(set.get_scheduler().get_time() - start_time), to_seconds(options.engine.io_timeout));
+  EXPECT_FALSE(read_superblock(set.get_disk(0))->checkpoint.is_stopped);
+
+  set.start_controller();
+  set.wait_until([&](const SetStatus& current) { return current.free_bytes == size; });
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
