@@ -12,7 +12,8 @@ constexpr size_t kSubBucketBits = 5;
 constexpr size_t kSubBucketCount = size_t{1} << kSubBucketBits;
 
 // Cheaper than fetch_add, and correct with a single writer.
-void increase(std::atomic<uint64_t>& value, uint64_t amount) {
+template <typename T>
+void increase(std::atomic<T>& value, std::type_identity_t<T> amount) {
   value.store(value.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
 }
 
@@ -68,14 +69,14 @@ Duration LatencyHistogram::get_quantile(double quantile) const {
 
 void LatencyRecorder::record_latency(Duration latency) {
   increase(counts_[LatencyHistogram::get_bucket_index(latency)], 1);
-  increase(sum_nanoseconds_, latency.count());
+  increase(sum_nanoseconds_, static_cast<double>(latency.count()));
 }
 
 void LatencyRecorder::add_to(LatencyHistogram& histogram) const {
   for (size_t index = 0; index < counts_.size(); ++index) {
     histogram.counts_[index] += counts_[index].load(std::memory_order_relaxed);
   }
-  histogram.sum_ += Duration(sum_nanoseconds_.load(std::memory_order_relaxed));
+  histogram.sum_ += LatencyHistogram::Sum(sum_nanoseconds_.load(std::memory_order_relaxed));
 }
 
 }  // namespace ecvol

@@ -138,7 +138,7 @@ void add_latency_sample(MetricSnapshot& metrics, const std::string& operation, c
   constexpr Duration kBucketLimits[] = {100us, 250us, 500us, 750us, 1ms, 2ms, 5ms, 10ms, 50ms, 250ms, 1s, 5s};
   prometheus::ClientMetric::Histogram& histogram = metrics.add_sample(0, {{"operation", operation}}).histogram;
   histogram.sample_count = latencies.get_count();
-  histogram.sample_sum = to_seconds(latencies.get_sum());
+  histogram.sample_sum = latencies.get_sum() / 1s;
   for (const Duration limit : kBucketLimits) {
     histogram.bucket.push_back({latencies.count_at_most(limit), to_seconds(limit)});
   }

@@ -46,5 +46,14 @@ TEST(LatencyHistogramTest, SubtractionLeavesTheLaterSamples) {
   EXPECT_EQ((later += earlier).get_sum(), 1s + 20ns);
 }
 
+TEST(LatencyHistogramTest, SumDoesNotOverflowAfterMonthsOfLoad) {
+  constexpr Duration kYear = std::chrono::hours(24 * 365);
+  LatencyRecorder recorder;
+  for (int index = 0; index < 1000; ++index) recorder.record_latency(kYear);
+  LatencyHistogram histogram;
+  recorder.add_to(histogram);
+  EXPECT_NEAR(histogram.get_sum() / kYear, 1000, 1e-6);
+}
+
 }  // namespace
 }  // namespace ecvol
