@@ -302,13 +302,16 @@ Task<Status> Catalog::drain(TimePoint deadline) {
     return *idle_count == volume_count && !is_changing_ &&
            (zero_size == 0 || (zero_size > kMaxDrainedZeroSize && get_time() >= zeroing_deadline));
   };
-  if (!co_await context_.scope.wait_until(changed_, is_idle, deadline) || !co_await wait_until_trimmed(deadline)) {
+  if (!co_await context_.scope.wait_until(changed_, is_idle, deadline))
     co_return context_.make_wait_error("the destage");
-  }
+  const bool was_zeroing = freeing_extent_count_ != 0;
+  if (!co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
   if (freeing_extent_count_ != 0) {
     co_return make_error(ErrorCode::kUnavailable, "{} bytes of deleted volumes are not zeroed yet",
                          freeing_extent_count_ * layout_.get_extent_size());
   }
+  // Zeroing that ended during the first wait has added catalog records, which that wait did not cover.
+  if (was_zeroing && !co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
   co_return Status{};
 }
 
