@@ -7,6 +7,8 @@
 namespace ecvol {
 namespace {
 
+constexpr uint64_t kLogPartSize = kMiB;
+
 // A controller that has `dropped` some members may still commit checkpoints, on members that are out of sync, while it
 // has lost more than p in all. Returns whether that is so, and a controller that sees `reachable` would have lost
 // fewer.
@@ -284,19 +286,8 @@ Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> address
           result.old_lease_end_time, candidates[index].change_time + Duration(superblock.checkpoint.lease_nanoseconds));
     }
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await load_state_log(candidates, result));
-
-  std::vector<Task<Status>> promises;
-  promises.reserve(assembly.disk_by_member.size());
-  for (const auto& [member, index] : assembly.disk_by_member) {
-    promises.push_back(candidates[index].disk->write_promise(*candidates[index].superblock, result.term));
-  }
-  uint32_t promise_count = 0;
-  for (const Status& status : co_await run_all(std::move(promises))) {
-    if (status.ok()) ++promise_count;
-    if (!status.ok()) error = status;
-  }
-  if (promise_count < result.newest.layout.data_count) co_return error;
+  ECVOL_CO_RETURN_IF_ERROR(co_await load_state_log(candidates, assembly, result));
+  ECVOL_CO_RETURN_IF_ERROR(co_await write_promises(candidates, assembly, result.term));
 
   for (const auto& [member, index] : assembly.disk_by_member) {
     result.newest.checkpoint.move_slot(member, addresses[index]);
@@ -306,15 +297,42 @@ Task<Result<TakeoverResult>> Standby::take_over(std::vector<std::string> address
   co_return result;
 }
 
-Task<Status> Standby::load_state_log(std::vector<Candidate>& candidates, TakeoverResult& result) {
+Task<Status> Standby::write_promises(std::vector<Candidate>& candidates, const Assembly& assembly, uint64_t term) {
+  std::vector<Task<Status>> promises;
+  promises.reserve(assembly.disk_by_member.size());
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    promises.push_back(candidates[index].disk->write_promise(*candidates[index].superblock, term));
+  }
+  uint32_t promise_count = 0;
+  Status error;
+  for (const Status& status : co_await run_all(std::move(promises))) {
+    if (status.ok()) ++promise_count;
+    if (!status.ok()) error = status;
+  }
+  co_return promise_count < assembly.newest->layout.data_count ? error : Status{};
+}
+
+// Reading a long log can outlast the lease, and two standbys would then preempt each other without end. So the promise
+// is written between its parts, five times in a lease.
+Task<Status> Standby::load_state_log(std::vector<Candidate>& candidates, const Assembly& assembly,
+                                     TakeoverResult& result) const {
   Checkpoint& checkpoint = result.newest.checkpoint;
   const AlignedBuffer buffer(round_up(checkpoint.state_log_length, kBlockSize));
   const Bytes log = buffer.get_bytes().first(checkpoint.state_log_length);
+  TimePoint heartbeat_time = get_time();
   for (Candidate& candidate : candidates) {
     if (!candidate.superblock || candidate.superblock->set_uuid != result.newest.set_uuid) continue;
     const uint64_t offset =
         result.newest.layout.get_state_log_offset(candidate.superblock->uses_second_log_half ? 1 : 0);
-    const Status status = co_await candidate.disk->read_bytes(offset, buffer.get_bytes());
+    Status status;
+    for (uint64_t start = 0; start < buffer.size() && status.ok(); start += kLogPartSize) {
+      if (start != 0 && get_time() >= heartbeat_time + options_.lease_duration / 5) {
+        ECVOL_CO_RETURN_IF_ERROR(co_await write_promises(candidates, assembly, result.term));
+        heartbeat_time = get_time();
+      }
+      status = co_await candidate.disk->read_bytes(
+          offset + start, buffer.get_bytes().subspan(start, std::min(kLogPartSize, buffer.size() - start)));
+    }
     if (!status.ok() && !absl::IsDataLoss(status)) co_return status;
     if (status.ok() && compute_crc32c(log) == checkpoint.state_log_crc) {
       result.state_log.assign(log.begin(), log.end());

@@ -71,7 +71,10 @@ class Standby {
   std::vector<std::string> choose_disks(const Assembly& assembly, const std::vector<std::string>& addresses);
   Task<Candidate> reserve_disk(std::string address);
   Task<Result<TakeoverResult>> take_over(std::vector<std::string> addresses);
-  static Task<Status> load_state_log(std::vector<Candidate>& candidates, TakeoverResult& result);
+  // Fails unless k members have the promise (M5).
+  static Task<Status> write_promises(std::vector<Candidate>& candidates, const Assembly& assembly, uint64_t term);
+  Task<Status> load_state_log(std::vector<Candidate>& candidates, const Assembly& assembly,
+                              TakeoverResult& result) const;
 
   const EngineOptions& options_;
   DiskConnector& connector_;
