@@ -20,6 +20,19 @@ would preempt it, and be preempted in turn.
 | Only faster decoding | Not enough: 0.68 s is too close to the lease, and the transfer depends on the network |
 | Superblock writes between 1 MiB parts of the log, and during the decoding | Chosen, with the faster decoding. A standby watches `write_count`, so the format is unchanged. |
 
+**Review.** The random runs use logs of at most 64 KiB, so only the directed tests of `large_state_test.cc` reach this code. A
+temporary build that forced it (4 KiB parts, a repeated superblock before one checkpoint in eight, a decoding of up to one lease,
+a promise before each part that is read) passed 1,500 seeds. The directed tests found two faults:
+
+- The takeover read the whole log before its promise. When that took longer than the lease, two standbys preempted each other
+  without end. The promise is now written between the parts of a slow read. Repeating the superblock without the promise would
+  not be enough, because a standby does not wait for silence after a clean stop. A short or fast read still precedes the
+  promise, so a takeover that cannot read such a log leaves none.
+- When the zeroing of a deleted volume ended while a stop waited for the destage, the stop was recorded as clean with catalog
+  records in the journal. The next start replayed them, so nothing was lost. The stop now waits for them.
+
 **What remains.** Encoding a snapshot holds the slot's mutex, which reads and destages need, for up to 0.2 s. The limit on
 changes makes that happen every 50 s at the rate above. A returning member gets the whole log, one part at a time, before its
 first confirmation, and under load it is left out again if that takes over 1.5 s.
+A disk that needs over a quarter of the lease for one request during the decoding gets no further promise until its session
+starts.
