@@ -36,10 +36,11 @@ Task<> Membership::keep_connected(uint32_t slot) {
     } else {
       const Duration limit =
           status.ok() ? options.absence_timeout + 2 * options.reconnect_grace : options.lease_duration / 4;
-      // A session that times out has held the journal tails for that long, so a repetition is treated like an eviction.
-      const bool has_timed_out_again =
+      // A session that lasted an absence timeout may have held the journal tails for that long, whatever ended it. If
+      // it follows another failure, it is treated like an eviction.
+      const bool is_repeated_slow_failure =
           status.ok() && retry_delay != Duration{} && get_time() - start_time >= options.absence_timeout;
-      const Duration minimum = has_timed_out_again ? options.absence_timeout : options.lease_duration / 64;
+      const Duration minimum = is_repeated_slow_failure ? options.absence_timeout : options.lease_duration / 64;
       retry_delay = std::min(std::max(2 * retry_delay, minimum), limit);
     }
     const TimePoint retry_time = std::max(get_time() + retry_delay, state.next_connect_time);
