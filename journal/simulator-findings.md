@@ -67,6 +67,32 @@ more frequent than these seeds suggest. All three were fixed later ([needless-fa
 A review found a wrong answer that no seed had: a deleted volume's extent became free while its rows were still in the overlay, so
 with a lagging intent thread the next volume read them. `dd7d04d` fixes it, and the mutation `V2-overlay` restores it.
 
+## A disk that fails every session
+
+Every session restarted `spare_timeout`. A disk that is full, or whose writes time out, reconnects within about a second, so it
+never got a spare and a copy onto it was never cancelled. The set stayed degraded next to an unused spare.
+
+| Option | Result |
+|---|---|
+| Every session restarts the timeout | The bug (mutation `P5-failing`) |
+| Only being in sync restarts it | A flapping disk loses a rebuild or catch-up that is advancing (`P5-progress`, `P5-catch-up`) |
+| Any repaired row restarts it | Not built: a full disk accepts its allocated rows in every session. In seed 7389 its dirty bytes fall within a session and grow overall |
+| **Net progress restarts it, and so do the first two failed sessions** | Chosen. Progress is a cursor that advanced, or fewer dirty rows than when the timeout last started |
+
+No session fails while progress is impossible: the rebuild is paused, more than p members are lost, or the disk has every row.
+The first version tested "in sync" for the last case. It cancelled a complete copy whose target flapped while the switch waited for
+other members (`P5-complete`).
+
+The absence check needed the same exception. Without it, 5 of the seeds 1-8000 failed (516, 699, 4272, 6682, 7389), each with a
+spare for a disk whose sessions had ended with "no space". The check does not observe dirty rows, so it would accept a spare for a
+flapping disk that is catching up; only a directed test covers that.
+
+Known limits, from reading the code:
+
+- A spare is activated only between two sessions. After a session of more than four `absence_timeout`s the disk reconnects at
+  once, so a disk that always fails that late will rarely get one.
+- A flapping target whose cursor waits at a row with media errors for a dead member counts as failing.
+
 ## Mutations
 
 27 of the first 30 mutations were detected. The other three were faults of the tests or of the mutation:

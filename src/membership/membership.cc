@@ -84,6 +84,7 @@ Task<> Membership::supervise() {
     }
     evict_lagging_member();
     for (const uint32_t member : layout_.get_all_members()) update_slot(member);
+    reset_failed_sessions();
     if (has_slot(layout_.get_incoming_slot())) try_finish_copy();
     BitMask avoided = get_out_of_sync_members();
     if (has_slot(layout_.get_incoming_slot()) &&
@@ -139,6 +140,17 @@ void Membership::update_slot(uint32_t slot) {
     context_.counters.absences.add();
     context_.emit_event(EventSeverity::kWarning, "member_absent", "member {} at {} is absent: {}", slot, record.address,
                         state.reason);
+  }
+}
+
+// A disk cannot make progress while it has every row, or the rebuild is paused or waits for survivors. The target of a
+// complete copy is recorded as out of sync until the switch, which may wait for other members.
+void Membership::reset_failed_sessions() {
+  const bool can_rebuild = is_in_service_ && !state_.is_rebuild_paused && !has_excess_loss();
+  for (uint32_t slot = 0; slot < state_.slots.size(); ++slot) {
+    const bool is_complete =
+        validity_.get_cursor(slot) == layout_.get_row_count() && validity_.count_marks(slot, RowMark::kDirty) == 0;
+    if (!can_rebuild || is_complete) slots_[slot].failed_sessions = {};
   }
 }
 
@@ -231,6 +243,7 @@ void Membership::try_finish_copy() {
   validity_.set_omittable(member, false);
   slots_[member].expendable_sequence = 0;
   slots_[member].displacement_time.reset();
+  slots_[member].failed_sessions = {};
   slots_[member].is_switching = !record.is_out_of_sync;
   validity_.reset_slot(member, layout_.get_row_count());
   slots_[member].identity_sequence = checkpointer_.request_switch_checkpoint();
@@ -317,11 +330,13 @@ BitMask Membership::get_out_of_sync_members() const {
   return members;
 }
 
-// Time in which the controller was paused or reached fewer than k members shows no failure of this disk.
+// Repeatedly failed sessions count as absence. Time in which the controller was paused or reached fewer than k members
+// shows no failure of this disk.
 bool Membership::has_been_absent_for(uint32_t slot, Duration duration) const {
   if (!quorum_time_ || sessions_.get_session_id(slot) != kNoSession) return false;
   const TimePoint now = get_time();
-  const Duration absence = std::min(get_absence_duration(slot), now - *quorum_time_);
+  const Duration absence =
+      std::min(get_absence_duration(slot) + slots_[slot].failed_sessions.duration, now - *quorum_time_);
   return absence - sessions_.pause_detector.get_paused_duration(now - absence, now) >= duration;
 }
 

@@ -70,6 +70,12 @@ class Membership {
   Task<Status> remove_spare(std::string address);
 
  private:
+  // The latest consecutive sessions of a disk in which neither its rebuild nor its catch-up made progress.
+  struct FailedSessions {
+    uint32_t count = 0;            // Includes the running one.
+    uint64_t dirty_row_count = 0;  // When the spare timeout last started.
+    Duration duration{};           // From then until `disconnect_time`. Zero during a session.
+  };
   struct Slot {
     uint64_t out_of_sync_sequence = 0;  // Writes may be omitted once this checkpoint is committed; 0 if not pending.
     uint64_t expendable_sequence = 0;   // The same, once committed and until k members in sync have confirmed it.
@@ -78,6 +84,7 @@ class Membership {
     DiskHandle* disk = nullptr;  // Of the running session.
     SessionId session_id = kNoSession;
     TimePoint disconnect_time;
+    FailedSessions failed_sessions;
     std::optional<TimePoint> failure_time;  // Of the last session or attempt.
     TimePoint next_search_time;
     std::optional<TimePoint> displacement_time;  // Since when another disk, or an older copy, answers at the address.
@@ -97,6 +104,7 @@ class Membership {
   Task<> supervise();
   void report_outage();
   void update_slot(uint32_t slot);
+  void reset_failed_sessions();
   void record_out_of_sync(uint32_t slot);
   void update_expendable_slots();
   void evict_lagging_member();
@@ -134,6 +142,7 @@ class Membership {
   Task<> search_in_background(uint32_t slot);
   Status check_term(const Superblock& superblock);
   Task<Status> run_session(uint32_t slot, Probe probe);
+  void record_session_end(uint32_t slot, bool is_successful, TimePoint timeout_start_time);
   Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
   Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
 

@@ -4,6 +4,12 @@
 #include "membership/membership.h"
 
 namespace ecvol {
+namespace {
+
+// The number of consecutive failed sessions that still restart the spare timeout: a returning disk may fail briefly.
+constexpr uint32_t kToleratedFailedSessionCount = 2;
+
+}  // namespace
 
 bool Membership::should_connect(uint32_t slot) const {
   // A member that is neither complete nor recorded as out of sync was given up while p others were recorded.
@@ -197,14 +203,33 @@ Task<Status> Membership::run_session(uint32_t slot, Probe probe) {
       slot, {.reservation_key = disk->get_reservation_key(), .address = address, .disk_uuid = disk_uuid});
   state.disk = &*disk;
   state.is_failed = state.is_switching = false;
+  ++state.failed_sessions.count;
+  const TimePoint timeout_start_time = state.disconnect_time - std::exchange(state.failed_sessions.duration, {});
+  const TimePoint start_time = get_time();
+  const uint64_t start_cursor = validity_.get_cursor(slot);
   co_await checkpointer_.write_checkpoints(slot, state.session_id, *disk, *std::move(superblock));
   sessions_.end_session(slot, state.session_id, "the controller stopped");
   state.disk = nullptr;
   state.session_id = kNoSession;
   state.disconnect_time = std::max(state.disconnect_time, get_time());
   state.reason = sessions_.get_end_reason(slot);
+  const bool is_long = get_time() - start_time >= context_.options.spare_timeout;
+  record_session_end(slot, is_long || validity_.get_cursor(slot) != start_cursor, timeout_start_time);
   sessions_.changed.notify_all();
   co_return Status{};
+}
+
+// Restarts the spare timeout, or lets it run on from `timeout_start_time`. Catch-up counts only if it lowers the
+// dirty row count: in every session, a full disk still accepts the rows that it has allocated.
+void Membership::record_session_end(uint32_t slot, bool is_successful, TimePoint timeout_start_time) {
+  FailedSessions& failed_sessions = slots_[slot].failed_sessions;
+  const uint64_t dirty_row_count = validity_.count_marks(slot, RowMark::kDirty);
+  if (is_successful || dirty_row_count < failed_sessions.dirty_row_count) failed_sessions.count = 0;
+  if (failed_sessions.count <= kToleratedFailedSessionCount) {
+    failed_sessions.dirty_row_count = dirty_row_count;
+  } else {
+    failed_sessions.duration = slots_[slot].disconnect_time - timeout_start_time;
+  }
 }
 
 // If another member fails during the switch to a copy, too few others may be left to commit checkpoint `sequence`, and

@@ -127,6 +127,7 @@ void Membership::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address)
   state.identity_sequence = checkpointer_.request_checkpoint(Urgency::kNow);
   state.lost_fragment_heads = journals_.get_heads();
   state.disconnect_time = get_time();
+  state.failed_sessions = {};
   state.failure_time.reset();
   state.displacement_time.reset();
   state.reason = "connecting to the replacement";
@@ -225,6 +226,7 @@ Task<Status> Membership::set_online(uint32_t member, std::string address) {
   if (std::exchange(state_.slots[member].is_offline, false)) {
     // No attempt to connect was made while the member was offline, so its timeouts start now.
     slots_[member].disconnect_time = get_time();
+    slots_[member].failed_sessions = {};
     slots_[member].displacement_time.reset();
   }
   sessions_.changed.notify_all();

@@ -8,8 +8,6 @@ namespace {
 
 class DisplacementTest : public testing::Test {
  protected:
-  DisplacementTest() { set_.create_full_volume(); }
-
   std::string get_address(const SimulatedDisk& disk) { return set_.get_cluster().get_address(disk); }
   uint64_t get_counter(const std::string& name) { return set_.get_status().counters.at(name); }
 
@@ -64,6 +62,7 @@ class DisplacementTest : public testing::Test {
   }
 
   TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
+  VolumeModel& volume_ = set_.create_full_volume();
   const EngineOptions& options_ = set_.get_cluster().get_options().engine;
 };
 
@@ -165,6 +164,132 @@ TEST_F(DisplacementTest, DiskThatIsTakenOfflineDuringTheSearchIsNotClaimed) {
   EXPECT_EQ(get_counter("stale_disks"), 0);
   set_.require_ok(set_.call(set_.get_controller().set_disk_online(1, "")));
   set_.verify_set();
+}
+
+// Disks that reconnect, but lose each session.
+class FailingDiskTest : public DisplacementTest {
+ protected:
+  FailingDiskTest() {
+    set_.get_cluster().enable_absence_check();
+    // The check must observe the start of every session.
+    set_.restart_controller();
+    set_.wait_for_state(SetState::kHealthy);
+    spare_address_ = get_address(add_spare());
+  }
+
+  // Interrupts `disks` often enough for a spare timeout to expire, if their sessions did not restart it.
+  void flap_disks(const std::vector<SimulatedDisk*>& disks) {
+    const uint64_t initial_disconnect_count = get_counter("disconnects");
+    for (int count = 0; count < 8; ++count) {
+      for (SimulatedDisk* disk : disks) disk->power_off();
+      set_.run_for(20ms);
+      for (SimulatedDisk* disk : disks) disk->power_on();
+      set_.run_for(options_.spare_timeout / 2);
+    }
+    ASSERT_GE(get_counter("disconnects"), initial_disconnect_count + 6 * disks.size());
+  }
+
+  void delay_stripe_writes(SimulatedDisk& disk) {
+    disk.set_delay_function([this](const OperationInfo& operation) {
+      return operation.is_write() && set_.is_in_stripe_area(operation) ? 2 * options_.absence_timeout : Duration();
+    });
+  }
+
+  // Expects that the spare becomes member `index` after several sessions of the member's disk.
+  void verify_spare_activation(uint32_t index) {
+    const TimePoint start_time = set_.get_scheduler().get_time();
+    const uint64_t initial_disconnect_count = get_counter("disconnects");
+    set_.wait_until([&](const SetStatus& status) { return status.members[index].address == spare_address_; });
+    EXPECT_LT(set_.get_scheduler().get_time() - start_time, 10 * options_.spare_timeout);
+    EXPECT_GE(get_counter("disconnects"), initial_disconnect_count + 3);
+    EXPECT_EQ(set_.stop_load().error_count, 0);
+    set_.wait_for_state(SetState::kHealthy);
+    set_.verify_volumes();
+  }
+
+  std::string spare_address_;
+};
+
+TEST_F(FailingDiskTest, SpareReplacesAFullDisk) {
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  set_.start_load();
+  set_.run_for(500ms);
+  disk.set_full(true);
+  verify_spare_activation(1);
+}
+
+TEST_F(FailingDiskTest, SpareReplacesADiskWhoseWritesTimeOut) {
+  set_.start_load();
+  delay_stripe_writes(set_.get_disk(1));
+  verify_spare_activation(1);
+}
+
+TEST_F(FailingDiskTest, CopyOntoAFullDiskIsCancelledAndItsMemberGetsTheSpare) {
+  SimulatedDisk& source = set_.get_disk(2);
+  SimulatedDisk& target = set_.replace_member(2);
+  set_.start_load();
+  set_.run_for(500ms);
+  target.set_full(true);
+  source.power_off();
+  verify_spare_activation(2);
+}
+
+TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuild) {
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  set_.start_load();
+  flap_disks({&disk});
+  EXPECT_EQ(set_.stop_load().error_count, 0);
+  verify_member(1, disk);
+}
+
+TEST_F(FailingDiskTest, FlappingDiskThatCatchesUpIsKept) {
+  SimulatedDisk& disk = set_.get_disk(1);
+  set_.require_ok(set_.call(set_.get_controller().set_disk_offline(1)));
+  set_.fill_volume(volume_);
+  set_.wait_until_destaged();
+  set_.require_ok(set_.call(set_.get_controller().set_disk_online(1, "")));
+  flap_disks({&disk});
+  EXPECT_EQ(set_.get_status().members[1].state, MemberState::kCatchingUp);
+  verify_member(1, disk);
+}
+
+TEST_F(FailingDiskTest, FlappingDisksAreKeptWhileTheRebuildIsPaused) {
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.remove_member(1);
+  SimulatedDisk& replacement = set_.replace_member(1);
+  SimulatedDisk& target = set_.replace_member(2);
+  flap_disks({&replacement, &target});
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+  set_.wait_until([&](const SetStatus& status) { return status.members[2].address == get_address(target); });
+  verify_member(1, replacement);
+}
+
+TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForSurvivors) {
+  set_.require_ok(set_.call(set_.get_controller().remove_spare(spare_address_)));
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.remove_member(0);
+  set_.replace_member(0);
+  SimulatedDisk& target = set_.replace_member(2);
+  // Three members stay connected, and only two of them hold data.
+  for (const uint32_t index : {3, 4}) set_.get_disk(index).power_off();
+  set_.run_for(options_.absence_timeout);
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+  flap_disks({&target});
+  for (const uint32_t index : {3, 4}) set_.get_disk(index).power_on();
+  verify_member(2, target);
+}
+
+TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForTheSwitch) {
+  set_.require_ok(set_.call(set_.get_controller().remove_spare(spare_address_)));
+  SimulatedDisk& target = set_.replace_member(2);
+  // The copy completes from three members, and its switch needs three besides member 2.
+  for (const uint32_t index : {3, 4}) set_.get_disk(index).power_off();
+  set_.run_for(4s);
+  flap_disks({&target});
+  for (const uint32_t index : {3, 4}) set_.get_disk(index).power_on();
+  verify_member(2, target);
 }
 
 TEST(ZeroSpareTimeoutTest, CopyCompletesAcrossARestartOfTheController) {
