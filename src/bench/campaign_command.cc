@@ -55,9 +55,12 @@ void add_campaign_command(CLI::App& app) {
   command.add_option("--seed", options.seed, "Seed of the faults and the workload")->capture_default_str();
   CLI::Option* fault_option =
       command.add_option("--faults", options.fault_count, "Minimum number of faults")->capture_default_str();
-  add_duration_option(command, "--rebuild-duration", options.rebuild_duration,
-                      "Run one rate-capped rebuild with crashes for this time instead")
-      ->excludes(fault_option);
+  CLI::Option* rebuild_option = add_duration_option(command, "--rebuild-duration", options.rebuild_duration,
+                                                    "Run one rate-capped rebuild with crashes for this time instead");
+  rebuild_option->excludes(fault_option);
+  add_duration_option(command, "--spare-timeout", options.spare_timeout,
+                      "Register a hot spare in each episode, with this engine.spare_timeout")
+      ->excludes(rebuild_option);
   command.add_option("--data", options.data_count, "Data disks")->capture_default_str();
   command.add_option("--parity", options.parity_count, "Parity disks")->capture_default_str();
   add_size_option(command, "--disk-size", options.disk_size, "Size of each disk");

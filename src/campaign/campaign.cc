@@ -44,6 +44,10 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
   cluster.controller_arguments.push_back(fmt::format("--set=pacer.max_bytes_per_second={}", cap));
   cluster.controller_arguments.push_back(
       fmt::format("--set=pacer.min_bytes_per_second={}", std::min(cap, PacerOptions{}.min_bytes_per_second)));
+  if (options.spare_timeout > Duration::zero()) {
+    ++cluster.extra_disk_count;
+    cluster.controller_arguments.push_back(fmt::format("--set=engine.spare_timeout={}us", options.spare_timeout / 1us));
+  }
   return cluster;
 }
 
@@ -102,7 +106,7 @@ void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::
 Status run_random_faults(Testbed& testbed, history::Recorder& recorder, const history::ClientOptions& client_options,
                          const CampaignOptions& options) {
   const std::jthread churn(churn_volumes, std::cref(testbed), client_options);
-  FaultInjector injector(testbed, recorder, options.seed);
+  FaultInjector injector(testbed, recorder, options.seed, options.spare_timeout);
   while (count_faults(testbed.get_fault_counts()) < options.fault_count) {
     ECVOL_RETURN_IF_ERROR(injector.run_episode());
     ECVOL_RETURN_IF_ERROR(testbed.get_writer().flush_file());

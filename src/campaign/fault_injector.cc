@@ -13,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kTakeoverTimeout = 10s;
+constexpr Duration kSpareActivationTimeout = 10s;  // In addition to the spare timeout.
 
 const char* get_fault_name(NodeFault fault) {
   return fault == NodeFault::kKilled ? "kill" : fault == NodeFault::kPaused ? "pause" : "cut";
@@ -39,8 +40,8 @@ Status exchange_files(const fs::path& first, const fs::path& second) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed)
-    : testbed_(testbed), recorder_(recorder), random_(seed) {}
+FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed, Duration spare_timeout)
+    : testbed_(testbed), recorder_(recorder), random_(seed), spare_timeout_(spare_timeout) {}
 
 uint64_t FaultInjector::draw_integer(uint64_t min_value, uint64_t max_value) {
   return std::uniform_int_distribution<uint64_t>(min_value, max_value)(random_);
@@ -91,7 +92,9 @@ Status FaultInjector::run_episode() {
   testbed_.log_message(may_exceed_parity_ ? "episode with any number of lost members" : "episode within p");
   if (draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
   sleep_randomly(1s);
+  if (spare_timeout_ > Duration::zero()) ECVOL_RETURN_IF_ERROR(add_spare());
   for (uint64_t count = draw_integer(4, 16); count > 0; --count) {
+    detect_spare_activation();
     ECVOL_RETURN_IF_ERROR(run_step());
     sleep_randomly(2s);
   }
@@ -107,6 +110,43 @@ Status FaultInjector::add_base_latency() {
     ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, command).status());
   }
   return Status{};
+}
+
+// The first episode, and half of the others, start with a rebuild onto the spare. In the rest, any fault may cause one.
+Status FaultInjector::add_spare() {
+  const Result<ActiveController> controller = testbed_.wait_for_active_controller(kTakeoverTimeout);
+  if (!controller.ok()) return controller.status();
+  ECVOL_RETURN_IF_ERROR(testbed_.add_spare(*controller));
+  if (testbed_.get_fault_counts().contains("spare_activation") && draw_chance(50)) return Status{};
+  ECVOL_RETURN_IF_ERROR(disconnect_random_disk());
+  return wait_for_spare_activation();
+}
+
+Status FaultInjector::wait_for_spare_activation() {
+  const Duration timeout = spare_timeout_ + kSpareActivationTimeout;
+  const history::Timestamp deadline = testbed_.get_writer().get_time() + timeout;
+  while (testbed_.has_spare()) {
+    if (testbed_.get_writer().get_time() > deadline) {
+      return make_error(ErrorCode::kDeadlineExceeded, "the spare has not replaced the unreachable member after {} s",
+                        to_seconds(timeout));
+    }
+    std::this_thread::sleep_for(20ms);
+    detect_spare_activation();
+  }
+  return Status{};
+}
+
+void FaultInjector::detect_spare_activation() {
+  if (!testbed_.has_spare()) return;
+  const Result<ActiveController> controller = testbed_.find_active_controller();
+  if (controller.ok()) testbed_.detect_spare_activation(controller->status);
+}
+
+// Otherwise the spare would replace a disk that the final read-back removes.
+Status FaultInjector::remove_spare() {
+  if (!testbed_.has_spare()) return Status{};
+  const Result<ActiveController> controller = testbed_.wait_for_active_controller(kTakeoverTimeout);
+  return controller.ok() ? testbed_.remove_spare(*controller) : controller.status();
 }
 
 Status FaultInjector::run_step() {
@@ -160,6 +200,7 @@ Status FaultInjector::finish_episode() {
   }
   const Result<SetStatus> status = wait_for_healthy_set(testbed_);
   if (!status.ok()) return status.status();
+  ECVOL_RETURN_IF_ERROR(remove_spare());
   if (has_scrub_ &&
       (status->scrub.corrupt_row_count > 0 || (status->scrub.repaired_block_count > 0 && !has_media_errors_))) {
     return make_error(ErrorCode::kDataLoss, "the scrub found inconsistent parity: {}", format_json(status->scrub));

@@ -15,7 +15,8 @@ namespace ecvol::campaign {
 
 class FaultInjector {
  public:
-  FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed);
+  // A `spare_timeout` of zero uses no spares, and draws no random number for them.
+  FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed, Duration spare_timeout);
 
   Status run_episode();
 
@@ -30,6 +31,10 @@ class FaultInjector {
   std::filesystem::path get_copy_path(size_t member_index) const;
 
   Status add_base_latency();
+  Status add_spare();
+  Status wait_for_spare_activation();
+  void detect_spare_activation();
+  Status remove_spare();
   Status run_step();
   Status restore_node(const ClusterNode& node);
   Status restore_random_node();
@@ -61,6 +66,7 @@ class FaultInjector {
   Testbed& testbed_;
   history::Recorder& recorder_;
   std::mt19937_64 random_;
+  const Duration spare_timeout_;
   std::set<size_t> copied_members_;  // An older copy of their current disk exists.
   // Of the current episode.
   bool may_exceed_parity_ = false;

@@ -18,6 +18,8 @@ struct CampaignOptions {
   uint32_t fault_count = 100;  // The campaign ends after the episode in which this many faults are reached.
   // If not zero, the campaign is one rate-capped rebuild that lasts this long, and `fault_count` is not used.
   Duration rebuild_duration{};
+  // If not zero, each episode has a hot spare, and this is the controllers' `engine.spare_timeout`.
+  Duration spare_timeout{};
   bool should_keep_files = false;  // They are always kept after a failure.
   std::vector<std::string> controller_arguments;
   history::WorkloadOptions workload;

@@ -59,6 +59,7 @@ Result<SetStatus> wait_for_healthy_set(Testbed& testbed) {
     const Result<ActiveController> controller = testbed.wait_for_active_controller(kActivationTimeout);
     if (!controller.ok()) return controller.status();
     const SetStatus& status = controller->status;
+    testbed.detect_spare_activation(status);
     const history::Timestamp now = testbed.get_writer().get_time();
     if (!is_healthy(status)) unhealthy_time = now;
     if (now > unhealthy_time + kHealthyDuration) {

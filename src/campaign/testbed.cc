@@ -188,13 +188,42 @@ Result<size_t> Testbed::prepare_blank_disk() {
     const auto holds_member = [&](const Member& member) {
       return std::find(member.disk_indexes.begin(), member.disk_indexes.end(), disk_index) != member.disk_indexes.end();
     };
-    if (std::any_of(members_.begin(), members_.end(), holds_member)) continue;
+    if (disk_index == spare_disk_index_ || std::any_of(members_.begin(), members_.end(), holds_member)) continue;
     ECVOL_RETURN_IF_ERROR(set_node_fault(get_disk(disk_index), NodeFault::kKilled));
     ECVOL_RETURN_IF_ERROR(cluster_.erase_disk(get_disk(disk_index)));
     ECVOL_RETURN_IF_ERROR(set_node_fault(get_disk(disk_index), NodeFault::kNone));
     return disk_index;
   }
   return make_error(ErrorCode::kResourceExhausted, "every disk may hold a member");
+}
+
+Status Testbed::add_spare(const ActiveController& controller) {
+  const Result<size_t> disk_index = prepare_blank_disk();
+  if (!disk_index.ok()) return disk_index.status();
+  spare_disk_index_ = *disk_index;
+  log_message("add spare " + get_disk(*disk_index).name);
+  return controller.client.send_request("disk/add-spare", {{"address", get_disk(*disk_index).get_uri()}}).status();
+}
+
+Status Testbed::remove_spare(const ActiveController& controller) {
+  for (const std::string& address : controller.status.spare_addresses) {
+    ECVOL_RETURN_IF_ERROR(controller.client.send_request("disk/remove-spare", {{"address", address}}).status());
+  }
+  spare_disk_index_.reset();
+  return Status{};
+}
+
+void Testbed::detect_spare_activation(const SetStatus& status) {
+  if (!spare_disk_index_) return;
+  const ClusterNode& spare = get_disk(*spare_disk_index_);
+  const auto member = std::ranges::find(status.members, spare.get_uri(), &MemberStatus::address);
+  // A new disk is connected only after its assignment is committed. Until then, a takeover may undo it.
+  if (member == status.members.end() || !member->is_reachable) return;
+  log_fault("spare_activation", fmt::format("{} (member {})", spare.name, member->index));
+  members_[member->index].is_suspect = true;
+  members_[member->index].disk_indexes.push_back(*spare_disk_index_);
+  spare_disk_index_.reset();
+  record_conditions(false);
 }
 
 Testbed::Conditions Testbed::compute_conditions() const {
@@ -210,6 +239,8 @@ Testbed::Conditions Testbed::compute_conditions() const {
     }
     unreachable_count += is_unreachable ? 1 : 0;
   }
+  // The spare may already hold one of the unreachable members.
+  if (has_spare() && unreachable_count > 0) --unreachable_count;
   const bool has_paused_controller =
       std::any_of(cluster_.get_controllers().begin(), cluster_.get_controllers().end(),
                   [&](const ClusterNode& node) { return get_node_fault(node) == NodeFault::kPaused; });

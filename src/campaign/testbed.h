@@ -71,6 +71,15 @@ class Testbed {
   // Starts a disk that holds no member, blank.
   Result<size_t> prepare_blank_disk();
 
+  // Registers a blank disk as the hot spare of a healthy set.
+  Status add_spare(const ActiveController& controller);
+  // Unregisters the spare, unless the healthy set has used it.
+  Status remove_spare(const ActiveController& controller);
+  // Whether a spare is registered, and was not yet seen as a member.
+  bool has_spare() const { return spare_disk_index_.has_value(); }
+  // Makes the spare the newest disk of the member that `status` shows on it.
+  void detect_spare_activation(const SetStatus& status);
+
  private:
   using Conditions = std::array<bool, 4>;
 
@@ -82,6 +91,7 @@ class Testbed {
   LocalCluster cluster_;
   history::HistoryWriter& writer_;
   std::vector<Member> members_;
+  std::optional<size_t> spare_disk_index_;
   std::map<std::string, NodeFault> node_faults_;
   std::map<std::string, uint64_t> fault_counts_;
   std::map<std::string, history::Timestamp> pause_times_;  // By node name.

@@ -29,6 +29,12 @@ def test_random_faults_keep_every_promise(memory_directory, seed, data, parity):
     assert statistics["write_zeroes"] > 0 and statistics["trims"] > 0
 
 
+def test_member_moves_onto_a_hot_spare(memory_directory):
+    report = run_campaign(memory_directory / "campaign", "--faults", 10, "--spare-timeout", "2s")
+    assert report["fault_counts"]["spare_activation"] > 0
+    assert report["history"]["statistics"]["volume_read_backs"] >= 4
+
+
 def test_capped_rebuild_resumes_after_crashes(memory_directory):
     report = run_campaign(memory_directory / "campaign", "--rebuild-duration", "20s")
     assert report["fault_counts"]["active_controller_kill"] > 0
