@@ -190,9 +190,13 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     }
   }
 
+  // A streamed read gets one part in a turn. The reads of a rebuild window then advance together, and the sums that
+  // they share stay in the processor's cache.
   void receive_replies() {
     size_t total_length = 0;
-    while (total_length < get_turn_size() && channel_.is_readable()) {
+    while (channel_.is_readable()) {
+      const bool is_streaming = payload_slot_ != nullptr && payload_slot_->request->consumer != nullptr;
+      if (total_length >= std::min(get_turn_size(), is_streaming ? kStreamPartSize : SIZE_MAX)) return;
       total_length += payload_slot_ == nullptr ? receive_header() : receive_payload();
     }
   }
