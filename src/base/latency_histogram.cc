@@ -70,6 +70,7 @@ Duration LatencyHistogram::get_quantile(double quantile) const {
 void LatencyRecorder::record_latency(Duration latency) {
   increase(counts_[LatencyHistogram::get_bucket_index(latency)], 1);
   increase(sum_nanoseconds_, static_cast<double>(latency.count()));
+  increase(total_count_, 1);
 }
 
 void LatencyRecorder::add_to(LatencyHistogram& histogram) const {

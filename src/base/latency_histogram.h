@@ -42,10 +42,12 @@ class LatencyRecorder {
  public:
   void record_latency(Duration latency);
   void add_to(LatencyHistogram& histogram) const;
+  uint64_t get_count() const { return total_count_.load(std::memory_order_relaxed); }
 
  private:
   std::array<std::atomic<uint64_t>, LatencyHistogram::kBucketCount> counts_{};
   std::atomic<double> sum_nanoseconds_ = 0;
+  std::atomic<uint64_t> total_count_ = 0;
 };
 
 }  // namespace ecvol

@@ -70,8 +70,9 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       recovery_(context_, sessions_, space_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
              assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
-      pacer_(context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
-             [this] { return read_pacer_inputs(); }),
+      pacer_(
+          context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
+          [this] { return read_pacer_inputs(); }, [this] { return count_requests(); }),
       walker_(array_, membership_, pacer_, make_window_workers()) {}
 
 std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
@@ -249,6 +250,13 @@ Task<Status> ActiveSet::drain() {
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await catalog_->drain(get_time() + 4 * context_.options.io_timeout));
   co_return co_await membership_.record_clean_stop();
+}
+
+uint64_t ActiveSet::count_requests() const {
+  uint64_t count = 0;
+  for (const LatencyRecorders& latencies : resources_.latencies)
+    count += latencies.reads.get_count() + latencies.small_writes.get_count() + latencies.large_writes.get_count();
+  return count;
 }
 
 PacerInputs ActiveSet::read_pacer_inputs() const {

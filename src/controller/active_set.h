@@ -60,6 +60,7 @@ class ActiveSet {
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
   Task<Status> load_catalog(bool has_slow_members);
   void set_recovery_problem(std::string problem);
+  uint64_t count_requests() const;
   PacerInputs read_pacer_inputs() const;
 
   ControllerResources& resources_;

@@ -7,6 +7,7 @@
 
 #include "base/latency_histogram.h"
 #include "membership/context.h"
+#include "rebuild/burst_detector.h"
 #include "rebuild/window_worker.h"
 
 namespace ecvol {
@@ -40,7 +41,9 @@ struct PacerInputs {
 // Belongs to the control thread, except for get_limit().
 class Pacer {
  public:
-  Pacer(Context& context, const PacerSettings& settings, size_t worker_count, std::function<PacerInputs()> read_inputs);
+  // `count_requests` returns PacerInputs::request_count, cheaply enough to be called for every window.
+  Pacer(Context& context, const PacerSettings& settings, size_t worker_count, std::function<PacerInputs()> read_inputs,
+        std::function<uint64_t()> count_requests);
   // Adapts the rate until the scope stops.
   Task<> run();
 
@@ -53,12 +56,15 @@ class Pacer {
 
  private:
   void adapt_rate(const PacerInputs& inputs, Duration elapsed);
+  double get_floor() const;
   double get_rate() const;
+  bool should_wait_for_burst(TimePoint now);
 
   Context& context_;
   const PacerSettings& settings_;
   const size_t worker_count_;
   const std::function<PacerInputs()> read_inputs_;
+  const std::function<uint64_t()> count_requests_;
 
   size_t window_count_ = 0;
   size_t waiter_count_ = 0;
@@ -68,7 +74,10 @@ class Pacer {
   uint64_t interval_byte_count_ = 0;
   uint64_t previous_request_count_ = 0;
   uint64_t previous_overdue_count_ = 0;
-  TimePoint backoff_end_time_;  // The rate keeps falling for io_timeout after an overdue request.
+  TimePoint backoff_end_time_;               // The rate keeps falling for io_timeout after an overdue request.
+  TimePoint floor_time_;                     // When a rebuild at the floor would have come as far. The lead ends then.
+  TimePoint burst_time_ = TimePoint::min();  // When a window last waited for a burst.
+  BurstDetector burst_detector_;
   bool has_redundancy_ = true;
   bool is_quiet_ = true;
   bool is_destage_behind_ = false;
