@@ -175,6 +175,7 @@ The whole benchmark, three runs each in different sittings, so the hosts differ:
 The larger rounds' gain in the healthy sustained rate does not show here. **`bursts` became worse:** its write p99 was 16, 5.4 and 4.5 ms
 before, and 36, 8.9, 24, 37, 73 and 17 ms in two sittings after. The suspects are the earlier sharing of reads and the larger rounds.
 An attempt to separate them ran on a host that was too busy: 46 to 66 ms with either, both or neither, in its four calmest runs.
+[bursts.md](bursts.md) has the causes.
 
 Bare TCP acknowledgements cost about 0.6 cores. The kernel sends one whenever two messages arrive before an answer. Only reading with
 `MSG_PEEK` would avoid it, and that costs a second system call for every message.
@@ -182,5 +183,5 @@ Bare TCP acknowledgements cost about 0.6 cores. The kernel sends one whenever tw
 ## Not tried
 
 Sending with `vmsplice`, which would save the kernel's zeroing and copying of socket buffers (up to 1.7 cores) but lets an abandoned
-write change after its buffer is reused. Time slots that keep bulk I/O off the members that take mirrors. Fragment
-headers of 512 bytes. GFNI kernels, which Debian's ISA-L lacks.
+write change after its buffer is reused. Fragment headers of 512 bytes. GFNI kernels, which Debian's ISA-L lacks.
+[paired-measurements.md](paired-measurements.md) has a third search.

@@ -67,6 +67,22 @@ more frequent than these seeds suggest. All three were fixed later ([needless-fa
 A review found a wrong answer that no seed had: a deleted volume's extent became free while its rows were still in the overlay, so
 with a lagging intent thread the next volume read them. `dd7d04d` fixes it, and the mutation `V2-overlay` restores it.
 
+## Rebuilds that restarted without a cause
+
+A run passed as long as the set became healthy, however much progress it lost on the way. Campaign 9615 showed one such restart
+([history-checker.md](history-checker.md#the-check-of-1d3f5c6)), and reading that code, then a review, found more. None lost data.
+
+| Bug | Fix |
+|---|---|
+| An empty disk at a slot's address was claimed after one search for the slot's own disk | `c49ab6b`: the search lasts an absence timeout |
+| A copy older than `spare_timeout` was cancelled at the first disconnect of its target | `c49ab6b` |
+| A spare cancelled a running copy whose source had died, or displaced a disk that had returned meanwhile | `064922f` |
+| Outages, pauses and offline time counted as absence; `spare_timeout = 0` cancelled every copy | `064922f` |
+| A current disk that took its older copy's address during the search was overwritten; an offline command was undone | `048e64a` |
+
+`d8891a8` adds the absence check and a fault that interrupts a long copy. The cost of leaving a copy alone: if its source is dead and
+media errors stall it, the operator has to repeat `disk replace`.
+
 ## A disk that fails every session
 
 Every session restarted `spare_timeout`. A disk that is full, or whose writes time out, reconnects within about a second, so it
