@@ -103,6 +103,18 @@ The absence check needed the same exception. Without it, 5 of the seeds 1-8000 f
 spare for a disk whose sessions had ended with "no space". The check does not observe dirty rows, so it would accept a spare for a
 flapping disk that is catching up; only a directed test covers that.
 
+The independent check then found that the rule exposed an older defect. While the rate limited the windows, one pipeline took every
+turn of the pacer: of two rebuilds, one stayed at 32 KiB until the other had finished. A starved replacement that restarted three times
+lost its rebuild to a spare (`P5-starvation`). Serving the callers in order was not enough, and failed two existing tests: with
+windows as far apart as the sessions are long, a flapping disk's turns went to its ended sessions. An ended session now gives up its
+turn, and a session counts only from its first window. Random runs could not see this, because the
+absence check has the engine's exception.
+
+`SpareReplacesAFullDisk` then failed, because its disk was not full. The simulated disk stored a part of each refused write, so a window
+succeeded at about its third attempt and the cursor reached the end. The test had passed only when the timeout expired first. Its disk now stores nothing of a
+refused write; its assertions and the random runs' disks are unchanged. That trace also showed catch-up behind a stuck cursor restarting the
+timeout whenever the dirty rows happened to fall, so catch-up now counts only after the rebuild.
+
 Known limits, from reading the code:
 
 - A spare is activated only between two sessions. After a session of more than four `absence_timeout`s the disk reconnects at

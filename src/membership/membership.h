@@ -69,10 +69,13 @@ class Membership {
   Task<Status> add_spare(std::string address);
   Task<Status> remove_spare(std::string address);
 
+  // The pacer has admitted a window for the running session of `slot`: of its rebuild, or of catch-up after that.
+  void record_window_start(uint32_t slot);
+
  private:
   // The latest consecutive sessions of a disk in which neither its rebuild nor its catch-up made progress.
   struct FailedSessions {
-    uint32_t count = 0;            // Includes the running one.
+    uint32_t count = 0;            // Includes the running one from its first window.
     uint64_t dirty_row_count = 0;  // When the spare timeout last started.
     Duration duration{};           // From then until `disconnect_time`. Zero during a session.
   };
@@ -85,6 +88,7 @@ class Membership {
     SessionId session_id = kNoSession;
     TimePoint disconnect_time;
     FailedSessions failed_sessions;
+    bool has_started_window = false;        // In the running or last session.
     std::optional<TimePoint> failure_time;  // Of the last session or attempt.
     TimePoint next_search_time;
     std::optional<TimePoint> displacement_time;  // Since when another disk, or an older copy, answers at the address.

@@ -203,7 +203,7 @@ Task<Status> Membership::run_session(uint32_t slot, Probe probe) {
       slot, {.reservation_key = disk->get_reservation_key(), .address = address, .disk_uuid = disk_uuid});
   state.disk = &*disk;
   state.is_failed = state.is_switching = false;
-  ++state.failed_sessions.count;
+  state.has_started_window = false;
   const TimePoint timeout_start_time = state.disconnect_time - std::exchange(state.failed_sessions.duration, {});
   const TimePoint start_time = get_time();
   const uint64_t start_cursor = validity_.get_cursor(slot);
@@ -219,12 +219,18 @@ Task<Status> Membership::run_session(uint32_t slot, Probe probe) {
   co_return Status{};
 }
 
-// Restarts the spare timeout, or lets it run on from `timeout_start_time`. Catch-up counts only if it lowers the
-// dirty row count: in every session, a full disk still accepts the rows that it has allocated.
+// A session that only waited for the pacer shows no failure of the disk.
+void Membership::record_window_start(uint32_t slot) {
+  if (!std::exchange(slots_[slot].has_started_window, true)) ++slots_[slot].failed_sessions.count;
+}
+
+// Restarts the spare timeout, or lets it run on from `timeout_start_time`. Catch-up counts only after the rebuild, and
+// if it outpaces the missed writes: in every session, a full disk still accepts the rows that it has allocated.
 void Membership::record_session_end(uint32_t slot, bool is_successful, TimePoint timeout_start_time) {
   FailedSessions& failed_sessions = slots_[slot].failed_sessions;
   const uint64_t dirty_row_count = validity_.count_marks(slot, RowMark::kDirty);
-  if (is_successful || dirty_row_count < failed_sessions.dirty_row_count) failed_sessions.count = 0;
+  const bool is_rebuilt = validity_.get_cursor(slot) == layout_.get_row_count();
+  if (is_successful || (is_rebuilt && dirty_row_count < failed_sessions.dirty_row_count)) failed_sessions.count = 0;
   if (failed_sessions.count <= kToleratedFailedSessionCount) {
     failed_sessions.dirty_row_count = dirty_row_count;
   } else {

@@ -74,9 +74,12 @@ bool Pacer::should_wait_for_burst(TimePoint now) {
   return false;
 }
 
-Task<bool> Pacer::start_window(uint64_t byte_count) {
-  if (waiter_count_++ == 0 && window_count_ == 0) started_.notify_all();
-  while (!context_.scope.is_stopped()) {
+Task<bool> Pacer::start_window(uint64_t byte_count, std::function<bool()> is_cancelled) {
+  if (!has_windows()) started_.notify_all();
+  const uint64_t call_index = call_count_++;
+  co_await served_.wait_until([&] { return served_count_ == call_index; });
+  bool is_started = false;
+  while (!is_started && !context_.scope.is_stopped() && !is_cancelled()) {
     const uint64_t ticket = finished_.get_ticket();
     const TimePoint now = get_time();
     if (should_wait_for_burst(now)) {
@@ -94,14 +97,15 @@ Task<bool> Pacer::start_window(uint64_t byte_count) {
       floor_time_ =
           std::min(std::max(floor_time_, previous_start_time) + get_transfer_duration(window_byte_count_, get_floor()),
                    now + kMaxLead);
-      break;
+      ++window_count_;
+      window_byte_count_ = byte_count;
+      interval_byte_count_ += byte_count;
+      is_started = true;
     }
   }
-  --waiter_count_;
-  ++window_count_;
-  window_byte_count_ = byte_count;
-  interval_byte_count_ += byte_count;
-  co_return !context_.scope.is_stopped();
+  ++served_count_;
+  served_.notify_all();
+  co_return is_started;
 }
 
 void Pacer::finish_window() {
@@ -110,7 +114,7 @@ void Pacer::finish_window() {
 }
 
 Task<> Pacer::run() {
-  const auto is_active = [this] { return window_count_ + waiter_count_ + interval_byte_count_ != 0; };
+  const auto is_active = [this] { return has_windows() || interval_byte_count_ != 0; };
   // The inputs include the controller's earlier terms, whose latencies are no measure of an idle set.
   const PacerInputs first_inputs = read_inputs_();
   previous_latencies_ = first_inputs.write_latencies;

@@ -47,8 +47,9 @@ class Pacer {
   // Adapts the rate until the scope stops.
   Task<> run();
 
-  // Waits until a window may read `byte_count` bytes from each member. Returns false if the scope stops.
-  Task<bool> start_window(uint64_t byte_count);
+  // Waits until a window may read `byte_count` bytes from each member. Returns false, and uses no turn, if the scope
+  // stops or `is_cancelled` holds. Callers are served in order, so that no rebuild, catch-up or scrub starves another.
+  Task<bool> start_window(uint64_t byte_count, std::function<bool()> is_cancelled);
   void finish_window();
   // Whether threads of this role should get windows now.
   bool has_spare_time(ThreadRole role) const;
@@ -56,6 +57,7 @@ class Pacer {
 
  private:
   void adapt_rate(const PacerInputs& inputs, Duration elapsed);
+  bool has_windows() const { return window_count_ != 0 || call_count_ != served_count_; }
   double get_floor() const;
   double get_rate() const;
   bool should_wait_for_burst(TimePoint now);
@@ -67,7 +69,8 @@ class Pacer {
   const std::function<uint64_t()> count_requests_;
 
   size_t window_count_ = 0;
-  size_t waiter_count_ = 0;
+  uint64_t call_count_ = 0;         // Of start_window().
+  uint64_t served_count_ = 0;       // The calls that have returned.
   double rate_;                     // Bytes per second, before the floor and the cap.
   TimePoint start_time_;            // Of the last window.
   uint64_t window_byte_count_ = 0;  // Of the last window.
@@ -88,6 +91,7 @@ class Pacer {
   double slow_count_ = 0;  // Both decay.
   double sample_count_ = 0;
   std::atomic<const char*> limit_ = "disks";
+  Notifier served_;
   Notifier finished_;
   Notifier started_;
 };

@@ -137,6 +137,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
     const uint64_t free_end = find_allocated_row(row, zero_sizer.get_row_count());
     const RowRange range = free_end >= get_window_range(row).end ? RowRange{row, free_end} : get_window_range(row);
     if (!co_await pipeline.wait_for_turn(range.end == free_end ? 0 : range.get_count() * kBlockSize)) break;
+    membership_.record_window_start(slot);
     auto fence = std::make_unique<RowLocks::Fence>(array_.locks, range);
     // An extent that is still free now has no destage until the fence is lifted.
     const bool is_free = find_allocated_row(row, range.get_count()) == range.end;
@@ -189,6 +190,7 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
   });
   for (std::vector<uint64_t> rows = list_marked_rows(slot, 0); !rows.empty();) {
     if (!co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) break;
+    if (validity_.get_cursor(slot) == context_.layout.get_row_count()) membership_.record_window_start(slot);
     const RowRange range{rows.front(), rows.back() + 1};
     std::vector<uint64_t> next_rows = list_marked_rows(slot, range.end);
     pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, range), std::move(rows), next_rows.empty());

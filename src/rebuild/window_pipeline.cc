@@ -20,10 +20,10 @@ WindowPipeline::WindowPipeline(Array& array, Pacer& pacer, std::span<const std::
 Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
   if (windows_.size() >= kMaxFencedWindowCount) array_.checkpointer.request_checkpoint(Urgency::kNow);
   co_await completed_.wait_until([this] { return windows_.size() < kMaxFencedWindowCount; });
-  if (is_ended_) co_return false;
-  if (co_await pacer_.start_window(byte_count) && !is_ended_) co_return true;
-  pacer_.finish_window();
-  co_return false;
+  const auto is_cancelled = [this] {
+    return is_ended_ || (target_ && array_.sessions.get_session_id(target_->slot) != target_->session_id);
+  };
+  co_return !is_cancelled() && co_await pacer_.start_window(byte_count, is_cancelled);
 }
 
 void WindowPipeline::add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last) {

@@ -215,7 +215,7 @@ TEST_F(FailingDiskTest, SpareReplacesAFullDisk) {
   SimulatedDisk& disk = set_.replace_member(1);
   set_.start_load();
   set_.run_for(500ms);
-  disk.set_full(true);
+  disk.set_full(true, /*tears_writes=*/false);
   verify_spare_activation(1);
 }
 
@@ -290,6 +290,35 @@ TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForTheSwitch) {
   flap_disks({&target});
   for (const uint32_t index : {3, 4}) set_.get_disk(index).power_on();
   verify_member(2, target);
+}
+
+TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  set_.run_for(300ms);
+  flap_disks({&disk});
+  verify_member(1, disk);
+}
+
+TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideALaterOne) {
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  set_.run_for(1s);
+  set_.remove_member(0);
+  set_.replace_member(0);
+  flap_disks({&disk});
+  verify_member(1, disk);
+}
+
+TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptBesideAScrub) {
+  set_.require_ok(set_.call(set_.get_controller().start_scrub(1)));
+  SimulatedDisk& disk = set_.replace_member(1);
+  set_.run_for(300ms);
+  flap_disks({&disk});
+  set_.run_for(10s);
+  verify_member(1, disk);
 }
 
 TEST(ZeroSpareTimeoutTest, CopyCompletesAcrossARestartOfTheController) {

@@ -33,7 +33,7 @@ class PacerBurstTest : public testing::Test {
   }
 
   Task<> start_windows() {
-    while (co_await pacer_.start_window(kWindowSize)) {
+    while (co_await pacer_.start_window(kWindowSize, [] { return false; })) {
       ++window_count_;
       pacer_.finish_window();
     }

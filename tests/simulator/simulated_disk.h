@@ -65,8 +65,12 @@ class SimulatedDisk {
   void change_address() { ++address_serial_; }
   void set_paused(bool is_paused);
   void set_link_state(HostId host, LinkState state);
-  // While the disk is full, writes to unallocated blocks fail with kResourceExhausted.
-  void set_full(bool is_full) { is_full_ = is_full; }
+  // While the disk is full, writes to unallocated blocks fail with kResourceExhausted. With `tears_writes` they store
+  // some of their blocks, so that a repeated write succeeds in the end.
+  void set_full(bool is_full, bool tears_writes = true) {
+    is_full_ = is_full;
+    tears_refused_writes_ = tears_writes;
+  }
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
   void set_reservation_observer(ReservationObserver observer) { reservation_observer_ = std::move(observer); }
@@ -111,6 +115,7 @@ class SimulatedDisk {
   bool is_powered_ = true;
   bool is_paused_ = false;
   bool is_full_ = false;
+  bool tears_refused_writes_ = true;
   uint64_t reservation_key_ = 0;
   HostId reservation_host_ = 0;
   uint64_t reservation_serial_ = 0;
