@@ -1,6 +1,6 @@
 # The baseline
 
-The baseline is commit `5ca6f77`, tagged `baseline`. It is the first commit at which `ecvol-bench run` does the whole job at
+The baseline is commit `5ca6f77`. It is the first commit at which `ecvol-bench run` does the whole job at
 the reference size: a full 10+2 set, 300 volumes, 150,000 writes/s offered, a kill, a replacement, the rebuild, and a
 read-back without two other disks. Later versions are measured against it.
 
@@ -18,4 +18,4 @@ Single runs of `4254bb7`, an earlier commit of the same hour, on an otherwise id
 | Write at queue depth 1, p50 | 205 µs |
 | Sequential write; read | 1.74; 4.08 GB/s |
 
-`docs/benchmark.md` compares the current version with the tag in alternating runs.
+`docs/benchmark.md` compares the current version with it in alternating runs.
