@@ -216,6 +216,57 @@ The checker is unchanged. To tell the disks apart it needs the incoming disk's U
 The commit adds one test and changes no existing one. The condition is wider than its name: it also holds for a session that ends for any other reason
 after one to four absence timeouts, if a failed connection attempt preceded it. That member is then left out for 1 s instead of at most 375 ms.
 
+## The stopped check of e5f7bf1
+
+Its review found that one rebuild took every turn of the pacer, so a starved replacement that flapped lost its rebuild to a spare. The check was stopped
+after 16.6 core-hours. Campaigns 9605, 9606, 9610 and 9615 had passed, and the other 15 had no verdict. The review found no existing check weaker
+since 7fe0b0d, and noted that the absence check shares the engine's exception for failed sessions. 07aa809 is the fix.
+
+## The check of 07aa809
+
+The 16 campaigns of 1d3f5c6 with the same seeds, three with spares, one with each sanitizer build and the simulator ran once each, in 30.7 core-hours.
+All 21 campaigns passed, 9613 (slowest reply 2.40 s) and 9615 included. A seed does not fix the timing, so that does not show that their races recurred.
+The streams, the recording across machines and the long rebuild were not repeated, and offloaded records were not sampled.
+
+**Seed 150409, 3+2: a spare after 0.21 s, with a `spare_timeout` of 0.3 s.** The replacement of member 2 was full, and its cursor was 0.
+
+| Session ends | Cause | Engine's count of failed sessions | The absence check's |
+|---|---|---|---|
+| 0.908 s | The rebuild is paused for the first part of the session. After the resume, the first window gets "no space". | 1 | 0 |
+| 1.020 s | No space | 2 | 1 |
+| 1.165 s | No space | 3 | 2, restarts the timeout |
+| 1.308 s | No space | 4 | 3 |
+
+The spare was activated at 1.374 s. The check follows docs/configuration.md, where a session fails only if the rebuild was not paused. The engine used to
+count a session at its start, so `reset_failed_sessions` cancelled it. It now counts at the first window, after that reset. By the code, the same holds
+for a session that starts while more than p members are lost, or while the disk has every row. The error is one session.
+
+**Review of the fix.** The pacer's queue is correct: every call advances it, also a cancelled one, and only a started window is counted. The three tests of
+starvation pass. Counting a session only from its first window causes two more regressions. A probe on the `FailingDiskTest` fixture filled the disk
+after 500 - 37 i ms of rebuild under load, for i from 0 to 11, and waited 20 s for the spare. The fixture caps the rate at one window in 125 ms.
+
+| Full disk | Stores a part of refused writes | Seconds until the spare, engine of e5f7bf1 | Engine of 07aa809 |
+|---|---|---|---|
+| Replacement | No | 0.35 to 0.68 | 0.87 to 0.99 |
+| Replacement, cap removed when it fills | No | 0.35 to 0.57 | 0.42 to 0.80 |
+| Replacement beside another rebuild | No | 0.34 to 0.68 | **2.44 to 2.70** |
+| Copy target whose source dies | No | 0.36 to 0.48 | **None in 6 of 12**, else 0.81 to 0.93 |
+| Copy target whose source dies, cap removed | No | 0.32 to 0.36 | 0.40 to 0.51 |
+| Replacement (the old test's disk) | Yes | 0.57 to 12.35 | None in 6 of 12, else 1.47 to 5.71 |
+| Copy target whose source dies | Yes | None in 1 of 12, else 0.44 to 5.99 | None in 4 of 12, else 1.71 to 13.49 |
+
+- **No spare.** With i = 3, the copy target lost 186 sessions to "no space" with a count of 0. Catch-up behind the cursor got 179 turns and the rebuild none,
+  because each session ended before a second turn. `repair_marked_rows` calls `record_window_start` only after the rebuild. So catch-up can still starve the
+  rebuild of its own disk: the order of the queue does not outlast a session.
+- **A late spare.** Beside another rebuild, the full disk's sessions ended before their turn, until that rebuild had finished.
+  Both cases ignore a session that the disk itself ended with an error. The default pacer beside another rebuild was not probed.
+
+**Review of the changed test.** The old `SpareReplacesAFullDisk` was wrong. Its disk allocated blocks while it was full, so the cursor advanced, which by the
+documented rule keeps the disk. On the old engine it exceeded the test's 3 s bound at 4 of the 12 fill times. The new test has the same assertions, timing, load
+and seed. It fails under `P5-failing`, and its scenario meets the bound at all 12 fill times on both engines, so it is as strict.
+`CopyOntoAFullDiskIsCancelledAndItsMemberGetsTheSpare` still has the old disk and passes by its timing. With the new disk and several fill times, its scenario shows
+the missing spare.
+
 ## Results of earlier commits
 
 All runs shared a 32-core AMD EPYC virtual machine with builds and other tests. The disks were files in `/dev/shm`.
