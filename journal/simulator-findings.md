@@ -133,3 +133,7 @@ The R1 mutation stopped being detected when full windows got a streamed path wit
 
 The A2 mutation stopped being detected by the 32 fixed seeds, whose runs change with the engine. It now has a directed test.
 A3 and R2-window still rely on the fixed seeds.
+
+Once a session could fail only after its first window, four mutations went undetected. `P5-paused`, `P5-survivors` and `P5-complete` now remove that guard
+too, and `P5-starvation` has a test of its own. The copy in the test for `P5-survivors` had a working source, and had stood still only because it was starved.
+A second test removes the source.

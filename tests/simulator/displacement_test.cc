@@ -207,6 +207,22 @@ class FailingDiskTest : public DisplacementTest {
     set_.verify_volumes();
   }
 
+  // Copies member 2 onto a flapping target while member 0 is empty and `absent_disks` are powered off.
+  void verify_flapping_copy_in_outage(const std::vector<SimulatedDisk*>& absent_disks) {
+    set_.require_ok(set_.call(set_.get_controller().remove_spare(spare_address_)));
+    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+    set_.remove_member(0);
+    set_.replace_member(0);
+    SimulatedDisk& target = set_.replace_member(2);
+    // Three members stay connected, and only two of them hold data.
+    for (SimulatedDisk* disk : absent_disks) disk->power_off();
+    set_.run_for(options_.absence_timeout);
+    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+    flap_disks({&target});
+    for (SimulatedDisk* disk : absent_disks) disk->power_on();
+    verify_member(2, target);
+  }
+
   std::string spare_address_;
 };
 
@@ -267,18 +283,11 @@ TEST_F(FailingDiskTest, FlappingDisksAreKeptWhileTheRebuildIsPaused) {
 }
 
 TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForSurvivors) {
-  set_.require_ok(set_.call(set_.get_controller().remove_spare(spare_address_)));
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
-  set_.remove_member(0);
-  set_.replace_member(0);
-  SimulatedDisk& target = set_.replace_member(2);
-  // Three members stay connected, and only two of them hold data.
-  for (const uint32_t index : {3, 4}) set_.get_disk(index).power_off();
-  set_.run_for(options_.absence_timeout);
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
-  flap_disks({&target});
-  for (const uint32_t index : {3, 4}) set_.get_disk(index).power_on();
-  verify_member(2, target);
+  verify_flapping_copy_in_outage({&set_.get_disk(2), &set_.get_disk(4)});
+}
+
+TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileOnlyItsSourceIsReadable) {
+  verify_flapping_copy_in_outage({&set_.get_disk(3), &set_.get_disk(4)});
 }
 
 TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForTheSwitch) {

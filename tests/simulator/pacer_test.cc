@@ -101,6 +101,21 @@ TEST(PacerTest, LatenciesOfAnEarlierTermDoNotRaiseTheGoal) {
   EXPECT_NEAR(measure_rebuild_rate({.prepare_set = prepare_set}), 0.125, 0.03);
 }
 
+TEST(PacerTest, ConcurrentRebuildsTakeTurns) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 2s));
+  set.create_full_volume();
+  for (const uint32_t index : {0, 1}) {
+    set.remove_member(index);
+    set.replace_member(index);
+  }
+  set.run_for(2s);
+  for (const uint32_t index : {0, 1}) {
+    const auto rebuild = set.get_status().members[index].rebuild.value();
+    EXPECT_NEAR(static_cast<double>(rebuild.cursor_bytes) / rebuild.total_bytes, 0.5, 0.15) << "index=" << index;
+  }
+  set.verify_set();
+}
+
 TEST(PacerTest, FloorEqualToTheCapFixesTheRate) {
   EXPECT_NEAR(measure_rebuild_rate({.options = {.min_bytes_per_second = kCap, .max_bytes_per_second = kCap}}), 1, 0.1);
 }
