@@ -137,3 +137,7 @@ A3 and R2-window still rely on the fixed seeds.
 Once a session could fail only after its first window, four mutations went undetected. `P5-paused`, `P5-survivors` and `P5-complete` now remove that guard
 too, and `P5-starvation` has a test of its own. The copy in the test for `P5-survivors` had a working source, and had stood still only because it was starved.
 A second test removes the source.
+
+Counting a session only from its first window was a wrong guess: a full disk's sessions could all end before their turn, and a reset no longer
+covered the running session ([history-checker.md](history-checker.md#the-check-of-07aa809)). Every session counts from its start again. It is exempt only if
+its connection was lost before its first window, and not if the disk refused a request or timed out.

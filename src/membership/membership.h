@@ -70,12 +70,12 @@ class Membership {
   Task<Status> remove_spare(std::string address);
 
   // The pacer has admitted a window for the running session of `slot`: of its rebuild, or of catch-up after that.
-  void record_window_start(uint32_t slot);
+  void record_window_start(uint32_t slot) { slots_[slot].has_started_window = true; }
 
  private:
   // The latest consecutive sessions of a disk in which neither its rebuild nor its catch-up made progress.
   struct FailedSessions {
-    uint32_t count = 0;            // Includes the running one from its first window.
+    uint32_t count = 0;            // Includes the running one.
     uint64_t dirty_row_count = 0;  // When the spare timeout last started.
     Duration duration{};           // From then until `disconnect_time`. Zero during a session.
   };

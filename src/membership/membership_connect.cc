@@ -204,6 +204,7 @@ Task<Status> Membership::run_session(uint32_t slot, Probe probe) {
   state.disk = &*disk;
   state.is_failed = state.is_switching = false;
   state.has_started_window = false;
+  ++state.failed_sessions.count;
   const TimePoint timeout_start_time = state.disconnect_time - std::exchange(state.failed_sessions.duration, {});
   const TimePoint start_time = get_time();
   const uint64_t start_cursor = validity_.get_cursor(slot);
@@ -212,16 +213,15 @@ Task<Status> Membership::run_session(uint32_t slot, Probe probe) {
   state.disk = nullptr;
   state.session_id = kNoSession;
   state.disconnect_time = std::max(state.disconnect_time, get_time());
-  state.reason = sessions_.get_end_reason(slot);
+  const Status end_reason = sessions_.get_end_reason(slot);
+  state.reason = get_message(end_reason);
+  // A disk that lost its connection while it waited for the pacer had no chance to make progress.
+  if (!state.has_started_window && absl::IsUnavailable(end_reason) && state.failed_sessions.count > 0)
+    --state.failed_sessions.count;
   const bool is_long = get_time() - start_time >= context_.options.spare_timeout;
   record_session_end(slot, is_long || validity_.get_cursor(slot) != start_cursor, timeout_start_time);
   sessions_.changed.notify_all();
   co_return Status{};
-}
-
-// A session that only waited for the pacer shows no failure of the disk.
-void Membership::record_window_start(uint32_t slot) {
-  if (!std::exchange(slots_[slot].has_started_window, true)) ++slots_[slot].failed_sessions.count;
 }
 
 // Restarts the spare timeout, or lets it run on from `timeout_start_time`. Catch-up counts only after the rebuild, and

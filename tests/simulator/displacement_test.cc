@@ -330,6 +330,36 @@ TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptBesideAScrub) {
   verify_member(1, disk);
 }
 
+// The parameter shifts the time at which the disk fills against the pacer's turns.
+class FullDiskTest : public FailingDiskTest, public testing::WithParamInterface<int> {
+ protected:
+  void fill_under_load(SimulatedDisk& disk) {
+    set_.start_load();
+    set_.run_for(500ms - GetParam() * 37ms);
+    disk.set_full(true, /*tears_writes=*/false);
+  }
+};
+
+TEST_P(FullDiskTest, CopyIsCancelledAndItsMemberGetsTheSpare) {
+  SimulatedDisk& source = set_.get_disk(1);
+  fill_under_load(set_.replace_member(1));
+  source.power_off();
+  verify_spare_activation(1);
+}
+
+TEST_P(FullDiskTest, SpareDoesNotWaitForAnotherRebuild) {
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.remove_member(1);
+  fill_under_load(set_.replace_member(1));
+  set_.wait_until([&](const SetStatus& status) { return status.members[1].address == spare_address_; });
+  EXPECT_EQ(set_.get_status().members[0].state, MemberState::kRebuilding);
+  EXPECT_EQ(set_.stop_load().error_count, 0);
+  set_.verify_set();
+}
+
+INSTANTIATE_TEST_SUITE_P(FillTimes, FullDiskTest, testing::Range(0, 12));
+
 TEST(ZeroSpareTimeoutTest, CopyCompletesAcrossARestartOfTheController) {
   ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 2), 1s);
   options.engine.spare_timeout = {};
