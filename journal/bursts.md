@@ -61,3 +61,6 @@ The steady loads did not change measurably with the first version:
 | Uniform | 0.67, 0.62, 0.65, 0.53; 2.2, 1.7, 1.8, 2.4 | 0.62, 0.77, 0.69, 0.59; 2.8, 1.8, 1.6, 1.6 |
 
 The detector counts requests, so it misses a burst of a few large ones. Those are left to the latency feedback.
+
+In the next full benchmark, `unaligned` rebuilt at 0.82, 0.94 and 0.92 GB/s with a write p99 of 1.7 to 1.9 ms. One sitting earlier it had 1.01, 1.21 and 1.16 GB/s
+with 1.6 to 2.4 ms. The hosts differed, and whether the pause causes this was not separated.
