@@ -267,6 +267,40 @@ and seed. It fails under `P5-failing`, and its scenario meets the bound at all 1
 `CopyOntoAFullDiskIsCancelledAndItsMemberGetsTheSpare` still has the old disk and passes by its timing. With the new disk and several fill times, its scenario shows
 the missing spare.
 
+## The check of bd3d219
+
+The simulator's 200,000 seeds and the 19 release campaigns of 07aa809 ran once each, in 30.9 core-hours, and all passed. The sanitizer campaigns, the streams,
+the recording across machines and the long rebuild were not repeated.
+
+**The fix works for a full disk.** The probes of 07aa809 were rerun, with three more. The table has the seconds until the spare, over 12 fault times.
+The last column changes the simulated disk's "no space" to `kUnavailable`, which `classify_error` returns for a block device's `EIO` and failed flush.
+
+| Disk | "No space" | `kUnavailable` |
+|---|---|---|
+| Replacement | 0.35 to 0.68 | 0.87 to 0.99 |
+| Replacement, cap removed | 0.35 to 0.57 | 0.42 to 0.80 |
+| Replacement that fills as a pause ends, with the absence check | 0.45 to 0.70 | 0.56 to 0.71 |
+| Replacement beside another rebuild | 0.34 to 0.61 | **2.44 to 2.70** |
+| Replacement beside another rebuild, cap removed | 0.34 to 0.60 | 0.41 to 0.60 |
+| Copy target whose source dies | 0.36 to 0.48 | **None in 6 of 12**, else 0.81 to 0.93 |
+| Copy target whose source dies, cap removed | 0.32 to 0.36 | 0.40 to 0.51 |
+| Replacement that stores a part of refused writes | None in 6 of 12, else 0.57 to 5.71 | None in 6 of 12, else 1.47 to 5.71 |
+| Copy target that does so, and whose source dies | None in 2 of 12, else 0.44 to 13.49 | None in 4 of 12, else 1.71 to 13.49 |
+
+Where the last two disks got no spare with "no space", their rebuild had finished, and progress keeps a disk.
+
+**`kUnavailable` does not only mean a lost connection.** `run_session` exempts a session that ends with it before its first window.
+
+- **`EIO`.** The last column equals the figures of 07aa809, and 18 of the 24 `FullDiskTest` cases fail with that error code. No real device was tested.
+- **A timeout of a checkpoint write.** `DiskHandle::execute_requests` reports it as `kUnavailable`, whereas a channel's timeout is `kAborted`. A replacement whose
+  writes beyond the superblock time out got no spare in 1 of 12 runs, one after 17.94 s in another, and one after 0.87 to 1.44 s in the rest. In the first,
+  the checkpoint's timeout ended 94 of 95 sessions. Without the cap it took 0.76 to 1.29 s.
+
+**Review of the changed tests.** No assertion, limit, load or seed is weaker, and the old scenario of `P5-survivors` remains as a test. But `P5-paused`,
+`P5-survivors` and `P5-complete` each remove two guards, so their detection no longer shows that the named guard is tested. With only that guard removed,
+all 657 simulator tests pass for `P5-paused` and for `P5-complete`. The test of `P5-survivors` still fails. By the code, the two guards matter by themselves since bd3d219,
+for a session that ends with an error or a timeout. The early spare of seed 150409 has no directed test.
+
 ## Results of earlier commits
 
 All runs shared a 32-core AMD EPYC virtual machine with builds and other tests. The disks were files in `/dev/shm`.
