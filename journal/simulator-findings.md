@@ -141,3 +141,5 @@ A second test removes the source.
 Counting a session only from its first window was a wrong guess: a full disk's sessions could all end before their turn, and a reset no longer
 covered the running session ([history-checker.md](history-checker.md#the-check-of-07aa809)). Every session counts from its start again. It is exempt only if
 its connection was lost before its first window, and not if the disk refused a request or timed out.
+The error code could not tell these apart, because a checkpoint's timeout and a block device's `EIO` are `kUnavailable` too (`P5-refusal`). The connection
+itself is now asked. `P5-paused` and `P5-survivors` remove one guard again; `P5-complete` still removes two, so no test isolates its guard.

@@ -73,7 +73,7 @@ Task<> Channels::connect_channel(uint32_t slot, Session session) {
   Channel& channel = channels_[slot];
   if (channel.session_id != session.id) co_return;
   if (!connection.ok()) {
-    sessions_.end_session(slot, session.id, connection.status());
+    sessions_.end_session(slot, session.id, get_message(connection.status()), absl::IsUnavailable(connection.status()));
     co_return;
   }
   channel.connection = *std::move(connection);
@@ -170,7 +170,8 @@ void Channels::finish_request(Request& request, const Status& status) {
     ++statistics.media_error_count;
     context_.counters.media_errors.add();
   } else {
-    sessions_.end_session(request.slot, request.session_id, status);
+    sessions_.end_session(request.slot, request.session_id, get_message(status),
+                          channel.connection && channel.connection->is_lost());
   }
   if (request.consumer_buffer.data() != nullptr) {
     if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));
@@ -224,7 +225,7 @@ void Channels::end_silent_sessions(TimePoint now, bool was_paused) {
     if (channel.requests.empty()) {
       // Otherwise the next request would end the session, possibly when another member is lost.
       if (channel.connection && channel.connection->is_lost())
-        sessions_.end_session(slot, channel.session_id, absl::UnavailableError("the connection is lost"));
+        sessions_.end_session(slot, channel.session_id, "the connection is lost", /*is_connection_lost=*/true);
     } else if (was_paused) {
       // The answers may be waiting in the socket.
       channel.progress_time = now;

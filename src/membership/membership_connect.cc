@@ -213,10 +213,10 @@ Task<Status> Membership::run_session(uint32_t slot, Probe probe) {
   state.disk = nullptr;
   state.session_id = kNoSession;
   state.disconnect_time = std::max(state.disconnect_time, get_time());
-  const Status end_reason = sessions_.get_end_reason(slot);
-  state.reason = get_message(end_reason);
+  const Sessions::EndReason end_reason = sessions_.get_end_reason(slot);
+  state.reason = end_reason.message;
   // A disk that lost its connection while it waited for the pacer had no chance to make progress.
-  if (!state.has_started_window && absl::IsUnavailable(end_reason) && state.failed_sessions.count > 0)
+  if (!state.has_started_window && end_reason.is_connection_lost && state.failed_sessions.count > 0)
     --state.failed_sessions.count;
   const bool is_long = get_time() - start_time >= context_.options.spare_timeout;
   record_session_end(slot, is_long || validity_.get_cursor(slot) != start_cursor, timeout_start_time);

@@ -39,14 +39,14 @@ SessionId Sessions::start_session(uint32_t slot, Session session) {
   return session_id;
 }
 
-void Sessions::end_session(uint32_t slot, SessionId session_id, Status reason) {
+void Sessions::end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_connection_lost) {
   {
     const std::lock_guard lock(mutex_);
     if (session_id == kNoSession || get_session_id(slot) != session_id) return;
     connected_slots_ &= ~BitMask::make_single(slot).bits;
     slots_[slot].session_id = kNoSession;
     slots_[slot].session = {};
-    slots_[slot].end_reason = std::move(reason);
+    slots_[slot].end_reason = {reason, is_connection_lost};
     validity_.set_connected(slot, false);
   }
   if (!context_.scope.is_stopped()) {
@@ -56,7 +56,7 @@ void Sessions::end_session(uint32_t slot, SessionId session_id, Status reason) {
   changed.notify_all();
 }
 
-Status Sessions::get_end_reason(uint32_t slot) const {
+Sessions::EndReason Sessions::get_end_reason(uint32_t slot) const {
   const std::lock_guard lock(mutex_);
   return slots_[slot].end_reason;
 }

@@ -90,12 +90,13 @@ class Sessions {
   }
   // Returns the session's ID. Another thread may have ended the session by then.
   SessionId start_session(uint32_t slot, Session session);
-  // Does nothing if the session has ended. kUnavailable means that the connection was lost.
-  void end_session(uint32_t slot, SessionId session_id, Status reason);
-  void end_session(uint32_t slot, SessionId session_id, const std::string& reason) {
-    end_session(slot, session_id, absl::AbortedError(reason));
-  }
-  Status get_end_reason(uint32_t slot) const;
+  struct EndReason {
+    std::string message;
+    bool is_connection_lost = false;  // Not for an error reply or a timeout.
+  };
+  // Does nothing if the session has ended.
+  void end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_connection_lost = false);
+  EndReason get_end_reason(uint32_t slot) const;
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
   const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
 
@@ -113,7 +114,7 @@ class Sessions {
   struct alignas(64) Slot {
     std::atomic<SessionId> session_id = kNoSession;
     Session session;
-    Status end_reason;
+    EndReason end_reason;
     alignas(64) SlotStatistics statistics;
   };
 

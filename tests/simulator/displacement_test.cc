@@ -177,6 +177,19 @@ class FailingDiskTest : public DisplacementTest {
     spare_address_ = get_address(add_spare());
   }
 
+  // Like flap_disks(), but each session ends with a timeout, which counts without a window.
+  void hang_disk_repeatedly(SimulatedDisk& disk) {
+    const uint64_t initial_disconnect_count = get_counter("disconnects");
+    for (int count = 0; count < 8; ++count) {
+      const uint64_t disconnect_count = get_counter("disconnects");
+      disk.set_paused(true);
+      set_.wait_until([&](const SetStatus& status) { return status.counters.at("disconnects") > disconnect_count; });
+      disk.set_paused(false);
+      set_.run_for(options_.spare_timeout / 2);
+    }
+    ASSERT_GE(get_counter("disconnects"), initial_disconnect_count + 8);
+  }
+
   // Interrupts `disks` often enough for a spare timeout to expire, if their sessions did not restart it.
   void flap_disks(const std::vector<SimulatedDisk*>& disks) {
     const uint64_t initial_disconnect_count = get_counter("disconnects");
@@ -282,6 +295,16 @@ TEST_F(FailingDiskTest, FlappingDisksAreKeptWhileTheRebuildIsPaused) {
   verify_member(1, replacement);
 }
 
+TEST_F(FailingDiskTest, HangingDiskIsKeptWhileTheRebuildIsPaused) {
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.remove_member(1);
+  SimulatedDisk& replacement = set_.replace_member(1);
+  set_.run_for(50ms);
+  hang_disk_repeatedly(replacement);
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+  verify_member(1, replacement);
+}
+
 TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForSurvivors) {
   verify_flapping_copy_in_outage({&set_.get_disk(2), &set_.get_disk(4)});
 }
@@ -356,6 +379,27 @@ TEST_P(FullDiskTest, SpareDoesNotWaitForAnotherRebuild) {
   EXPECT_EQ(set_.get_status().members[0].state, MemberState::kRebuilding);
   EXPECT_EQ(set_.stop_load().error_count, 0);
   set_.verify_set();
+}
+
+TEST_P(FullDiskTest, IoErrorsCancelTheCopyToo) {
+  SimulatedDisk& source = set_.get_disk(1);
+  SimulatedDisk& target = set_.replace_member(1);
+  target.set_write_error_code(ErrorCode::kUnavailable);
+  fill_under_load(target);
+  source.power_off();
+  verify_spare_activation(1);
+}
+
+TEST_P(FullDiskTest, CheckpointTimeoutsActivateTheSpareToo) {
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  fill_under_load(disk);
+  disk.set_delay_function([this](const OperationInfo& operation) {
+    const bool is_superblock = operation.first_block * kBlockSize < kStateLogOffset;
+    return operation.is_write() && !is_superblock ? 2 * options_.absence_timeout : Duration();
+  });
+  disk.set_full(false);
+  verify_spare_activation(1);
 }
 
 INSTANTIATE_TEST_SUITE_P(FillTimes, FullDiskTest, testing::Range(0, 12));

@@ -316,7 +316,7 @@ Status SimulatedDisk::execute_write(Operation& operation) {
   for (uint64_t index = 0; is_full_ && index < operation.blocks.size(); ++index) {
     if (media_.get_block(operation.first_block + index)) continue;
     if (tears_refused_writes_) apply_write(operation, /*is_torn=*/true);
-    return {ErrorCode::kResourceExhausted, "no space"};
+    return {write_error_code_, "no space"};
   }
   apply_write(operation, /*is_torn=*/false);
   for (uint64_t index = 0; operation.force_unit_access && index < operation.block_count; ++index) {

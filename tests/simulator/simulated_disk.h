@@ -71,6 +71,8 @@ class SimulatedDisk {
     is_full_ = is_full;
     tears_refused_writes_ = tears_writes;
   }
+  // The error of a full disk. A block device reports EIO as kUnavailable.
+  void set_write_error_code(ErrorCode code) { write_error_code_ = code; }
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
   void set_reservation_observer(ReservationObserver observer) { reservation_observer_ = std::move(observer); }
@@ -114,6 +116,7 @@ class SimulatedDisk {
   DiskMedia media_;
   bool is_powered_ = true;
   bool is_paused_ = false;
+  ErrorCode write_error_code_ = ErrorCode::kResourceExhausted;
   bool is_full_ = false;
   bool tears_refused_writes_ = true;
   uint64_t reservation_key_ = 0;
