@@ -301,6 +301,33 @@ Where the last two disks got no spare with "no space", their rebuild had finishe
 all 657 simulator tests pass for `P5-paused` and for `P5-complete`. The test of `P5-survivors` still fails. By the code, the two guards matter by themselves since bd3d219,
 for a session that ends with an error or a timeout. The early spare of seed 150409 has no directed test.
 
+## The check of 9354259
+
+The simulator's 200,000 seeds and the 19 release campaigns ran once each, in about 27 core-hours, and all passed. The sanitizer campaigns, the streams,
+the recording across machines and the long rebuild were not repeated.
+
+**Both defects of bd3d219 are fixed.** Its probes were rerun, with 12 fault times each. With `kUnavailable` every figure now equals the "No space" column above.
+The disk whose writes beyond the superblock time out gets its spare after 0.65 to 1.06 s. No real device was tested.
+
+The probes' full disk also refuses new blocks of the state log, so checkpoints end most of its sessions. With a writable state log, both error codes again give equal
+figures: 0.64 to 0.76 s for a replacement, 0.63 to 0.77 s for a copy target and 0.79 to 3.31 s beside another rebuild. In the two slow runs that were sampled, sessions
+outlasted the `spare_timeout` of 0.3 s, and such a session has not failed by the documented rule.
+
+As before, a full disk that stores a part of each refused write can finish its rebuild and go without a spare for the probe's 20 s: in 8 of 24 runs,
+and in 12 of 24 with a writable state log. It still loses about 90 sessions in that time, and is not in sync at the end.
+
+**Review of the changed tests.** No assertion, limit, load or seed is weaker. `P5-paused` and `P5-survivors` remove one guard each and are detected.
+Parts of the fix were reverted singly, and `FailingDiskTest.*` and the two new `FullDiskTest` cases were run:
+
+| Change | Result |
+|---|---|
+| The checkpointer decides by the error code | Detected |
+| The checkpointer never reports a lost connection | Detected |
+| `DiskHandle` does not record its timeout | Detected |
+| `Channels::finish_request` decides by the error code | **Not detected**, and no probe's figure changes |
+
+`P5-complete` still removes two guards. `Channels::connect_channel` still decides by the error code, so by the code a handshake's timeout counts as a lost connection.
+
 ## Results of earlier commits
 
 All runs shared a 32-core AMD EPYC virtual machine with builds and other tests. The disks were files in `/dev/shm`.
