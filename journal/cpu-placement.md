@@ -180,6 +180,20 @@ An attempt to separate them ran on a host that was too busy: 46 to 66 ms with ei
 Bare TCP acknowledgements cost about 0.6 cores. The kernel sends one whenever two messages arrive before an answer. Only reading with
 `MSG_PEEK` would avoid it, and that costs a second system call for every message.
 
+## Profiles of the other missed targets
+
+One timer profile of 4 s for each, at `9354259` on a shared machine. Cores, grouped by call stack as socket calls, parity and checksums, other work, and polling:
+
+| Scenario | Result of that run | 8 foreground threads | 6 destage threads | 12 disks |
+|---|---|---|---|---|
+| `sustained` | 296,000 writes/s | 2.4, 0.3, 2.3, 1.1 | 3.1, 1.0, 1.9, 0.1 | 4.0, 0, 2.2, 5.4 |
+| `sequential_write` | 3.73 GB/s | 3.5, 0.8, 2.2, 0.4 | 3.1, 0.9, 1.2, 0.3 | 4.4, 0, 1.6, 6.0 |
+| `bulk_writer` | The others' p99 2.1 ms | 4.3, 0.1, 1.8, 1.8 | 2.1, 0.5, 1.3, 1.0 | 4.4, 0, 1.6, 6.0 |
+
+The destage threads are saturated in the first and nearly so in the second, and half of their time is the kernel's TCP. The sequential rate is either
+about 2.8 or about 3.7 GB/s, and the slow runs of the benchmark had a growing backlog; why is not known. In `bulk_writer` no group is saturated,
+and this profile does not show what makes the p99.
+
 ## Not tried
 
 Sending with `vmsplice`, which would save the kernel's zeroing and copying of socket buffers (up to 1.7 cores) but lets an abandoned
