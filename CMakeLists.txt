@@ -14,6 +14,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 ecvol_add_subdirectories(src)
+ecvol_add_subdirectories(tools)
 add_subdirectory(packaging)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)

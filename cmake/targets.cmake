@@ -1,10 +1,22 @@
-# Adds every child of `parent` that has a CMakeLists.txt.
+# Adds every directory below `parent` that has a CMakeLists.txt.
 function(ecvol_add_subdirectories parent)
-  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  file(GLOB_RECURSE list_files CONFIGURE_DEPENDS ${parent}/CMakeLists.txt)
   foreach(list_file ${list_files})
     cmake_path(GET list_file PARENT_PATH directory)
     add_subdirectory(${directory})
   endforeach()
+endfunction()
+
+# Lets `ecvol_<name>` and the targets that link it include the current directory's headers. The library's include
+# directory holds only a link to this directory, so a header of an undeclared dependency is not found.
+function(ecvol_export_headers name scope)
+  cmake_path(RELATIVE_PATH CMAKE_CURRENT_SOURCE_DIR BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE path)
+  string(REGEX REPLACE "^(src|tests)/" "" path ${path})
+  set(include_directory ${PROJECT_BINARY_DIR}/include/${name})
+  cmake_path(GET path PARENT_PATH parent)
+  file(MAKE_DIRECTORY ${include_directory}/${parent})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${path} SYMBOLIC)
+  target_include_directories(ecvol_${name} ${scope} ${include_directory})
 endfunction()
 
 # Builds the static library `ecvol_<name>` from the current directory's sources, except main.cc.
@@ -13,7 +25,7 @@ function(ecvol_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
   add_library(ecvol_${name} STATIC ${sources})
-  target_include_directories(ecvol_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  ecvol_export_headers(${name} PUBLIC)
   target_link_libraries(ecvol_${name} PUBLIC ${ARGN})
 endfunction()
 

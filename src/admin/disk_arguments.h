@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "disk/disk.h"
+#include "engine/disk/disk.h"
 
 namespace ecvol {
 

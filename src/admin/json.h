@@ -6,8 +6,8 @@
 
 #include "base/event.h"
 #include "base/status.h"
-#include "controller/set_status.h"
-#include "volume/volume.h"
+#include "engine/controller/set_status.h"
+#include "engine/volume/volume.h"
 
 namespace ecvol {
 

@@ -13,8 +13,12 @@ namespace ecvol {
 
 uint32_t compute_crc32c(Bytes bytes, uint32_t seed = 0);
 
+// The version that is written. A field that a later version added is visited under `if (archive.has_version(N))`.
+inline constexpr uint32_t kFormatVersion = 2;
+
 class Encoder {
  public:
+  static bool has_version(uint32_t format_version) { return kFormatVersion >= format_version; }
   template <typename... Fields>
   void operator()(const Fields&... fields) {
     (encode_field(fields), ...);
@@ -45,7 +49,9 @@ class Encoder {
 // Malformed input makes is_ok() false and leaves the remaining fields unspecified. The caller checks enum values.
 class Decoder {
  public:
-  explicit Decoder(Bytes bytes) : bytes_(bytes) {}
+  explicit Decoder(Bytes bytes, uint32_t format_version = kFormatVersion)
+      : bytes_(bytes), format_version_(format_version) {}
+  bool has_version(uint32_t format_version) const { return format_version_ >= format_version; }
   template <typename... Fields>
   void operator()(Fields&... fields) {
     (decode_field(fields), ...);
@@ -81,6 +87,7 @@ class Decoder {
   }
 
   Bytes bytes_;
+  uint32_t format_version_;
   bool is_ok_ = true;
 };
 
@@ -93,8 +100,8 @@ std::vector<uint8_t> encode_value(const T& value) {
 
 // Ignores trailing bytes.
 template <typename T>
-[[nodiscard]] bool decode_value(Bytes bytes, T& value) {
-  Decoder decoder(bytes);
+[[nodiscard]] bool decode_value(Bytes bytes, T& value, uint32_t format_version = kFormatVersion) {
+  Decoder decoder(bytes, format_version);
   decoder(value);
   return decoder.is_ok();
 }

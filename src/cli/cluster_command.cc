@@ -1,6 +1,6 @@
 #include "cli/cluster_command.h"
 
-#include "cluster/local_cluster.h"
+#include "tools/cluster/local_cluster.h"
 
 namespace ecvol {
 

@@ -5,10 +5,10 @@
 #include <thread>
 
 #include "base/units.h"
-#include "cluster/local_cluster.h"
 #include "io/event_loop.h"
 #include "io/socket.h"
-#include "load/load_generator.h"
+#include "tools/cluster/local_cluster.h"
+#include "tools/workload/load_generator.h"
 
 namespace ecvol {
 namespace {

@@ -7,8 +7,8 @@
 #include "admin/health.h"
 #include "base/units.h"
 #include "cli/text.h"
-#include "controller/offline.h"
-#include "disk/system_connector.h"
+#include "drivers/system/system_connector.h"
+#include "engine/controller/offline.h"
 #include "io/event_loop.h"
 
 namespace ecvol {

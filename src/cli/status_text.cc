@@ -8,7 +8,7 @@
 #include "admin/health.h"
 #include "base/units.h"
 #include "cli/text.h"
-#include "layout/pacer_floor.h"
+#include "engine/format/pacer_floor.h"
 
 namespace ecvol {
 namespace {

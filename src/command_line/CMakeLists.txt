@@ -1,2 +1,3 @@
 add_library(ecvol_command_line INTERFACE)
+ecvol_export_headers(command_line INTERFACE)
 target_link_libraries(ecvol_command_line INTERFACE ecvol_base CLI11::CLI11)

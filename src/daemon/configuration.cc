@@ -9,7 +9,7 @@
 #include <set>
 
 #include "daemon/configuration_keys.h"
-#include "disk/system_connector.h"
+#include "drivers/system/system_connector.h"
 
 namespace ecvol {
 namespace {

@@ -13,7 +13,7 @@
 #include "daemon/http_server.h"
 #include "daemon/metrics.h"
 #include "daemon/service_notifier.h"
-#include "disk/system_connector.h"
+#include "drivers/system/system_connector.h"
 
 namespace ecvol {
 namespace {

@@ -4,8 +4,8 @@
 #include <map>
 #include <mutex>
 
-#include "controller/controller.h"
 #include "daemon/volume_export.h"
+#include "engine/controller/controller.h"
 
 namespace ecvol {
 

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "controller/set_status.h"
+#include "engine/controller/set_status.h"
 
 namespace ecvol {
 

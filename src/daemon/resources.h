@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "controller/controller.h"
+#include "engine/controller/controller.h"
 #include "io/event_loop.h"
 
 namespace ecvol {

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <memory>
 
-#include "controller/controller.h"
+#include "engine/controller/controller.h"
 
 namespace ecvol {
 

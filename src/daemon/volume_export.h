@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "daemon/rate_limiter.h"
+#include "engine/volume/volume.h"
 #include "nbd/export.h"
-#include "volume/volume.h"
 
 namespace ecvol {
 

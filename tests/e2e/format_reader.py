@@ -83,7 +83,7 @@ def read_superblock(image):
     for offset in (0, SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
-            assert (version, flags) == (1, 0)
+            assert version in (1, 2) and flags == 0
             superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length]))
     return max(superblocks, key=lambda superblock: superblock.write_count)
 

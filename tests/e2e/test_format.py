@@ -11,7 +11,7 @@ from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT,
                         check_crash_state, connect_volume, crash_during_rebuild, edit_slots, get_expected_volumes,
                         load_images)
 
-UNKNOWN_FORMATS = [(2, 0, "format version 2"), (1, 0x40, "feature flags 0x40")]
+UNKNOWN_FORMATS = [(3, 0, "format version 3"), (1, 0x40, "feature flags 0x40")]
 
 
 @pytest.fixture(scope="module")

@@ -1,11 +1,11 @@
 // Feeds a fragment header with a valid checksum to the parser, or one lane's data records and intents to replay.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "cache/block_cache.h"
-#include "cache/replay.h"
+#include "engine/lane/block_cache.h"
+#include "engine/lane/replay.h"
 #include "fuzz/fuzz_input.h"
-#include "journal/header_block.h"
-#include "layout/example_set.h"
+#include "unit/format/example_set.h"
+#include "unit/journal/header_block.h"
 
 namespace ecvol {
 namespace {

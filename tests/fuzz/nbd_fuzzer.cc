@@ -4,9 +4,9 @@
 
 #include "base/task_group.h"
 #include "nbd/client.h"
-#include "nbd/memory_export.h"
-#include "nbd/messages.h"
 #include "nbd/server.h"
+#include "unit/nbd/memory_export.h"
+#include "unit/nbd/messages.h"
 
 namespace ecvol::nbd {
 namespace {

@@ -1,9 +1,9 @@
 // Feeds state logs to Validity, and checks that the marks of an accepted log behave as sets. CRoaring is not
 // instrumented, so these checks are what exposes a malformed bitmap. The first byte selects the valid log that the rest
 // modifies.
+#include "engine/metadata/validity.h"
 #include "fuzz/fuzz_input.h"
-#include "layout/example_set.h"
-#include "membership/validity.h"
+#include "unit/format/example_set.h"
 
 namespace ecvol {
 namespace {

@@ -1,9 +1,9 @@
 // Feeds superblocks to the parser, and uses those that it accepts as a standby and `ecvol examine` do. The first byte
 // selects the valid encoding that the rest modifies, and whether the checksum is computed afterwards.
-#include "controller/status_report.h"
+#include "engine/controller/status_report.h"
+#include "engine/membership/takeover.h"
 #include "fuzz/fuzz_input.h"
-#include "layout/example_set.h"
-#include "membership/takeover.h"
+#include "unit/format/example_set.h"
 
 namespace ecvol {
 namespace {

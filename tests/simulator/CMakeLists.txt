@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/controller/CMakeLists.txt)
-  return()
-endif()
 ecvol_add_library(simulator ecvol_controller)
 target_include_directories(ecvol_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 

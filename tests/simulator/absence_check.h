@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "layout/superblock.h"
+#include "engine/format/superblock.h"
 #include "simulator/simulated_disk.h"
 
 namespace ecvol::simulator {

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/task_group.h"
-#include "controller/controller.h"
-#include "controller/offline.h"
-#include "layout/superblock.h"
+#include "engine/controller/controller.h"
+#include "engine/controller/offline.h"
+#include "engine/format/superblock.h"
 #include "simulator/absence_check.h"
 #include "simulator/simulated_disk.h"
 

@@ -1,5 +1,5 @@
 // Faults that destroy data on a disk.
-#include "layout/layout.h"
+#include "engine/format/layout.h"
 #include "simulator/fault_injector.h"
 
 namespace ecvol::simulator {

@@ -1,7 +1,7 @@
 // What the journals and the dirty-row log guarantee, and their limits.
 #include <gtest/gtest.h>
 
-#include "journal/fragment.h"
+#include "engine/journal/fragment.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {

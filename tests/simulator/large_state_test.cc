@@ -4,8 +4,8 @@
 #include <cstring>
 
 #include "base/archive.h"
-#include "membership/checkpointer.h"
-#include "membership/takeover.h"
+#include "engine/membership/checkpointer.h"
+#include "engine/membership/takeover.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {

@@ -1,7 +1,7 @@
 // The pacer by itself, on virtual time, under request rates that a simulated set is too small for.
 #include <gtest/gtest.h>
 
-#include "rebuild/pacer.h"
+#include "engine/rebuild/pacer.h"
 #include "simulator/scheduler.h"
 
 namespace ecvol::simulator {

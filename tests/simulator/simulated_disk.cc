@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/notifier.h"
-#include "layout/layout.h"
+#include "engine/format/layout.h"
 
 namespace ecvol::simulator {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "disk/disk.h"
+#include "engine/disk/disk.h"
 #include "simulator/disk_media.h"
 #include "simulator/scheduler.h"
 

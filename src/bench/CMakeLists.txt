@@ -1,2 +1,0 @@
-ecvol_add_library(bench ecvol_campaign ecvol_cluster ecvol_load ecvol_command_line)
-ecvol_add_program(ecvol-bench ecvol_bench)

@@ -1,1 +1,0 @@
-ecvol_add_library(block_device ecvol_io)

@@ -1,1 +1,0 @@
-ecvol_add_library(cache ecvol_array ecvol_journal)

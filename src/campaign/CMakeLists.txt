@@ -1,1 +1,0 @@
-ecvol_add_library(campaign ecvol_cluster ecvol_history)

@@ -1,1 +1,0 @@
-ecvol_add_library(disk ecvol_block_device ecvol_nbd)

@@ -1,2 +1,0 @@
-ecvol_add_library(disk_server ecvol_disk)
-ecvol_add_program(ecvol-disk ecvol_disk_server ecvol_command_line)

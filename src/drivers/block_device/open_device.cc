@@ -1,0 +1,97 @@
+#include "drivers/block_device/open_device.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include "base/buffer.h"
+
+namespace ecvol {
+namespace {
+
+Status make_open_error(int error_number) {
+  if (error_number == EBUSY) {
+    return make_error(ErrorCode::kPermissionDenied, "the device is mounted or another process holds it exclusively");
+  }
+  const bool is_forbidden = error_number == EACCES || error_number == EPERM || error_number == EROFS;
+  return make_system_error(is_forbidden ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable, error_number,
+                           "cannot open the device");
+}
+
+}  // namespace
+
+Result<dev_t> get_device_number(const std::string& path) {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return make_open_error(errno);
+  if (S_ISBLK(attributes.st_mode)) return attributes.st_rdev;
+  return make_error(ErrorCode::kInvalidArgument, "not a block device; serve a regular file with ecvol-disk");
+}
+
+Result<std::shared_ptr<OpenDevice>> OpenDevice::open_device(const std::string& path, dev_t device_number,
+                                                            bool is_writable) {
+  FileDescriptor descriptor(open(path.c_str(), O_DIRECT | O_CLOEXEC | (is_writable ? O_RDWR | O_EXCL : O_RDONLY)));
+  if (!descriptor) return make_open_error(errno);
+  struct stat attributes{};
+  uint64_t size = 0;
+  int sector_size = 0;
+  int is_read_only = 0;
+  if (fstat(descriptor.get(), &attributes) != 0 || ioctl(descriptor.get(), BLKGETSIZE64, &size) != 0 ||
+      ioctl(descriptor.get(), BLKSSZGET, &sector_size) != 0 || ioctl(descriptor.get(), BLKROGET, &is_read_only) != 0) {
+    return make_open_error(errno);
+  }
+  if (attributes.st_rdev != device_number) {
+    return make_error(ErrorCode::kUnavailable, "the path moved to another device while it was being opened");
+  }
+  if (size < kBlockSize) return make_error(ErrorCode::kUnavailable, "the device has no medium (size={})", size);
+  if (static_cast<uint64_t>(sector_size) > kBlockSize) {
+    return make_error(ErrorCode::kInvalidArgument, "sector_size={} exceeds {}", sector_size, kBlockSize);
+  }
+  if (is_writable && is_read_only != 0) return make_open_error(EROFS);
+  return std::make_shared<OpenDevice>(std::move(descriptor), size - size % kBlockSize);
+}
+
+bool OpenDevice::has_shrunk() const {
+  uint64_t current_size = 0;
+  return ioctl(descriptor_.get(), BLKGETSIZE64, &current_size) != 0 || current_size < size_;
+}
+
+Task<Result<uint64_t>> OpenDevice::replace_reservation(uint64_t key, TimePoint deadline) {
+  uint64_t generation = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    key_ = 0;
+    generation = ++generation_;
+  }
+  drain_notifier_.notify_all();
+  // No connection has `generation` yet, so every counted request belongs to an older one.
+  const bool has_drained =
+      co_await drain_notifier_.wait_until([&] { return request_count_ == 0 || generation_ != generation; }, deadline);
+  const std::lock_guard lock(mutex_);
+  if (generation_ != generation) co_return make_error(ErrorCode::kUnavailable, "a later reservation took precedence");
+  if (!has_drained) {
+    co_return make_error(ErrorCode::kUnavailable, "requests of the previous reservation are still outstanding");
+  }
+  key_ = key;
+  co_return generation;
+}
+
+Result<uint64_t> OpenDevice::join_reservation(uint64_t key) {
+  const std::lock_guard lock(mutex_);
+  if (key_ == key) return generation_.load();
+  return make_error(ErrorCode::kPermissionDenied, "reservation_key={:#x} does not hold the reservation", key);
+}
+
+bool OpenDevice::begin_request(uint64_t generation) {
+  // Counted before the test: a concurrent replace_reservation() either waits for the request or makes it fail.
+  ++request_count_;
+  if (generation_ == generation) return true;
+  end_request(generation);
+  return false;
+}
+
+void OpenDevice::end_request(uint64_t generation) {
+  if (--request_count_ == 0 && generation_ != generation) drain_notifier_.notify_all();
+}
+
+}  // namespace ecvol

@@ -1,0 +1,1 @@
+ecvol_add_library(nbd_disk ecvol_disk ecvol_nbd)

@@ -1,0 +1,80 @@
+#include "drivers/nbd_disk/nbd_disk.h"
+
+#include "drivers/nbd_disk/export_name.h"
+#include "nbd/client.h"
+
+namespace ecvol {
+namespace {
+
+NbdCommand get_command(DiskOperation operation) {
+  switch (operation) {
+    case DiskOperation::kRead:
+      return NbdCommand::kRead;
+    case DiskOperation::kWrite:
+      return NbdCommand::kWrite;
+    case DiskOperation::kWriteZeroes:
+      return NbdCommand::kWriteZeroes;
+    case DiskOperation::kFlush:
+      break;
+  }
+  return NbdCommand::kFlush;
+}
+
+// Deletes itself on completion, which may come after the connection is destroyed.
+class ForwardedRequest final : public NbdRequest {
+ public:
+  explicit ForwardedRequest(DiskRequest& request) : request_(request) {
+    command = get_command(request.operation);
+    if (command == NbdCommand::kFlush) return;
+    ECVOL_CHECK(request.length <= (command == NbdCommand::kWriteZeroes ? kMaxDiskZeroSize : kMaxDiskTransferSize));
+    force_unit_access = request.force_unit_access;
+    offset = request.offset;
+    length = request.length;
+    buffers = request.buffers;
+    consumer = request.consumer;
+    ranges = request.ranges;
+  }
+
+  void complete(Status status) override {
+    DiskRequest& request = request_;
+    delete this;
+    request.complete(std::move(status));
+  }
+  void record_progress() override { request_.record_progress(); }
+
+ private:
+  DiskRequest& request_;
+};
+
+class NbdDiskConnection final : public DiskConnection {
+ public:
+  explicit NbdDiskConnection(std::unique_ptr<NbdClient> client) : client_(std::move(client)) {}
+  uint64_t get_size() const override { return client_->get_size(); }
+  bool can_stream_reads() const override { return true; }
+  bool can_scatter() const override { return true; }
+  bool is_lost() const override { return !client_->is_connected(); }
+  void submit(DiskRequest& request) override { client_->submit(*new ForwardedRequest(request)); }
+  void close() override { client_->close(); }
+
+ private:
+  std::unique_ptr<NbdClient> client_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options) {
+  Result<std::unique_ptr<NbdClient>> client =
+      co_await NbdClient::connect(address, {.export_name = format_export_name(options),
+                                            .timeout = options.timeout,
+                                            .is_background = options.traffic_class == TrafficClass::kBulk});
+  // Other NBD servers may accept any export name, and would then not enforce the reservation.
+  if (client.ok() && (*client)->get_description() != kDiskServerDescription) {
+    client =
+        make_error(ErrorCode::kNotFound, "{}: the NBD server does not support reservations", format_host_port(address));
+  }
+  if (client.ok()) co_return std::make_unique<NbdDiskConnection>(std::move(*client));
+  if (client.status().code() != ErrorCode::kNotFound) co_return client.status();
+  co_return make_error(ErrorCode::kUnavailable, "not a usable ecvol-disk process: {}", get_message(client.status()));
+}
+
+}  // namespace ecvol

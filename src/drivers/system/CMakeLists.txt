@@ -1,0 +1,1 @@
+ecvol_add_library(system_disks ecvol_block_device ecvol_nbd_disk)

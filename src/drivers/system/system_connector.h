@@ -1,0 +1,23 @@
+// Connects to real disks.
+#pragma once
+
+#include "drivers/block_device/block_device_connector.h"
+#include "engine/disk/disk.h"
+#include "io/socket.h"
+
+namespace ecvol {
+
+// For an address that is not an absolute path.
+Result<HostPort> parse_nbd_disk_address(std::string address);
+
+// An address is nbd://HOST:PORT for an ecvol-disk process, or the absolute path of a local block device.
+// connect_disk() must be awaited on an EventLoop.
+class SystemDiskConnector final : public DiskConnector {
+ public:
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
+
+ private:
+  BlockDeviceConnector block_device_connector_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,124 @@
+#include "engine/array/array.h"
+
+namespace ecvol {
+
+Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& shared_validity,
+             Checkpointer& shared_checkpointer, const std::vector<Channels*>& writer_channels)
+    : context(shared_context),
+      sessions(shared_sessions),
+      validity(shared_validity),
+      checkpointer(shared_checkpointer),
+      overlay(context.layout, validity),
+      extent_states_(context.layout.extent_count) {
+  context.scope.watch(zeroed_);
+  // If the incoming disk has become the member, it needs these writes. Otherwise they are only repeated.
+  const auto forward = [this](HomeWrites writes) {
+    writes.copy = {};
+    const uint32_t member = writes.member;
+    post_writes(member, std::move(writes));
+  };
+  for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) {
+    writers_.push_back(std::make_unique<HomeWriter>(context, sessions, validity, checkpointer, overlay,
+                                                    *writer_channels[slot % writer_channels.size()], slot, forward));
+  }
+}
+
+void Array::start() {
+  for (const auto& writer : writers_) writer->start();
+}
+
+bool Array::try_omit_parity(uint64_t row, uint32_t member) {
+  const IncomingCopy copy = sessions.incoming_copy;
+  return (copy.serial == 0 || copy.member != member) && validity.try_omit(member, {row, row + 1});
+}
+
+uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_settled) {
+  const uint64_t batch_id = ++last_batch_id_;
+  std::vector<HomeWrites> parts(context.layout.get_member_count());
+  for (uint32_t member = 0; member < parts.size(); ++member) {
+    parts[member].member = member;
+    parts[member].batch_id = batch_id;
+    parts[member].writes.reserve(4 * updates.size() / parts.size());
+  }
+  for (const RowUpdate& update : updates) overlay.prefetch_update(update);
+  for (const RowUpdate& update : updates) {
+    overlay.publish_row(update, batch_id);
+    for (const PositionBlock& content : update.blocks) {
+      if (!content.block) continue;
+      parts[context.layout.get_member(update.row, content.position)].writes.push_back(
+          {update.row, content.block.is_zero_block() ? nullptr : content.block.data(),
+           overlay.get_version(update.row, content.position)});
+    }
+  }
+  std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });
+  distribute_writes(std::move(parts), std::move(on_settled));
+  return batch_id;
+}
+
+void Array::distribute_writes(std::vector<HomeWrites> parts, Callback on_settled) {
+  struct Countdown {
+    void finish_part() {
+      if (remaining_count.fetch_sub(1) == 1) callback();
+    }
+    std::atomic<size_t> remaining_count = 1;
+    Callback callback;
+  };
+  const auto countdown = std::make_shared<Countdown>();
+  countdown->callback = std::move(on_settled);
+  const auto post_part = [&](uint32_t slot, HomeWrites part) {
+    ++countdown->remaining_count;
+    part.on_settled = [countdown] { countdown->finish_part(); };
+    post_writes(slot, std::move(part));
+  };
+  const IncomingCopy copy = sessions.incoming_copy;
+  for (HomeWrites& part : parts) {
+    const uint32_t member = part.member;
+    if (copy.serial != 0 && copy.member == member) {
+      post_part(context.layout.get_incoming_slot(),
+                {member, part.batch_id, part.writes, part.zeroed_rows, copy, nullptr});
+    }
+    post_part(member, std::move(part));
+  }
+  countdown->finish_part();
+}
+
+void Array::post_writes(uint32_t slot, HomeWrites writes) {
+  HomeWriter& writer = *writers_[slot];
+  writer.get_executor().post(
+      [&writer, writes = std::move(writes), entry = context.scope.get_tasks().enter()]() mutable {
+        writer.enqueue_writes(std::move(writes));
+      });
+}
+
+Task<> Array::zero_rows(std::vector<RowRange> ranges) {
+  std::vector<HomeWrites> parts;
+  for (const RowRange range : ranges) {
+    // Windows that began while the extents were allocated end first. Later ones write zeros.
+    RowLocks::Fence fence(locks, range);
+    co_await fence.wait_until_exclusive();
+    for (const uint32_t member : context.layout.get_all_members()) {
+      validity.clear_damage(member, range);
+      parts.push_back({.member = member, .zeroed_rows = range});
+    }
+  }
+  const auto is_settled = std::make_shared<std::atomic<bool>>(false);
+  distribute_writes(std::move(parts), [this, is_settled] {
+    *is_settled = true;
+    zeroed_.notify_all();
+  });
+  co_await context.scope.wait_until(zeroed_, [&] { return is_settled->load(); });
+}
+
+void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id) {
+  if (sessions.get_session_id(member) != session_id ||
+      !overlay.try_mark_invalid(row, context.layout.get_position(row, member), version, RowMark::kBad)) {
+    return;
+  }
+  if (validity.count_marks(member, RowMark::kBad) == 1) {
+    context.emit_event(EventSeverity::kWarning, "media_error", "member {} cannot read the block at offset {}", member,
+                       context.layout.get_row_offset(row));
+  }
+  sessions.changed.notify_all();
+}
+
+}  // namespace ecvol

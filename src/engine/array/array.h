@@ -1,0 +1,57 @@
+// The rows of the set: their current content, their locks, and the writers that store them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/array/home_writer.h"
+#include "engine/array/row_locks.h"
+
+namespace ecvol {
+
+enum class ExtentState : uint8_t {
+  kAllocated,  // Also the state of an extent whose mapping is unknown.
+  kFree,       // Zero on every member.
+  kFreeing,    // Its content does not matter and its parity may be wrong.
+};
+
+// Thread-safe.
+class Array {
+ public:
+  // The home writers are spread over `writer_channels`.
+  Array(Context& shared_context, Sessions& shared_sessions, Validity& shared_validity,
+        Checkpointer& shared_checkpointer, const std::vector<Channels*>& writer_channels);
+  void start();
+
+  ExtentState get_extent_state(uint64_t extent) const { return extent_states_[extent].load(); }
+  void set_extent_state(uint64_t extent, ExtentState state) { extent_states_[extent] = state; }
+
+  // Whether a destage may leave out the member's block of `row`. If so, the block is invalid afterwards.
+  bool try_omit_parity(uint64_t row, uint32_t member);
+  // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.
+  // `on_settled` keeps `updates` alive, and is called on any executor. The rows stay in the overlay until its
+  // remove_rows() gets the returned id.
+  uint64_t publish_rows(const std::vector<RowUpdate>& updates, Callback on_settled);
+  // Zeroes rows of freeing extents on every member, and returns when that is settled or the scope stops.
+  Task<> zero_rows(std::vector<RowRange> ranges);
+  // Has the block repaired, unless it has changed since `version` or its session has ended.
+  void report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id);
+
+  Context& context;
+  Sessions& sessions;
+  Validity& validity;
+  Checkpointer& checkpointer;
+  Overlay overlay;
+  RowLocks locks;
+
+ private:
+  void distribute_writes(std::vector<HomeWrites> parts, Callback on_settled);
+  void post_writes(uint32_t slot, HomeWrites writes);
+
+  std::vector<std::atomic<ExtentState>> extent_states_;
+  std::vector<std::unique_ptr<HomeWriter>> writers_;
+  std::atomic<uint64_t> last_batch_id_ = 0;
+  Notifier zeroed_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,208 @@
+#include "engine/array/home_writer.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace ecvol {
+namespace {
+
+// A round occupies the disk ahead of tenants' journal writes, so it grows only with the queue. One round is
+// in flight at a time, so the largest bounds the sustained write rate.
+constexpr size_t kMinRoundBlockCount = 32;
+constexpr size_t kRoundBlocksPerQueuedItem = 4;
+constexpr size_t kMaxRoundBlockCount = 512;
+
+}  // namespace
+
+HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
+                       Overlay& overlay, Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward)
+    : context_(context),
+      sessions_(sessions),
+      validity_(validity),
+      checkpointer_(checkpointer),
+      overlay_(overlay),
+      channels_(channels),
+      slot_(slot),
+      forward_(std::move(forward)) {
+  context.scope.watch(wake_);
+}
+
+void HomeWriter::start() {
+  context_.scope.get_tasks().spawn_on(get_executor(), write_items());
+  context_.scope.get_tasks().spawn_on(get_executor(), settle_items());
+  context_.scope.get_tasks().spawn_on(get_executor(), follow_sessions());
+}
+
+void HomeWriter::enqueue_writes(HomeWrites writes) {
+  queued_.push_back({.content = std::move(writes), .start_time = get_time()});
+  publish_lag();
+  wake_.notify_all();
+}
+
+Task<> HomeWriter::follow_sessions() {
+  while (!context_.scope.is_stopped()) {
+    const uint64_t ticket = sessions_.changed.get_ticket();
+    wake_.notify_all();
+    if (!context_.scope.is_stopped()) co_await sessions_.changed.wait(ticket);
+  }
+}
+
+Task<> HomeWriter::write_items() {
+  TimePoint flush_time = get_time();
+  while (true) {
+    const uint64_t ticket = wake_.get_ticket();
+    if (context_.scope.is_stopped()) co_return;
+    if (const SessionId session_id = sessions_.get_session_id(slot_); session_id != session_id_)
+      restart_items(session_id);
+    if (slot_ == context_.layout.get_incoming_slot()) forward_stale_items();
+    if (session_id_ == kNoSession) omit_items();
+    const bool is_flush_due = !written_.empty() && get_time() >= flush_time;
+    if (session_id_ == kNoSession || (queued_.empty() && !is_flush_due)) {
+      co_await wake_.wait(ticket, written_.empty() ? kNoDeadline : flush_time);
+      continue;
+    }
+
+    // The flush covers the earlier rounds only.
+    const size_t flushed_count = is_flush_due ? written_.size() : 0;
+    std::vector<MemberIo> ios = take_round();
+    if (is_flush_due) {
+      ios.push_back({.operation = DiskOperation::kFlush});
+      flush_time = get_time() + context_.options.checkpoint_interval / 4;
+    }
+    const std::vector<Status> results = co_await channels_.execute_all(slot_, session_id_, std::move(ios));
+    if (flushed_count == 0 || !std::ranges::all_of(results, &Status::ok)) continue;
+    const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNextInterval);
+    for (size_t index = 0; index < flushed_count; ++index) {
+      flushed_.push_back(std::move(written_.front()));
+      flushed_.back().settle_sequence = sequence;
+      written_.pop_front();
+    }
+  }
+}
+
+Task<> HomeWriter::settle_items() {
+  Notifier& confirmed = checkpointer_.get_confirmation_notifier(slot_);
+  const auto is_front_settled = [this] {
+    return !flushed_.empty() && checkpointer_.is_settled(slot_, session_id_, flushed_.front().settle_sequence);
+  };
+  while (co_await context_.scope.wait_until(confirmed, is_front_settled)) {
+    while (is_front_settled()) settle_front(flushed_);
+  }
+}
+
+void HomeWriter::settle_front(std::deque<Item>& items) {
+  Callback on_settled = std::move(items.front().content.on_settled);
+  items.pop_front();
+  publish_lag();
+  on_settled();
+}
+
+void HomeWriter::publish_lag() {
+  const std::deque<Item>& items = !flushed_.empty() ? flushed_ : !written_.empty() ? written_ : queued_;
+  sessions_.get_statistics(slot_).oldest_unsettled_time = items.empty() ? kNoDeadline : items.front().start_time;
+}
+
+void HomeWriter::restart_items(SessionId session_id) {
+  session_id_ = session_id;
+  for (std::deque<Item>* items : {&written_, &flushed_}) {
+    context_.counters.repeated_home_writes.add(items->size());
+    queued_.insert(queued_.begin(), std::move_iterator(items->begin()), std::move_iterator(items->end()));
+    items->clear();
+  }
+  for (Item& item : queued_) {
+    item.next_write = 0;
+    // A new session forgives only part of the lag, or a disk that keeps reconnecting would never be left out.
+    item.start_time = std::max(item.start_time, get_time() - context_.options.absence_timeout);
+  }
+  publish_lag();
+}
+
+void HomeWriter::forward_stale_items() {
+  // The end of a copy ends its session, so all of its items are queued.
+  while (!queued_.empty() && queued_.front().content.copy != sessions_.incoming_copy.load()) {
+    HomeWrites content = std::move(queued_.front().content);
+    queued_.pop_front();
+    publish_lag();
+    forward_(std::move(content));
+  }
+}
+
+bool HomeWriter::is_current(const HomeWrites& content, const HomeWrites::Write& write) const {
+  const uint32_t position = context_.layout.get_position(write.row, content.member);
+  return overlay_.get_version(write.row, position) == write.version ||
+         overlay_.is_current(write.row, position, content.batch_id);
+}
+
+bool HomeWriter::try_omit(const HomeWrites& content) {
+  if (content.zeroed_rows.get_count() != 0) return validity_.try_omit(slot_, content.zeroed_rows);
+  // A block that was superseded is covered by the later intent, and may have been caught up since.
+  return std::ranges::all_of(content.writes, [&](const HomeWrites::Write& write) {
+    return !is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1});
+  });
+}
+
+void HomeWriter::omit_items() {
+  while (!queued_.empty() && try_omit(queued_.front().content)) {
+    context_.counters.omitted_home_writes.add(queued_.front().content.writes.size());
+    settle_front(queued_);
+  }
+}
+
+std::vector<MemberIo> HomeWriter::take_round() {
+  const Layout& layout = context_.layout;
+  std::vector<MemberIo> ios;
+  size_t budget =
+      std::clamp<size_t>(kRoundBlocksPerQueuedItem * queued_.size(), kMinRoundBlockCount, kMaxRoundBlockCount);
+  absl::flat_hash_set<uint64_t> rows(budget);
+  while (!queued_.empty() && budget > 0) {
+    Item& item = queued_.front();
+    const HomeWrites& content = item.content;
+    if (content.copy != IncomingCopy{} && content.copy != sessions_.incoming_copy.load()) break;
+    if (content.zeroed_rows.get_count() != 0 && !validity_.try_omit(slot_, content.zeroed_rows)) {
+      if (!ios.empty()) break;
+      ios.push_back({.operation = DiskOperation::kWriteZeroes,
+                     .offset = layout.get_row_offset(content.zeroed_rows.begin),
+                     .length = content.zeroed_rows.get_count() * kBlockSize});
+      budget = 0;
+    }
+    for (const HomeWrites::Write& write : content.writes | std::views::drop(item.next_write) | std::views::take(budget))
+      overlay_.prefetch_row(write.row);
+    for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write) {
+      const HomeWrites::Write& write = content.writes[item.next_write];
+      if (!is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1})) {
+        continue;
+      }
+      // A forwarded item repeats the blocks of another one.
+      if (!rows.insert(write.row).second) return ios;
+      add_write(ios, write, budget);
+      --budget;
+    }
+    if (item.next_write < content.writes.size()) break;
+    written_.push_back(std::move(item));
+    queued_.pop_front();
+  }
+  return ios;
+}
+
+void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const {
+  const uint64_t offset = context_.layout.get_row_offset(write.row);
+  if (write.data != nullptr) {
+    if (ios.empty() || ios.back().operation != DiskOperation::kWrite) {
+      ios.push_back({.operation = DiskOperation::kWrite});
+      ios.back().buffers.reserve(max_block_count);
+      ios.back().ranges.reserve(max_block_count);
+    }
+    ios.back().add_range(offset, kBlockSize);
+    ios.back().add_buffer({write.data, kBlockSize});
+    return;
+  }
+  if (ios.empty() || ios.back().operation != DiskOperation::kWriteZeroes ||
+      ios.back().offset + ios.back().length != offset) {
+    ios.push_back({.operation = DiskOperation::kWriteZeroes, .offset = offset});
+  }
+  ios.back().length += kBlockSize;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,78 @@
+// Writes published blocks to their homes on one disk, and reports when they are settled (J3).
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "engine/array/overlay.h"
+#include "engine/membership/checkpointer.h"
+#include "engine/session/channels.h"
+
+namespace ecvol {
+
+// The part of one destage, or of one zeroing, that is for one disk.
+struct HomeWrites {
+  struct Write {
+    uint64_t row = 0;
+    uint8_t* data = nullptr;  // Valid until on_settled is called or destroyed. Null for zeros.
+    uint32_t version = 0;     // As published.
+  };
+  uint32_t member = 0;
+  uint64_t batch_id = 0;
+  std::vector<Write> writes;  // In row order.
+  RowRange zeroed_rows;       // Nobody reads these, so they are not in the overlay.
+  IncomingCopy copy;          // Set if these are for the incoming slot.
+  Callback on_settled;        // Called on the writer's executor.
+};
+
+// Belongs to the executor of its channels. It has one round of writes outstanding and writes only a block's newest
+// content, so two writes to a block are never outstanding together (A4). What is unsettled when a session ends is
+// written again in the next one, or omitted once the validity allows it (A3, M2, M3).
+class HomeWriter {
+ public:
+  // `forward` gets the writes for an incoming slot whose copy has ended.
+  HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer, Overlay& overlay,
+             Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward);
+  Executor& get_executor() const { return channels_.get_executor(); }
+  void start();
+  void enqueue_writes(HomeWrites writes);
+
+ private:
+  struct Item {
+    HomeWrites content;
+    size_t next_write = 0;
+    uint64_t settle_sequence = 0;
+    TimePoint start_time;
+  };
+
+  Task<> write_items();
+  Task<> settle_items();
+  Task<> follow_sessions();
+  void restart_items(SessionId session_id);
+  void omit_items();
+  bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
+  bool try_omit(const HomeWrites& content);
+  std::vector<MemberIo> take_round();
+  void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const;
+  void forward_stale_items();
+  void settle_front(std::deque<Item>& items);
+  void publish_lag();
+
+  Context& context_;
+  Sessions& sessions_;
+  Validity& validity_;
+  Checkpointer& checkpointer_;
+  Overlay& overlay_;
+  Channels& channels_;
+  const uint32_t slot_;
+  const std::function<void(HomeWrites)> forward_;
+
+  // Items move through these in order. Their progress refers to `session_id_`.
+  std::deque<Item> queued_;
+  std::deque<Item> written_;
+  std::deque<Item> flushed_;
+  SessionId session_id_ = kNoSession;
+  Notifier wake_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,126 @@
+#include "engine/array/overlay.h"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+
+namespace ecvol {
+namespace {
+
+constexpr uint64_t kMaxBucketCount = uint64_t{1} << 17;
+
+template <typename Entries>
+auto find_position(Entries& entries, uint32_t position) {
+  return std::ranges::find_if(entries, [&](const auto& entry) { return entry.content.position == position; });
+}
+
+}  // namespace
+
+Overlay::Overlay(const Layout& layout, Validity& validity)
+    : layout_(layout),
+      validity_(validity),
+      buckets_(std::min(kMaxBucketCount, std::bit_ceil(layout.get_row_count()))) {}
+
+std::unique_ptr<Overlay::Node>& Overlay::Bucket::find_node(uint64_t row) {
+  std::unique_ptr<Node>* link = &first;
+  while (*link != nullptr && (*link)->row != row) link = &(*link)->next;
+  return *link;
+}
+
+void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id) {
+  Bucket& bucket = get_bucket(update.row);
+  const std::lock_guard lock(bucket.mutex);
+  std::unique_ptr<Node>& node = bucket.find_node(update.row);
+  if (node == nullptr) node = std::make_unique<Node>(Node{.row = update.row});
+  auto& entries = node->entries;
+  for (const PositionBlock& content : update.blocks) {
+    ++bucket.get_version(content.position);
+    if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);
+    if (!content.block) continue;
+    entries.push_back({content, batch_id});
+    validity_.clear_damage(layout_.get_member(update.row, content.position), {update.row, update.row + 1});
+  }
+}
+
+bool Overlay::is_current(uint64_t row, uint32_t position, uint64_t batch_id) const {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  const Node* const node = bucket.find_node(row).get();
+  if (node == nullptr) return false;
+  const auto entry = find_position(node->entries, position);
+  return entry != node->entries.end() && entry->batch_id == batch_id;
+}
+
+void Overlay::remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id) {
+  for (const RowUpdate& update : updates) prefetch_update(update);
+  for (const RowUpdate& update : updates) {
+    Bucket& bucket = get_bucket(update.row);
+    const std::lock_guard lock(bucket.mutex);
+    if (bucket.first == nullptr) continue;
+    __builtin_prefetch(bucket.first.get(), 1);
+    __builtin_prefetch(reinterpret_cast<const char*>(bucket.first.get()) + sizeof(Node) - 1, 1);
+  }
+  for (const RowUpdate& update : updates) {
+    Bucket& bucket = get_bucket(update.row);
+    const std::lock_guard lock(bucket.mutex);
+    std::unique_ptr<Node>& node = bucket.find_node(update.row);
+    if (node == nullptr) continue;
+    auto& entries = node->entries;
+    entries.erase(
+        std::remove_if(entries.begin(), entries.end(), [&](const Entry& entry) { return entry.batch_id == batch_id; }),
+        entries.end());
+    if (entries.empty()) node = std::move(node->next);
+  }
+}
+
+void Overlay::prefetch_update(const RowUpdate& update) const {
+  prefetch_row(update.row);
+  for (const PositionBlock& content : update.blocks) content.block.prefetch_reference_count();
+}
+
+void Overlay::refresh_snapshot(RowSnapshot& snapshot) const {
+  Bucket& bucket = get_bucket(snapshot.row);
+  const std::lock_guard lock(bucket.mutex);
+  for (const uint32_t position : layout_.get_all_members()) {
+    const uint32_t version = bucket.get_version(position);
+    if (snapshot.present.contains(position) && snapshot.versions[position] != version) snapshot.present.erase(position);
+    snapshot.versions[position] = version;
+  }
+  const Node* const node = bucket.find_node(snapshot.row).get();
+  if (node == nullptr) return;
+  for (const Entry& entry : node->entries) {
+    snapshot.present.insert(entry.content.position);
+    snapshot.blocks[entry.content.position] = entry.content.block;
+  }
+}
+
+absl::InlinedVector<PositionBlock, 3> Overlay::get_blocks(uint64_t row) const {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  absl::InlinedVector<PositionBlock, 3> blocks;
+  if (const Node* const node = bucket.find_node(row).get()) {
+    for (const Entry& entry : node->entries) blocks.push_back(entry.content);
+  }
+  return blocks;
+}
+
+bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark) {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  const Node* const node = bucket.find_node(row).get();
+  if ((version && bucket.get_version(position) != *version) ||
+      (node != nullptr && find_position(node->entries, position) != node->entries.end())) {
+    return false;
+  }
+  validity_.add_mark(layout_.get_member(row, position), mark, row);
+  ++bucket.get_version(position);
+  return true;
+}
+
+void Overlay::invalidate_reads(uint64_t row) {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  for (std::atomic<uint32_t>& version : bucket.versions) ++version;
+}
+
+}  // namespace ecvol

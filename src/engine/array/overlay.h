@@ -1,0 +1,93 @@
+// The new content of every home block that an untrimmed intent covers.
+//
+// A destage publishes a row's new data and parity here in one step, and the home writes follow in the background.
+// Readers take these blocks instead of the disks', so nobody sees a row half destaged (A2), and a stalled home write
+// holds up neither reads nor the rebuild (R2). A version per block tells a reader that a block changed under its read.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/small_mutex.h"
+#include "engine/metadata/validity.h"
+
+namespace ecvol {
+
+struct PositionBlock {
+  uint32_t position = 0;
+  Block block;  // In a RowUpdate, null for a parity that was omitted.
+};
+
+struct RowUpdate {
+  uint64_t row = 0;
+  absl::InlinedVector<PositionBlock, 3> blocks;
+};
+
+// What a reader has of one row.
+struct RowSnapshot {
+  uint64_t row = 0;
+  BitMask present;  // Positions.
+  std::array<Block, kMaxMemberCount> blocks;
+  std::array<uint32_t, kMaxMemberCount> versions;
+};
+
+// Thread-safe.
+class Overlay {
+ public:
+  Overlay(const Layout& layout, Validity& validity);
+
+  // `batch_id` identifies the entries for the two following methods.
+  void publish_row(const RowUpdate& update, uint64_t batch_id);
+  bool is_current(uint64_t row, uint32_t position, uint64_t batch_id) const;
+  void remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id);
+
+  // Drops the blocks that changed since they were read, and adds the overlay's. The result is one state of the row.
+  // Also stores the current versions, under which missing blocks may be read from the disks.
+  void refresh_snapshot(RowSnapshot& snapshot) const;
+  uint32_t get_version(uint64_t row, uint32_t position) const { return get_bucket(row).get_version(position).load(); }
+  // A cache miss costs as much as a system call, so a batch loads its rows' buckets in parallel before it uses them.
+  void prefetch_row(uint64_t row) const { __builtin_prefetch(&get_bucket(row), 1); }
+  void prefetch_update(const RowUpdate& update) const;
+  absl::InlinedVector<PositionBlock, 3> get_blocks(uint64_t row) const;
+
+  // Marks the stored block unless it has changed since `version`, or is about to be overwritten. A caller that holds
+  // the row passes no version, because another row of the bucket may change it at any time.
+  bool try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark);
+  // Makes readers of the row start again.
+  void invalidate_reads(uint64_t row);
+
+ private:
+  struct Entry {
+    PositionBlock content;
+    uint64_t batch_id = 0;
+  };
+  struct Node {
+    std::unique_ptr<Node> next;
+    uint64_t row = 0;
+    absl::InlinedVector<Entry, 3> entries;
+  };
+  // All that a reader needs of a row without entries is in one cache line. The rows of a bucket share their versions,
+  // and so do positions of a wider set; a collision only repeats a read.
+  struct alignas(64) Bucket {
+    std::atomic<uint32_t>& get_version(uint32_t position) { return versions[position % versions.size()]; }
+    // The link to the row's node, which is null if it has none.
+    std::unique_ptr<Node>& find_node(uint64_t row);
+
+    std::unique_ptr<Node> first;
+    SmallMutex mutex;
+    std::array<std::atomic<uint32_t>, 13> versions{};
+  };
+
+  Bucket& get_bucket(uint64_t row) const { return buckets_[row & (buckets_.size() - 1)]; }
+
+  const Layout& layout_;
+  Validity& validity_;
+  mutable std::vector<Bucket> buckets_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,351 @@
+#include "engine/controller/active_set.h"
+
+#include <algorithm>
+
+#include "engine/controller/status_report.h"
+
+namespace ecvol {
+namespace {
+
+constexpr uint64_t kMaxShortStateLogLength = 64 * kKiB;
+
+template <typename T>
+std::vector<T> concatenate(std::vector<T> first, const std::vector<T>& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+// Four threads encode and send more than the destage can take, and more would sleep between their parts.
+std::vector<Executor*> get_large_write_executors(const ControllerExecutors& executors) {
+  return {executors.rebuild.begin(), executors.rebuild.begin() + std::min<size_t>(executors.rebuild.size(), 4)};
+}
+
+// Gives each slot's home writer to the destage thread that has the least work, besides its lanes.
+std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
+                                           const std::vector<Channels*>& channels) {
+  // All lanes together cost about three times as much as all writers.
+  const size_t lane_cost = 3 * slot_count;
+  std::vector<size_t> costs(channels.size());
+  for (size_t lane = 1; lane <= lane_count; ++lane) costs[lane % costs.size()] += lane_cost;
+  std::vector<Channels*> assigned;
+  while (assigned.size() < slot_count) {
+    const auto least = std::ranges::min_element(costs);
+    *least += lane_count;
+    assigned.push_back(channels[least - costs.begin()]);
+  }
+  return assigned;
+}
+// Changes the disk's superblock five times in a lease, until `scope` stops or a request fails.
+Task<> repeat_promise(Scope& scope, DiskHandle& disk, uint64_t term, Duration lease_duration) {
+  // The caller waits for the last request, and the other disks are silent meanwhile.
+  disk.set_timeout(lease_duration / 4);
+  while (co_await scope.sleep_for(lease_duration / 5)) {
+    Result<Superblock> superblock = co_await disk.read_superblock();
+    if (!superblock.ok() || !(co_await disk.write_promise(*superblock, term)).ok()) co_return;
+  }
+}
+
+}  // namespace
+
+ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeover, EventHandler event_handler,
+                     std::function<void()> status_handler)
+    : resources_(resources),
+      status_handler_(std::move(status_handler)),
+      set_uuid_(takeover.newest.set_uuid),
+      context_(takeover.newest.layout, resources.options, takeover.term, resources.counters, std::move(event_handler)),
+      validity_(context_.layout),
+      sessions_(context_, validity_),
+      checkpointer_(context_, sessions_, validity_),
+      space_(context_, sessions_, takeover.newest.checkpoint.journals),
+      membership_(context_, sessions_, validity_, checkpointer_, space_, resources.connector, takeover,
+                  status_handler_),
+      control_channels_(add_channels({resources.executors.control}, TrafficClass::kForeground)),
+      foreground_channels_(add_channels(resources.executors.foreground, TrafficClass::kForeground)),
+      destage_channels_(add_channels(resources.executors.destage, TrafficClass::kDestage)),
+      helper_channels_(add_channels(resources.executors.rebuild, TrafficClass::kDestage)),
+      large_write_channels_(add_channels(get_large_write_executors(resources.executors), TrafficClass::kForeground)),
+      bulk_channels_(add_channels(concatenate(concatenate(resources.executors.rebuild, resources.executors.destage),
+                                              resources.executors.foreground),
+                                  TrafficClass::kBulk)),
+      recovery_(context_, sessions_, space_, bulk_channels_),
+      array_(context_, sessions_, validity_, checkpointer_,
+             assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
+      pacer_(
+          context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
+          [this] { return read_pacer_inputs(); }, [this] { return count_requests(); }),
+      walker_(array_, membership_, pacer_, make_window_workers()) {}
+
+std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
+  const ControllerExecutors& executors = resources_.executors;
+  std::vector<ThreadRole> roles(executors.rebuild.size(), ThreadRole::kRebuild);
+  roles.insert(roles.end(), executors.destage.size(), ThreadRole::kDestage);
+  roles.insert(roles.end(), executors.foreground.size(), ThreadRole::kForeground);
+  std::vector<std::unique_ptr<WindowWorker>> workers;
+  workers.reserve(roles.size());
+  for (size_t index = 0; index < roles.size(); ++index)
+    workers.push_back(std::make_unique<WindowWorker>(array_, *bulk_channels_[index], roles[index]));
+  return workers;
+}
+
+std::vector<Channels*> ActiveSet::add_channels(const std::vector<Executor*>& executors, TrafficClass traffic_class) {
+  std::vector<Channels*> added;
+  added.reserve(executors.size());
+  for (Executor* executor : executors) {
+    added.push_back(&channels_.emplace_back(context_, sessions_, resources_.connector, *executor, traffic_class));
+  }
+  return added;
+}
+
+// Decoding a long log can outlast the lease. Another standby would take the silence for a failure and preempt this
+// controller, which would then preempt it in turn, without end.
+Task<> ActiveSet::load_state_log(TakeoverResult& takeover) {
+  const auto decode_log = [&] {
+    is_state_log_valid_ = validity_.decode_state(takeover.newest.checkpoint, takeover.state_log);
+  };
+  if (takeover.state_log.size() <= kMaxShortStateLogLength) co_return decode_log();
+  Scope heartbeats;
+  for (DiskHandle& disk : takeover.reservations)
+    heartbeats.get_tasks().spawn(repeat_promise(heartbeats, disk, context_.term, context_.options.lease_duration));
+  co_await call_on(*resources_.executors.destage.front(), decode_log);
+  heartbeats.stop();
+  co_await heartbeats.get_tasks().join();
+}
+
+Task<> ActiveSet::run(TakeoverResult takeover) {
+  const Status status = co_await recover(std::move(takeover));
+  if (!status.ok() && !context_.scope.is_stopped()) {
+    set_recovery_problem(get_message(status));
+    co_await context_.scope.sleep_for(context_.options.io_timeout);
+    context_.scope.stop();
+  }
+  co_await context_.scope.wait_until_stopped();
+  co_await context_.scope.get_tasks().join();
+}
+
+Task<Status> ActiveSet::recover(TakeoverResult takeover) {
+  if (!is_state_log_valid_) {
+    co_return absl::DataLossError("the state log has a valid checksum and malformed content");
+  }
+  TaskGroup& tasks = context_.scope.get_tasks();
+  for (Channels& channels : channels_) tasks.spawn_on(channels.get_executor(), channels.run());
+  array_.start();
+  membership_.start();
+  Result<std::vector<RecoveredJournal>> journals = co_await read_journals(takeover.slow_members);
+  if (!journals.ok()) co_return journals.status();
+  takeover.reservations.clear();
+  // Until then the previous controller may answer reads, so nothing may change (M4).
+  if (takeover.old_lease_end_time > get_time())
+    co_await context_.scope.sleep_for(takeover.old_lease_end_time - get_time());
+  ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
+  membership_.start_service();
+  tasks.spawn(pacer_.run());
+  ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
+  is_serving_ = true;
+  status_handler_();
+  co_return Status{};
+}
+
+// A member that is left out counts as one of the p losses, so recovery waits for those that may still connect. The
+// sessions of `slow_members` take seconds to start, and are awaited only if the set cannot serve without them.
+bool ActiveSet::is_ready_to_scan(BitMask slow_members) const {
+  const bool can_serve = membership_.get_lost_members().get_count() <= context_.layout.parity_count;
+  return (can_serve ? slow_members : BitMask{}).contains_all(membership_.get_undecided_members());
+}
+
+Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slow_members) {
+  // The first checkpoint repeats the journal states that were read. It voids any newer, uncommitted one, whose segments
+  // recovery is about to reuse.
+  while (!(co_await checkpointer_.commit_checkpoint(get_time() + 2 * context_.options.absence_timeout)).ok()) {
+    if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
+    set_recovery_problem("too few members confirm a checkpoint");
+  }
+  while (true) {
+    while (!is_ready_to_scan(slow_members) && !context_.scope.is_stopped()) {
+      co_await sessions_.changed.wait(sessions_.changed.get_ticket(),
+                                      get_time() + context_.options.checkpoint_interval);
+    }
+    const uint64_t ticket = sessions_.changed.get_ticket();
+    Result<std::vector<RecoveredJournal>> journals =
+        co_await recovery_.read_journals(membership_.get_members_with_lost_fragments());
+    if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
+    // No problem is reported yet, because a standby would take over and repeat the same attempt.
+    if (!journals.ok() && !std::exchange(slow_members, {}).is_empty()) continue;
+    set_recovery_problem(get_message(journals.status()));
+    if (journals.ok()) co_return journals;
+    context_.counters.recovery_waits.add();
+    co_await sessions_.changed.wait(ticket, get_time() + context_.options.io_timeout);
+    co_await context_.scope.sleep_for(context_.options.reconnect_grace);
+  }
+}
+
+Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
+  if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); })) {
+    // One lane for each foreground thread gives the largest group commits.
+    const size_t lane_count = std::min<size_t>(1 + foreground_channels_.size(), context_.layout.get_max_lane_count());
+    journals.resize(2 * lane_count, {.state = {.term = context_.term, .oldest_term = context_.term}});
+  }
+  std::vector<JournalState> states;
+  for (const RecoveredJournal& journal : journals) {
+    space_.set_head(states.size(), journal.state.complete_sequence);
+    states.push_back(journal.state);
+  }
+  for (const uint32_t member : context_.layout.get_all_members())
+    context_.scope.get_tasks().spawn(recovery_.follow_member(member, states));
+
+  const auto lane_count = static_cast<uint32_t>(journals.size() / 2);
+  std::vector<VolumeLane> volume_lanes;
+  std::vector<Task<Status>> recoveries;
+  for (uint32_t index = 0; index < lane_count; ++index) {
+    const size_t thread = (index + foreground_channels_.size() - 1) % foreground_channels_.size();
+    const LaneSetup setup{index,
+                          lane_count,
+                          index == 0 ? control_channels_.front() : foreground_channels_[thread],
+                          foreground_channels_,
+                          index == 0 ? nullptr : &read_balancer_,
+                          thread,
+                          destage_channels_[index % destage_channels_.size()],
+                          helper_channels_,
+                          large_write_channels_};
+    Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
+    if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
+    recoveries.push_back(
+        run_on(lane.get_executor(), lane.recover(std::move(journals[2 * index]), std::move(journals[2 * index + 1]))));
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(recoveries)));
+  space_.set_states(states);
+  ECVOL_CO_RETURN_IF_ERROR(co_await checkpointer_.commit_checkpoint(kNoDeadline));
+
+  TaskGroup starts;
+  for (Lane& lane : lanes_) starts.spawn(call_on(lane.get_executor(), [&lane] { lane.start(); }));
+  co_await starts.join();
+  catalog_ = std::make_unique<Catalog>(array_, lanes_.front(), std::move(volume_lanes));
+  co_return Status{};
+}
+
+Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
+  // After a media error the catalog may need a slow member, which takes several round trips to connect and answer.
+  Status status = co_await catalog_->load(get_time() + (has_slow_members ? 10 : 2) * context_.options.absence_timeout);
+  // The walker waits for the first attempt, which tells it the free extents. It may be what makes the catalog readable.
+  walker_.start();
+  while (!status.ok() && !context_.scope.is_stopped()) {
+    set_recovery_problem("the catalog is unreadable: " + get_message(status));
+    status = co_await catalog_->load(context_.get_io_deadline());
+  }
+  set_recovery_problem("");
+  co_return status;
+}
+
+void ActiveSet::set_recovery_problem(std::string problem) {
+  membership_.set_recovery_blocked(!problem.empty());
+  {
+    const std::lock_guard lock(problem_mutex_);
+    recovery_problem_ = std::move(problem);
+  }
+  status_handler_();
+}
+
+Task<Status> ActiveSet::drain() {
+  if (!is_serving() || !sessions_.has_quorum()) {
+    co_return absl::UnavailableError("the set is not in service, so the next start has to recover it");
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await catalog_->drain(get_time() + 4 * context_.options.io_timeout));
+  co_return co_await membership_.record_clean_stop();
+}
+
+uint64_t ActiveSet::count_requests() const {
+  uint64_t count = 0;
+  for (const LatencyRecorders& latencies : resources_.latencies)
+    count += latencies.reads.get_count() + latencies.small_writes.get_count() + latencies.large_writes.get_count();
+  return count;
+}
+
+PacerInputs ActiveSet::read_pacer_inputs() const {
+  PacerInputs inputs;
+  LatencyHistogram all_latencies;
+  for (const LatencyRecorders& latencies : resources_.latencies) {
+    latencies.small_writes.add_to(inputs.write_latencies);
+    latencies.large_writes.add_to(all_latencies);
+    latencies.reads.add_to(all_latencies);
+  }
+  all_latencies += inputs.write_latencies;
+  inputs.request_count = all_latencies.get_count();
+  inputs.overdue_count = inputs.request_count - all_latencies.count_at_most(context_.options.io_timeout / 10);
+  inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes / 3;
+  inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
+  return inputs;
+}
+
+std::vector<BadBlock> ActiveSet::list_bad_blocks(size_t max_count) const {
+  const Layout& layout = context_.layout;
+  std::vector<BadBlock> blocks;
+  for (const uint32_t member : layout.get_all_members()) {
+    for (const uint64_t row :
+         validity_.list_marks(member, RowMark::kLost, {0, layout.get_row_count()}, max_count - blocks.size())) {
+      const std::optional<VolumeLocation> location =
+          catalog_->locate_address(layout.get_address({row, layout.get_position(row, member)}));
+      if (location) blocks.push_back({location->name, location->offset, member});
+    }
+  }
+  std::ranges::sort(blocks, {}, [](const BadBlock& block) { return std::tie(block.volume_name, block.offset); });
+  return blocks;
+}
+
+SetStatus ActiveSet::get_status() const {
+  const Layout& layout = context_.layout;
+  const std::shared_ptr<const MembershipView> view = membership_.get_view();
+  const std::vector<MemberRecord>& committed_slots = view->committed.slots;
+  Checkpoint checkpoint = view->current;
+  checkpoint.id.term = context_.term;
+  checkpoint.scrub = view->committed.scrub;
+  BitMask connected = sessions_.has_quorum() ? view->switching_slots : BitMask{};
+  for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
+    MemberRecord& record = checkpoint.slots[slot];
+    if (sessions_.get_session_id(slot) != kNoSession) connected.insert(slot);
+    // Progress counts once it is committed, and a loss at once.
+    const bool is_committed = slot < committed_slots.size() && committed_slots[slot].disk_uuid == record.disk_uuid;
+    // A finished copy was complete before the switch.
+    if (!is_committed && !record.is_rebuilding) continue;
+    record.cursor = is_committed ? committed_slots[slot].cursor : 0;
+    record.is_out_of_sync |= !is_committed || committed_slots[slot].is_out_of_sync;
+    record.is_rebuilding |= !is_committed || committed_slots[slot].is_rebuilding;
+  }
+  SetStatus status = describe_checkpoint(set_uuid_, layout, checkpoint, connected);
+  status.is_active = true;
+  for (MemberStatus& member : status.members) {
+    const uint32_t index = member.index;
+    const SlotStatistics& statistics = sessions_.get_statistics(index);
+    member.read_bytes = statistics.read_bytes;
+    member.written_bytes = statistics.written_bytes;
+    member.media_error_count = statistics.media_error_count;
+    member.disconnect_count = statistics.disconnect_count;
+    member.dirty_bytes = validity_.count_marks(index, RowMark::kDirty) * kBlockSize;
+    if (!member.is_reachable && !member.is_offline) {
+      member.reason = view->reasons[index];
+      if (view->failed_slots.contains(index)) member.state = MemberState::kFailed;
+    }
+    if (!member.rebuild) continue;
+    const uint32_t slot = member.incoming_address.empty() ? index : layout.get_incoming_slot();
+    RebuildStatus& rebuild = *member.rebuild;
+    rebuild.cursor_bytes = std::max(rebuild.checkpoint_bytes, validity_.get_cursor(slot) * kBlockSize);
+    rebuild.decoded_bytes = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).decoded_bytes.load() : 0;
+    rebuild.bytes_per_second = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).bytes_per_second.load() : 0;
+    if (rebuild.bytes_per_second != 0) {
+      rebuild.eta_seconds = divide_rounding_up(rebuild.total_bytes - rebuild.cursor_bytes, rebuild.bytes_per_second);
+    }
+  }
+  status.destage_backlog_bytes = budget_.dirty_bytes + budget_.unsettled_bytes;
+  status.bad_block_count = validity_.count_bad_blocks();
+  status.pacer_limit = status.is_rebuild_paused ? "paused" : pacer_.get_limit();
+  if (is_serving()) {
+    status.free_bytes = catalog_->get_totals().free_bytes;
+    status.freeing_bytes = catalog_->get_totals().freeing_bytes;
+    status.volume_count = catalog_->get_totals().volume_count;
+  } else {
+    const std::lock_guard lock(problem_mutex_);
+    status.state = recovery_problem_.empty() ? SetState::kRecovering : SetState::kUnavailable;
+    status.reason = recovery_problem_.empty() ? "replaying the journal" : "recovery is waiting: " + recovery_problem_;
+  }
+  return status;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,97 @@
+// Everything that a controller runs during one term.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "engine/controller/controller.h"
+#include "engine/rebuild/walker.h"
+#include "engine/volume/catalog.h"
+
+namespace ecvol {
+
+// What outlives a term.
+struct ControllerResources {
+  ControllerResources(const EngineOptions& engine_options, ControllerExecutors controller_executors,
+                      DiskConnector& disk_connector)
+      : options(engine_options),
+        executors(std::move(controller_executors)),
+        connector(disk_connector),
+        pacer_settings(options.pacer),
+        latencies(executors.foreground.size()) {}
+
+  const EngineOptions options;
+  const ControllerExecutors executors;
+  DiskConnector& connector;
+  Counters counters;
+  PacerSettings pacer_settings;
+  std::vector<LatencyRecorders> latencies;  // By foreground executor.
+};
+
+// Belongs to the control thread, except for get_status().
+class ActiveSet {
+ public:
+  // `status_handler` is called when the status may have changed.
+  ActiveSet(ControllerResources& resources, const TakeoverResult& takeover, EventHandler event_handler,
+            std::function<void()> status_handler);
+  // Precedes run() and every use by another task or thread.
+  Task<> load_state_log(TakeoverResult& takeover);
+  // Recovers and serves. Returns when the scope has stopped and all its tasks have ended.
+  Task<> run(TakeoverResult takeover);
+  Task<Status> drain();
+  Task<Status> wait_for_lease(TimePoint deadline) { return checkpointer_.wait_for_lease(deadline); }
+  SetStatus get_status() const;
+
+  // The catalog and the walker exist once this is true.
+  bool is_serving() const { return is_serving_.load(); }
+  Context& get_context() { return context_; }
+  Membership& get_membership() { return membership_; }
+  Catalog& get_catalog() { return *catalog_; }
+  Walker& get_walker() { return walker_; }
+  std::vector<BadBlock> list_bad_blocks(size_t max_count) const;
+
+ private:
+  std::vector<Channels*> add_channels(const std::vector<Executor*>& executors, TrafficClass traffic_class);
+  std::vector<std::unique_ptr<WindowWorker>> make_window_workers();
+  Task<Status> recover(TakeoverResult takeover);
+  bool is_ready_to_scan(BitMask slow_members) const;
+  Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);
+  Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
+  Task<Status> load_catalog(bool has_slow_members);
+  void set_recovery_problem(std::string problem);
+  uint64_t count_requests() const;
+  PacerInputs read_pacer_inputs() const;
+
+  ControllerResources& resources_;
+  const std::function<void()> status_handler_;
+  const Uuid set_uuid_;
+  Context context_;
+  Validity validity_;
+  Sessions sessions_;
+  Checkpointer checkpointer_;
+  JournalSpace space_;
+  Membership membership_;
+  std::deque<Channels> channels_;
+  const std::vector<Channels*> control_channels_;
+  const std::vector<Channels*> foreground_channels_;
+  const std::vector<Channels*> destage_channels_;
+  const std::vector<Channels*> helper_channels_;       // Destage on the rebuild threads.
+  const std::vector<Channels*> large_write_channels_;  // Journal fragments on some rebuild threads.
+  const std::vector<Channels*> bulk_channels_;         // On the rebuild, destage and foreground threads.
+  JournalRecovery recovery_;
+  Array array_;
+  CacheBudget budget_;
+  ReadBalancer read_balancer_{foreground_channels_.size()};
+  std::deque<Lane> lanes_;
+  std::unique_ptr<Catalog> catalog_;
+  Pacer pacer_;
+  Walker walker_;
+
+  bool is_state_log_valid_ = false;
+  std::atomic<bool> is_serving_ = false;
+  mutable std::mutex problem_mutex_;
+  std::string recovery_problem_;
+};
+
+}  // namespace ecvol

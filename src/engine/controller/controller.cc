@@ -1,0 +1,320 @@
+#include "engine/controller/controller.h"
+
+#include <mutex>
+
+#include "engine/controller/active_set.h"
+#include "engine/controller/status_report.h"
+
+namespace ecvol {
+
+class Controller::Implementation {
+ public:
+  Implementation(const EngineOptions& options, ControllerExecutors executors, DiskConnector& connector,
+                 std::vector<std::string> addresses, EventHandler event_handler)
+      : resources(options, std::move(executors), connector),
+        addresses_(std::move(addresses)),
+        event_handler_(std::move(event_handler)) {
+    standby_status_.reason = "looking for the disks";
+  }
+
+  void start() { tasks_.spawn_on(*resources.executors.control, run()); }
+
+  Task<Status> stop(StopMode mode) {
+    is_stopping_ = true;
+    changed_.notify_all();
+    Status status;
+    if (const std::shared_ptr<ActiveSet> active = active_) {
+      if (mode == StopMode::kDrain) status = co_await active->drain();
+      active->get_context().scope.stop();
+    }
+    if (const std::shared_ptr<Standby> standby = standby_) co_await standby->stop();
+    co_await tasks_.join();
+    co_return status;
+  }
+
+  SetStatus get_status() const {
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<ActiveSet> active = active_;
+    SetStatus status = active ? SetStatus{} : standby_status_;
+    lock.unlock();
+    if (active) status = active->get_status();
+    if (active && active->get_context().scope.is_stopped()) {
+      status.state = SetState::kStandby;
+      status.reason = "the controller's term has ended";
+      status.is_active = false;
+    }
+    status.pacer = resources.pacer_settings.get_options();
+    status.counters = resources.counters.get_values();
+    return status;
+  }
+
+  enum class Requirement : uint8_t { kMembership, kService, kLease };
+
+  // Runs `operation`, which returns a task, on the control thread while the set is active.
+  template <typename Operation>
+  auto run_operation(Requirement requirement, Operation operation) {
+    return run_on(*resources.executors.control, run_when_ready(requirement, std::move(operation)));
+  }
+
+  ControllerResources resources;
+
+ private:
+  template <typename Operation>
+  std::invoke_result_t<Operation, std::shared_ptr<ActiveSet>> run_when_ready(Requirement requirement,
+                                                                             Operation operation) {
+    const auto task_entry = tasks_.enter();
+    const TimePoint deadline = get_time() + resources.options.io_timeout;
+    const auto is_ready = [&] {
+      return active_ && !active_->get_context().scope.is_stopped() &&
+             (requirement == Requirement::kMembership || active_->is_serving());
+    };
+    co_await changed_.wait_until(
+        [&] { return is_ready() || is_stopping_ || (!active_ && is_other_controller_active_); }, deadline);
+    if (!is_ready() || is_stopping_) {
+      const SetStatus status = get_status();
+      co_return make_error(status.is_active && !is_stopping_ ? ErrorCode::kUnavailable : ErrorCode::kAborted,
+                           "the controller is {}: {}", is_stopping_ ? "stopping" : get_state_name(status.state),
+                           status.reason);
+    }
+    const std::shared_ptr<ActiveSet> active = active_;
+    const auto scope_entry = active->get_context().scope.get_tasks().enter();
+    if (requirement == Requirement::kLease) ECVOL_CO_RETURN_IF_ERROR(co_await active->wait_for_lease(deadline));
+    co_return co_await operation(active);
+  }
+
+  Task<> run() {
+    while (!is_stopping_) {
+      standby_ = std::make_shared<Standby>(resources.options, resources.connector, addresses_,
+                                           std::bind_front(&Implementation::set_standby_status, this));
+      std::optional<TakeoverResult> takeover = co_await standby_->wait_for_takeover();
+      tasks_.spawn(stop_standby(std::exchange(standby_, nullptr)));
+      if (!takeover || is_stopping_) break;
+      addresses_ = takeover->addresses;
+      co_await run_term(*std::move(takeover));
+    }
+  }
+
+  static Task<> stop_standby(std::shared_ptr<Standby> standby) { co_await standby->stop(); }
+
+  Task<> run_term(TakeoverResult takeover) {
+    const auto active = std::make_shared<ActiveSet>(resources, takeover, event_handler_, [this] { report_state(); });
+    co_await active->load_state_log(takeover);
+    if (is_stopping_) co_return;
+    set_active(active);
+    resources.counters.takeovers.add();
+    event_handler_({EventSeverity::kInfo, "controller_active",
+                    fmt::format("this controller owns the set in term {}", takeover.term)});
+    active->get_context().scope.get_tasks().spawn(report_deposition(active));
+    co_await active->run(std::move(takeover));
+    for (const MemberStatus& member : active->get_status().members) {
+      if (std::ranges::count(addresses_, member.address) == 0) addresses_.push_back(member.address);
+    }
+    set_active(nullptr);
+  }
+
+  Task<> report_deposition(std::shared_ptr<ActiveSet> active) {
+    co_await active->get_context().scope.wait_until_stopped();
+    if (is_stopping_) co_return;
+    resources.counters.depositions.add();
+    event_handler_({EventSeverity::kWarning, "controller_deposed",
+                    fmt::format("term {} has ended, and this controller is a standby", active->get_context().term)});
+  }
+
+  void set_active(std::shared_ptr<ActiveSet> active) {
+    {
+      const std::lock_guard lock(mutex_);
+      active_.swap(active);
+      standby_status_.state = SetState::kStandby;
+      standby_status_.reason = "looking for the disks";
+    }
+    is_other_controller_active_ = false;
+    report_state();
+  }
+
+  void set_standby_status(const Superblock* newest, BitMask reachable, Standby::Condition condition,
+                          std::string reason) {
+    {
+      const std::lock_guard lock(mutex_);
+      if (newest != nullptr)
+        standby_status_ = describe_checkpoint(newest->set_uuid, newest->layout, newest->checkpoint, reachable);
+      standby_status_.state = condition == Standby::Condition::kBlocked ? SetState::kUnavailable : SetState::kStandby;
+      standby_status_.reason = std::move(reason);
+    }
+    is_other_controller_active_ = condition == Standby::Condition::kOtherControllerActive;
+    report_state();
+  }
+
+  void report_state() {
+    changed_.notify_all();
+    if (is_stopping_) return;
+    const SetStatus status = active_ ? active_->get_status() : standby_status_;
+    const bool counts_failures = status.state != SetState::kRecovering && status.state != SetState::kStandby;
+    const std::pair state(status.state, counts_failures ? status.tolerated_failure_count : 0);
+    if (std::exchange(reported_state_, state) == state) return;
+    EventSeverity severity = EventSeverity::kInfo;
+    if (counts_failures && status.state != SetState::kHealthy) {
+      severity = status.tolerated_failure_count == 0 ? EventSeverity::kCritical : EventSeverity::kWarning;
+    }
+    event_handler_({severity, "state_changed",
+                    fmt::format("the set is {}: {}", get_state_name(status.state),
+                                status.reason.empty()
+                                    ? fmt::format("it tolerates {} more disk failures", status.tolerated_failure_count)
+                                    : status.reason)});
+  }
+
+  // The control thread's, except that other threads read `active_` and `standby_status_` under the mutex.
+  std::vector<std::string> addresses_;
+  const EventHandler event_handler_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<ActiveSet> active_;
+  SetStatus standby_status_;
+  std::shared_ptr<Standby> standby_;
+  std::optional<std::pair<SetState, uint32_t>> reported_state_;
+  bool is_other_controller_active_ = false;
+  bool is_stopping_ = false;
+  Notifier changed_;
+  TaskGroup tasks_;
+};
+
+namespace {
+
+using ActivePointer = std::shared_ptr<ActiveSet>;
+
+template <typename T>
+Task<Result<T>> make_ready_task(Result<T> result) {
+  co_return result;
+}
+
+}  // namespace
+
+Controller::Controller(EngineOptions options, ControllerExecutors executors, DiskConnector& connector,
+                       std::vector<std::string> addresses, EventHandler event_handler)
+    : implementation_(std::make_unique<Implementation>(
+          options, std::move(executors), connector, std::move(addresses),
+          event_handler ? std::move(event_handler) : [](const Event&) {})) {}
+
+Controller::~Controller() = default;
+
+void Controller::start() {
+  implementation_->start();
+}
+
+Task<Status> Controller::stop(StopMode mode) {
+  return run_on(*implementation_->resources.executors.control, implementation_->stop(mode));
+}
+
+SetStatus Controller::get_status() const {
+  return implementation_->get_status();
+}
+
+LatencyStatus Controller::get_latencies() const {
+  LatencyStatus status;
+  for (const LatencyRecorders& latencies : implementation_->resources.latencies) {
+    latencies.reads.add_to(status.reads);
+    latencies.small_writes.add_to(status.writes);
+    latencies.large_writes.add_to(status.writes);
+  }
+  return status;
+}
+
+Task<Result<std::shared_ptr<Volume>>> Controller::open_volume(std::string name) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
+    return make_ready_task(active->get_catalog().open_volume(name, active));
+  });
+}
+
+Task<Result<std::vector<VolumeInfo>>> Controller::list_volumes() {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [](const ActivePointer& active) {
+    return make_ready_task<std::vector<VolumeInfo>>(active->get_catalog().list_volumes());
+  });
+}
+
+Task<Status> Controller::create_volume(std::string name, uint64_t size) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name, size](const ActivePointer& active) {
+    return active->get_catalog().create_volume(name, size);
+  });
+}
+
+Task<Status> Controller::resize_volume(std::string name, uint64_t size) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name, size](const ActivePointer& active) {
+    return active->get_catalog().resize_volume(name, size);
+  });
+}
+
+Task<Status> Controller::delete_volume(std::string name) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
+    return active->get_catalog().delete_volume(name);
+  });
+}
+
+Task<Status> Controller::replace_disk(uint32_t index, std::string address, ReplaceOptions options) {
+  return implementation_->run_operation(Implementation::Requirement::kMembership, [=](const ActivePointer& active) {
+    return active->get_membership().replace_disk(index, address, options.force, options.accept_data_loss);
+  });
+}
+
+Task<Status> Controller::set_disk_offline(uint32_t index) {
+  return implementation_->run_operation(Implementation::Requirement::kService, [index](const ActivePointer& active) {
+    return active->get_membership().set_offline(index);
+  });
+}
+
+Task<Status> Controller::set_disk_online(uint32_t index, std::string address) {
+  return implementation_->run_operation(Implementation::Requirement::kMembership, [=](const ActivePointer& active) {
+    return active->get_membership().set_online(index, address);
+  });
+}
+
+Task<Status> Controller::add_spare(std::string address) {
+  return implementation_->run_operation(Implementation::Requirement::kService, [address](const ActivePointer& active) {
+    return active->get_membership().add_spare(address);
+  });
+}
+
+Task<Status> Controller::remove_spare(std::string address) {
+  return implementation_->run_operation(Implementation::Requirement::kService, [address](const ActivePointer& active) {
+    return active->get_membership().remove_spare(address);
+  });
+}
+
+Task<Status> Controller::set_rebuild_paused(bool is_paused) {
+  return implementation_->run_operation(
+      Implementation::Requirement::kMembership,
+      [is_paused](const ActivePointer& active) { return active->get_membership().set_rebuild_paused(is_paused); });
+}
+
+Status Controller::set_pacer_options(PacerOptions options) {
+  if (options.latency_goal <= Duration{}) {
+    return make_error(ErrorCode::kInvalidArgument, "latency goal {} s is not positive",
+                      to_seconds(options.latency_goal));
+  }
+  implementation_->resources.pacer_settings.set_options(options);
+  return {};
+}
+
+Task<Status> Controller::start_scrub(uint64_t unix_seconds) {
+  return implementation_->run_operation(
+      Implementation::Requirement::kService,
+      [unix_seconds](const ActivePointer& active) { return active->get_walker().start_scrub(unix_seconds); });
+}
+
+Task<Status> Controller::set_scrub_paused(bool is_paused) {
+  return implementation_->run_operation(
+      Implementation::Requirement::kService,
+      [is_paused](const ActivePointer& active) { return active->get_walker().set_scrub_paused(is_paused); });
+}
+
+Task<Result<std::vector<BadBlock>>> Controller::list_bad_blocks(size_t max_count) {
+  return implementation_->run_operation(
+      Implementation::Requirement::kService, [max_count](const ActivePointer& active) {
+        return make_ready_task<std::vector<BadBlock>>(active->list_bad_blocks(max_count));
+      });
+}
+
+Task<Status> Controller::resolve_bad_block(std::string volume_name, uint64_t offset, BadBlockChoice choice) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().resolve_bad_block(volume_name, offset, choice == BadBlockChoice::kStored);
+  });
+}
+
+}  // namespace ecvol

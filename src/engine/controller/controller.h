@@ -1,0 +1,82 @@
+// The engine's entry point: a controller that waits as a standby, takes the set over and serves its volumes.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event.h"
+#include "engine/controller/set_status.h"
+#include "engine/disk/disk.h"
+#include "engine/volume/volume.h"
+
+namespace ecvol {
+
+// Each list has at least one executor, and an executor may appear in several roles.
+struct ControllerExecutors {
+  Executor* control = nullptr;        // Membership, checkpoints and the pacer.
+  std::vector<Executor*> foreground;  // Tenant requests, data journals and caches.
+  std::vector<Executor*> destage;
+  std::vector<Executor*> rebuild;
+};
+
+enum class StopMode : uint8_t {
+  kDrain,      // Destages everything and records a clean stop, if the disks allow it.
+  kImmediate,  // Leaves the disks as a crash would.
+};
+
+// Every method is thread-safe, and a returned task may be awaited on any executor. Operations fail with kAborted unless
+// the controller is active, and with kUnavailable after the I/O timeout.
+class Controller {
+ public:
+  // `addresses` are starting points, in any order.
+  Controller(EngineOptions options, ControllerExecutors executors, DiskConnector& connector,
+             std::vector<std::string> addresses, EventHandler event_handler);
+  ~Controller();
+
+  // Starts as a standby. A deposed controller becomes a standby again.
+  void start();
+  // Must complete before the controller is destroyed. Outstanding requests fail with kAborted. Returns an error if
+  // kDrain could not record a clean stop.
+  Task<Status> stop(StopMode mode);
+
+  // These two need no executor and answer from memory. The status reflects every completed operation.
+  SetStatus get_status() const;
+  LatencyStatus get_latencies() const;
+
+  // Waits up to the I/O timeout while the controller starts or recovers.
+  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name);
+  Task<Result<std::vector<VolumeInfo>>> list_volumes();
+  // A name has 1 to 128 letters, digits, '.', '_' and '-'. A size is a positive multiple of 4 KiB.
+  Task<Status> create_volume(std::string name, uint64_t size);
+  // Refuses to shrink.
+  Task<Status> resize_volume(std::string name, uint64_t size);
+  // Refuses while the volume is open.
+  Task<Status> delete_volume(std::string name);
+
+  struct ReplaceOptions {
+    bool force = false;             // Overwrites a disk that is not blank. A current member is always refused.
+    bool accept_data_loss = false;  // Gives up an unreachable member although some blocks cannot be decoded without it.
+  };
+  // Returns once the rebuild is durably started. A member that is in sync stays in service until its copy is complete.
+  Task<Status> replace_disk(uint32_t index, std::string address, ReplaceOptions options);
+  Task<Status> set_disk_offline(uint32_t index);
+  // `address` is empty, or a further address at which to look for the member.
+  Task<Status> set_disk_online(uint32_t index, std::string address);
+  Task<Status> add_spare(std::string address);
+  Task<Status> remove_spare(std::string address);
+
+  Task<Status> set_rebuild_paused(bool is_paused);
+  Status set_pacer_options(PacerOptions options);
+  Task<Status> start_scrub(uint64_t unix_seconds);
+  Task<Status> set_scrub_paused(bool is_paused);
+
+  Task<Result<std::vector<BadBlock>>> list_bad_blocks(size_t max_count);
+  Task<Status> resolve_bad_block(std::string volume_name, uint64_t offset, BadBlockChoice choice);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,130 @@
+// Creates a set.
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "engine/controller/offline.h"
+#include "engine/membership/disk_handle.h"
+
+namespace ecvol {
+namespace {
+
+// A device may write zeros no faster than data.
+constexpr Duration kRequestTimeout = 120s;
+constexpr size_t kZeroRequestCount = 8;  // In flight on each disk.
+
+Task<Result<std::vector<DiskHandle>>> open_disks(DiskConnector& connector, const std::vector<std::string>& addresses,
+                                                 bool reserves) {
+  std::vector<Task<Result<DiskHandle>>> opens;
+  for (const std::string& address : addresses) {
+    if (std::ranges::count(addresses, address) > 1)
+      co_return make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice", address);
+    opens.push_back(reserves ? DiskHandle::reserve(connector, address, kOfflineConnectTimeout)
+                             : DiskHandle::open_read_only(connector, address, kOfflineConnectTimeout));
+  }
+  std::vector<DiskHandle> disks;
+  for (Result<DiskHandle>& disk : co_await run_all(std::move(opens))) {
+    if (!disk.ok()) co_return disk.status();
+    disk->set_timeout(kRequestTimeout);
+    disks.push_back(*std::move(disk));
+  }
+  co_return disks;
+}
+
+// Fails if a controller writes checkpoints to the disk.
+Task<Status> check_unused(DiskHandle& disk) {
+  const Result<Superblock> before = co_await disk.read_superblock();
+  if (!before.ok() || !before->has_checkpoint() || before->checkpoint.is_stopped) co_return Status{};
+  co_await sleep_for(std::min(Duration(before->checkpoint.lease_nanoseconds), kOfflineConnectTimeout));
+  const Result<Superblock> after = co_await disk.read_superblock();
+  if (!after.ok() || after->write_count == before->write_count) co_return Status{};
+  co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use by a running controller of set {}",
+                       disk.get_address(), after->set_uuid.to_string());
+}
+
+Task<Status> check_formattable(DiskHandle& disk, bool force) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_unused(disk));
+  co_return force ? Status{} : co_await disk.check_blank({});
+}
+
+// A disk under two names has lost its first reservation to the second, so a read on that connection fails.
+Task<Status> check_still_reserved(DiskHandle& disk) {
+  const AlignedBuffer block(kBlockSize);
+  const Status status = co_await disk.read_bytes(0, block.get_bytes());
+  if (status.ok() || absl::IsDataLoss(status)) co_return Status{};
+  co_return make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice under different names, or was lost: {}",
+                       disk.get_address(), get_message(status));
+}
+
+Task<Status> clear_disk(DiskHandle& disk, const Layout& layout, const std::function<void(uint64_t)>& add_progress) {
+  // The old superblocks go first, so that an interrupted format leaves no set.
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_zeroes(0, kStateLogOffset));
+  const uint64_t end = layout.get_required_disk_size();
+  for (uint64_t offset = layout.get_row_offset(0); offset < end;) {
+    const uint64_t start = offset;
+    std::vector<Task<Status>> requests;
+    while (offset < end && requests.size() < kZeroRequestCount) {
+      const uint64_t length = std::min(kMaxDiskZeroSize, end - offset);
+      requests.push_back(disk.write_zeroes(offset, length));
+      offset += length;
+    }
+    ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(requests)));
+    add_progress(offset - start);
+  }
+  co_return Status{};
+}
+
+template <typename Function>
+Task<Status> run_on_each_disk(std::vector<DiskHandle>& disks, Function function) {
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(disks.size());
+  for (DiskHandle& disk : disks) tasks.push_back(function(disk));
+  return run_all_checked(std::move(tasks));
+}
+
+}  // namespace
+
+Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std::string> addresses,
+                                      FormatOptions options, ProgressHandler progress_handler) {
+  ECVOL_CO_RETURN_IF_ERROR(validate_geometry(options.data_count, options.parity_count));
+  if (addresses.size() != options.data_count + options.parity_count) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a {}+{} set needs {} disks, and {} were given",
+                         options.data_count, options.parity_count, options.data_count + options.parity_count,
+                         addresses.size());
+  }
+  Result<std::vector<DiskHandle>> disks = co_await open_disks(connector, addresses, false);
+  if (!disks.ok()) co_return disks.status();
+  const DiskHandle& smallest = *std::ranges::min_element(*disks, {}, &DiskHandle::get_size);
+  const Result<Layout> layout = compute_layout(options, smallest.get_size());
+  if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await run_on_each_disk(*disks, [&](DiskHandle& disk) { return check_formattable(disk, options.force); }));
+  disks = co_await open_disks(connector, addresses, true);
+  if (!disks.ok()) co_return disks.status();
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(*disks, check_still_reserved));
+
+  uint64_t completed_bytes = 0;
+  const std::function<void(uint64_t)> add_progress = [&](uint64_t byte_count) {
+    if (progress_handler)
+      progress_handler(completed_bytes += byte_count, layout->get_row_count() * kBlockSize * disks->size());
+  };
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await run_on_each_disk(*disks, [&](DiskHandle& disk) { return clear_disk(disk, *layout, add_progress); }));
+
+  const CheckpointId id{1, 1};
+  Superblock superblock{.set_uuid = Uuid::generate(),
+                        .promised_term = id.term,
+                        .layout = *layout,
+                        .checkpoint = {.id = id, .is_stopped = true}};
+  superblock.checkpoint.journals.assign(4, {.term = id.term, .oldest_term = id.term});
+  for (const std::string& address : addresses) {
+    superblock.checkpoint.slots.push_back({Uuid::generate(), address, id, layout->get_row_count()});
+  }
+  for (size_t index = 0; index < disks->size(); ++index) {
+    superblock.disk_uuid = superblock.checkpoint.slots[index].disk_uuid;
+    for (int slot = 0; slot < 2; ++slot)
+      ECVOL_CO_RETURN_IF_ERROR(co_await (*disks)[index].write_superblock(superblock));
+  }
+  co_return FormatReport{superblock.set_uuid.to_string(), layout->get_capacity()};
+}
+
+}  // namespace ecvol

@@ -1,0 +1,106 @@
+// What the controller reports about a set.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/latency_histogram.h"
+#include "engine/format/options.h"
+
+namespace ecvol {
+
+enum class SetState : uint8_t { kHealthy, kDegraded, kRebuilding, kUnavailable, kRecovering, kStandby };
+enum class MemberState : uint8_t { kInSync, kAbsent, kCatchingUp, kRebuilding, kFailed };
+enum class ScrubState : uint8_t { kIdle, kRunning, kPaused };
+
+// Indexed by SetState.
+inline constexpr std::array kSetStateNames = {"healthy",     "degraded",   "rebuilding",
+                                              "unavailable", "recovering", "standby"};
+
+constexpr const char* get_state_name(SetState state) {
+  return kSetStateNames.at(static_cast<size_t>(state));
+}
+
+// Byte counts refer to one member's stripe area.
+struct RebuildStatus {
+  uint64_t total_bytes = 0;
+  uint64_t cursor_bytes = 0;
+  uint64_t checkpoint_bytes = 0;
+  uint64_t decoded_bytes = 0;  // Written by this controller since the rebuild began or resumed, without free extents.
+  uint64_t bytes_per_second = 0;
+  uint64_t eta_seconds = 0;
+};
+
+struct MemberStatus {
+  uint32_t index = 0;
+  std::string address;
+  std::string disk_uuid;
+  MemberState state = MemberState::kAbsent;
+  std::string reason;  // Why the member is not in sync.
+  bool is_reachable = false;
+  bool is_offline = false;       // By the operator's request.
+  std::string incoming_address;  // Set while a working disk is copied; `rebuild` then describes the copy.
+  std::optional<RebuildStatus> rebuild;
+  uint64_t dirty_bytes = 0;
+  // Since this controller became active.
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+  uint64_t media_error_count = 0;
+  uint64_t disconnect_count = 0;
+};
+
+struct ScrubStatus {
+  ScrubState state = ScrubState::kIdle;
+  uint64_t total_bytes = 0;
+  uint64_t cursor_bytes = 0;
+  uint64_t completed_count = 0;  // Scrubs that finished in the set's life.
+  // Of the running or the last scrub.
+  uint64_t start_unix_seconds = 0;
+  uint64_t repaired_block_count = 0;
+  uint64_t corrupt_row_count = 0;
+};
+
+struct SetStatus {
+  SetState state = SetState::kStandby;
+  std::string reason;      // Why the set is unavailable, recovering or standby.
+  bool is_active = false;  // This controller owns the set, even if the set is unavailable.
+  std::string set_uuid;    // Empty until a superblock was read.
+  uint64_t term = 0;
+  uint32_t data_count = 0;
+  uint32_t parity_count = 0;
+  uint32_t tolerated_failure_count = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t freeing_bytes = 0;  // Of deleted volumes; added to free_bytes once it is zeroed.
+  uint64_t extent_bytes = 0;   // A volume reserves its size rounded up to a multiple of this.
+  uint64_t volume_count = 0;
+  uint64_t destage_backlog_bytes = 0;
+  uint64_t bad_block_count = 0;
+  std::vector<MemberStatus> members;
+  std::vector<std::string> spare_addresses;
+  ScrubStatus scrub;
+  bool is_rebuild_paused = false;
+  PacerOptions pacer;
+  std::string pacer_limit;  // What limits the rebuild rate: "disks", "latency", "backlog", "floor", "cap" or "paused".
+  // Monotonic counters by name, such as "hedged_reads". Every name is always present.
+  std::map<std::string, uint64_t> counters;
+};
+
+struct LatencyStatus {
+  LatencyHistogram reads;
+  LatencyHistogram writes;
+};
+
+// A block that reads as an error until it is overwritten or resolved.
+struct BadBlock {
+  std::string volume_name;
+  uint64_t offset = 0;
+  uint32_t member_index = 0;
+};
+
+enum class BadBlockChoice : uint8_t { kStored, kDecoded };
+
+}  // namespace ecvol

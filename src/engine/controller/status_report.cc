@@ -1,0 +1,86 @@
+#include "engine/controller/status_report.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint, uint32_t index,
+                             BitMask reachable_slots) {
+  const MemberRecord& record = checkpoint.slots[index];
+  MemberStatus member{.index = index,
+                      .address = record.address,
+                      .disk_uuid = record.disk_uuid.to_string(),
+                      .is_reachable = reachable_slots.contains(index),
+                      .is_offline = record.is_offline};
+  const auto set_rebuild = [&](const MemberRecord& target) {
+    member.rebuild = {layout.get_row_count() * kBlockSize, target.cursor * kBlockSize, target.cursor * kBlockSize};
+  };
+  if (record.is_rebuilding) set_rebuild(record);
+  if (!member.is_reachable) {
+    member.reason = record.is_offline ? "taken offline" : "unreachable";
+  } else if (record.is_rebuilding) {
+    member.state = MemberState::kRebuilding;
+    member.reason = "the disk is new to the member";
+  } else if (record.is_out_of_sync) {
+    member.state = MemberState::kCatchingUp;
+    member.reason = "it missed writes while it was absent";
+  } else {
+    member.state = MemberState::kInSync;
+  }
+  if (checkpoint.slots.size() > layout.get_incoming_slot() && checkpoint.copied_member == index) {
+    member.incoming_address = checkpoint.slots.back().address;
+    set_rebuild(checkpoint.slots.back());
+    if (!member.is_reachable && reachable_slots.contains(layout.get_incoming_slot()))
+      member.state = MemberState::kRebuilding;
+  }
+  return member;
+}
+
+}  // namespace
+
+SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const Checkpoint& checkpoint,
+                              BitMask reachable_slots) {
+  SetStatus status{.set_uuid = set_uuid.to_string(),
+                   .term = checkpoint.id.term,
+                   .data_count = layout.data_count,
+                   .parity_count = layout.parity_count,
+                   .capacity_bytes = layout.get_capacity(),
+                   .extent_bytes = layout.get_extent_size(),
+                   .spare_addresses = checkpoint.spare_addresses,
+                   .is_rebuild_paused = checkpoint.is_rebuild_paused};
+  const ScrubRecord& scrub = checkpoint.scrub;
+  status.scrub = {!scrub.is_started ? ScrubState::kIdle
+                  : scrub.is_paused ? ScrubState::kPaused
+                                    : ScrubState::kRunning,
+                  layout.get_row_count() * kBlockSize,
+                  scrub.cursor * kBlockSize,
+                  scrub.completed_count,
+                  scrub.start_unix_seconds,
+                  scrub.repaired_block_count,
+                  scrub.corrupt_row_count};
+  if (checkpoint.slots.empty()) return status;
+
+  uint32_t lost_count = 0;
+  bool is_rebuilding = false;
+  for (const uint32_t index : layout.get_all_members()) {
+    const MemberStatus& member =
+        status.members.emplace_back(describe_member(layout, checkpoint, index, reachable_slots));
+    lost_count += member.state != MemberState::kInSync ? 1 : 0;
+    is_rebuilding |= member.state == MemberState::kRebuilding || member.state == MemberState::kCatchingUp ||
+                     !member.incoming_address.empty();
+  }
+  status.tolerated_failure_count = layout.parity_count - std::min(lost_count, layout.parity_count);
+  if (lost_count > layout.parity_count) {
+    status.state = SetState::kUnavailable;
+    status.reason = fmt::format("{} members are unreachable or out of sync, and the set tolerates {}", lost_count,
+                                layout.parity_count);
+  } else if (is_rebuilding) {
+    status.state = SetState::kRebuilding;
+  } else {
+    status.state = lost_count != 0 ? SetState::kDegraded : SetState::kHealthy;
+  }
+  return status;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,41 @@
+// Reed-Solomon coding over GF(2^8) with a Cauchy matrix, from ISA-L.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "engine/format/layout.h"
+
+namespace ecvol {
+
+// Buffers by position.
+using CodewordBuffers = std::array<uint8_t*, kMaxMemberCount>;
+
+// Thread-safe. Positions 0 to data_count - 1 are data, and the following ones parity.
+class ErasureCode {
+ public:
+  ErasureCode(uint32_t data_count, uint32_t parity_count) : data_count_(data_count), parity_count_(parity_count) {}
+
+  // Computes the `targets` positions into `outputs` from the data_count `sources` positions of `inputs`.
+  void compute_positions(size_t length, BitMask sources, const CodewordBuffers& inputs, BitMask targets,
+                         const CodewordBuffers& outputs) const;
+  // Adds the contribution of one data block to the `parities` positions. Adding it again removes it.
+  void add_to_parity(uint32_t data_position, const uint8_t* data, BitMask parities,
+                     const CodewordBuffers& buffers) const;
+  // Adds the contribution of `position`, one of at least data_count `sources`, to sums that start as zeros. When every
+  // source is added, there is first one syndrome for each source beyond data_count, which is zero if the sources agree,
+  // and then the content of `target`.
+  void add_to_sums(size_t length, BitMask sources, std::optional<uint32_t> target, uint32_t position,
+                   const uint8_t* data, CodewordBuffers& sums) const;
+
+ private:
+  uint8_t* get_tables(BitMask sources, BitMask targets) const;
+  std::vector<uint8_t> compute_coefficients(BitMask sources, BitMask targets) const;
+  std::vector<uint8_t> compute_sum_coefficients(BitMask sources, std::optional<uint32_t> target) const;
+
+  uint32_t data_count_;
+  uint32_t parity_count_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,121 @@
+#include "engine/format/superblock.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/archive.h"
+
+namespace ecvol {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'E', 'C', 'V', 'O', 'L', 'S', 'E', 'T'};
+// Adding it to a time cannot overflow.
+constexpr uint64_t kMaxLeaseNanoseconds = uint64_t{1} << 60;
+
+// Every format version starts with these fields.
+struct SlotHeader {
+  std::array<char, 8> magic;
+  uint32_t crc;  // Of the following header fields and the body.
+  uint32_t body_length;
+  uint32_t format_version;
+  uint32_t feature_flags;  // None is defined.
+};
+static_assert(sizeof(SlotHeader) == 24);
+
+uint32_t compute_slot_crc(Bytes slot, uint32_t body_length) {
+  return compute_crc32c(slot.first(sizeof(SlotHeader) + body_length).subspan(offsetof(SlotHeader, body_length)));
+}
+
+// These limits keep a superblock within its slot.
+bool are_addresses_valid(const Checkpoint& checkpoint) {
+  const auto is_valid = [](const std::string& address) { return address.size() <= kMaxAddressLength; };
+  return std::ranges::all_of(checkpoint.slots, is_valid, &MemberRecord::address) &&
+         checkpoint.spare_addresses.size() <= kMaxSpareCount &&
+         std::ranges::all_of(checkpoint.spare_addresses, is_valid);
+}
+
+bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
+  if (checkpoint.id == CheckpointId{}) return encode_value(checkpoint) == encode_value(Checkpoint{});
+  const size_t lane_count = checkpoint.journals.size() / 2;
+  return (checkpoint.slots.size() == layout.get_member_count() || checkpoint.slots.size() == layout.get_slot_count()) &&
+         checkpoint.copied_member < layout.get_member_count() && checkpoint.journals.size() % 2 == 0 &&
+         lane_count >= 2 && lane_count <= layout.get_max_lane_count() &&
+         checkpoint.state_log_length <= layout.get_state_log_size() &&
+         checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
+         are_addresses_valid(checkpoint) &&
+         std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
+}
+
+Result<Superblock> decode_slot(Bytes slot) {
+  SlotHeader header;
+  std::memcpy(&header, slot.data(), sizeof(header));
+  if (header.magic != kMagic || header.body_length > slot.size() - sizeof(header) ||
+      header.crc != compute_slot_crc(slot, header.body_length)) {
+    return make_error(ErrorCode::kNotFound, "no valid superblock");
+  }
+  if (header.format_version == 0 || header.format_version > kFormatVersion) {
+    return make_error(ErrorCode::kUnimplemented, "format version {} is unknown; this release reads versions 1 to {}",
+                      header.format_version, kFormatVersion);
+  }
+  if ((header.feature_flags & kIncompatibleFeatureMask) != 0) {
+    return make_error(ErrorCode::kUnimplemented, "feature flags {:#x} are unknown to this release",
+                      header.feature_flags);
+  }
+  Superblock superblock;
+  if (!decode_value(slot.subspan(sizeof(header), header.body_length), superblock, header.format_version) ||
+      !superblock.layout.is_valid() || !is_checkpoint_valid(superblock.checkpoint, superblock.layout)) {
+    return make_error(ErrorCode::kNotFound, "the superblock is malformed");
+  }
+  return superblock;
+}
+
+}  // namespace
+
+Uuid Uuid::generate() {
+  Executor& executor = Executor::get_current();
+  // Version 4, variant 1.
+  return {(executor.get_random() & ~uint64_t{0xf000}) | 0x4000, executor.get_random() >> 2 | uint64_t{1} << 63};
+}
+
+std::string Uuid::to_string() const {
+  return fmt::format("{:08x}-{:04x}-{:04x}-{:04x}-{:012x}", high >> 32, (high >> 16) & 0xffff, high & 0xffff, low >> 48,
+                     low & 0xffff'ffff'ffff);
+}
+
+std::optional<uint32_t> Checkpoint::find_slot(const Uuid& disk_uuid) const {
+  const auto found = std::ranges::find(slots, disk_uuid, &MemberRecord::disk_uuid);
+  if (found == slots.end()) return std::nullopt;
+  return found - slots.begin();
+}
+
+void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
+  const auto previous = std::ranges::find(slots, address, &MemberRecord::address);
+  if (previous != slots.end()) {
+    std::swap(previous->address, slots[slot].address);
+  } else {
+    slots[slot].address = address;
+  }
+}
+
+AlignedBuffer encode_superblock(const Superblock& superblock) {
+  const std::vector<uint8_t> body = encode_value(superblock);
+  AlignedBuffer slot(round_up(sizeof(SlotHeader) + body.size(), kBlockSize));
+  ECVOL_CHECK(slot.size() <= kSuperblockSlotSize);
+  std::ranges::fill(slot.get_bytes(), 0);
+  SlotHeader header{kMagic, 0, static_cast<uint32_t>(body.size()), kFormatVersion, 0};
+  std::memcpy(slot.data(), &header, sizeof(header));
+  std::ranges::copy(body, slot.data() + sizeof(header));
+  header.crc = compute_slot_crc(slot.get_bytes(), header.body_length);
+  std::memcpy(slot.data(), &header, sizeof(header));
+  return slot;
+}
+
+Result<Superblock> decode_superblock_slots(Bytes bytes) {
+  Result<Superblock> first = decode_slot(bytes.first(kSuperblockSlotSize));
+  Result<Superblock> second = decode_slot(bytes.subspan(kSuperblockSlotSize, kSuperblockSlotSize));
+  if (absl::IsUnimplemented(first.status())) return first;
+  if (absl::IsUnimplemented(second.status())) return second;
+  return second.ok() && (!first.ok() || second->write_count > first->write_count) ? second : first;
+}
+
+}  // namespace ecvol

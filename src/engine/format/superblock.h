@@ -1,0 +1,133 @@
+// The superblock and the checkpoint that it carries. docs/format.md specifies the bytes.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/archive.h"
+#include "engine/format/layout.h"
+
+namespace ecvol {
+
+// A release refuses a disk with an unknown flag of this mask. It ignores other unknown flags and does not write them
+// back, so the release that knows such a flag can tell that the flag's data was not maintained.
+inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
+inline constexpr size_t kMaxAddressLength = 255;
+inline constexpr size_t kMaxSpareCount = 8;
+
+struct Uuid {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  static Uuid generate();
+  std::string to_string() const;
+  auto operator<=>(const Uuid&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.high, self.low); }
+};
+
+struct CheckpointId {
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const CheckpointId&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.term, self.sequence); }
+};
+
+struct MemberRecord {
+  Uuid disk_uuid;
+  std::string address;
+  CheckpointId confirmed;       // A disk whose own checkpoint is older is a stale copy (M2).
+  uint64_t cursor = 0;          // Rows from here on are invalid.
+  bool is_out_of_sync = false;  // Absent, catching up or rebuilding: one of the p of M3.
+  bool is_rebuilding = false;   // Out of sync since the cursor was reset.
+  bool is_offline = false;      // By the operator's request.
+  bool has_lost_fragments =
+      false;  // The disk was replaced, and the tails have not passed the old one's fragments (J7).
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_rebuilding,
+            self.is_offline, self.has_lost_fragments);
+  }
+};
+
+// Identifies the records of one journal. Records from start_sequence on are of `term`. Earlier ones are found through
+// previous_term, here and in each record's header.
+struct JournalState {
+  uint64_t tail = 0;  // Earlier records are trimmed.
+  uint64_t term = 0;
+  uint64_t start_sequence = 0;
+  uint64_t previous_term = 0;
+  uint64_t complete_sequence = 0;  // All fragments of earlier records were durable.
+  uint64_t oldest_term = 0;        // No untrimmed record is of an earlier term.
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.tail, self.term, self.start_sequence, self.previous_term, self.complete_sequence, self.oldest_term);
+  }
+};
+
+struct ScrubRecord {
+  bool is_started = false;
+  bool is_paused = false;
+  uint64_t cursor = 0;
+  uint64_t completed_count = 0;
+  uint64_t start_unix_seconds = 0;
+  uint64_t repaired_block_count = 0;
+  uint64_t corrupt_row_count = 0;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.is_started, self.is_paused, self.cursor, self.completed_count, self.start_unix_seconds,
+            self.repaired_block_count, self.corrupt_row_count);
+  }
+};
+
+struct Checkpoint {
+  CheckpointId id;  // Zero on a disk that was claimed for the set and holds nothing yet.
+  uint64_t lease_nanoseconds = 0;
+  bool is_stopped = false;  // The controller has stopped answering, and the journals are empty.
+  bool can_serve = false;   // The controller reaches enough members; otherwise a standby may take over.
+  bool is_rebuild_paused = false;
+  std::vector<MemberRecord> slots;     // The members, then the incoming disk if there is one.
+  uint32_t copied_member = 0;          // The member that the incoming disk will replace.
+  std::vector<JournalState> journals;  // For each lane the data journal, then the intent journal.
+  uint64_t state_log_length = 0;
+  uint32_t state_log_crc = 0;
+  bool has_bad_blocks = false;  // The state log holds more than dirty rows.
+  ScrubRecord scrub;
+  std::vector<std::string> spare_addresses;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
+            self.copied_member, self.journals, self.state_log_length, self.state_log_crc, self.has_bad_blocks,
+            self.scrub, self.spare_addresses);
+  }
+  std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
+  // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
+  void move_slot(uint32_t slot, const std::string& address);
+};
+
+struct Superblock {
+  Uuid set_uuid;
+  Uuid disk_uuid;
+  uint64_t write_count = 0;  // Orders this disk's two slots; the slot is write_count modulo 2.
+  uint64_t promised_term = 0;
+  bool uses_second_log_half = false;
+  Layout layout;
+  Checkpoint checkpoint;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.set_uuid, self.disk_uuid, self.write_count, self.promised_term, self.uses_second_log_half, self.layout,
+            self.checkpoint);
+  }
+  bool has_checkpoint() const { return checkpoint.id != CheckpointId{}; }
+  uint64_t get_slot_offset() const { return write_count % 2 * kSuperblockSlotSize; }
+};
+
+// The result is padded to whole blocks. Without a checkpoint it fits one 512-byte sector.
+AlignedBuffer encode_superblock(const Superblock& superblock);
+// Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
+// kUnimplemented if either has an unknown format version or feature flag.
+Result<Superblock> decode_superblock_slots(Bytes bytes);
+
+}  // namespace ecvol

@@ -1,0 +1,97 @@
+#include "engine/journal/fragment.h"
+
+#include <cstring>
+
+#include "base/archive.h"
+#include "engine/format/erasure_code.h"
+
+namespace ecvol {
+namespace {
+
+constexpr uint64_t kMagic = 0x4c4e524a4c4f5645;  // "EVOLJRNL"
+
+struct HeaderPrefix {
+  uint64_t magic;
+  uint32_t crc;
+  uint32_t body_length;
+};
+
+uint32_t compute_header_crc(Bytes body, const Uuid& disk_uuid, uint64_t offset) {
+  const std::array<uint64_t, 3> location = {disk_uuid.high, disk_uuid.low, offset};
+  return compute_crc32c(body, compute_crc32c({reinterpret_cast<const uint8_t*>(location.data()), sizeof(location)}));
+}
+
+// `blocks` holds the fragments one after the other. Allocates and computes those in `targets`.
+void compute_fragments(std::vector<Block>& blocks, uint32_t width, uint32_t parity_count, BitMask sources,
+                       BitMask targets) {
+  const size_t column_count = blocks.size() / (width + parity_count);
+  const ErasureCode code(width, parity_count);
+  for (size_t column = 0; column < column_count; ++column) {
+    CodewordBuffers buffers;
+    for (const uint32_t index : targets) blocks[index * column_count + column] = Block::allocate();
+    for (const uint32_t index : sources | targets) buffers[index] = blocks[index * column_count + column].data();
+    code.compute_positions(kBlockSize, sources, buffers, targets, buffers);
+  }
+}
+
+}  // namespace
+
+Block encode_fragment_header(const FragmentHeader& header, const Uuid& disk_uuid, uint64_t offset) {
+  ECVOL_CHECK(header.descriptor.size() <= kMaxDescriptorSize);
+  const std::vector<uint8_t> body = encode_value(header);
+  const HeaderPrefix prefix{kMagic, compute_header_crc(body, disk_uuid, offset), static_cast<uint32_t>(body.size())};
+  Block block = Block::allocate();
+  std::memcpy(block.data(), &prefix, sizeof(prefix));
+  std::memcpy(block.data() + sizeof(prefix), body.data(), body.size());
+  std::memset(block.data() + sizeof(prefix) + body.size(), 0, kBlockSize - sizeof(prefix) - body.size());
+  return block;
+}
+
+std::optional<FragmentHeader> decode_fragment_header(const Block& block, const Uuid& disk_uuid, uint64_t offset,
+                                                     const Layout& layout) {
+  HeaderPrefix prefix;
+  std::memcpy(&prefix, block.data(), sizeof(prefix));
+  if (prefix.magic != kMagic || prefix.body_length > kBlockSize - sizeof(prefix)) return std::nullopt;
+  const Bytes body = block.get_bytes().subspan(sizeof(prefix), prefix.body_length);
+  FragmentHeader header;
+  if (prefix.crc != compute_header_crc(body, disk_uuid, offset) || !decode_value(body, header) || header.width == 0 ||
+      header.width > layout.get_max_record_width() || header.index >= header.width + layout.parity_count ||
+      header.record_block_count > layout.get_max_record_block_count() ||
+      header.descriptor.size() > kMaxDescriptorSize) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+uint32_t compute_payload_crc(std::span<const Block> blocks) {
+  uint32_t crc = 0;
+  for (const Block& block : blocks) crc = compute_crc32c(block.get_bytes(), crc);
+  return crc;
+}
+
+std::vector<Block> encode_fragments(std::vector<Block> payload, uint32_t width, uint32_t parity_count) {
+  if (width == 1) return payload;
+  const size_t column_count = divide_rounding_up(payload.size(), width);
+  payload.resize(column_count * width, Block::get_zero_block());
+  payload.resize(column_count * (width + parity_count));
+  const BitMask data = BitMask::make_prefix(width);
+  compute_fragments(payload, width, parity_count, data, BitMask::make_prefix(width + parity_count) - data);
+  return payload;
+}
+
+std::vector<Block> decode_fragments(const FragmentHeader& header,
+                                    const std::map<uint32_t, std::vector<Block>>& fragments, uint32_t parity_count) {
+  if (header.width == 1) return fragments.begin()->second;
+  const size_t column_count = header.get_payload_block_count();
+  std::vector<Block> blocks(column_count * (header.width + parity_count));
+  BitMask sources;
+  for (const auto& [index, fragment] : fragments) {
+    sources.insert(index);
+    std::ranges::copy(fragment, blocks.begin() + index * column_count);
+  }
+  compute_fragments(blocks, header.width, parity_count, sources, BitMask::make_prefix(header.width) - sources);
+  blocks.resize(header.record_block_count);
+  return blocks;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,1 @@
+ecvol_add_library(lane ecvol_array ecvol_journal)

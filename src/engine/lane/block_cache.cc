@@ -1,0 +1,177 @@
+#include "engine/lane/block_cache.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace ecvol {
+namespace {
+// Memory for a block besides its data, which is all that a zero block costs.
+constexpr uint32_t kBlockOverheadSize = 128;
+}  // namespace
+
+void BlockCache::charge_account(DirtyAccount& account, uint64_t block_count) {
+  account.dirty_bytes += block_count * kBlockSize;
+  dirty_byte_change_ += block_count * kBlockSize;
+}
+
+void BlockCache::update_budget() {
+  if (dirty_byte_change_ != 0)
+    budget_.dirty_bytes.fetch_add(std::exchange(dirty_byte_change_, 0), std::memory_order_relaxed);
+}
+
+void BlockCache::apply_record(DataRecord record, std::span<DirtyAccount* const> accounts, TimePoint now) {
+  const uint64_t sequence = get_head();
+  uint32_t byte_count = 0;
+  for (const BlockWrite& write : record.writes)
+    byte_count += kBlockOverheadSize + (write.block.is_zero_block() ? 0 : kBlockSize);
+  records_.push_back({.byte_count = byte_count});
+  budget_.journal_bytes.fetch_add(byte_count, std::memory_order_relaxed);
+  if (record.kind == RecordKind::kWhole) {
+    for (const BlockWrite& write : record.writes) rows_.prefetch(layout_.locate_block(write.address).row);
+    for (size_t index = 0; index < record.writes.size(); ++index) {
+      insert_block(std::move(record.writes[index]), accounts[accounts.size() == 1 ? 0 : index], sequence, now);
+    }
+    return;
+  }
+  if (record.kind == RecordKind::kFirstPart) {
+    ECVOL_CHECK(!request_sequence_);
+    request_sequence_ = sequence;
+    pin_record(sequence);
+  }
+  ECVOL_CHECK(request_sequence_.has_value());
+  std::ranges::move(record.writes, std::back_inserter(request_writes_));
+  if (record.kind != RecordKind::kLastPart) return;
+  const uint64_t first_sequence = *std::exchange(request_sequence_, std::nullopt);
+  for (BlockWrite& write : request_writes_) insert_block(std::move(write), accounts.front(), first_sequence, now);
+  request_writes_.clear();
+  for (uint64_t inner = first_sequence + 1; inner <= sequence; ++inner)
+    records_[inner - tail_].is_inside_request = true;
+  unpin_record(first_sequence);
+}
+
+void BlockCache::insert_block(BlockWrite write, DirtyAccount* account, uint64_t sequence, TimePoint now) {
+  const BlockLocation location = layout_.locate_block(write.address);
+  Row& row = rows_[location.row];
+  if (!std::exchange(row.is_listed, true)) dirty_rows_.push_back({location.row, now});
+  pin_record(sequence);
+  ++block_count_;
+  CachedBlock block{std::move(write.block), account, sequence, static_cast<uint8_t>(location.position)};
+  if (auto* const old = std::ranges::find(row.blocks, block.position, &CachedBlock::position);
+      old != row.blocks.end()) {
+    release_block(*old);
+    *old = std::move(block);
+  } else {
+    row.blocks.push_back(std::move(block));
+  }
+}
+
+void BlockCache::release_block(const CachedBlock& block) {
+  unpin_record(block.sequence);
+  --block_count_;
+  block.account->dirty_bytes -= kBlockSize;
+  dirty_byte_change_ -= kBlockSize;
+}
+
+const Block* BlockCache::find_block(uint64_t address) const {
+  const BlockLocation location = layout_.locate_block(address);
+  const auto row = rows_.find(location.row);
+  if (row == rows_.end()) return nullptr;
+  const auto* const block = std::ranges::find(row->second.blocks, location.position, &CachedBlock::position);
+  return block != row->second.blocks.end() ? &block->block : nullptr;
+}
+
+void BlockCache::drop_block(BlockLocation location, const Block& block) {
+  const auto row = rows_.find(location.row);
+  if (row == rows_.end()) return;
+  auto& blocks = row->second.blocks;
+  auto* const cached = std::ranges::find(blocks, location.position, &CachedBlock::position);
+  if (cached == blocks.end() || cached->block.data() != block.data()) return;
+  release_block(*cached);
+  blocks.erase(cached);
+}
+
+std::optional<TimePoint> BlockCache::get_oldest_time() const {
+  return dirty_rows_.empty() ? std::nullopt : std::optional(dirty_rows_.front().time);
+}
+
+std::optional<TimePoint> BlockCache::get_retry_time() const {
+  return retry_rows_.empty() ? std::nullopt : std::optional(retry_rows_.front().time);
+}
+
+std::vector<uint64_t> BlockCache::take_rows(TimePoint dirty_before, TimePoint now, size_t max_row_count,
+                                            size_t max_block_count) {
+  std::vector<uint64_t> rows;
+  size_t block_count = 0;
+  for (const ListedRow& listed : dirty_rows_ | std::views::take(max_row_count)) rows_.prefetch(listed.row);
+  const auto take_from = [&](std::deque<ListedRow>& list, TimePoint limit, size_t row_count) {
+    for (; !list.empty() && list.front().time <= limit && rows.size() < row_count && block_count < max_block_count;
+         list.pop_front()) {
+      const auto row = rows_.find(list.front().row);
+      block_count += row->second.blocks.size();
+      if (row->second.blocks.empty()) {
+        rows_.erase(row);
+      } else {
+        rows.push_back(row->first);
+        row->second.blocks.front().block.prefetch_reference_count();
+      }
+    }
+  };
+  // Rows that keep failing leave room for the others.
+  take_from(retry_rows_, now, divide_rounding_up(max_row_count, 2));
+  take_from(dirty_rows_, dirty_before, max_row_count);
+  take_from(retry_rows_, now, max_row_count);
+  std::ranges::sort(rows);
+  return rows;
+}
+
+RowUpdate BlockCache::pick_blocks(uint64_t row, std::vector<uint64_t>& pins) {
+  RowUpdate update{.row = row};
+  for (CachedBlock& cached : rows_.at(row).blocks) {
+    cached.is_picked = true;
+    update.blocks.push_back({cached.position, cached.block});
+    if (!pins.empty() && pins.back() == cached.sequence) continue;
+    pins.push_back(cached.sequence);
+    pin_record(cached.sequence);
+  }
+  return update;
+}
+
+void BlockCache::prefetch_rows(std::span<const uint64_t> rows) const {
+  for (const uint64_t row : rows) rows_.prefetch(row);
+  for (const uint64_t row : rows) {
+    for (const CachedBlock& cached : rows_.at(row).blocks) cached.block.prefetch_reference_count();
+  }
+}
+
+void BlockCache::return_row(uint64_t row, std::optional<TimePoint> retry_time, TimePoint now) {
+  const auto entry = rows_.find(row);
+  auto& blocks = entry->second.blocks;
+  if (retry_time) {
+    for (CachedBlock& block : blocks) block.is_picked = false;
+    retry_rows_.push_back({row, *retry_time});
+    return;
+  }
+  for (const CachedBlock& block : blocks) {
+    if (block.is_picked) release_block(block);
+  }
+  blocks.erase(std::remove_if(blocks.begin(), blocks.end(), [](const CachedBlock& block) { return block.is_picked; }),
+               blocks.end());
+  if (blocks.empty()) {
+    rows_.erase(entry);
+  } else {
+    dirty_rows_.push_back({row, now});
+  }
+}
+
+uint64_t BlockCache::advance_tail() {
+  size_t free_count = 0;
+  while (free_count < records_.size() && records_[free_count].pin_count == 0) ++free_count;
+  while (free_count > 0 && free_count < records_.size() && records_[free_count].is_inside_request) --free_count;
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < free_count; ++index) byte_count += records_[index].byte_count;
+  records_.erase(records_.begin(), records_.begin() + free_count);
+  budget_.journal_bytes.fetch_sub(byte_count, std::memory_order_relaxed);
+  return tail_ += free_count;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,230 @@
+#include "engine/lane/destager.h"
+
+#include <algorithm>
+
+#include "engine/lane/parity_update.h"
+
+namespace ecvol {
+namespace {
+
+// More batches in flight only push each other out of the processor's cache, unless other threads help.
+constexpr size_t kMaxRunningBatchCount = 4;
+constexpr size_t kMaxHelpedBatchCount = 6;
+constexpr size_t kMaxBatchBlockCount = 640;
+constexpr Duration kRetryDelay = 10ms;
+
+// Two intents fit the journal's window of records in flight.
+size_t get_max_row_count(const Context& context) {
+  const size_t fitting_count = (context.layout.segment_block_count / 2 - 1) / context.layout.parity_count;
+  return std::max<size_t>(
+      1, std::min<size_t>({context.options.destage_batch_row_count, kMaxIntentRowCount, fitting_count}));
+}
+
+}  // namespace
+
+Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
+                   const WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor,
+                   SegmentFloors floors, uint32_t lane, uint64_t intent_tail)
+    : array_(array),
+      context_(array.context),
+      space_(space),
+      intent_journal_(intent_journal),
+      cache_(cache),
+      budget_(budget),
+      write_queue_(write_queue),
+      helper_channels_(std::move(helper_channels)),
+      executor_(executor),
+      floors_(floors),
+      lane_(lane),
+      max_row_count_(get_max_row_count(context_)),
+      reserved_block_count_(1 + max_row_count_ * context_.layout.parity_count),
+      intent_tail_(intent_tail) {
+  context_.scope.watch(wake_);
+  context_.scope.watch(trimmed_);
+}
+
+bool Destager::is_urgent() const {
+  return trim_waiter_count_ > 0 || write_queue_.is_waiting_for_space() ||
+         budget_.dirty_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 3 ||
+         budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
+}
+
+// The intent's thread has the parity in its cache, so the others only help a lane that is behind.
+bool Destager::needs_help() const {
+  return budget_.is_overloaded(context_.options) || cache_.is_dominant();
+}
+
+// The destage threads then need all their time for the intents and the home writes, and helpers take every batch.
+bool Destager::are_home_writers_behind() const {
+  return budget_.is_overloaded(context_.options) &&
+         budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 4;
+}
+
+TimePoint Destager::get_due_time() const {
+  TimePoint due_time = cache_.get_retry_time().value_or(kNoDeadline);
+  if (const std::optional<TimePoint> oldest_time = cache_.get_oldest_time()) {
+    due_time = std::min(due_time, *oldest_time + (is_urgent() ? Duration{} : context_.options.destage_delay));
+  }
+  return due_time;
+}
+
+Task<> Destager::run() {
+  while (true) {
+    const uint64_t ticket = wake_.get_ticket();
+    if (context_.scope.is_stopped()) co_return;
+    cache_.update_budget();
+    trim_journals();
+    const TimePoint now = get_time();
+    const TimePoint due_time = get_due_time();
+    if (running_count_ < (needs_help() ? kMaxHelpedBatchCount : kMaxRunningBatchCount) && due_time <= now) {
+      // The space comes before the rows: a batch that waited for it would keep a catch-up from freeing it (R2).
+      if (space_.try_reserve(reserved_block_count_, floors_.intent_admission)) {
+        start_batch(now);
+        co_await yield_execution();
+      } else {
+        co_await wake_.wait(ticket, now + kRetryDelay / 4);
+      }
+      continue;
+    }
+    is_idle_ = due_time == kNoDeadline;
+    // Other lanes can make destage urgent at any time.
+    const TimePoint deadline = due_time > now ? std::min(due_time, now + kRetryDelay) : kNoDeadline;
+    co_await wake_.wait(ticket, is_idle_ ? kNoDeadline : deadline);
+  }
+}
+
+void Destager::notify_commit() {
+  if (std::exchange(is_idle_, false)) wake_.notify_all();
+}
+
+void Destager::start_batch(TimePoint now) {
+  const TimePoint dirty_before = is_urgent() ? now : now - context_.options.destage_delay / 2;
+  const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count_, kMaxBatchBlockCount);
+  std::vector<uint64_t> rows = taken_rows;
+  auto lock = std::make_unique<RowLocks::BatchLock>(array_.locks, rows);
+  if (rows.size() != taken_rows.size()) {
+    context_.counters.fenced_rows.add(taken_rows.size() - rows.size());
+    for (const uint64_t row : taken_rows) {
+      if (!std::ranges::binary_search(rows, row)) cache_.return_row(row, now + kRetryDelay, now);
+    }
+  }
+  if (rows.empty()) {
+    space_.release_reservation(reserved_block_count_);
+    return;
+  }
+  const auto batch = std::make_shared<Batch>();
+  batch->updates.reserve(rows.size());
+  for (const uint64_t row : rows) batch->updates.push_back(cache_.pick_blocks(row, batch->pins));
+  ++running_count_;
+  context_.scope.get_tasks().spawn(run_batch(batch, std::move(lock), std::move(rows)));
+}
+
+Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
+                           std::vector<uint64_t> rows) {
+  const uint64_t data_sequence = cache_.get_head();
+  const bool is_helped = are_home_writers_behind() || own_count_ == kMaxRunningBatchCount;
+  if (!is_helped) ++own_count_;
+  Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]
+                                 : intent_journal_.get_channels();
+  co_await switch_to(channels.get_executor());
+  const std::vector<uint64_t> failed_rows = co_await add_parity(array_, channels, batch->updates);
+  std::optional<uint64_t> sequence;
+  if (!batch->updates.empty()) {
+    RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout);
+    co_await switch_to(intent_journal_.get_executor());
+    sequence = co_await intent_journal_.commit_record(std::move(intent), {.segment_floor = floors_.intent});
+    if (sequence) publish_batch(batch);
+  }
+  lock.reset();
+  space_.release_reservation(reserved_block_count_);
+
+  co_await switch_to(executor_);
+  if (context_.scope.is_stopped()) co_return;
+  const TimePoint now = get_time();
+  cache_.prefetch_rows(rows);
+  for (const uint64_t row : rows) {
+    const bool is_failed = std::ranges::binary_search(failed_rows, row);
+    cache_.return_row(row, is_failed ? std::optional(now + kRetryDelay) : std::nullopt, now);
+  }
+  if (sequence) {
+    batch->end_sequence = *sequence + 1;
+    published_.emplace(*sequence, std::move(batch));
+  } else {
+    for (const uint64_t pin : batch->pins) cache_.unpin_record(pin);
+  }
+  --running_count_;
+  if (!is_helped) --own_count_;
+  wake_.notify_all();
+}
+
+void Destager::publish_batch(const std::shared_ptr<Batch>& batch) {
+  for (const RowUpdate& update : batch->updates) {
+    for (const auto& [position, block] : update.blocks) {
+      if (block) (position < context_.layout.data_count ? batch->data_bytes : batch->parity_bytes) += kBlockSize;
+    }
+  }
+  budget_.unsettled_bytes += batch->data_bytes;
+  budget_.journal_bytes += batch->parity_bytes;
+  batch->id = array_.publish_rows(batch->updates, [this, batch] {
+    batch->is_settled = true;
+    wake_.notify_all();
+  });
+}
+
+void Destager::publish_recovered_rows(std::vector<RowUpdate> updates, uint64_t end_sequence) {
+  if (end_sequence == intent_tail_) return;
+  const auto batch = std::make_shared<Batch>();
+  batch->updates = std::move(updates);
+  batch->end_sequence = end_sequence;
+  // The intents may name any recovered data record (J2).
+  batch->pins.push_back(cache_.get_tail());
+  cache_.pin_record(cache_.get_tail());
+  publish_batch(batch);
+  published_.emplace(intent_tail_, batch);
+}
+
+void Destager::trim_journals() {
+  std::vector<std::shared_ptr<Batch>> batches;
+  while (!published_.empty() && published_.begin()->first == intent_tail_ && published_.begin()->second->is_settled) {
+    const Batch& batch = *batches.emplace_back(std::move(published_.begin()->second));
+    published_.erase(published_.begin());
+    intent_tail_ = batch.end_sequence;
+    for (const uint64_t pin : batch.pins) cache_.unpin_record(pin);
+  }
+  const uint64_t previous_data_tail = cache_.get_tail();
+  if (cache_.advance_tail() == previous_data_tail && batches.empty()) return;
+  space_.set_tails(lane_, cache_.get_tail(), intent_tail_);
+  array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
+  // The rows leave the overlay only now, so that a checkpoint which lacks them has the new tail.
+  context_.scope.get_tasks().spawn(finish_trim(previous_data_tail, std::move(batches)));
+}
+
+Task<> Destager::finish_trim(uint64_t previous_data_tail, std::vector<std::shared_ptr<Batch>> batches) {
+  const auto entry = releasing_tails_.insert(previous_data_tail);
+  if (!batches.empty()) co_await run_on(intent_journal_.get_executor(), release_batches(std::move(batches)));
+  releasing_tails_.erase(entry);
+  trimmed_.notify_all();
+}
+
+Task<> Destager::release_batches(std::vector<std::shared_ptr<Batch>> batches) {
+  for (const std::shared_ptr<Batch>& batch : batches) {
+    array_.overlay.remove_rows(batch->updates, batch->id);
+    batch->updates.clear();
+    budget_.unsettled_bytes -= batch->data_bytes;
+    budget_.journal_bytes -= batch->parity_bytes;
+    co_await yield_execution();
+  }
+}
+
+Task<bool> Destager::wait_until_trimmed(TimePoint deadline) {
+  const uint64_t head = cache_.get_head();
+  ++trim_waiter_count_;
+  wake_.notify_all();
+  const bool is_trimmed = co_await context_.scope.wait_until(
+      trimmed_, [&] { return (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head; },
+      deadline);
+  --trim_waiter_count_;
+  co_return is_trimmed;
+}
+
+}  // namespace ecvol

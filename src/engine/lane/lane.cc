@@ -1,0 +1,139 @@
+#include "engine/lane/lane.h"
+
+#include <algorithm>
+
+#include "engine/array/row_reader.h"
+
+namespace ecvol {
+namespace {
+constexpr size_t kMaxSharedReadBlockCount = 16;
+}  // namespace
+
+Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSetup& setup,
+           const JournalState& data_state, const JournalState& intent_state)
+    : array_(array),
+      context_(array.context),
+      channels_(*setup.channels),
+      foreground_channels_(setup.foreground_channels),
+      read_balancer_(setup.read_balancer),
+      thread_index_(setup.thread_index),
+      data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
+      intent_journal_(context_, array.sessions, space, *setup.intent_channels, 2 * setup.index + 1, intent_state),
+      cache_(context_.layout, budget, data_state.tail),
+      write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
+                   SegmentFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
+      destager_(array, space, intent_journal_, cache_, budget, write_queue_, setup.helper_channels, get_executor(),
+                SegmentFloors(setup.lane_count), setup.index, intent_state.tail),
+      recovered_intent_end_(intent_state.complete_sequence) {}
+
+Task<bool> Lane::copy_records(Journal& journal, const RecoveredJournal& recovered) {
+  context_.scope.get_tasks().spawn(journal.run());
+  const auto copies = std::span(recovered.records).subspan(recovered.state.start_sequence - recovered.state.tail);
+  if (copies.empty()) co_return true;
+  context_.counters.copied_records.add(copies.size());
+  // The journal's window guarantees that wide copies fit one segment (J4).
+  constexpr Journal::AppendOptions kOptions{.is_wide = true};
+  for (const RecordContent& content : copies.first(copies.size() - 1)) journal.append_record(content, kOptions, [] {});
+  co_return (co_await journal.commit_record(copies.back(), kOptions)).has_value();
+}
+
+Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
+  if (!co_await copy_records(data_journal_, data) ||
+      !co_await run_on(intent_journal_.get_executor(), copy_records(intent_journal_, intents))) {
+    co_return context_.make_wait_error("the journal");
+  }
+  Result<LaneReplay> replay = prepare_replay(context_, std::move(data), std::move(intents));
+  if (!replay.ok()) co_return replay.status();
+  replay_ = *std::move(replay);
+  co_return Status{};
+}
+
+void Lane::start() {
+  const Layout& layout = context_.layout;
+  DirtyAccount* const account = &recovered_account_;
+  for (DataRecord& record : std::exchange(replay_.data_records, {})) {
+    cache_.charge_account(recovered_account_, record.writes.size());
+    cache_.apply_record(std::move(record), {&account, 1}, get_time());
+  }
+  for (const RowUpdate& update : replay_.updates) {
+    for (const auto& [position, block] : update.blocks) {
+      if (!block) array_.validity.replay_omission(layout.get_member(update.row, position), update.row);
+      if (position < layout.data_count) cache_.drop_block({update.row, position}, block);
+    }
+  }
+  destager_.publish_recovered_rows(std::move(replay_.updates), recovered_intent_end_);
+  context_.scope.get_tasks().spawn(write_queue_.run());
+  context_.scope.get_tasks().spawn(destager_.run());
+}
+
+void Lane::handle_commit() {
+  if (read_balancer_ != nullptr) read_balancer_->record_load(thread_index_, scope_entry_.get_user_count());
+  destager_.notify_commit();
+}
+
+Channels& Lane::choose_read_channels(size_t block_count) {
+  if (read_balancer_ == nullptr || block_count > kMaxSharedReadBlockCount) return channels_;
+  return *foreground_channels_[read_balancer_->choose_thread(thread_index_, scope_entry_.get_user_count())];
+}
+
+Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoint deadline) {
+  const Layout& layout = context_.layout;
+  BlockReads result{.blocks = std::vector<Block>(addresses.size())};
+  absl::InlinedVector<std::pair<BlockLocation, size_t>, 1> misses;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (const Block* const block = cache_.find_block(addresses[index])) {
+      result.blocks[index] = *block;
+    } else {
+      misses.emplace_back(layout.locate_block(addresses[index]), index);
+    }
+  }
+  if (misses.empty()) co_return result;
+
+  std::ranges::sort(misses, {}, [](const auto& miss) { return miss.first.row; });
+  std::vector<RowRead> rows;
+  for (const auto& [location, index] : misses) {
+    if (rows.empty() || rows.back().row != location.row) rows.emplace_back().row = location.row;
+    rows.back().first_choice.insert(location.position);
+  }
+  Channels& channels = choose_read_channels(misses.size());
+  rows = co_await run_on(channels.get_executor(),
+                         read_rows(array_, channels, std::move(rows),
+                                   {.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true}));
+  auto row = rows.begin();
+  for (const auto& [location, index] : misses) {
+    if (row->row != location.row) ++row;
+    if (row->lost.contains(location.position)) {
+      result.status.Update(absl::DataLossError("the range has a bad block"));
+    } else if (row->is_successful) {
+      result.blocks[index] = std::move(row->blocks[location.position]);
+    } else if (result.status.ok() || absl::IsDataLoss(result.status)) {
+      result.status = context_.make_wait_error("enough members to read a block");
+    }
+  }
+  co_return result;
+}
+
+Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {
+  const auto [row, position] = context_.layout.locate_block(address);
+  const uint32_t member = context_.layout.get_member(row, position);
+  const SessionId session_id = array_.sessions.get_session_id(member);
+  if (cache_.find_block(address) != nullptr || !array_.validity.has_mark(member, RowMark::kLost, row)) {
+    co_return absl::NotFoundError("the block is not bad");
+  }
+  // Only a blamed block has two values. Any other is a part of its codeword.
+  if (is_stored && array_.validity.has_mark(member, RowMark::kBlamed, row)) {
+    const Block block = Block::allocate();
+    MemberIo io{.offset = context_.layout.get_row_offset(row)};
+    io.add_block(block);
+    ECVOL_CO_RETURN_IF_ERROR(co_await channels_.execute(member, session_id, std::move(io)));
+    co_return block;
+  }
+  std::vector<RowRead> rows(1);
+  rows[0].row = row;
+  rows[0].first_choice.insert(position);
+  rows = co_await read_rows(array_, channels_, std::move(rows), {.deadline = deadline, .waits_for_members = true});
+  if (!rows[0].is_successful) co_return context_.make_wait_error("enough members to decode the block");
+  co_return rows[0].blocks[position];
+}
+
+}  // namespace ecvol

@@ -1,0 +1,139 @@
+#include "engine/lane/records.h"
+
+#include "base/archive.h"
+
+namespace ecvol {
+namespace {
+
+struct DataDescriptor {
+  struct Run {
+    uint64_t address = 0;
+    uint32_t block_count = 0;
+    bool is_zero = false;
+    static void visit_fields(auto& self, auto& archive) { archive(self.address, self.block_count, self.is_zero); }
+  };
+  RecordKind kind = RecordKind::kWhole;
+  std::vector<Run> runs;
+  static void visit_fields(auto& self, auto& archive) { archive(self.kind, self.runs); }
+};
+
+struct IntentDescriptor {
+  struct Row {
+    uint64_t row_increment = 0;
+    BitMask data_positions;
+    BitMask parities;  // In the payload; bit 0 is position k. The others were omitted, unless the row is full.
+    static void visit_fields(auto& self, auto& archive) {
+      archive(self.row_increment, self.data_positions, self.parities);
+    }
+  };
+  uint64_t data_sequence = 0;
+  std::vector<Row> rows;
+  static void visit_fields(auto& self, auto& archive) { archive(self.data_sequence, self.rows); }
+};
+
+bool continues_run(const BlockWrite& previous, const BlockWrite& next) {
+  return next.address == previous.address + 1 && next.block.is_zero_block() == previous.block.is_zero_block();
+}
+
+Status make_malformed_error(const char* subject) {
+  return make_error(ErrorCode::kDataLoss, "{} has a valid checksum and a malformed descriptor", subject);
+}
+
+}  // namespace
+
+size_t measure_writes(std::span<const BlockWrite> writes, RecordSize limit, RecordSize& size) {
+  size = {};
+  for (size_t index = 0; index < writes.size(); ++index) {
+    const RecordSize next{size.payload_block_count + (writes[index].block.is_zero_block() ? 0 : 1),
+                          size.run_count + (index > 0 && continues_run(writes[index - 1], writes[index]) ? 0 : 1)};
+    if (next.payload_block_count > limit.payload_block_count || next.run_count > limit.run_count) return index;
+    size = next;
+  }
+  return writes.size();
+}
+
+RecordContent encode_data_record(const DataRecord& record) {
+  DataDescriptor descriptor{.kind = record.kind};
+  RecordContent content;
+  content.payload.reserve(record.writes.size());
+  for (size_t index = 0; index < record.writes.size(); ++index) {
+    const BlockWrite& write = record.writes[index];
+    if (index == 0 || !continues_run(record.writes[index - 1], write)) {
+      descriptor.runs.push_back({write.address, 0, write.block.is_zero_block()});
+    }
+    ++descriptor.runs.back().block_count;
+    if (!descriptor.runs.back().is_zero) content.payload.push_back(write.block);
+  }
+  content.descriptor = encode_value(descriptor);
+  return content;
+}
+
+Result<DataRecord> decode_data_record(RecordContent content, const Layout& layout) {
+  DataDescriptor descriptor;
+  if (!decode_value(content.descriptor, descriptor) || descriptor.kind > RecordKind::kLastPart ||
+      descriptor.runs.size() > kMaxRecordRunCount) {
+    return make_malformed_error("a data record");
+  }
+  DataRecord record{.kind = descriptor.kind};
+  auto next_block = content.payload.begin();
+  for (const DataDescriptor::Run& run : descriptor.runs) {
+    if (run.address > layout.get_block_count() || run.block_count > layout.get_block_count() - run.address ||
+        record.writes.size() + run.block_count > get_max_record_write_count(layout) ||
+        (!run.is_zero && run.block_count > content.payload.end() - next_block)) {
+      return make_malformed_error("a data record");
+    }
+    for (uint32_t index = 0; index < run.block_count; ++index) {
+      record.writes.push_back({run.address + index, run.is_zero ? Block::get_zero_block() : *next_block++});
+    }
+  }
+  if (next_block != content.payload.end()) return make_malformed_error("a data record");
+  return record;
+}
+
+bool is_full_row(const RowUpdate& update, const Layout& layout) {
+  return update.blocks.size() == layout.get_member_count();
+}
+
+RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout) {
+  IntentDescriptor descriptor{.data_sequence = data_sequence};
+  RecordContent content;
+  uint64_t previous_row = 0;
+  for (const RowUpdate& update : rows) {
+    IntentDescriptor::Row& row = descriptor.rows.emplace_back(update.row - std::exchange(previous_row, update.row));
+    for (const auto& [position, block] : update.blocks) {
+      if (position < layout.data_count) {
+        row.data_positions.insert(position);
+      } else if (block && !is_full_row(update, layout)) {
+        row.parities.insert(position - layout.data_count);
+        content.payload.push_back(block);
+      }
+    }
+  }
+  content.descriptor = encode_value(descriptor);
+  return content;
+}
+
+Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
+  IntentDescriptor descriptor;
+  if (!decode_value(content.descriptor, descriptor)) return make_malformed_error("an intent");
+  Intent intent{.data_sequence = descriptor.data_sequence};
+  auto next_block = content.payload.begin();
+  uint64_t previous_row = 0;
+  for (const IntentDescriptor::Row& row : descriptor.rows) {
+    if (row.row_increment >= layout.get_row_count() - previous_row ||
+        !layout.get_data_positions().contains_all(row.data_positions) ||
+        !BitMask::make_prefix(layout.parity_count).contains_all(row.parities) ||
+        row.parities.get_count() > content.payload.end() - next_block) {
+      return make_malformed_error("an intent");
+    }
+    RowUpdate& update = intent.rows.emplace_back(previous_row += row.row_increment);
+    for (const uint32_t position : row.data_positions) update.blocks.push_back({position, {}});
+    for (uint32_t parity = 0; parity < layout.parity_count; ++parity) {
+      update.blocks.push_back({layout.data_count + parity, row.parities.contains(parity) ? *next_block++ : Block()});
+    }
+  }
+  if (next_block != content.payload.end()) return make_malformed_error("an intent");
+  return intent;
+}
+
+}  // namespace ecvol

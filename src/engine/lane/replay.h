@@ -1,0 +1,21 @@
+// Interprets one lane's recovered records.
+#pragma once
+
+#include <vector>
+
+#include "engine/journal/recovery.h"
+#include "engine/lane/records.h"
+
+namespace ecvol {
+
+struct LaneReplay {
+  // One for each sequence from the tail on. The parts of a request without its last part are empty.
+  std::vector<DataRecord> data_records;
+  // For each block, what the last intent that covers it says. Replaying earlier ones too could put an old parity on a
+  // member that a later intent omitted and that has caught up since.
+  std::vector<RowUpdate> updates;
+};
+
+Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data, RecoveredJournal intents);
+
+}  // namespace ecvol

@@ -1,0 +1,228 @@
+#include "engine/lane/write_queue.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+constexpr size_t kMaxWholeRecordCount = 4;
+constexpr uint32_t kMaxWholeRecordBlockCount = 128;
+// Small writes commit after the parts that are in flight, so there are fewer of those while small writes arrive.
+constexpr size_t kMaxPartCount = 6;
+constexpr size_t kMaxSharedPartCount = 1;
+constexpr Duration kSharingTime = 10ms;
+// With fewer parts in flight, a change of threads would only add latency.
+constexpr size_t kMinHelpedPartCount = 2;
+// Under overload writes wait for the destage anyway, and larger records leave it more CPU time.
+constexpr int kOverloadDelayFactor = 4;
+constexpr Duration kThrottlePollInterval = 1ms;
+
+}  // namespace
+
+WriteQueue::WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
+                       std::vector<Channels*> helper_channels, SegmentFloors floors, bool is_catalog,
+                       std::function<void()> on_commit)
+    : context_(context),
+      space_(space),
+      journal_(journal),
+      cache_(cache),
+      budget_(budget),
+      helper_channels_(std::move(helper_channels)),
+      floors_(floors),
+      is_catalog_(is_catalog),
+      on_commit_(std::move(on_commit)),
+      record_limit_{std::min(kMaxWholeRecordBlockCount, context.layout.get_max_record_block_count()),
+                    kMaxRecordRunCount},
+      part_limit_{context.layout.get_request_part_block_count(), kMaxRecordRunCount} {
+  context.scope.watch(wake_);
+}
+
+void WriteQueue::enqueue_request(WriteStream& stream, std::shared_ptr<WriteRequest> request) {
+  if (context_.scope.is_stopped()) {
+    request->state = WriteRequest::State::kAborted;
+    return;
+  }
+  stream.requests.push_back(std::move(request));
+  if (!std::exchange(stream.is_listed, true)) streams_.push_back(&stream);
+  if (std::exchange(is_sleeping_, false)) wake_.notify_all();
+}
+
+bool WriteQueue::try_cancel_request(WriteStream& stream, const std::shared_ptr<WriteRequest>& request) {
+  if (request->state != WriteRequest::State::kQueued) return false;
+  stream.requests.erase(std::ranges::find(stream.requests, request));
+  if (stream.requests.empty() && std::exchange(stream.is_listed, false)) std::erase(streams_, &stream);
+  return true;
+}
+
+Task<> WriteQueue::run() {
+  while (true) {
+    const uint64_t ticket = wake_.get_ticket();
+    if (context_.scope.is_stopped()) break;
+    const TimePoint now = get_time();
+    const TimePoint next_record_time =
+        whole_record_time_ +
+        context_.options.group_commit_delay * (budget_.is_overloaded(context_.options) ? kOverloadDelayFactor : 1);
+    const bool is_too_early = whole_record_count_ > 0 && now < next_record_time;
+    is_waiting_for_space_ = false;
+    bool has_appended = whole_record_count_ < kMaxWholeRecordCount && !is_too_early && append_whole_record();
+    if (has_appended) whole_record_time_ = now;
+    // One part for each round trip of a slow network would take seconds (P4).
+    const bool is_late = large_request_ && now > large_request_->start_time + context_.options.io_timeout / 10;
+    const size_t max_part_count =
+        now < whole_record_time_ + kSharingTime && !is_late ? kMaxSharedPartCount : kMaxPartCount;
+    has_appended |= part_count_ < max_part_count && append_request_part();
+    if (has_appended && (!streams_.empty() || large_request_)) {
+      co_await yield_execution();
+      continue;
+    }
+    TimePoint deadline = kNoDeadline;
+    if (!streams_.empty()) deadline = is_too_early ? next_record_time : now + kThrottlePollInterval;
+    is_sleeping_ = streams_.empty() || !is_too_early;
+    co_await wake_.wait(ticket, deadline);
+  }
+  abort_requests();
+}
+
+bool WriteQueue::can_admit(const WriteStream& stream) const {
+  const uint64_t dirty_bytes = budget_.dirty_bytes.load(std::memory_order_relaxed);
+  if (is_catalog_ || (dirty_bytes + stream.account.dirty_bytes < context_.options.max_dirty_bytes &&
+                      budget_.journal_bytes.load(std::memory_order_relaxed) < context_.options.max_journal_bytes)) {
+    return true;
+  }
+  context_.counters.throttled_writes.add();
+  return false;
+}
+
+bool WriteQueue::try_reserve(uint64_t block_count) {
+  const bool is_reserved =
+      space_.try_reserve(block_count, is_catalog_ ? floors_.catalog_admission : floors_.tenant_admission);
+  is_waiting_for_space_ |= !is_reserved;
+  return is_reserved;
+}
+
+bool WriteQueue::append_whole_record() {
+  const uint64_t reserved_count = 1 + record_limit_.payload_block_count;
+  if (streams_.empty() || !try_reserve(reserved_count)) return false;
+  DataRecord record;
+  std::vector<DirtyAccount*> accounts;
+  RecordSize room = record_limit_;
+  size_t request_count = 0;
+  // Each stream gives one request per turn, until a whole round adds none.
+  for (size_t idle_count = 0; idle_count < streams_.size() && room.payload_block_count > 0;) {
+    WriteStream& stream = *streams_.front();
+    streams_.pop_front();
+    WriteRequest& request = *stream.requests.front();
+    RecordSize size;
+    const RecordSize limit{std::min(room.payload_block_count, part_limit_.payload_block_count), room.run_count};
+    if (request.state == WriteRequest::State::kQueued &&
+        record.writes.size() + request.writes.size() <= get_max_record_write_count(context_.layout) &&
+        measure_writes(request.writes, limit, size) == request.writes.size() && can_admit(stream)) {
+      room = {room.payload_block_count - size.payload_block_count, room.run_count - size.run_count};
+      cache_.charge_account(stream.account, request.writes.size());
+      accounts.insert(accounts.end(), request.writes.size(), &stream.account);
+      std::ranges::move(request.writes, std::back_inserter(record.writes));
+      request.state = WriteRequest::State::kSubmitted;
+      submitted_.push_back(std::move(stream.requests.front()));
+      stream.requests.pop_front();
+      ++request_count;
+      idle_count = 0;
+    } else {
+      ++idle_count;
+    }
+    stream.is_listed = !stream.requests.empty();
+    if (stream.is_listed) streams_.push_back(&stream);
+  }
+  if (request_count == 0) {
+    space_.release_reservation(reserved_count);
+    return false;
+  }
+  append_record(std::move(record), std::move(accounts), request_count, reserved_count);
+  return true;
+}
+
+void WriteQueue::start_large_request() {
+  for (WriteStream* stream : streams_) {
+    const std::span<const BlockWrite> writes = stream->requests.front()->writes;
+    RecordSize size;
+    if (measure_writes(writes, part_limit_, size) == writes.size() || !can_admit(*stream)) continue;
+    LargeRequest request{.stream = stream};
+    for (size_t end = 0; end < writes.size();)
+      request.part_ends.push_back(end += measure_writes(writes.subspan(end), part_limit_, size));
+    if (!try_reserve(request.part_ends.size() * context_.layout.get_request_part_journal_block_count())) return;
+    cache_.charge_account(stream->account, writes.size());
+    stream->requests.front()->state = WriteRequest::State::kSubmitted;
+    large_request_ = std::move(request);
+    return;
+  }
+}
+
+bool WriteQueue::append_request_part() {
+  if (!large_request_) start_large_request();
+  if (!large_request_) return false;
+  WriteStream& stream = *large_request_->stream;
+  std::vector<BlockWrite>& writes = stream.requests.front()->writes;
+  const size_t part = large_request_->next_part++;
+  const std::vector<size_t>& ends = large_request_->part_ends;
+  const bool is_last = part + 1 == ends.size();
+  DataRecord record{.kind = part == 0 ? RecordKind::kFirstPart
+                            : is_last ? RecordKind::kLastPart
+                                      : RecordKind::kMiddlePart};
+  std::move(writes.begin() + (part == 0 ? 0 : ends[part - 1]), writes.begin() + ends[part],
+            std::back_inserter(record.writes));
+  if (is_last) {
+    submitted_.push_back(std::move(stream.requests.front()));
+    stream.requests.pop_front();
+    std::erase(streams_, &stream);
+    stream.is_listed = !stream.requests.empty();
+    if (stream.is_listed) streams_.push_back(&stream);
+    large_request_.reset();
+  }
+  append_record(std::move(record), {&stream.account}, is_last ? 1 : 0,
+                context_.layout.get_request_part_journal_block_count());
+  return true;
+}
+
+// Small writes would wait for the helper's part, and if many lanes are busy, no thread has time to spare.
+Channels* WriteQueue::choose_helper() {
+  if (part_count_ < kMinHelpedPartCount || get_time() < whole_record_time_ + kSharingTime || !cache_.is_dominant()) {
+    return nullptr;
+  }
+  return helper_channels_[++helped_count_ % helper_channels_.size()];
+}
+
+void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
+                               uint64_t reserved_count) {
+  const bool is_part = record.kind != RecordKind::kWhole;
+  ++(is_part ? part_count_ : whole_record_count_);
+  cache_.update_budget();
+  RecordContent content = encode_data_record(record);
+  journal_.append_record(
+      std::move(content),
+      {.segment_floor = floors_.data, .is_wide = is_part, .helper_channels = is_part ? choose_helper() : nullptr},
+      [this, record = std::move(record), accounts = std::move(accounts), request_count, reserved_count,
+       is_part]() mutable {
+        --(is_part ? part_count_ : whole_record_count_);
+        space_.release_reservation(reserved_count);
+        cache_.apply_record(std::move(record), accounts, get_time());
+        for (; request_count > 0; --request_count, submitted_.pop_front()) {
+          submitted_.front()->state = WriteRequest::State::kCommitted;
+          submitted_.front()->finished.notify_all();
+        }
+        if (!streams_.empty()) wake_.notify_all();
+        on_commit_();
+      });
+}
+
+void WriteQueue::abort_requests() {
+  for (WriteStream* stream : streams_) {
+    std::ranges::move(stream->requests, std::back_inserter(submitted_));
+    stream->requests.clear();
+  }
+  streams_.clear();
+  for (const std::shared_ptr<WriteRequest>& request : submitted_) {
+    request->state = WriteRequest::State::kAborted;
+    request->finished.notify_all();
+  }
+}
+
+}  // namespace ecvol

@@ -1,0 +1,89 @@
+// Admits one lane's writes and group-commits them to its data journal.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+
+#include "engine/journal/journal.h"
+#include "engine/lane/block_cache.h"
+
+namespace ecvol {
+
+struct WriteRequest {
+  enum class State : uint8_t { kQueued, kSubmitted, kCommitted, kAborted };
+  bool is_finished() const { return state == State::kCommitted || state == State::kAborted; }
+
+  std::vector<BlockWrite> writes;  // Atomic. Not empty.
+  State state = State::kQueued;
+  Notifier finished;
+};
+
+// The writes of one volume, which commit in the order in which they were queued.
+struct WriteStream {
+  DirtyAccount account;
+  std::list<std::shared_ptr<WriteRequest>> requests;
+  bool is_listed = false;
+};
+
+// Belongs to the lane's executor. Volumes take turns, and one whose dirty data exceeds the unused part of the cache
+// waits, so that an overload slows the volumes that cause it. A request reserves its journal space at admission (J4).
+class WriteQueue {
+ public:
+  // `on_commit` is called after each record has entered the cache.
+  WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
+             std::vector<Channels*> helper_channels, SegmentFloors floors, bool is_catalog,
+             std::function<void()> on_commit);
+  // Until the scope stops; then it aborts every request.
+  Task<> run();
+
+  void enqueue_request(WriteStream& stream, std::shared_ptr<WriteRequest> request);
+  // Fails once the request is submitted (J8).
+  bool try_cancel_request(WriteStream& stream, const std::shared_ptr<WriteRequest>& request);
+  // Another thread for the per-byte work of a large request, or null if this one should do it.
+  Channels* choose_helper();
+  bool is_waiting_for_space() const { return is_waiting_for_space_; }
+
+ private:
+  struct LargeRequest {
+    WriteStream* stream = nullptr;
+    std::vector<size_t> part_ends;
+    size_t next_part = 0;
+    TimePoint start_time = get_time();
+  };
+
+  bool can_admit(const WriteStream& stream) const;
+  bool try_reserve(uint64_t block_count);
+  // Each returns whether it appended a record.
+  bool append_whole_record();
+  bool append_request_part();
+  void start_large_request();
+  void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
+                     uint64_t reserved_count);
+  void abort_requests();
+
+  Context& context_;
+  JournalSpace& space_;
+  Journal& journal_;
+  BlockCache& cache_;
+  CacheBudget& budget_;
+  const std::vector<Channels*> helper_channels_;
+  const SegmentFloors floors_;
+  const bool is_catalog_;
+  const std::function<void()> on_commit_;
+  const RecordSize record_limit_;
+  const RecordSize part_limit_;
+
+  std::deque<WriteStream*> streams_;
+  std::deque<std::shared_ptr<WriteRequest>> submitted_;  // In commit order.
+  std::optional<LargeRequest> large_request_;
+  size_t whole_record_count_ = 0;  // In flight.
+  size_t part_count_ = 0;          // In flight.
+  size_t helped_count_ = 0;
+  TimePoint whole_record_time_ = TimePoint::min();
+  bool is_waiting_for_space_ = false;
+  bool is_sleeping_ = false;
+  Notifier wake_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,100 @@
+// Which blocks of which disk may be used (A1), and the log that makes this durable.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "engine/format/superblock.h"
+#include "engine/metadata/row_set.h"
+
+namespace ecvol {
+
+enum class RowMark : uint8_t {
+  kDirty,   // The disk missed a write. Invalid until catch-up.
+  kBad,     // A media error or a wrong parity. Invalid until it is repaired.
+  kBlamed,  // The syndrome points at this data block. Invalid, and not repaired without the operator.
+  kLost,  // The data block's value is unknown, so tenants get an error. Its bytes may be a valid part of the codeword.
+};
+inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kBad, RowMark::kBlamed, RowMark::kLost};
+
+// Thread-safe. Changes take effect in memory at once, and become durable with the next checkpoint.
+class Validity {
+ public:
+  explicit Validity(const Layout& layout);
+
+  // The members whose stored block in `row` must not be read.
+  BitMask get_invalid_members(uint64_t row) const;
+  bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const;
+  uint64_t count_marks(uint32_t slot, RowMark mark) const { return slots_[slot].mark_counts[to_index(mark)].load(); }
+  uint64_t count_bad_blocks() const;
+  std::vector<uint64_t> list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const;
+  uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
+  // Changes when the slot's content is declared unknown, which voids repairs in progress.
+  uint64_t get_generation(uint32_t slot) const { return slots_[slot].generation.load(); }
+
+  void add_mark(uint32_t slot, RowMark mark, uint64_t row);
+  // Removes every mark but kDirty, because the blocks are getting new content.
+  void clear_damage(uint32_t slot, RowRange range);
+
+  // Whether writes to `range` may be left out. If so, the rows are invalid afterwards. This needs a committed
+  // checkpoint that records the slot as out of sync, and either an invalid row in the range, or a disconnected disk
+  // that is expendable.
+  bool try_omit(uint32_t slot, RowRange range);
+  // Repeats an omission that an intent records, unless the slot has been in sync since.
+  void replay_omission(uint32_t slot, uint64_t row);
+  // Makes settled rows valid. `skipped_rows` stay invalid. The cursor moves to `range.end` if it is at `range.begin`.
+  bool complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
+                               std::span<const uint64_t> skipped_rows);
+  void complete_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows);
+
+  // For the membership.
+  void set_connected(uint32_t slot, bool is_connected);
+  void set_omittable(uint32_t slot, bool is_omittable);
+  // Lets an omission invalidate a valid row, until omissions are forbidden.
+  void set_expendable(uint32_t slot);
+  // Forbids omissions if the slot has missed no write.
+  bool try_finish_sync(uint32_t slot);
+  // Starts again from `cursor`, with no marks but kLost.
+  void reset_slot(uint32_t slot, uint64_t cursor);
+
+  // Stores the cursors in `checkpoint`, and appends to `log` the changes since the last call, or all marks.
+  void encode_state(Checkpoint& checkpoint, Encoder& log, bool as_snapshot);
+  // Loads the cursors, and a log that starts with a snapshot. An empty log has no marks.
+  [[nodiscard]] bool decode_state(const Checkpoint& checkpoint, Bytes log);
+
+ private:
+  struct Change {
+    uint8_t slot = 0;
+    RowMark mark = RowMark::kDirty;
+    bool is_insertion = false;
+    uint64_t first_row = 0;
+    uint64_t row_count = 0;
+    static void visit_fields(auto& self, auto& archive) {
+      archive(self.slot, self.mark, self.is_insertion, self.first_row, self.row_count);
+    }
+  };
+  struct alignas(64) Slot {
+    std::atomic<uint64_t> cursor = 0;
+    std::atomic<uint64_t> generation = 0;
+    std::array<std::atomic<uint64_t>, kRowMarks.size()> mark_counts{};
+    mutable std::mutex mutex;
+    std::array<RowSet, kRowMarks.size()> marks;
+    std::vector<Change> changes;
+    bool is_connected = false;
+    std::atomic<bool> is_omittable = false;  // Written under the mutex.
+    bool is_expendable = false;
+  };
+
+  static size_t to_index(RowMark mark) { return static_cast<size_t>(mark); }
+  // The slot's mutex is held for these two.
+  void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
+  void update_summary(uint32_t slot);
+
+  const Layout layout_;
+  std::vector<Slot> slots_;
+  std::atomic<uint64_t> partly_invalid_slots_ = 0;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,53 @@
+// Chooses the windows of rebuild, catch-up, repair and scrub.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/membership/membership.h"
+#include "engine/rebuild/window_pipeline.h"
+
+namespace ecvol {
+
+// Readable from any thread.
+struct RebuildProgress {
+  std::atomic<uint64_t> decoded_bytes = 0;
+  std::atomic<uint64_t> bytes_per_second = 0;
+};
+
+// Belongs to the control thread.
+class Walker {
+ public:
+  Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers);
+  void start();
+  const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
+
+  Task<Status> start_scrub(uint64_t unix_seconds);
+  Task<Status> set_scrub_paused(bool is_paused);
+
+ private:
+  std::optional<WindowTarget> get_target(uint32_t slot) const;
+  // Calls `run_pass` whenever `has_work`. A pass returns whether it made progress.
+  Task<> run_passes(std::function<bool()> has_work, std::function<Task<bool>()> run_pass);
+  Task<bool> advance_cursor(uint32_t slot);
+  Task<bool> repair_marked_rows(uint32_t slot);
+  Task<bool> advance_scrub();
+  bool has_marked_rows(uint32_t slot) const;
+  bool can_scrub() const;
+  std::vector<uint64_t> list_marked_rows(uint32_t slot, uint64_t first_row) const;
+  // The end of the unallocated rows that start at `first_row`, at most `max_count` rows further.
+  uint64_t find_allocated_row(uint64_t first_row, uint64_t max_count) const;
+  RowRange get_window_range(uint64_t first_row) const;
+
+  Array& array_;
+  Context& context_;
+  Validity& validity_;
+  Membership& membership_;
+  Pacer& pacer_;
+  const uint64_t window_row_count_;
+  std::vector<std::unique_ptr<WindowWorker>> workers_;
+  std::vector<RebuildProgress> progress_;
+  std::vector<std::optional<uint64_t>> progress_generations_;
+};
+
+}  // namespace ecvol

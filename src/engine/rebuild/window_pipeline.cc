@@ -1,0 +1,78 @@
+#include "engine/rebuild/window_pipeline.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+constexpr size_t kMaxFencedWindowCount = 512;
+}  // namespace
+
+WindowPipeline::WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers,
+                               std::optional<WindowTarget> target, CompletionHandler completion_handler)
+    : array_(array),
+      pacer_(pacer),
+      workers_(workers),
+      target_(target),
+      completion_handler_(std::move(completion_handler)) {
+  tasks_.spawn(complete_windows());
+}
+
+Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
+  if (windows_.size() >= kMaxFencedWindowCount) array_.checkpointer.request_checkpoint(Urgency::kNow);
+  co_await completed_.wait_until([this] { return windows_.size() < kMaxFencedWindowCount; });
+  const auto is_cancelled = [this] {
+    return is_ended_ || (target_ && array_.sessions.get_session_id(target_->slot) != target_->session_id);
+  };
+  co_return !is_cancelled() && co_await pacer_.start_window(byte_count, is_cancelled);
+}
+
+void WindowPipeline::add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last) {
+  tasks_.spawn(process_window(windows_.emplace_back(std::move(fence), std::move(rows), is_last)));
+}
+
+WindowWorker& WindowPipeline::choose_worker() const {
+  return **std::ranges::min_element(workers_, {}, [this](const std::unique_ptr<WindowWorker>& worker) {
+    return std::pair(!pacer_.has_spare_time(worker->role), worker->window_count);
+  });
+}
+
+Task<> WindowPipeline::process_window(Window& window) {
+  WindowWorker& worker = choose_worker();
+  ++worker.window_count;
+  const TimePoint start_time = get_time();
+  window.result = co_await run_on(worker.get_executor(),
+                                  window.rows.empty() ? worker.zero_range(*window.fence, *target_)
+                                                      : worker.process_rows(*window.fence, window.rows, target_));
+  window.duration = get_time() - start_time;
+  --worker.window_count;
+  pacer_.finish_window();
+  if (target_ && window.result.is_successful) {
+    window.settle_sequence =
+        array_.checkpointer.request_checkpoint(windows_.back().is_last ? Urgency::kNow : Urgency::kNextInterval);
+  }
+  window.is_processed = true;
+  if (&window == &windows_.front()) progressed_.notify_all();
+}
+
+Task<> WindowPipeline::complete_windows() {
+  while (true) {
+    co_await progressed_.wait_until([this] { return windows_.empty() ? is_closed_ : windows_.front().is_processed; });
+    if (windows_.empty()) co_return;
+    Window& window = windows_.front();
+    if (target_ && window.result.is_successful && !is_ended_) {
+      window.result.is_successful =
+          co_await array_.checkpointer.wait_until_settled(target_->slot, target_->session_id, window.settle_sequence);
+    }
+    is_ended_ = is_ended_ || !completion_handler_(window);
+    windows_.pop_front();
+    completed_.notify_all();
+  }
+}
+
+Task<> WindowPipeline::finish() {
+  is_closed_ = true;
+  progressed_.notify_all();
+  return tasks_.join();
+}
+
+}  // namespace ecvol

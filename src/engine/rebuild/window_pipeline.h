@@ -1,0 +1,55 @@
+// Runs several fenced windows at once, and completes them in order.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "engine/rebuild/pacer.h"
+#include "engine/rebuild/window_worker.h"
+
+namespace ecvol {
+
+// Belongs to the control thread. A window keeps its fence until its writes are settled and it is completed, so a row
+// becomes valid only when nothing can take its content away again (R1, J3).
+class WindowPipeline {
+ public:
+  struct Window {
+    std::unique_ptr<RowLocks::Fence> fence;
+    std::vector<uint64_t> rows;  // Empty if the whole fenced range is to be zeroed.
+    bool is_last = false;
+    WindowResult result;
+    Duration duration{};
+    uint64_t settle_sequence = 0;
+    bool is_processed = false;
+  };
+  // Called in order, for failed windows too. Returning false ends the pipeline.
+  using CompletionHandler = std::function<bool(const Window&)>;
+
+  WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers,
+                 std::optional<WindowTarget> target, CompletionHandler completion_handler);
+
+  // Waits for the pacer. Unless it returns false, the caller calls add_window() without suspending.
+  Task<bool> wait_for_turn(uint64_t byte_count);
+  void add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last);
+  // Must complete before the pipeline is destroyed.
+  Task<> finish();
+
+ private:
+  WindowWorker& choose_worker() const;
+  Task<> process_window(Window& window);
+  Task<> complete_windows();
+
+  Array& array_;
+  Pacer& pacer_;
+  const std::span<const std::unique_ptr<WindowWorker>> workers_;
+  const std::optional<WindowTarget> target_;
+  const CompletionHandler completion_handler_;
+  std::deque<Window> windows_;
+  bool is_ended_ = false;
+  bool is_closed_ = false;
+  Notifier progressed_;
+  Notifier completed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,1 @@
+ecvol_add_library(session ecvol_disk ecvol_metadata)

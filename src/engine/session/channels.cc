@@ -1,0 +1,240 @@
+#include "engine/session/channels.h"
+
+#include <algorithm>
+
+#include "engine/disk/split_request.h"
+
+namespace ecvol {
+namespace {
+
+// A member that was late is avoided for this multiple of the latency that it showed.
+constexpr int kPenaltyFactor = 4;
+// A request may take this multiple of the absence timeout if other requests complete meanwhile.
+constexpr int kStarvationFactor = 4;
+constexpr uint64_t kMaxUnreportedBytes = 256 * kKiB;
+
+}  // namespace
+
+Channels::Channels(Context& context, Sessions& sessions, DiskConnector& connector, Executor& executor,
+                   TrafficClass traffic_class)
+    : context_(context),
+      sessions_(sessions),
+      connector_(connector),
+      executor_(executor),
+      traffic_class_(traffic_class),
+      channels_(context.layout.get_slot_count()) {}
+
+Task<> Channels::run() {
+  const Duration period = sessions_.pause_detector.get_period();
+  while (true) {
+    const uint64_t ticket = sessions_.changed.get_ticket();
+    const bool is_stopped = context_.scope.is_stopped();
+    for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
+      report_bytes(slot);
+      follow_session(slot);
+    }
+    if (is_stopped) co_return;
+    sessions_.pause_detector.record_heartbeat(get_time());
+    const TimePoint deadline = get_time() + period;
+    co_await sessions_.changed.wait(ticket, deadline);
+    end_silent_sessions(get_time(), get_time() > deadline + period);
+  }
+}
+
+void Channels::report_bytes(uint32_t slot) {
+  Channel& channel = channels_[slot];
+  const uint64_t read_bytes = std::exchange(channel.read_bytes, 0);
+  const uint64_t written_bytes = std::exchange(channel.written_bytes, 0);
+  // After the end of the session, the statistics may describe another disk.
+  if (channel.session_id != sessions_.get_session_id(slot)) return;
+  sessions_.get_statistics(slot).read_bytes += read_bytes;
+  sessions_.get_statistics(slot).written_bytes += written_bytes;
+}
+
+void Channels::follow_session(uint32_t slot) {
+  Channel& channel = channels_[slot];
+  const bool is_stopped = context_.scope.is_stopped();
+  if (channel.session_id == (is_stopped ? kNoSession : sessions_.get_session_id(slot))) return;
+  Session session = is_stopped ? Session{} : sessions_.get_session(slot);
+  channel.connection.reset();
+  for (Request& request : channel.requests) {
+    if (!request.is_sent) fail_request(request);
+  }
+  channel.session_id = session.id;
+  channel.progress_time = get_time();
+  channel.penalty_end_time = {};
+  if (session.id != kNoSession)
+    context_.scope.get_tasks().spawn_on(executor_, connect_channel(slot, std::move(session)));
+}
+
+Task<> Channels::connect_channel(uint32_t slot, Session session) {
+  Result<std::unique_ptr<DiskConnection>> connection = co_await connector_.connect_disk(
+      session.address, {DiskAccess::kJoin, session.reservation_key, traffic_class_, context_.options.absence_timeout});
+  Channel& channel = channels_[slot];
+  if (channel.session_id != session.id) co_return;
+  if (!connection.ok()) {
+    sessions_.end_session(slot, session.id, get_message(connection.status()), absl::IsUnavailable(connection.status()));
+    co_return;
+  }
+  channel.connection = *std::move(connection);
+  for (Request& request : channel.requests) {
+    if (!request.is_sent) send_request(request);
+  }
+}
+
+void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion) {
+  Channel& channel = channels_[slot];
+  follow_session(slot);
+  scope_entry_.add_user();
+  if (spare_requests_.empty()) spare_requests_.emplace_back();
+  Request& request = spare_requests_.front();
+  request.position = spare_requests_.begin();
+  request.start_time = executor_.get_time();
+  if (channel.requests.empty()) channel.progress_time = request.start_time;
+  channel.requests.splice(channel.requests.end(), spare_requests_, request.position);
+  request.owner = this;
+  request.slot = slot;
+  request.session_id = session_id;
+  request.is_sent = false;
+  request.io = std::move(io);
+  request.completion = std::move(completion);
+  if (session_id == kNoSession || session_id != channel.session_id) {
+    fail_request(request);
+  } else if (channel.connection) {
+    send_request(request);
+  }
+}
+
+void Channels::submit_through(Channels& sender, uint32_t slot, SessionId session_id, MemberIo io,
+                              Completion completion) {
+  if (&sender == this) {
+    submit(slot, session_id, std::move(io), std::move(completion));
+    return;
+  }
+  scope_entry_.add_user();
+  Completion relay = [this, completion = std::move(completion)](const Status& status, MemberIo& finished_io) mutable {
+    executor_.post([this, status, io = std::move(finished_io), completion = std::move(completion)]() mutable {
+      completion(status, io);
+      scope_entry_.remove_user();
+    });
+  };
+  sender.executor_.post([&sender, slot, session_id, io = std::move(io), relay = std::move(relay)]() mutable {
+    sender.submit(slot, session_id, std::move(io), std::move(relay));
+  });
+}
+
+void Channels::send_request(Request& request) {
+  request.is_sent = true;
+  request.operation = request.io.operation;
+  request.force_unit_access = request.io.force_unit_access;
+  request.offset = request.io.offset;
+  request.length = request.io.length;
+  DiskConnection& connection = *channels_[request.slot].connection;
+  request.consumer = request.io.consumer && connection.can_stream_reads() ? &request.io.consumer : nullptr;
+  if (request.io.consumer && request.consumer == nullptr) {
+    request.consumer_buffer = spare_buffers_.take_buffer(request.length);
+    request.io.buffers = {{request.consumer_buffer.data(), request.length}};
+  }
+  request.buffers = {request.io.buffers.data(), request.io.buffers.size()};
+  request.ranges = {request.io.ranges.data(), request.io.ranges.size()};
+  if (request.ranges.empty() || connection.can_scatter()) {
+    connection.submit(request);
+  } else {
+    submit_ranges(connection, request);
+  }
+}
+
+void Channels::fail_request(Request& request) {
+  request.is_sent = true;
+  executor_.post([&request] { request.complete(absl::UnavailableError("the disk is disconnected")); });
+}
+
+void Channels::finish_request(Request& request, const Status& status) {
+  Channel& channel = channels_[request.slot];
+  SlotStatistics& statistics = sessions_.get_statistics(request.slot);
+  const DiskOperation operation = request.io.operation;
+  const TimePoint now = executor_.get_time();
+  channel.progress_time = now;
+  if (status.ok()) {
+    const Duration latency = now - request.start_time;
+    const Duration hedge_delay = get_hedge_delay();
+    if (latency > hedge_delay && (now >= channel.penalty_end_time || latency >= channel.penalty_latency)) {
+      channel.penalty_latency = latency;
+      channel.penalty_end_time = now + std::min(kPenaltyFactor * latency, context_.options.absence_timeout);
+    }
+    mean_latency_ += (std::min(latency, hedge_delay) - mean_latency_) / 64;
+    if (operation == DiskOperation::kRead) channel.read_bytes += request.io.length;
+    if (operation == DiskOperation::kWrite) channel.written_bytes += request.io.length;
+    if (channel.read_bytes + channel.written_bytes >= kMaxUnreportedBytes) report_bytes(request.slot);
+  } else if (operation == DiskOperation::kRead && absl::IsDataLoss(status)) {
+    ++statistics.media_error_count;
+    context_.counters.media_errors.add();
+  } else {
+    sessions_.end_session(request.slot, request.session_id, get_message(status),
+                          channel.connection && channel.connection->is_lost());
+  }
+  if (request.consumer_buffer.data() != nullptr) {
+    if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));
+    spare_buffers_.put_buffer(std::exchange(request.consumer_buffer, {}));
+  }
+  MemberIo io = std::move(request.io);
+  Completion completion = std::move(request.completion);
+  spare_requests_.splice(spare_requests_.begin(), channel.requests, request.position);
+  completion(status, io);
+  scope_entry_.remove_user();
+}
+
+Task<Status> Channels::execute(uint32_t slot, SessionId session_id, MemberIo io) {
+  std::vector<MemberIo> ios;
+  ios.push_back(std::move(io));
+  co_return (co_await execute_all(slot, session_id, std::move(ios))).front();
+}
+
+Task<std::vector<Status>> Channels::execute_all(uint32_t slot, SessionId session_id, std::vector<MemberIo> ios) {
+  std::vector<Status> results(ios.size());
+  size_t remaining_count = ios.size();
+  Notifier finished;
+  for (size_t index = 0; index < ios.size(); ++index) {
+    submit(slot, session_id, std::move(ios[index]), [&, index](const Status& status, MemberIo&) {
+      results[index] = status;
+      if (--remaining_count == 0) finished.notify_all();
+    });
+  }
+  if (remaining_count != 0) co_await finished.wait(finished.get_ticket());
+  co_return results;
+}
+
+BitMask Channels::get_responsive_members(TimePoint now, Duration late_latency) const {
+  const TimePoint late_time = now - late_latency;
+  BitMask responsive;
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    const Channel& channel = channels_[member];
+    if (channel.connection && (now >= channel.penalty_end_time || channel.penalty_latency <= late_latency) &&
+        (channel.requests.empty() || channel.requests.front().start_time > late_time)) {
+      responsive.insert(member);
+    }
+  }
+  return responsive;
+}
+
+void Channels::end_silent_sessions(TimePoint now, bool was_paused) {
+  const Duration timeout = context_.options.absence_timeout;
+  for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
+    Channel& channel = channels_[slot];
+    if (std::exchange(channel.has_partial_progress, false)) channel.progress_time = now;
+    if (channel.requests.empty()) {
+      // Otherwise the next request would end the session, possibly when another member is lost.
+      if (channel.connection && channel.connection->is_lost())
+        sessions_.end_session(slot, channel.session_id, "the connection is lost", /*is_connection_lost=*/true);
+    } else if (was_paused) {
+      // The answers may be waiting in the socket.
+      channel.progress_time = now;
+      for (Request& request : channel.requests) request.start_time = now;
+    } else if (now - channel.progress_time > timeout ||
+               now - channel.requests.front().start_time > kStarvationFactor * timeout) {
+      sessions_.end_session(slot, channel.session_id, fmt::format("no answer in {} s", to_seconds(timeout)));
+    }
+  }
+}
+
+}  // namespace ecvol

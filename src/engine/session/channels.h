@@ -1,0 +1,116 @@
+// One thread's connections to the disks, for one class of traffic.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "engine/disk/disk.h"
+#include "engine/session/sessions.h"
+
+namespace ecvol {
+
+struct MemberIo {
+  // Appends a block that the request keeps alive.
+  void add_block(Block block) {
+    add_buffer(block.get_bytes());
+    blocks.push_back(std::move(block));
+  }
+  void add_buffer(MutableBytes bytes) {
+    buffers.push_back({bytes.data(), bytes.size()});
+    length += bytes.size();
+  }
+  // Makes the request scattered: the buffer that is added next is for this offset.
+  void add_range(uint64_t range_offset, uint32_t range_length) {
+    if (!ranges.empty() && ranges.back().offset + ranges.back().length == range_offset) {
+      ranges.back().length += range_length;
+    } else {
+      ranges.push_back({range_offset, range_length});
+    }
+  }
+
+  DiskOperation operation = DiskOperation::kRead;
+  bool force_unit_access = false;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  absl::InlinedVector<iovec, 2> buffers;
+  absl::InlinedVector<Block, 2> blocks;
+  // Instead of `offset`. One request for many blocks touches far less memory than one for each.
+  absl::InlinedVector<ByteRange, 1> ranges;
+  ReadConsumer consumer;  // For a read of `length` bytes without buffers. A read that fails may have passed on a part.
+};
+
+// Belongs to one executor. It keeps one connection for each session, so a flush covers the earlier writes of the same
+// session (A3). Any error other than a media error in a read ends the session.
+class Channels {
+ public:
+  using Completion = absl::AnyInvocable<void(const Status&, MemberIo&)>;
+
+  Channels(Context& context, Sessions& sessions, DiskConnector& connector, Executor& executor,
+           TrafficClass traffic_class);
+  Executor& get_executor() const { return executor_; }
+  // Follows the sessions until the scope stops, then completes every request.
+  Task<> run();
+
+  // `completion` is never called inside submit(). The request fails if `session_id` has ended.
+  void submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion);
+  // The same, on the connections and the executor of `sender`. `completion` is called on this executor.
+  void submit_through(Channels& sender, uint32_t slot, SessionId session_id, MemberIo io, Completion completion);
+  Task<Status> execute(uint32_t slot, SessionId session_id, MemberIo io);
+  Task<std::vector<Status>> execute_all(uint32_t slot, SessionId session_id, std::vector<MemberIo> ios);
+
+  // Connected members that have not recently taken longer than `late_latency`.
+  BitMask get_responsive_members(TimePoint now, Duration late_latency) const;
+  // The time after which a request counts as late.
+  Duration get_hedge_delay() const { return std::max(context_.options.min_hedge_delay, 4 * mean_latency_); }
+
+ private:
+  struct Request final : DiskRequest {
+    void complete(Status status) override { owner->finish_request(*this, status); }
+    void record_progress() override { owner->channels_[slot].has_partial_progress = true; }
+    Channels* owner = nullptr;
+    uint32_t slot = 0;
+    SessionId session_id = kNoSession;
+    bool is_sent = false;
+    TimePoint start_time;
+    MemberIo io;
+    AlignedBuffer consumer_buffer;  // Where the connection cannot stream.
+    Completion completion;
+    std::list<Request>::iterator position;
+  };
+  struct Channel {
+    SessionId session_id = kNoSession;
+    std::unique_ptr<DiskConnection> connection;
+    std::list<Request> requests;  // In submission order.
+    TimePoint progress_time;
+    bool has_partial_progress = false;  // A range was answered since the last check for silence.
+    uint64_t read_bytes = 0;            // Both are not yet in the shared statistics.
+    uint64_t written_bytes = 0;
+    TimePoint penalty_end_time;
+    Duration penalty_latency{};
+  };
+
+  void report_bytes(uint32_t slot);
+  void follow_session(uint32_t slot);
+  Task<> connect_channel(uint32_t slot, Session session);
+  void send_request(Request& request);
+  void fail_request(Request& request);
+  void finish_request(Request& request, const Status& status);
+  void end_silent_sessions(TimePoint now, bool was_paused);
+
+  Context& context_;
+  Sessions& sessions_;
+  DiskConnector& connector_;
+  Executor& executor_;
+  const TrafficClass traffic_class_;
+  std::vector<Channel> channels_;
+  std::list<Request> spare_requests_;
+  SpareBuffers spare_buffers_;
+  Duration mean_latency_{};
+  // Keeps the scope from ending while a request is outstanding.
+  SharedEntry scope_entry_{context_.scope.get_tasks()};
+};
+
+}  // namespace ecvol

@@ -1,0 +1,64 @@
+#include "engine/session/sessions.h"
+
+namespace ecvol {
+
+Sessions::Sessions(Context& context, Validity& validity)
+    : pause_detector(context.options.absence_timeout / 4),
+      context_(context),
+      validity_(validity),
+      slots_(context.layout.get_slot_count()) {
+  context.scope.watch(changed);
+}
+
+void Sessions::set_outage(bool is_outage) {
+  if (is_outage) {
+    change_outage_state(OutageState::kNone, OutageState::kWaiting);
+  } else {
+    outage_state_ = OutageState::kNone;
+  }
+}
+
+Session Sessions::get_session(uint32_t slot) const {
+  const std::lock_guard lock(mutex_);
+  return slots_[slot].session;
+}
+
+SessionId Sessions::start_session(uint32_t slot, Session session) {
+  SessionId session_id = kNoSession;
+  {
+    const std::lock_guard lock(mutex_);
+    // Rows stop becoming dirty before any write of the session can start.
+    validity_.set_connected(slot, true);
+    slots_[slot].statistics.oldest_unsettled_time = kNoDeadline;
+    session_id = session.id = ++last_session_id_;
+    slots_[slot].session = std::move(session);
+    slots_[slot].session_id = last_session_id_;
+    connected_slots_ |= BitMask::make_single(slot).bits;
+  }
+  changed.notify_all();
+  return session_id;
+}
+
+void Sessions::end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_connection_lost) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (session_id == kNoSession || get_session_id(slot) != session_id) return;
+    connected_slots_ &= ~BitMask::make_single(slot).bits;
+    slots_[slot].session_id = kNoSession;
+    slots_[slot].session = {};
+    slots_[slot].end_reason = {reason, is_connection_lost};
+    validity_.set_connected(slot, false);
+  }
+  if (!context_.scope.is_stopped()) {
+    ++slots_[slot].statistics.disconnect_count;
+    context_.counters.disconnects.add();
+  }
+  changed.notify_all();
+}
+
+Sessions::EndReason Sessions::get_end_reason(uint32_t slot) const {
+  const std::lock_guard lock(mutex_);
+  return slots_[slot].end_reason;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,143 @@
+// What the I/O threads know about the disks and the checkpoints.
+//
+// A session is one reservation of one disk, shared by the connections of all threads. It ends with the first lost
+// connection, timeout or write error. The next one starts with a new reservation, which aborts its writes (A4).
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "engine/metadata/validity.h"
+#include "engine/session/context.h"
+#include "engine/session/pause_detector.h"
+
+namespace ecvol {
+
+using SessionId = uint64_t;
+inline constexpr SessionId kNoSession = 0;
+
+struct Session {
+  SessionId id = kNoSession;
+  uint64_t reservation_key = 0;
+  std::string address;
+  Uuid disk_uuid;
+};
+
+// Describes the slot's current disk.
+struct SlotStatistics {
+  void assign_counts(const SlotStatistics& source) {
+    read_bytes = source.read_bytes.load();
+    written_bytes = source.written_bytes.load();
+    media_error_count = source.media_error_count.load();
+    disconnect_count = source.disconnect_count.load();
+  }
+
+  std::atomic<uint64_t> read_bytes = 0;
+  std::atomic<uint64_t> written_bytes = 0;
+  std::atomic<uint64_t> media_error_count = 0;
+  std::atomic<uint64_t> disconnect_count = 0;
+  // Since when the oldest home write waits to be settled.
+  std::atomic<TimePoint> oldest_unsettled_time = kNoDeadline;
+};
+
+// Identifies one copy of a working member onto the incoming slot.
+struct IncomingCopy {
+  uint32_t serial = 0;  // Zero if there is none.
+  uint32_t member = 0;
+  bool operator==(const IncomingCopy&) const = default;
+};
+
+// Thread-safe.
+class Sessions {
+ public:
+  Sessions(Context& context, Validity& validity);
+
+  SessionId get_session_id(uint32_t slot) const { return slots_[slot].session_id.load(); }
+  Session get_session(uint32_t slot) const;
+  BitMask get_connected_members() const { return BitMask{connected_slots_.load()} & context_.layout.get_all_members(); }
+  bool has_quorum() const { return get_connected_members().get_count() >= context_.layout.data_count; }
+  // Whether a request gives up waiting. While more than p members are lost it does so a quarter of the I/O timeout
+  // before `deadline`, because the client's bound (P4) includes the transfer of payloads, which precedes the timeout.
+  // A pause of the controller postpones `deadline` by its duration.
+  bool try_expire_request(TimePoint deadline, TimePoint now) {
+    deadline = postpone_deadline(deadline, now);
+    if (now < deadline && (now < get_outage_deadline(deadline) || !has_excess_loss())) return false;
+    change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
+    return true;
+  }
+  // The next time at which try_expire_request() is to be called.
+  TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
+    deadline = postpone_deadline(deadline, now);
+    return now < get_outage_deadline(deadline) || has_excess_loss() ? get_outage_deadline(deadline) : deadline;
+  }
+  // Once a request has expired in an outage, the others that the outage blocks fail at once. They may have been queued
+  // behind it where the engine could not see them, and that time counts toward P4's bound.
+  bool is_failing_fast() const { return outage_state_.load() == OutageState::kFailingFast; }
+  // Whether that applies to requests that wait for a write or a lease.
+  bool is_refusing_waits() const { return is_failing_fast() && !has_quorum(); }
+  // The control thread reports whether the set is in service with more than p members lost.
+  void set_outage(bool is_outage);
+  // Notifier::wait_until() for a request.
+  template <typename Predicate>
+  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline) {
+    if (is_refusing_waits()) co_return predicate();
+    while (!co_await notifier.wait_until(predicate, get_wake_time(deadline, get_time()))) {
+      if (try_expire_request(deadline, get_time())) co_return false;
+    }
+    co_return true;
+  }
+  // Returns the session's ID. Another thread may have ended the session by then.
+  SessionId start_session(uint32_t slot, Session session);
+  struct EndReason {
+    std::string message;
+    bool is_connection_lost = false;  // Not for an error reply or a timeout.
+  };
+  // Does nothing if the session has ended.
+  void end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_connection_lost = false);
+  EndReason get_end_reason(uint32_t slot) const;
+  SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
+  const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
+
+  // Notified when a session starts or ends, when a change of membership is committed, and when repair work appears or
+  // ends.
+  Notifier changed;
+  // Members that get journal fragments only if there are too few others.
+  std::atomic<BitMask> avoided_members;
+  std::atomic<IncomingCopy> incoming_copy;
+  // Gets its heartbeats from Channels::run().
+  PauseDetector pause_detector;
+
+ private:
+  enum class OutageState : uint8_t { kNone, kWaiting, kFailingFast };
+  struct alignas(64) Slot {
+    std::atomic<SessionId> session_id = kNoSession;
+    Session session;
+    EndReason end_reason;
+    alignas(64) SlotStatistics statistics;
+  };
+
+  bool has_excess_loss() const {
+    return (get_connected_members() - avoided_members.load()).get_count() < context_.layout.data_count;
+  }
+  TimePoint get_outage_deadline(TimePoint deadline) const { return deadline - context_.options.io_timeout / 4; }
+  TimePoint postpone_deadline(TimePoint deadline, TimePoint now) const {
+    // The heartbeats end when the scope stops.
+    if (now < get_outage_deadline(deadline) || context_.scope.is_stopped()) return deadline;
+    return deadline + pause_detector.get_paused_duration(deadline - context_.options.io_timeout, now);
+  }
+  void change_outage_state(OutageState expected, OutageState next) {
+    outage_state_.compare_exchange_strong(expected, next);
+  }
+
+  Context& context_;
+  Validity& validity_;
+  mutable std::mutex mutex_;
+  std::vector<Slot> slots_;
+  std::atomic<uint64_t> connected_slots_ = 0;
+  std::atomic<OutageState> outage_state_ = OutageState::kNone;
+  SessionId last_session_id_ = kNoSession;
+};
+
+}  // namespace ecvol

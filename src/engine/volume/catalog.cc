@@ -1,0 +1,324 @@
+// The volume table. catalog_extents.cc allocates and frees extents.
+#include "engine/volume/catalog.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+constexpr size_t kMaxNameLength = 128;
+// A client's connection closes a moment after its program exits.
+constexpr Duration kCloseGrace = 500ms;
+// Bytes per member. Nobody serves during a drain, so it leaves more zeroing than this to the next controller.
+constexpr uint64_t kMaxDrainedZeroSize = kGiB;
+
+class VolumeHandle final : public Volume {
+ public:
+  VolumeHandle(std::shared_ptr<void> owner, Scope& scope, std::shared_ptr<VolumeState> state,
+               std::shared_ptr<std::atomic<uint32_t>> open_count)
+      : owner_(std::move(owner)), scope_(scope), state_(std::move(state)), open_count_(std::move(open_count)) {
+    ++*open_count_;
+  }
+  ~VolumeHandle() override { --*open_count_; }
+
+  uint64_t get_size() const override { return state_->get_size(); }
+  Executor& get_executor() const override { return state_->get_executor(); }
+  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
+    return run_request(state_->read_bytes(offset, buffer));
+  }
+  Task<Status> write_bytes(uint64_t offset, Bytes data) override {
+    return run_request(state_->write_bytes(offset, data));
+  }
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length) override {
+    return run_request(state_->write_zeroes(offset, length));
+  }
+  Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
+    return run_request(state_->get_allocation(offset, length));
+  }
+
+ private:
+  template <typename T>
+  Task<T> run_request(Task<T> request) {
+    if (&Executor::get_current() == &get_executor()) {
+      // The request itself fails if the scope is stopped.
+      SharedEntry& scope_entry = state_->get_scope_entry();
+      scope_entry.add_user();
+      const absl::Cleanup leave = [&] { scope_entry.remove_user(); };
+      co_return co_await request;
+    }
+    const auto scope_entry = scope_.get_tasks().enter();
+    if (scope_.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
+    co_return co_await run_on(get_executor(), std::move(request));
+  }
+
+  const std::shared_ptr<void> owner_;
+  Scope& scope_;
+  const std::shared_ptr<VolumeState> state_;
+  const std::shared_ptr<std::atomic<uint32_t>> open_count_;
+};
+
+std::string quote_name(const std::string& name) {
+  return "'" + absl::CHexEscape(name.substr(0, 2 * kMaxNameLength)) + "'";
+}
+
+Status check_name(const std::string& name) {
+  const auto is_allowed = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxNameLength && std::ranges::all_of(name, is_allowed) && name != "." &&
+      name != "..") {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "volume name {} is not 1 to {} letters, digits, '.', '_' and '-'",
+                    quote_name(name), kMaxNameLength);
+}
+
+Status check_size(uint64_t size) {
+  if (size != 0 && size % kBlockSize == 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "volume size {} is not a positive multiple of {}", size, kBlockSize);
+}
+
+}  // namespace
+
+Catalog::Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes)
+    : array_(array),
+      context_(array.context),
+      layout_(context_.layout),
+      catalog_lane_(catalog_lane),
+      volume_lanes_(std::move(volume_lanes)),
+      store_(context_, catalog_lane),
+      services_{context_, array.sessions, array.checkpointer, [this](uint32_t volume_id, uint32_t volume_extent) {
+                  return run_on(catalog_lane_.get_executor(), allocate_extent(volume_id, volume_extent));
+                }} {
+  context_.scope.watch(changed_);
+}
+
+Catalog::Entry& Catalog::add_entry(size_t table_index) {
+  const VolumeEntry& volume = store_.volume_entries[table_index];
+  // The lane count changes only while the journals are empty, so a volume's records are always in one journal.
+  const VolumeLane& lane = volume_lanes_[volume.id % volume_lanes_.size()];
+  volume_ids_[volume.name] = volume.id;
+  return entries_[volume.id] = {
+             .table_index = table_index,
+             .state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, volume.id, volume.size)};
+}
+
+Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
+  const auto found = volume_ids_.find(name);
+  if (found == volume_ids_.end()) return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
+  return &entries_.at(found->second);
+}
+
+void Catalog::update_totals() {
+  const uint64_t usable_count = layout_.extent_count - layout_.get_first_volume_extent();
+  const uint64_t used_count = store_.is_complete() ? reserved_extent_count_ + freeing_extent_count_ : usable_count;
+  totals_.free_bytes = (usable_count - std::min(usable_count, used_count)) * layout_.get_extent_size();
+  totals_.freeing_bytes = freeing_extent_count_ * layout_.get_extent_size();
+  totals_.volume_count = volume_ids_.size();
+  changed_.notify_all();
+}
+
+Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, std::shared_ptr<void> owner) {
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) return entry.status();
+  return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, (*entry)->state, (*entry)->open_count);
+}
+
+std::vector<VolumeInfo> Catalog::list_volumes() const {
+  std::vector<VolumeInfo> volumes;
+  for (const auto& [name, id] : volume_ids_) {
+    const Entry& entry = entries_.at(id);
+    const uint64_t size = entry.state->get_size();
+    volumes.push_back(
+        {name, size, std::min(size, entry.allocated_extent_count * layout_.get_extent_size()), *entry.open_count});
+  }
+  return volumes;
+}
+
+Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline) {
+  if (!store_.is_complete())
+    co_return absl::DataLossError("a part of the catalog is unreadable, so volumes cannot be changed");
+  const auto is_ready = [&] {
+    const uint64_t size = extent_count * layout_.get_extent_size();
+    return !is_changing_ && (size <= totals_.free_bytes || size > totals_.free_bytes + totals_.freeing_bytes);
+  };
+  const auto has_quorum = [this] { return array_.sessions.has_quorum(); };
+  do {
+    if (!co_await context_.scope.wait_until(changed_, is_ready, deadline)) {
+      co_return context_.make_wait_error(is_changing_ ? "an earlier change of a volume"
+                                                      : "the space of a deleted volume");
+    }
+    if (services_.is_closed) co_return absl::AbortedError("the controller is stopping");
+    if (has_quorum()) co_return Status{};
+    // Disks that only lost their connections are back in a moment.
+  } while (co_await context_.scope.wait_until(array_.sessions.changed, has_quorum,
+                                              std::min(deadline, get_time() + context_.options.absence_timeout)) ||
+           context_.scope.is_stopped());
+  co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of a volume needs {}",
+                       array_.sessions.get_connected_members().get_count(), layout_.data_count);
+}
+
+Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {
+  if (extent_count <= totals_.free_bytes / layout_.get_extent_size()) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "no space for volume size {}: {} bytes are free, in extents of {} bytes", size,
+                    totals_.free_bytes.load(), layout_.get_extent_size());
+}
+
+Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
+  const auto is_finished = std::make_shared<bool>(false);
+  context_.scope.get_tasks().spawn(run_change(std::move(change), is_finished));
+  if (co_await context_.scope.wait_until(changed_, [&] { return *is_finished; }, deadline)) co_return Status{};
+  co_return context_.make_wait_error("the journal; the change may still take effect");
+}
+
+Task<> Catalog::run_change(Task<> change, std::shared_ptr<bool> is_finished) {
+  is_changing_ = true;
+  co_await change;
+  is_changing_ = false;
+  *is_finished = true;
+  update_totals();
+}
+
+Task<Status> Catalog::create_volume(std::string name, uint64_t size) {
+  ECVOL_CO_RETURN_IF_ERROR(check_name(name));
+  ECVOL_CO_RETURN_IF_ERROR(check_size(size));
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(count_extents(std::min(size, layout_.get_capacity())), deadline));
+  if (volume_ids_.contains(name))
+    co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
+  ECVOL_CO_RETURN_IF_ERROR(check_space(count_extents(size), size));
+  if (volume_ids_.size() >= layout_.max_volume_count || store_.last_volume_id == UINT32_MAX) {
+    co_return make_error(ErrorCode::kResourceExhausted, "no room for volume {}: the set holds at most {} volumes",
+                         quote_name(name), layout_.max_volume_count);
+  }
+  const size_t table_index =
+      std::ranges::find(store_.volume_entries, 0U, &VolumeEntry::id) - store_.volume_entries.begin();
+  store_.volume_entries[table_index] = {++store_.last_volume_id, size, std::move(name)};
+  reserved_extent_count_ += count_extents(size);
+  co_return co_await apply_change(commit_creation(table_index), deadline);
+}
+
+Task<> Catalog::commit_creation(size_t table_index) {
+  if (co_await store_.store_volume_entry(table_index)) add_entry(table_index);
+}
+
+Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
+  ECVOL_CO_RETURN_IF_ERROR(check_size(size));
+  const TimePoint deadline = context_.get_io_deadline();
+  const auto count_added_extents = [&]() -> uint64_t {
+    const Result<Entry*> entry = find_entry(name);
+    const uint64_t old_size = entry.ok() ? (*entry)->state->get_size() : size;
+    return count_extents(std::max(size, old_size)) - count_extents(old_size);
+  };
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await wait_for_change(std::min<uint64_t>(count_added_extents(), layout_.extent_count), deadline));
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) co_return entry.status();
+  VolumeEntry& volume = store_.volume_entries[(*entry)->table_index];
+  if (size < volume.size) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "size {} is less than the size {} of volume {}; volumes only grow", size, volume.size,
+                         quote_name(name));
+  }
+  ECVOL_CO_RETURN_IF_ERROR(check_space(count_added_extents(), size));
+  reserved_extent_count_ += count_added_extents();
+  volume.size = size;
+  co_return co_await apply_change(commit_resize(**entry), deadline);
+}
+
+Task<> Catalog::commit_resize(Entry& entry) {
+  if (!co_await store_.store_volume_entry(entry.table_index)) co_return;
+  const uint64_t size = store_.volume_entries[entry.table_index].size;
+  co_await call_on(entry.state->get_executor(), [&] { entry.state->set_size(size); });
+}
+
+Task<Status> Catalog::delete_volume(std::string name) {
+  const TimePoint deadline = context_.get_io_deadline();
+  const TimePoint close_deadline = get_time() + kCloseGrace;
+  while (true) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
+    const Result<Entry*> entry = find_entry(name);
+    if (!entry.ok()) co_return entry.status();
+    const uint32_t open_count = *(*entry)->open_count;
+    if (open_count == 0) {
+      const uint32_t volume_id = volume_ids_.extract(name).mapped();
+      co_return co_await apply_change(commit_deletion(**entry, volume_id), deadline);
+    }
+    if (get_time() >= close_deadline) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is in use by {} connections", quote_name(name),
+                           open_count);
+    }
+    co_await sleep_for(kCloseGrace / 50);
+  }
+}
+
+Task<> Catalog::commit_deletion(Entry entry, uint32_t volume_id) {
+  co_await run_on(entry.state->get_executor(), entry.state->wait_until_idle());
+  store_.volume_entries[entry.table_index] = {};
+  if (!co_await store_.store_volume_entry(entry.table_index)) co_return;
+  std::vector<uint32_t> extents;
+  for (uint32_t extent = 0; extent < layout_.extent_count; ++extent) {
+    if (store_.extent_owners[extent].volume_id == volume_id) extents.push_back(extent);
+  }
+  reserved_extent_count_ -= count_extents(entry.state->get_size());
+  entries_.erase(volume_id);
+  context_.scope.get_tasks().spawn(free_extents(std::move(extents), std::move(entry.state)));
+}
+
+Task<Status> Catalog::resolve_bad_block(std::string name, uint64_t offset, bool is_stored) {
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) co_return entry.status();
+  const std::shared_ptr<VolumeState> state = (*entry)->state;
+  const VolumeHandle handle(nullptr, context_.scope, state, (*entry)->open_count);
+  const Status status = co_await run_on(state->get_executor(), state->resolve_bad_block(offset, is_stored));
+  if (!absl::IsNotFound(status)) co_return status;
+  co_return make_error(ErrorCode::kNotFound, "volume {} has no bad block at offset {}", quote_name(name), offset);
+}
+
+std::optional<VolumeLocation> Catalog::locate_address(uint64_t address) const {
+  const uint64_t extent = address / layout_.get_extent_block_count();
+  if (extent < layout_.get_first_volume_extent()) return VolumeLocation{"", address * kBlockSize};
+  const ExtentOwner owner = store_.extent_owners[extent];
+  const auto entry = entries_.find(owner.volume_id);
+  if (entry == entries_.end()) return std::nullopt;
+  const uint64_t offset =
+      owner.volume_extent * layout_.get_extent_size() + address % layout_.get_extent_block_count() * kBlockSize;
+  if (offset >= entry->second.state->get_size()) return std::nullopt;
+  return VolumeLocation{store_.volume_entries[entry->second.table_index].name, offset};
+}
+
+Task<Status> Catalog::drain(TimePoint deadline) {
+  services_.is_closed = true;
+  const auto idle_count = std::make_shared<size_t>(0);
+  const size_t volume_count = entries_.size();
+  for (const auto& [id, entry] : entries_) context_.scope.get_tasks().spawn(count_when_idle(entry.state, idle_count));
+  const TimePoint zeroing_deadline = get_time() + context_.options.io_timeout / 4;
+  const auto is_idle = [&] {
+    const uint64_t zero_size = freeing_extent_count_ * layout_.get_extent_row_count() * kBlockSize;
+    return *idle_count == volume_count && !is_changing_ &&
+           (zero_size == 0 || (zero_size > kMaxDrainedZeroSize && get_time() >= zeroing_deadline));
+  };
+  if (!co_await context_.scope.wait_until(changed_, is_idle, deadline))
+    co_return context_.make_wait_error("the destage");
+  const bool was_zeroing = freeing_extent_count_ != 0;
+  if (!co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
+  if (freeing_extent_count_ != 0) {
+    co_return make_error(ErrorCode::kUnavailable, "{} bytes of deleted volumes are not zeroed yet",
+                         freeing_extent_count_ * layout_.get_extent_size());
+  }
+  // Zeroing that ended during the first wait has added catalog records, which that wait did not cover.
+  if (was_zeroing && !co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
+  co_return Status{};
+}
+
+Task<> Catalog::count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count) {
+  co_await run_on(volume->get_executor(), volume->wait_until_idle());
+  ++*idle_count;
+  changed_.notify_all();
+}
+
+}  // namespace ecvol

@@ -1,0 +1,156 @@
+// Loads the extent map, and allocates and frees extents.
+#include <algorithm>
+
+#include "engine/volume/catalog.h"
+
+namespace ecvol {
+namespace {
+
+// Bytes per member that one request zeroes, and requests per step.
+constexpr uint64_t kMaxZeroSize = 32 * kMiB;
+constexpr size_t kMaxZeroRangeCount = 64;
+
+// Extends the last of `ranges` where possible, and makes none longer than kMaxZeroSize.
+void append_zero_ranges(std::vector<RowRange>& ranges, RowRange rows) {
+  for (uint64_t row = rows.begin; row < rows.end; row = ranges.back().end) {
+    if (ranges.empty() || ranges.back().end != row || ranges.back().get_count() * kBlockSize == kMaxZeroSize)
+      ranges.push_back({row, row});
+    ranges.back().end = std::min(rows.end, ranges.back().begin + kMaxZeroSize / kBlockSize);
+  }
+}
+
+}  // namespace
+
+Task<Status> Catalog::load(TimePoint deadline) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await store_.load_blocks(deadline));
+  for (size_t index = 0; index < store_.volume_entries.size(); ++index) {
+    if (store_.volume_entries[index].id == 0) continue;
+    add_entry(index);
+    reserved_extent_count_ += count_extents(store_.volume_entries[index].size);
+  }
+  services_.is_map_complete = store_.is_complete();
+  std::vector<uint32_t> freeing_extents;
+  for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
+    const ExtentOwner owner = store_.extent_owners[extent];
+    const auto entry = entries_.find(owner.volume_id);
+    if (entry != entries_.end() && owner.volume_extent < count_extents(entry->second.state->get_size())) {
+      entry->second.state->load_mapping(owner.volume_extent, extent);
+      ++entry->second.allocated_extent_count;
+    } else if (!store_.is_complete() || entry != entries_.end()) {
+      // An extent whose mapping is unreadable counts as allocated.
+    } else if (owner.volume_id == 0) {
+      array_.set_extent_state(extent, ExtentState::kFree);
+      free_extents_.insert(free_extents_.end(), extent);
+    } else {
+      array_.set_extent_state(extent, ExtentState::kFreeing);
+      freeing_extents.push_back(extent);
+    }
+  }
+  if (!store_.is_complete()) {
+    context_.emit_event(
+        EventSeverity::kCritical, "catalog_damaged",
+        "both copies of a catalog block are bad; unmapped ranges return errors, and volumes cannot be changed");
+  }
+  if (!freeing_extents.empty()) context_.scope.get_tasks().spawn(free_extents(std::move(freeing_extents), nullptr));
+  if (store_.is_complete()) context_.scope.get_tasks().spawn(repair_bad_blocks());
+  update_totals();
+  co_return Status{};
+}
+
+// No tenant overwrites a bad block of the catalog, whose content is in memory.
+Task<> Catalog::repair_bad_blocks() {
+  const RowRange rows{0, layout_.get_first_volume_extent() * layout_.get_extent_row_count()};
+  while (co_await context_.scope.sleep_for(context_.options.absence_timeout / 2) && !services_.is_closed) {
+    for (const uint32_t member : layout_.get_all_members()) {
+      for (const uint64_t row : array_.validity.list_marks(member, RowMark::kLost, rows, rows.end)) {
+        if (services_.is_closed) co_return;
+        if (!co_await store_.store_block(layout_.get_address({row, layout_.get_position(row, member)})) ||
+            !co_await catalog_lane_.wait_until_trimmed(kNoDeadline)) {
+          co_return;
+        }
+      }
+    }
+  }
+}
+
+Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t volume_extent) {
+  // The volume's reservation guarantees a free extent.
+  if (free_extents_.empty()) co_return absl::ResourceExhaustedError("no extent is free");
+  const uint32_t extent = free_extents_.extract(free_extents_.begin()).value();
+  array_.set_extent_state(extent, ExtentState::kAllocated);
+  store_.extent_owners[extent] = {volume_id, volume_extent};
+  ++entries_.at(volume_id).allocated_extent_count;
+  if (!co_await store_.store_extent_owner(extent)) co_return context_.make_wait_error("the catalog");
+  context_.counters.allocated_extents.add();
+  co_return extent;
+}
+
+Task<bool> Catalog::wait_until_trimmed(TimePoint deadline) {
+  std::vector<Task<bool>> waits;
+  waits.push_back(catalog_lane_.wait_until_trimmed(deadline));
+  for (const VolumeLane& lane : volume_lanes_)
+    waits.push_back(run_on(lane.lane->get_executor(), lane.lane->wait_until_trimmed(deadline)));
+  co_return std::ranges::count(co_await run_all(std::move(waits)), false) == 0;
+}
+
+// The deletion of the extents' volume is committed (V2).
+Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume) {
+  freeing_extent_count_ += extents.size();
+  if (volume) retired_volumes_.push_back(volume);
+  // A record that names an extent must not be replayed after the extent is zeroed.
+  if (!co_await wait_until_trimmed(kNoDeadline) || !(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok())
+    co_return;
+  std::erase(retired_volumes_, volume);
+  for (const uint32_t extent : extents) array_.set_extent_state(extent, ExtentState::kFreeing);
+  const bool is_zeroing = !unzeroed_extents_.empty();
+  unzeroed_extents_.insert(extents.begin(), extents.end());
+  if (!is_zeroing) co_await zero_extents();
+}
+
+// Zeroing shares each member's queue with the destage, and a device may need as long as for data. So one step is in
+// flight for all deleted volumes, and steps grow only while they take a fraction of the lag that evicts a member.
+Task<> Catalog::zero_extents() {
+  const uint64_t extent_size = layout_.get_extent_row_count() * kBlockSize;
+  uint64_t step_size = kMaxZeroSize;
+  while (!unzeroed_extents_.empty()) {
+    std::vector<uint32_t> extents;
+    std::vector<RowRange> ranges;
+    for (const uint32_t extent : unzeroed_extents_) {
+      if (extents.size() * extent_size >= step_size || ranges.size() >= kMaxZeroRangeCount) break;
+      extents.push_back(extent);
+      append_zero_ranges(ranges,
+                         {extent * layout_.get_extent_row_count(), (extent + 1) * layout_.get_extent_row_count()});
+    }
+    const TimePoint start_time = get_time();
+    co_await array_.zero_rows(std::move(ranges));
+    const uint64_t zeroed_size = extents.size() * extent_size;
+    const bool is_fast = get_time() - start_time < context_.options.absence_timeout / 8;
+    step_size = std::max(is_fast ? std::max(step_size, 2 * zeroed_size) : zeroed_size / 2, kMaxZeroSize);
+    array_.sessions.changed.notify_all();
+    // This makes the dirty rows of absent members durable (J3).
+    if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok() || !co_await commit_free_extents(extents))
+      co_return;
+    for (const uint32_t extent : extents) unzeroed_extents_.erase(extent);
+  }
+}
+
+// `extents` are sorted and zeroed.
+Task<bool> Catalog::commit_free_extents(std::span<const uint32_t> extents) {
+  std::vector<Task<bool>> stores;
+  for (const uint32_t extent : extents) store_.extent_owners[extent] = {};
+  for (size_t index = 0; index < extents.size(); ++index) {
+    if (index == 0 || extents[index] / kExtentEntriesPerBlock != extents[index - 1] / kExtentEntriesPerBlock)
+      stores.push_back(store_.store_extent_owner(extents[index]));
+  }
+  if (std::ranges::count(co_await run_all(std::move(stores)), false) != 0) co_return false;
+  for (const uint32_t extent : extents) {
+    array_.set_extent_state(extent, ExtentState::kFree);
+    free_extents_.insert(extent);
+  }
+  freeing_extent_count_ -= extents.size();
+  context_.counters.freed_extents.add(extents.size());
+  update_totals();
+  co_return true;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,181 @@
+// Reads and the extent map. volume_write.cc has the writes.
+#include "engine/volume/volume_state.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace ecvol {
+namespace {
+
+// A large read is done in parts, so that it neither holds much memory nor occupies the thread for long.
+constexpr uint64_t kReadPartSize = 640 * kKiB;
+constexpr size_t kConcurrentReadPartCount = 2;
+// After a tenth of the timeout: with a slow network or disk, the round trips would otherwise exceed it.
+constexpr size_t kLateConcurrentReadPartCount = 12;
+
+Status make_unreadable_map_error() {
+  return absl::DataLossError("a part of the extent map is unreadable, so an unmapped range may hold data");
+}
+
+}  // namespace
+
+VolumeState::VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, uint32_t id, uint64_t size)
+    : services_(services),
+      context_(services.context),
+      lane_(lane),
+      latencies_(latencies),
+      id_(id),
+      extent_block_count_(context_.layout.get_extent_block_count()) {
+  set_size(size);
+}
+
+void VolumeState::set_size(uint64_t size) {
+  extents_.resize(divide_rounding_up(size, extent_block_count_ * kBlockSize), kUnmapped);
+  size_ = size;
+}
+
+bool VolumeState::is_mapped(uint64_t block) const {
+  const uint32_t extent = extents_[block / extent_block_count_];
+  return extent != kUnmapped && extent != kAllocating;
+}
+
+uint64_t VolumeState::get_address(uint64_t block) const {
+  return extents_[block / extent_block_count_] * extent_block_count_ + block % extent_block_count_;
+}
+
+Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_payload) const {
+  if (context_.scope.is_stopped() || services_.is_closed)
+    return absl::AbortedError("the controller is no longer active");
+  const uint64_t size = get_size();
+  if (offset > size || length > size - offset) {
+    return make_error(ErrorCode::kOutOfRange, "offset={} length={} exceeds volume_size={}", offset, length, size);
+  }
+  const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
+  if (has_payload && length > max_length) {
+    return make_error(ErrorCode::kInvalidArgument, "length={} exceeds max_request_size={}", length, max_length);
+  }
+  if (services_.is_map_complete) return {};
+  for (uint64_t block = offset / kBlockSize; block * kBlockSize < offset + length; ++block) {
+    if (!is_mapped(block)) return make_unreadable_map_error();
+  }
+  return {};
+}
+
+Task<Status> VolumeState::confirm_authority(TimePoint deadline) {
+  if (!services_.checkpointer.has_lease())
+    ECVOL_CO_RETURN_IF_ERROR(co_await services_.checkpointer.wait_for_lease(deadline));
+  co_return check_range(0, 0, false);
+}
+
+Task<Status> VolumeState::confirm_error(Status error) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(context_.get_io_deadline()));
+  co_return error;
+}
+
+Task<Status> VolumeState::wait_for_failed_writes(RowRange blocks, TimePoint deadline) {
+  // The write will commit when the disks return, so the old data is no answer (J8).
+  const auto is_resolved = [&] {
+    return std::ranges::none_of(
+        entries_, [&](const WriteEntry& entry) { return entry.is_failed && entry.blocks.overlaps(blocks); });
+  };
+  if (co_await services_.sessions.wait_for_request(changed_, is_resolved, deadline)) co_return Status{};
+  co_return context_.make_wait_error("the outcome of a failed write to the same range");
+}
+
+Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer) {
+  if (const Status status = check_range(offset, buffer.size(), true); !status.ok())
+    co_return co_await confirm_error(status);
+  const TimePoint start_time = get_time();
+  const TimePoint deadline = start_time + context_.options.io_timeout;
+  if (failed_count_ != 0) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_failed_writes(
+        {offset / kBlockSize, divide_rounding_up(offset + buffer.size(), kBlockSize)}, deadline));
+  }
+  if (buffer.size() <= kReadPartSize) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await read_part(offset, buffer, deadline));
+  } else {
+    for (uint64_t done = 0; done < buffer.size();) {
+      std::vector<Task<Status>> parts;
+      const bool is_late = get_time() > start_time + context_.options.io_timeout / 10;
+      while (done < buffer.size() &&
+             parts.size() < (is_late ? kLateConcurrentReadPartCount : kConcurrentReadPartCount)) {
+        const uint64_t length = std::min(buffer.size() - done, kReadPartSize - (offset + done) % kBlockSize);
+        parts.push_back(read_part(offset + done, buffer.subspan(done, length), deadline));
+        done += length;
+      }
+      ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(parts)));
+      co_await yield_execution();
+    }
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(deadline));
+  latencies_.reads.record_latency(get_time() - start_time);
+  co_return Status{};
+}
+
+Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline) {
+  const uint64_t end = offset + buffer.size();
+  const auto copy_block = [&](uint64_t block, const Block& content) {
+    const uint64_t begin = std::max(offset, block * kBlockSize);
+    std::memcpy(buffer.data() + (begin - offset), content.data() + begin % kBlockSize,
+                std::min(end, (block + 1) * kBlockSize) - begin);
+  };
+  absl::InlinedVector<uint64_t, 4> blocks;
+  absl::InlinedVector<uint64_t, 4> addresses;
+  for (uint64_t block = offset / kBlockSize; !buffer.empty() && block * kBlockSize < end; ++block) {
+    if (is_mapped(block)) {
+      blocks.push_back(block);
+      addresses.push_back(get_address(block));
+    } else {
+      copy_block(block, Block::get_zero_block());
+    }
+  }
+  const BlockReads reads = co_await lane_.read_blocks(addresses, deadline);
+  ECVOL_CO_RETURN_IF_ERROR(reads.status);
+  for (size_t index = 0; index < blocks.size(); ++index) copy_block(blocks[index], reads.blocks[index]);
+  co_return Status{};
+}
+
+Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t offset, uint64_t length) {
+  if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
+  const uint64_t extent_size = extent_block_count_ * kBlockSize;
+  std::vector<AllocationRun> runs;
+  for (const uint64_t end = offset + length; offset < end;) {
+    const bool is_allocated = is_mapped(offset / kBlockSize);
+    if (runs.empty() || runs.back().is_allocated != is_allocated) runs.push_back({0, is_allocated});
+    const uint64_t run_end = std::min(end, (offset / extent_size + 1) * extent_size);
+    runs.back().length += run_end - std::exchange(offset, run_end);
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(context_.get_io_deadline()));
+  co_return runs;
+}
+
+Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint deadline) {
+  const auto extents = [&] {
+    return std::span(extents_)
+        .first(divide_rounding_up(blocks.end, extent_block_count_))
+        .subspan(blocks.begin / extent_block_count_);
+  };
+  for (uint32_t& extent : extents()) {
+    if (extent == kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(&extent - extents_.data()));
+  }
+  const auto is_allocated = [&] { return std::ranges::count(extents(), kAllocating) == 0; };
+  if (!co_await services_.sessions.wait_for_request(changed_, is_allocated, deadline) ||
+      std::ranges::count(extents(), kUnmapped) != 0) {
+    co_return context_.make_wait_error("the allocation of an extent");
+  }
+  co_return Status{};
+}
+
+Task<> VolumeState::allocate_extent(uint32_t volume_extent) {
+  extents_[volume_extent] = kAllocating;
+  ++allocation_count_;
+  extents_[volume_extent] = (co_await services_.allocate_extent(id_, volume_extent)).value_or(kUnmapped);
+  --allocation_count_;
+  changed_.notify_all();
+}
+
+Task<> VolumeState::wait_until_idle() {
+  co_await changed_.wait_until([this] { return entries_.empty() && allocation_count_ == 0; });
+}
+
+}  // namespace ecvol

@@ -1,0 +1,178 @@
+// Turns a tenant's write into whole blocks, and hands it to the lane in arrival order.
+#include <algorithm>
+#include <cstring>
+
+#include "engine/volume/volume_state.h"
+
+namespace ecvol {
+namespace {
+
+constexpr uint64_t kMaxSmallWriteSize = 64 * kKiB;
+// A large write lets other requests run after copying this many blocks.
+constexpr size_t kCopyBlockCount = 64;
+
+Task<> copy_payload(std::span<BlockWrite> writes, const uint8_t* data) {
+  for (size_t index = 0; index < writes.size(); ++index) {
+    writes[index].block = Block::copy_from(data + index * kBlockSize);
+    if ((index + 1) % kCopyBlockCount == 0) co_await yield_execution();
+  }
+}
+
+}  // namespace
+
+Task<Status> VolumeState::write_bytes(uint64_t offset, Bytes data) {
+  return write_range(offset, data.size(), {.data = data.data()}, entries_.end());
+}
+
+Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
+  if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
+  const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
+  if (length <= max_length) co_return co_await write_range(offset, length, {}, entries_.end());
+  // Later writes wait for this entry, so that no part overwrites them. The parts are listed before it.
+  const auto remainder = entries_.insert(
+      entries_.end(), {.blocks = {offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)}});
+  ++unqueued_count_;
+  const absl::Cleanup removal = [&] { remove_entry(remainder); };
+  while (length != 0) {
+    const uint64_t part_length = length <= max_length ? length : max_length - offset % kBlockSize;
+    ECVOL_CO_RETURN_IF_ERROR(co_await write_range(offset, part_length, {}, remainder));
+    offset += part_length;
+    length -= part_length;
+    remainder->blocks.begin = offset / kBlockSize;
+    changed_.notify_all();
+    co_await yield_execution();
+  }
+  co_return Status{};
+}
+
+Task<Status> VolumeState::resolve_bad_block(uint64_t offset, bool is_stored) {
+  return write_range(offset / kBlockSize * kBlockSize, kBlockSize, {.is_stored_value = is_stored}, entries_.end());
+}
+
+Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSource source,
+                                      WriteEntries::iterator position) {
+  if (const Status status = check_range(offset, length, true); !status.ok()) co_return co_await confirm_error(status);
+  if (length == 0) co_return Status{};
+  const TimePoint start_time = get_time();
+  TimePoint deadline = start_time + context_.options.io_timeout;
+  const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
+  const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
+  const auto entry = entries_.insert(position, {.blocks = blocks});
+  ++unqueued_count_;
+  absl::Cleanup removal = [&] { remove_entry(entry); };
+
+  if (reads_old_data || unqueued_count_ > 1)
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, reads_old_data, deadline));
+  if (source.data != nullptr && (blocks.get_count() > 1 || !is_mapped(blocks.begin))) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await map_extents(blocks, deadline));
+  }
+  Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
+  if (!writes.ok()) co_return writes.status();
+  if (writes->empty()) co_return co_await confirm_authority(deadline);
+  ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
+  if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
+
+  const auto request = std::make_shared<WriteRequest>();
+  request->writes = *std::move(writes);
+  lane_.get_write_queue().enqueue_request(stream_, request);
+  entry->is_queued = true;
+  if (--unqueued_count_ != 0) changed_.notify_all();
+  while (!request->is_finished()) {
+    co_await request->finished.wait(request->finished.get_ticket(),
+                                    services_.sessions.get_wake_time(deadline, get_time()));
+    if (!request->is_finished() && !try_extend_deadline(deadline)) break;
+  }
+  if (request->state == WriteRequest::State::kCommitted) {
+    commit_time_ = get_time();
+    (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes)
+        .record_latency(commit_time_ - start_time);
+    co_return Status{};
+  }
+  if (!request->is_finished() && !lane_.get_write_queue().try_cancel_request(stream_, request)) {
+    std::move(removal).Cancel();
+    context_.scope.get_tasks().spawn(resolve_failed_write(entry, request));
+  }
+  co_return context_.make_wait_error("the journal");
+}
+
+// An overload slows writes down and fails none (J4): the timeout applies only once the volume's writes stop committing.
+bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
+  // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
+  if (services_.sessions.has_quorum()) deadline = std::max(deadline, commit_time_ + context_.options.io_timeout / 2);
+  return !services_.sessions.is_refusing_waits() && !services_.sessions.try_expire_request(deadline, get_time());
+}
+
+// The lane keeps the order of queued writes. A write that reads the old data also needs the earlier ones committed.
+Task<Status> VolumeState::wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data,
+                                                  TimePoint& deadline) {
+  const auto is_next = [&] {
+    return std::none_of(std::reverse_iterator(entry), entries_.rend(), [&](const WriteEntry& earlier) {
+      return (reads_old_data || !earlier.is_queued) && earlier.blocks.overlaps(entry->blocks);
+    });
+  };
+  do {
+    if (co_await services_.sessions.wait_for_request(changed_, is_next, deadline)) co_return Status{};
+  } while (try_extend_deadline(deadline));
+  co_return context_.make_wait_error("an earlier write to the same block");
+}
+
+Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset, uint64_t length, WriteSource source,
+                                                                TimePoint deadline) {
+  std::vector<BlockWrite> writes;
+  if (source.is_stored_value) {
+    if (!is_mapped(offset / kBlockSize)) co_return absl::NotFoundError("the block is not bad");
+    const uint64_t address = get_address(offset / kBlockSize);
+    Result<Block> block = co_await lane_.read_bad_block(address, *source.is_stored_value, deadline);
+    if (!block.ok()) co_return block.status();
+    writes.push_back({address, *std::move(block)});
+    co_return writes;
+  }
+  const uint64_t end = offset + length;
+  const bool is_large = source.data != nullptr && length > kCopyBlockCount * kBlockSize;
+  if (source.data != nullptr) writes.reserve(divide_rounding_up(end, kBlockSize) - offset / kBlockSize);
+  for (uint64_t block = offset / kBlockSize; block * kBlockSize < end; ++block) {
+    // Only zeros go to an unmapped extent, which reads as zeros already.
+    if (!is_mapped(block)) continue;
+    const uint64_t address = get_address(block);
+    const uint64_t begin = std::max(offset, block * kBlockSize);
+    const uint64_t byte_count = std::min(end, (block + 1) * kBlockSize) - begin;
+    const uint8_t* const data =
+        source.data != nullptr ? source.data + (begin - offset) : Block::get_zero_block().data();
+    if (byte_count == kBlockSize && is_large) {
+      writes.push_back({address, {}});
+    } else if (byte_count == kBlockSize) {
+      writes.push_back({address, source.data != nullptr ? Block::copy_from(data) : Block::get_zero_block()});
+    } else {
+      context_.counters.partial_block_writes.add();
+      const BlockReads old = co_await lane_.read_blocks({&address, 1}, deadline);
+      ECVOL_CO_RETURN_IF_ERROR(old.status);
+      writes.push_back({address, Block::copy_from(old.blocks.front().data())});
+      std::memcpy(writes.back().block.data() + begin % kBlockSize, data, byte_count);
+    }
+  }
+  if (is_large) {
+    const uint64_t whole_offset = round_up(offset, kBlockSize);
+    const auto whole_writes =
+        std::span(writes).subspan(whole_offset != offset ? 1 : 0, (end - whole_offset) / kBlockSize);
+    const Channels* const helper = lane_.get_write_queue().choose_helper();
+    co_await run_on(helper != nullptr ? helper->get_executor() : get_executor(),
+                    copy_payload(whole_writes, source.data + (whole_offset - offset)));
+  }
+  co_return writes;
+}
+
+Task<> VolumeState::resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request) {
+  entry->is_failed = true;
+  ++failed_count_;
+  co_await request->finished.wait_until([&] { return request->is_finished(); });
+  --failed_count_;
+  remove_entry(entry);
+}
+
+void VolumeState::remove_entry(WriteEntries::iterator entry) {
+  if (!entry->is_queued) --unqueued_count_;
+  entries_.erase(entry);
+  changed_.notify_all();
+}
+
+}  // namespace ecvol

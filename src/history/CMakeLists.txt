@@ -1,2 +1,0 @@
-pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
-ecvol_add_library(history ecvol_admin ecvol_io PkgConfig::libnbd)

@@ -1,1 +1,0 @@
-ecvol_add_library(load ecvol_nbd)

@@ -1,2 +1,0 @@
-find_package(roaring REQUIRED)
-ecvol_add_library(membership ecvol_layout roaring::roaring)

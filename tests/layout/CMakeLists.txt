@@ -1,2 +1,0 @@
-find_package(rapidcheck REQUIRED)
-ecvol_add_test(layout ecvol_layout rapidcheck)

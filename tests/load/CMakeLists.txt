@@ -1,1 +1,0 @@
-ecvol_add_test(load ecvol_load)

@@ -1,0 +1,311 @@
+#include "tools/checker/history_checker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+namespace ecvol::history {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Builds the history of one 1 MiB volume. Positions and lengths are in sectors, and each event takes 1 ms.
+class HistoryCheckerTest : public testing::Test {
+ protected:
+  HistoryCheckerTest() { add_event(VolumeEvent{0, kMiB, "a"}); }
+
+  void add_event(const EventBody& body) {
+    time_ += 1ms;
+    text_ += fmt::format("{} {}\n", time_.count(), format_event_body(body));
+  }
+  void advance_time(Duration duration) { time_ += duration; }
+
+  int64_t send_request(RequestType type, uint64_t first_sector, uint64_t sector_count) {
+    add_event(RequestEvent{++last_id_, type, 0, first_sector * kHistorySectorSize, sector_count * kHistorySectorSize});
+    return last_id_;
+  }
+  int64_t send_write(uint64_t first_sector, uint64_t sector_count) {
+    return send_request(RequestType::kWrite, first_sector, sector_count);
+  }
+  int64_t add_reply(int64_t id, Outcome outcome = Outcome::kSuccess) {
+    add_event(ReplyEvent{id, outcome});
+    return id;
+  }
+  int64_t add_write(uint64_t first_sector, uint64_t sector_count, Outcome outcome = Outcome::kSuccess) {
+    return add_reply(send_write(first_sector, sector_count), outcome);
+  }
+  void add_read(uint64_t first_sector, const std::vector<SectorRun>& runs) {
+    uint64_t sector_count = 0;
+    for (const SectorRun& run : runs) sector_count += run.sector_count;
+    add_event(ReplyEvent{send_request(RequestType::kRead, first_sector, sector_count), Outcome::kSuccess, runs});
+  }
+  void add_checkpoint(uint64_t term, uint64_t checkpoint_bytes, const std::string& disk_id = "x") {
+    add_event(StatusEvent{.term = term, .rebuilds = {{3, disk_id, checkpoint_bytes}}});
+  }
+
+  Result<HistoryReport> check_text(const CheckOptions& options = {}) const {
+    std::istringstream input(text_);
+    return check_history(input, options);
+  }
+  std::vector<ViolationKind> get_violations(const CheckOptions& options = {}) const {
+    const HistoryReport report = check_text(options).value();
+    std::vector<ViolationKind> kinds;
+    kinds.reserve(report.examples.size());
+    for (const Violation& violation : report.examples) kinds.push_back(violation.kind);
+    return kinds;
+  }
+
+  std::string text_;
+
+ private:
+  Timestamp time_{};
+  int64_t last_id_ = 0;
+};
+
+TEST_F(HistoryCheckerTest, AcceptsSequentialWritesAndInitialZeros) {
+  const int64_t first = add_write(0, 16);
+  const int64_t second = add_write(3, 2);
+  add_reply(send_request(RequestType::kWriteZeroes, 8, 4));
+  add_read(0, {{3, first}, {2, second}, {3, first}, {4, kZeroSector}, {4, first}, {8, kZeroSector}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+}
+
+TEST_F(HistoryCheckerTest, TrimmedRangeMustReadAsZeros) {
+  const int64_t write = add_write(0, 16);
+  add_reply(send_request(RequestType::kTrim, 3, 9));
+  add_read(0, {{3, write}, {9, kZeroSector}, {4, write}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add_read(8, {{1, write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, CatchesTrimBeyondItsRange) {
+  const int64_t write = add_write(0, 16);
+  add_reply(send_request(RequestType::kTrim, 8, 7));
+  add_read(0, {{8, write}, {8, kZeroSector}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnexpectedZeros));
+}
+
+TEST_F(HistoryCheckerTest, CatchesWriteLostInCrash) {
+  const int64_t old_write = add_write(0, 8);
+  add_write(0, 8);
+  add_write(64, 8, Outcome::kDisconnected);
+  add_read(0, {{8, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kLostWrite));
+}
+
+TEST_F(HistoryCheckerTest, CatchesStaleRead) {
+  const int64_t old_write = add_write(0, 8);
+  add_write(0, 8);
+  add_read(0, {{8, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, CatchesPartialWriteLostInMerge) {
+  const int64_t base = add_write(0, 8);
+  const int64_t left = send_write(0, 1);
+  const int64_t right = send_write(7, 1);
+  add_reply(left);
+  add_reply(right);
+  add_read(0, {{7, base}, {1, right}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, AcceptsOldValueInReadThatBeganBeforeAcknowledgement) {
+  const int64_t old_write = add_write(0, 8);
+  const int64_t read = send_request(RequestType::kRead, 0, 8);
+  add_write(0, 8);
+  add_write(0, 8);
+  add_event(ReplyEvent{read, Outcome::kSuccess, {{8, old_write}}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+}
+
+TEST_F(HistoryCheckerTest, CatchesOldValueAfterInFlightWriteWasRead) {
+  const int64_t old_write = add_write(0, 8);
+  add_read(0, {{8, send_write(0, 8)}});
+  add_read(0, {{8, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, AcceptsFailedWriteAsOldOrNew) {
+  const int64_t old_write = add_write(0, 32);
+  const int64_t new_write = add_write(0, 16, Outcome::kDisconnected);
+  add_write(16, 16, Outcome::kError);
+  for (int count = 0; count < 2; ++count) add_read(0, {{16, new_write}, {16, old_write}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+}
+
+TEST_F(HistoryCheckerTest, CatchesTornWriteWithNewPrefix) {
+  const int64_t old_write = add_write(0, 16);
+  add_read(0, {{8, add_write(0, 16, Outcome::kDisconnected)}, {8, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kTornWrite));
+}
+
+TEST_F(HistoryCheckerTest, CatchesTornWriteWithNewSuffix) {
+  const int64_t old_write = add_write(0, 16);
+  add_read(0, {{8, old_write}, {8, add_write(0, 16, Outcome::kError)}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kTornWrite));
+}
+
+TEST_F(HistoryCheckerTest, CatchesTornWriteAcrossReads) {
+  const int64_t old_write = add_write(0, 2048);
+  add_read(0, {{8, add_write(0, 2048, Outcome::kDisconnected)}});
+  add_read(2040, {{8, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kTornWrite));
+}
+
+TEST_F(HistoryCheckerTest, CatchesTornWriteZeroes) {
+  const int64_t old_write = add_write(0, 16);
+  add_reply(send_request(RequestType::kWriteZeroes, 0, 16), Outcome::kDisconnected);
+  add_read(0, {{8, kZeroSector}, {8, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kTornWrite));
+}
+
+TEST_F(HistoryCheckerTest, CatchesHalfWrittenBlockDuringWrite) {
+  const int64_t old_write = add_write(0, 8);
+  add_read(0, {{4, send_write(0, 8)}, {4, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kTornWrite));
+}
+
+TEST_F(HistoryCheckerTest, CatchesFailedWriteThatAppearsAfterFirstRead) {
+  const int64_t old_write = add_write(0, 8);
+  const int64_t failed_write = add_write(0, 8, Outcome::kError);
+  add_read(0, {{8, old_write}});
+  add_read(0, {{8, failed_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kChangedOutcome));
+}
+
+TEST_F(HistoryCheckerTest, CatchesFailedWriteThatOverwritesLaterWrite) {
+  const int64_t failed_write = add_write(0, 8, Outcome::kError);
+  add_write(0, 8);
+  add_read(0, {{8, failed_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, AcceptsLateWriteOnlyBehindProxy) {
+  const int64_t late_write = add_write(0, 8, Outcome::kDisconnected);
+  add_read(0, {{8, add_write(0, 8)}});
+  add_read(0, {{8, late_write}});
+  EXPECT_THAT(get_violations({.has_proxy = true}), IsEmpty());
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, CatchesConcurrentWritesThatInterleave) {
+  const int64_t first = send_write(0, 16);
+  const int64_t second = send_write(0, 16);
+  add_reply(first);
+  add_reply(second);
+  add_read(0, {{8, first}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add_read(8, {{8, second}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kMixedWrites));
+}
+
+TEST_F(HistoryCheckerTest, CatchesZerosForeignAndCorruptData) {
+  add_write(0, 24);
+  add_read(0, {{8, kZeroSector}});
+  add_read(8, {{8, kForeignSector}});
+  add_read(16, {{8, kCorruptSector}});
+  EXPECT_THAT(get_violations(),
+              ElementsAre(ViolationKind::kUnexpectedZeros, ViolationKind::kForeignData, ViolationKind::kCorruptData));
+}
+
+TEST_F(HistoryCheckerTest, CatchesIncompleteReadBack) {
+  add_event(ReadBackEvent{0, 0});
+  add_event(ReadBackEvent{0, 4096});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnreadableData));
+}
+
+TEST_F(HistoryCheckerTest, CatchesLateReplyUnlessControllerIsPaused) {
+  for (const bool is_paused : {true, false}) {
+    add_event(ConditionEvent{Condition::kControllerPaused, is_paused});
+    const int64_t write = send_write(0, 8);
+    advance_time(6s);
+    add_reply(write);
+  }
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kLateReply));
+}
+
+TEST_F(HistoryCheckerTest, CatchesRequestWithoutReply) {
+  add_event(ConditionEvent{Condition::kExcessLoss, true});
+  send_write(0, 8);
+  advance_time(6s);
+  add_event(NoteEvent{"end"});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kLateReply));
+}
+
+TEST_F(HistoryCheckerTest, CatchesErrorsOutsideExcessLoss) {
+  add_write(0, 8, Outcome::kError);
+  add_event(ConditionEvent{Condition::kExcessLoss, true});
+  add_write(0, 8, Outcome::kError);
+  add_event(ConditionEvent{Condition::kExcessLoss, false});
+  advance_time(11s);
+  add_write(0, 8, Outcome::kError);
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnexpectedError, ViolationKind::kUnexpectedError));
+}
+
+TEST_F(HistoryCheckerTest, JudgesErrorsByStatusWithoutConditions) {
+  add_event(StatusEvent{.term = 1});
+  add_write(0, 8, Outcome::kError);
+  advance_time(2s);
+  add_event(StatusEvent{.term = 1, .has_excess_loss = true});
+  add_write(0, 8, Outcome::kError);
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnexpectedError));
+}
+
+TEST_F(HistoryCheckerTest, CatchesWriteAcceptedWithoutQuorum) {
+  add_event(ConditionEvent{Condition::kExcessUnreachable, true});
+  add_write(0, 8);
+  advance_time(3s);
+  add_write(0, 8);
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kWriteWithoutQuorum));
+}
+
+TEST_F(HistoryCheckerTest, CatchesServiceThatDoesNotResume) {
+  add_event(LoadEvent{0, true});
+  for (const Duration resume_time : {9s, 11s}) {
+    add_event(ConditionEvent{Condition::kExcessLoss, true});
+    advance_time(60s);
+    add_event(ConditionEvent{Condition::kExcessLoss, false});
+    advance_time(resume_time);
+    add_write(0, 8);
+  }
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kServiceNotResumed));
+}
+
+TEST_F(HistoryCheckerTest, CatchesCheckpointThatMovesBack) {
+  add_checkpoint(1, 100);
+  add_checkpoint(2, 99);
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kCheckpointRegression));
+}
+
+TEST_F(HistoryCheckerTest, AcceptsCheckpointOfDeposedControllerNewDiskAndResetDisk) {
+  add_checkpoint(2, 100);
+  add_checkpoint(1, 50);
+  add_checkpoint(2, 10, "y");
+  add_event(DiskResetEvent{3});
+  add_checkpoint(2, 20, "y");
+  add_checkpoint(2, 5, "y");
+  add_event(StatusEvent{.term = 2, .in_sync_mask = 1 << 3});
+  add_checkpoint(2, 1, "y");
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add_checkpoint(2, 0, "y");
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kCheckpointRegression));
+}
+
+TEST_F(HistoryCheckerTest, RejectsMalformedLines) {
+  const std::string prefix = text_;
+  for (const char* line : {"x", "0 note early", "9000000 ok 7", "9000000 write 1 0 1048576 512 0 0",
+                           "9000000 write 1 5 0 512 0 0", "9000000 read 1 0 0 100 0 0", "9000000 load 0 1 2"}) {
+    text_ = prefix + line + "\n";
+    EXPECT_THAT(get_message(check_text().status()), HasSubstr("line 2")) << line;
+  }
+  text_.clear();
+  EXPECT_THAT(get_message(check_text().status()), HasSubstr("no volume"));
+}
+
+}  // namespace
+}  // namespace ecvol::history

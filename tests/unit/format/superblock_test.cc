@@ -1,0 +1,101 @@
+#include "engine/format/superblock.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "unit/format/example_set.h"
+
+namespace ecvol {
+namespace {
+
+class SuperblockTest : public testing::Test {
+ protected:
+  std::vector<uint8_t> encode_slot(uint64_t write_count, uint32_t format_version = kFormatVersion,
+                                   uint32_t feature_flags = 0) {
+    superblock.write_count = write_count;
+    return make_slot(encode_value(superblock), format_version, feature_flags);
+  }
+
+  Superblock superblock = make_superblock(make_layout(10, 2));
+};
+
+TEST_F(SuperblockTest, EncodesTheDocumentedSlot) {
+  const std::vector<uint8_t> expected = encode_slot(1);
+  EXPECT_THAT(encode_superblock(superblock).get_bytes(), testing::ElementsAreArray(expected.data(), kBlockSize));
+}
+
+TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
+  constexpr uint64_t kMax = UINT64_MAX;
+  const Layout layout = make_layout(28, 4, 30'720'000'000'000);
+  ASSERT_EQ(layout.get_max_lane_count(), kMaxLaneCount);
+  const std::string address(kMaxAddressLength, 'a');
+  const uint64_t cursor = layout.get_row_count();
+  superblock = {{kMax, kMax}, {kMax, kMax}, kMax, kMax, true, layout, {}};
+  superblock.checkpoint = {
+      .id = {kMax, kMax},
+      .lease_nanoseconds = uint64_t{1} << 60,
+      .slots = std::vector(layout.get_slot_count(), MemberRecord{{kMax, kMax}, address, {kMax, kMax}, cursor}),
+      .copied_member = 31,
+      .journals = std::vector(2 * kMaxLaneCount, JournalState{kMax, kMax, kMax, kMax, kMax, kMax}),
+      .state_log_length = layout.get_state_log_size(),
+      .state_log_crc = UINT32_MAX,
+      .scrub = {true, true, cursor, kMax, kMax, kMax, kMax},
+      .spare_addresses = std::vector(kMaxSpareCount, address)};
+  const AlignedBuffer slot = encode_superblock(superblock);
+  EXPECT_LE(slot.size(), kSuperblockSlotSize);
+  EXPECT_EQ(encode_value(decode_slots(slot.get_bytes()).value()), encode_value(superblock));
+
+  superblock.checkpoint = {};
+  EXPECT_TRUE(decode_slots(encode_superblock(superblock).get_bytes().first(512)).ok());
+}
+
+TEST_F(SuperblockTest, ChoosesTheHigherWriteCount) {
+  EXPECT_EQ(decode_slots(encode_slot(6), encode_slot(7)).value().write_count, 7);
+  EXPECT_EQ(decode_slots(encode_slot(8), encode_slot(7)).value().write_count, 8);
+  EXPECT_EQ(decode_slots({}, encode_slot(7)).value().write_count, 7);
+  EXPECT_EQ(decode_slots({}).status().code(), ErrorCode::kNotFound);
+}
+
+TEST_F(SuperblockTest, FallsBackToTheOtherSlotAfterAChangeOfAnyByte) {
+  const std::vector<uint8_t> older = encode_slot(7);
+  std::vector<uint8_t> newer = encode_slot(8);
+  for (uint8_t& byte : std::span(newer).first(24 + encode_value(superblock).size())) {
+    byte ^= 0x10;
+    ASSERT_EQ(decode_slots(newer, older).value().write_count, 7) << "offset=" << &byte - newer.data();
+    byte ^= 0x10;
+  }
+}
+
+TEST_F(SuperblockTest, RefusesAnUnknownVersionOrFlagInEitherSlot) {
+  for (const auto& [slot, expected_text] :
+       {std::pair{encode_slot(1, 3), "format version 3"}, std::pair{encode_slot(1, 1, 0x40), "feature flags 0x40"}}) {
+    for (const auto& result : {decode_slots(slot, encode_slot(9)), decode_slots(encode_slot(8), slot)}) {
+      EXPECT_EQ(result.status().code(), ErrorCode::kUnimplemented);
+      EXPECT_THAT(get_message(result.status()), testing::HasSubstr(expected_text));
+    }
+  }
+}
+
+TEST_F(SuperblockTest, RefusesFieldsOutOfRange) {
+  const std::vector<std::function<void(Layout&, Checkpoint&)>> changes = {
+      [](Layout& layout, Checkpoint&) { layout.strip_block_count = 0; },
+      [](Layout& layout, Checkpoint&) { layout.segment_count = 1; },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.id = {}; },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.lease_nanoseconds = UINT64_MAX; },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.slots.pop_back(); },
+      [](Layout&, Checkpoint& checkpoint) { ++checkpoint.slots[0].cursor; },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.slots[0].address.resize(kMaxAddressLength + 1); },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.spare_addresses.resize(kMaxSpareCount + 1); },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.copied_member = 12; },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.journals.emplace_back(); },
+      [](Layout& layout, Checkpoint& checkpoint) { checkpoint.state_log_length = layout.get_state_log_size() + 1; }};
+  for (size_t index = 0; index < changes.size(); ++index) {
+    Superblock changed = superblock;
+    changes[index](changed.layout, changed.checkpoint);
+    EXPECT_EQ(decode_slots(make_slot(encode_value(changed))).status().code(), ErrorCode::kNotFound) << index;
+  }
+}
+
+}  // namespace
+}  // namespace ecvol

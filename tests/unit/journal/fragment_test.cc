@@ -1,0 +1,76 @@
+#include "engine/journal/fragment.h"
+
+#include "unit/base/generators.h"
+#include "unit/format/example_set.h"
+#include "unit/journal/header_block.h"
+
+namespace ecvol {
+namespace {
+
+constexpr Uuid kDiskUuid{11, 12};
+constexpr uint64_t kOffset = 5 * kMiB;
+const Layout kLayout = make_layout(28, 4, 1024 * kGiB);
+
+bool is_accepted(const FragmentHeader& header) {
+  return decode_fragment_header(make_header_block(encode_value(header), kDiskUuid, kOffset), kDiskUuid, kOffset,
+                                kLayout)
+      .has_value();
+}
+
+TEST(FragmentTest, TheLargestHeaderFitsTheDocumentedBlock) {
+  constexpr uint64_t kMax = UINT64_MAX;
+  const FragmentHeader header{kMax,       kMax,
+                              UINT32_MAX, kMax,
+                              kMax,       kMax,
+                              kMax,       24,
+                              27,         kLayout.get_max_record_block_count(),
+                              UINT32_MAX, std::vector<uint8_t>(kMaxDescriptorSize, 7)};
+  const Block block = encode_fragment_header(header, kDiskUuid, kOffset);
+  EXPECT_TRUE(has_same_content(block, make_header_block(encode_value(header), kDiskUuid, kOffset)));
+  EXPECT_EQ(encode_value(decode_fragment_header(block, kDiskUuid, kOffset, kLayout).value()), encode_value(header));
+}
+
+TEST(FragmentTest, AHeaderIsValidOnlyUnchangedAndWhereItWasWritten) {
+  const FragmentHeader header{.width = 1, .descriptor = {1, 2, 3}};
+  const Block block = encode_fragment_header(header, kDiskUuid, kOffset);
+  EXPECT_FALSE(decode_fragment_header(block, kDiskUuid, kOffset + kBlockSize, kLayout));
+  EXPECT_FALSE(decode_fragment_header(block, {11, 13}, kOffset, kLayout));
+  for (uint8_t& byte : block.get_bytes().first(16 + encode_value(header).size())) {
+    byte ^= 1;
+    EXPECT_FALSE(decode_fragment_header(block, kDiskUuid, kOffset, kLayout)) << "offset=" << &byte - block.data();
+    byte ^= 1;
+  }
+  EXPECT_TRUE(decode_fragment_header(block, kDiskUuid, kOffset, kLayout));
+}
+
+TEST(FragmentTest, RefusesFieldsOutOfRange) {
+  EXPECT_TRUE(is_accepted({.width = 1, .index = 4}));
+  EXPECT_FALSE(is_accepted({.width = 1, .index = 5}));
+  EXPECT_FALSE(is_accepted({.width = 0}));
+  EXPECT_FALSE(is_accepted({.width = 25}));
+  EXPECT_FALSE(is_accepted({.width = 1, .record_block_count = kLayout.segment_block_count}));
+  EXPECT_FALSE(is_accepted({.width = 1, .descriptor = std::vector<uint8_t>(kMaxDescriptorSize + 1)}));
+}
+
+RC_GTEST_PROP(FragmentTest, AnyWidthFragmentsRestoreThePayload, ()) {
+  const uint32_t parity_count = generate_between(1, kMaxParityCount);
+  const FragmentHeader header{.width = generate_between(1, *rc::gen::element(3, 24)),
+                              .record_block_count = generate_between(0, 70)};
+  std::vector<Block> payload(header.record_block_count);
+  for (size_t index = 0; index < payload.size(); ++index) payload[index] = make_random_block(index);
+  const std::vector<Block> blocks = encode_fragments(payload, header.width, parity_count);
+  const size_t block_count = header.get_payload_block_count();
+  RC_ASSERT(blocks.size() == (header.width == 1 ? 1 : header.width + parity_count) * block_count);
+
+  std::map<uint32_t, std::vector<Block>> fragments;
+  for (uint32_t index = 0; index < header.width + parity_count; ++index) {
+    const auto first = blocks.begin() + (header.width == 1 ? 0 : index * block_count);
+    fragments[index].assign(first, first + block_count);
+  }
+  while (fragments.size() > header.width)
+    fragments.erase(std::next(fragments.begin(), generate_below(fragments.size())));
+  RC_ASSERT(std::ranges::equal(decode_fragments(header, fragments, parity_count), payload, has_same_content));
+}
+
+}  // namespace
+}  // namespace ecvol

@@ -1,0 +1,1 @@
+ecvol_add_test(membership ecvol_membership ecvol_io)

@@ -1,0 +1,87 @@
+#include "engine/metadata/validity.h"
+
+#include "unit/base/generators.h"
+#include "unit/format/example_set.h"
+
+namespace ecvol {
+namespace {
+
+const Layout kLayout = make_layout(4, 2);
+const RowRange kAllRows{0, kLayout.get_row_count()};
+
+void apply_random_change(Validity& validity) {
+  const uint32_t slot = generate_below(kLayout.get_slot_count());
+  const uint64_t row = generate_below(200);
+  const RowRange range{row, row + generate_between(1, 50)};
+  const uint64_t cursor = validity.get_cursor(slot);
+  switch (generate_below(8)) {
+    case 0:
+      return validity.reset_slot(slot, row);
+    case 1:
+      return validity.clear_damage(slot, range);
+    case 2:
+      return validity.complete_repair(slot, validity.get_generation(slot), {&row, 1});
+    case 3:
+      validity.complete_rebuild_window(slot, validity.get_generation(slot),
+                                       {cursor, std::min(cursor + 9, kAllRows.end)}, {});
+      return;
+    case 4:
+      validity.set_omittable(slot, true);
+      validity.set_expendable(slot);
+      RC_ASSERT(validity.try_omit(slot, range));
+      return;
+    default:
+      return validity.add_mark(slot, *rc::gen::elementOf(kRowMarks), row);
+  }
+}
+
+RC_GTEST_PROP(ValidityTest, StateLogRestoresEveryMarkAndCursor, ()) {
+  Checkpoint checkpoint = make_superblock(kLayout).checkpoint;
+  checkpoint.slots.emplace_back();
+  Validity validity(kLayout);
+  RC_ASSERT(validity.decode_state(checkpoint, {}));
+  Encoder log;
+  for (int step = 0; step < 10; ++step) {
+    for (int count = 0; count < 8; ++count) apply_random_change(validity);
+    const bool as_snapshot = step == 0 || generate_below(5) == 0;
+    if (as_snapshot) log = {};
+    validity.encode_state(checkpoint, log, as_snapshot);
+  }
+  Validity restored(kLayout);
+  RC_ASSERT(restored.decode_state(checkpoint, log.get_bytes()));
+  for (uint32_t slot = 0; slot < kLayout.get_slot_count(); ++slot) {
+    RC_ASSERT(restored.get_cursor(slot) == validity.get_cursor(slot));
+    for (const RowMark mark : kRowMarks) {
+      RC_ASSERT(restored.list_marks(slot, mark, kAllRows, SIZE_MAX) ==
+                validity.list_marks(slot, mark, kAllRows, SIZE_MAX));
+    }
+  }
+  for (uint64_t row = 0; row < 300; ++row)
+    RC_ASSERT(restored.get_invalid_members(row) == validity.get_invalid_members(row));
+}
+
+TEST(ValidityTest, ABlockIsInvalidIfItIsMarkedOrNotBehindTheCursor) {
+  Validity validity(kLayout);
+  ASSERT_TRUE(validity.decode_state(make_superblock(kLayout).checkpoint, {}));
+  for (uint32_t member = 0; member < kRowMarks.size(); ++member) validity.add_mark(member, kRowMarks[member], 7);
+  validity.reset_slot(5, 7);
+  EXPECT_EQ(validity.get_invalid_members(6).bits, 0);
+  // A lost block is still a valid part of its codeword.
+  EXPECT_EQ(validity.get_invalid_members(7).bits, 0b100111);
+  EXPECT_EQ(validity.get_invalid_members(8).bits, 0b100000);
+}
+
+TEST(ValidityTest, RefusesAMarkBeyondTheLastRow) {
+  for (const bool is_in_snapshot : {false, true}) {
+    Validity validity(kLayout);
+    Checkpoint checkpoint;
+    Encoder log;
+    if (!is_in_snapshot) validity.encode_state(checkpoint, log, true);
+    validity.add_mark(0, RowMark::kBad, kAllRows.end);
+    validity.encode_state(checkpoint, log, is_in_snapshot);
+    EXPECT_FALSE(Validity(kLayout).decode_state(checkpoint, log.get_bytes()));
+  }
+}
+
+}  // namespace
+}  // namespace ecvol

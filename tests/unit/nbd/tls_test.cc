@@ -1,0 +1,192 @@
+// STARTTLS against libnbd. The certificates come from GnuTLS's certtool.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "unit/nbd/server_fixture.h"
+
+namespace ecvol::nbd {
+namespace {
+
+constexpr const char* kAliceKey = "00112233445566778899aabbccddeeff";
+constexpr const char* kBobKey = "ffeeddccbbaa99887766554433221100";
+
+class TlsTest : public ServerFixture {
+ protected:
+  TlsTest() {
+    add_export("alice-volume", 8 * kMiB, {}, "alice");
+    add_export("bob-volume", kMiB, {}, "bob");
+    add_export("public");
+  }
+
+  std::string write_file(const std::string& name, const std::string& content) const {
+    std::ofstream(directory_.get_path(name)) << content;
+    return directory_.get_path(name);
+  }
+
+  std::string write_server_keys() const {
+    return write_file("server.psk", fmt::format("\xEF\xBB\xBF{}:{}\r\n\r\nbob:{}", "alice", kAliceKey, kBobKey));
+  }
+
+  // Writes <name>-key.pem and <name>-cert.pem. An empty `authority` makes the certificate self-signed.
+  void create_certificate(const std::string& name, const std::string& authority, const std::string& settings) const {
+    write_file("template", settings + "\nexpiration_days = 2\nsigning_key\n");
+    const std::string signer = authority.empty() ? "--generate-self-signed"
+                                                 : fmt::format(
+                                                       "--generate-certificate --load-ca-certificate {0}-cert.pem "
+                                                       "--load-ca-privkey {0}-key.pem",
+                                                       authority);
+    const std::string command = fmt::format(
+        "cd '{0}' && mkdir -p $(dirname {1}) && (certtool --generate-privkey --key-type ecdsa --outfile {1}-key.pem && "
+        "certtool {2} --load-privkey {1}-key.pem --template template --outfile {1}-cert.pem) >certtool.log 2>&1",
+        directory_.get_path(""), name, signer);
+    ASSERT_EQ(std::system(command.c_str()), 0) << command;
+  }
+
+  NbdTlsOptions create_server_certificate() const {
+    create_certificate("ca", "", "cn = authority\nca\ncert_signing_key");
+    create_certificate("server", "ca", "cn = 127.0.0.1\nip_address = 127.0.0.1\ntls_www_server");
+    return {.certificate_file = directory_.get_path("server-cert.pem"),
+            .key_file = directory_.get_path("server-key.pem"),
+            .ca_file = directory_.get_path("ca-cert.pem")};
+  }
+
+  LibnbdHandle create_psk_client(const std::string& export_name, const char* user, const char* key) const {
+    LibnbdHandle client = create_libnbd(export_name);
+    nbd_set_tls(client.get(), LIBNBD_TLS_REQUIRE);
+    nbd_set_tls_username(client.get(), user);
+    nbd_set_tls_psk_file(client.get(), write_file("client.psk", fmt::format("{}:{}\n", user, key)).c_str());
+    return client;
+  }
+
+  // The client presents <subdirectory>/client-cert.pem, if that exists.
+  LibnbdHandle create_certificate_client(const std::string& export_name, const std::string& subdirectory) const {
+    const std::filesystem::path path = directory_.get_path(subdirectory);
+    std::filesystem::create_directory(path);
+    std::filesystem::copy(directory_.get_path("ca-cert.pem"), path, std::filesystem::copy_options::skip_existing);
+    LibnbdHandle client = create_libnbd(export_name);
+    nbd_set_tls(client.get(), LIBNBD_TLS_REQUIRE);
+    nbd_set_tls_certificates(client.get(), path.c_str());
+    return client;
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(TlsTest, TransfersDataUnderAPreSharedKey) {
+  start_server({.tls = {.psk_file = write_server_keys(), .is_required = true}});
+  const LibnbdHandle client = create_psk_client("alice-volume", "alice", kAliceKey);
+  ASSERT_TRUE(connect_libnbd(client)) << nbd_get_error();
+  for (const size_t length : {size_t{1}, size_t{16'385}, 8 * kMiB}) {
+    const std::string expected = make_random_bytes(length, length);
+    std::string actual(length, '\0');
+    ASSERT_EQ(nbd_pwrite(client.get(), expected.data(), length, 0, 0), 0) << nbd_get_error();
+    ASSERT_EQ(nbd_pread(client.get(), actual.data(), length, 0, 0), 0) << nbd_get_error();
+    EXPECT_TRUE(actual == expected) << "length=" << length;
+  }
+  EXPECT_EQ(server->list_connections().at(0).client.identity, "alice");
+  EXPECT_EQ(nbd_shutdown(client.get(), 0), 0) << nbd_get_error();
+  EXPECT_TRUE(wait_for_connection_count(0));
+}
+
+TEST_F(TlsTest, PassesTheIdentityToTheProvider) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  const LibnbdHandle client = create_psk_client("alice-volume", "bob", kBobKey);
+  nbd_set_opt_mode(client.get(), true);
+  ASSERT_TRUE(connect_libnbd(client)) << nbd_get_error();
+  EXPECT_EQ(list_exports(client), (std::vector<std::string>{"bob-volume", "public"}));
+  EXPECT_EQ(nbd_opt_go(client.get()), -1);
+  EXPECT_TRUE(connect_libnbd(create_libnbd("public")));
+  EXPECT_FALSE(connect_libnbd(create_libnbd("bob-volume")));
+}
+
+TEST_F(TlsTest, RefusesAWrongKeyOrUser) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  EXPECT_FALSE(connect_libnbd(create_psk_client("public", "alice", kBobKey)));
+  EXPECT_FALSE(connect_libnbd(create_psk_client("public", "carol", kBobKey)));
+}
+
+TEST_F(TlsTest, RequiredModeRefusesPlainText) {
+  start_server({.tls = {.psk_file = write_server_keys(), .is_required = true}});
+  const RawPeer client = start_handshake();
+  EXPECT_EQ(client.exchange_option(kOptList), kRepErrTlsReqd);
+  EXPECT_EQ(client.exchange_option(kOptGo, encode_string("public") + encode_messages(Uint16(0))), kRepErrTlsReqd);
+  client.send_bytes(encode_option(kOptExportName, "public"));
+  EXPECT_TRUE(client.wait_for_close());
+}
+
+TEST_F(TlsTest, AcceptsOnlyCertificatesOfTheAuthority) {
+  NbdTlsOptions options = create_server_certificate();
+  options.psk_file = write_server_keys();
+  start_server({.tls = options});
+  create_certificate("signed/client", "ca", "cn = alice\ntls_www_client");
+  create_certificate("other-ca", "", "cn = authority\nca\ncert_signing_key");
+  create_certificate("foreign/client", "other-ca", "cn = alice\ntls_www_client");
+  EXPECT_TRUE(connect_libnbd(create_certificate_client("alice-volume", "signed"))) << nbd_get_error();
+  EXPECT_FALSE(connect_libnbd(create_certificate_client("bob-volume", "signed")));
+  EXPECT_FALSE(connect_libnbd(create_certificate_client("public", "foreign")));
+  EXPECT_FALSE(connect_libnbd(create_certificate_client("public", "anonymous")));
+  EXPECT_TRUE(connect_libnbd(create_psk_client("bob-volume", "bob", kBobKey))) << nbd_get_error();
+}
+
+TEST_F(TlsTest, WithoutAnAuthorityCertificatesGiveNoIdentity) {
+  NbdTlsOptions options = create_server_certificate();
+  options.ca_file.clear();
+  start_server({.tls = options});
+  create_certificate("signed/client", "ca", "cn = alice\ntls_www_client");
+  EXPECT_TRUE(connect_libnbd(create_certificate_client("public", "signed"))) << nbd_get_error();
+  EXPECT_FALSE(connect_libnbd(create_certificate_client("alice-volume", "signed")));
+}
+
+TEST_F(TlsTest, NamesUnusableSettings) {
+  const auto get_error = [](const NbdTlsOptions& options) {
+    return get_message(load_tls_credentials(options).status());
+  };
+  EXPECT_THAT(get_error({.is_required = true}), testing::HasSubstr("TLS is required"));
+  EXPECT_THAT(get_error({.psk_file = write_file("bad.psk", "a:00\nb:xyz\n")}), testing::HasSubstr("line 2"));
+  EXPECT_THAT(get_error({.certificate_file = write_file("cert.pem", "text")}), testing::HasSubstr("cert.pem"));
+  EXPECT_THAT(
+      get_error({.certificate_file = write_file("cert.pem", "text"), .key_file = write_file("key.pem", "text")}),
+      testing::HasSubstr("key.pem"));
+}
+
+TEST_F(TlsTest, OptionalModeRequestsTlsForAnExportThatNeedsAnIdentity) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  const RawPeer client = start_handshake();
+  for (const uint32_t option : {kOptInfo, kOptGo}) {
+    EXPECT_EQ(client.exchange_option(option, encode_string("bob-volume") + encode_messages(Uint16(0))), kRepErrTlsReqd);
+  }
+}
+
+TEST_F(TlsTest, NeedsTheFixedNewstyleHandshake) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  const auto connect_without_flags = [this] {
+    RawPeer client = connect_socket();
+    client.receive_message<Greeting>();
+    client.send_bytes(encode_messages(Uint32(0)));
+    return client;
+  };
+  EXPECT_EQ(connect_without_flags().exchange_option(kOptStartTls), kRepErrPolicy);
+  ASSERT_TRUE(server->set_tls_options({.psk_file = write_server_keys(), .is_required = true}).ok());
+  handshake_loop.run_function([] { return 0; });  // Waits until the options apply.
+  EXPECT_TRUE(connect_without_flags().wait_for_close());
+}
+
+TEST_F(TlsTest, ServesTheRequestsBeforeADisconnectCommand) {
+  start_server({.tls = {.psk_file = write_server_keys()}, .max_requests_per_connection = 1});
+  MemoryExport& volume = add_export("volume");
+  const LibnbdHandle client = create_psk_client("volume", "alice", kAliceKey);
+  ASSERT_TRUE(connect_libnbd(client)) << nbd_get_error();
+  volume.set_held(true);
+  for (const char* data : {"a", "b", "c"}) ASSERT_GT(nbd_aio_pwrite(client.get(), data, 1, 0, {}, 0), 0);
+  ASSERT_EQ(nbd_aio_disconnect(client.get(), 0), 0) << nbd_get_error();
+  shutdown(nbd_aio_get_fd(client.get()), SHUT_WR);
+  std::this_thread::sleep_for(kSettleTime);
+  volume.set_held(false);
+  ASSERT_TRUE(wait_for_connection_count(0));
+  EXPECT_EQ(open_export("volume").read_range(0, 1), "c");
+}
+
+}  // namespace
+}  // namespace ecvol::nbd

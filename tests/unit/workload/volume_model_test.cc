@@ -1,0 +1,207 @@
+#include "tools/workload/volume_model.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "tools/workload/random.h"
+
+namespace ecvol {
+namespace {
+
+using testing::HasSubstr;
+using Data = std::vector<uint8_t>;
+
+constexpr ByteRange kBlock{3 * kBlockSize, kBlockSize};
+constexpr uint64_t kVolumeSize = 1 * kMiB;
+
+struct Write {
+  ByteRange range;
+  uint64_t version = 0;
+  Data data;
+};
+
+Write begin_write(VolumeModel& model, ByteRange range = kBlock) {
+  Write write{.range = range, .data = Data(range.length)};
+  write.version = model.begin_write(range, write.data);
+  return write;
+}
+
+Data complete_write(VolumeModel& model, ByteRange range = kBlock) {
+  const Write write = begin_write(model, range);
+  model.end_write(range, write.version, true);
+  return write.data;
+}
+
+// Returns the problem, which is empty for a legal read.
+std::string check_read(VolumeModel& model, const Data& data, ByteRange range = kBlock) {
+  return model.end_read(model.begin_read(range), data).first_problem;
+}
+
+Data overlay_data(Data base, size_t offset, Bytes top) {
+  std::ranges::copy(top, &base[offset]);
+  return base;
+}
+
+class VolumeModelTest : public testing::TestWithParam<bool> {
+ protected:
+  VolumeModelTest() {
+    if (GetParam()) model.prepare_for_prefill();
+  }
+  VolumeModel model{"volume", kVolumeSize, InitialContent::kZeros, 100};
+};
+
+INSTANTIATE_TEST_SUITE_P(SparseAndDense, VolumeModelTest, testing::Bool());
+
+TEST_P(VolumeModelTest, AcceptsZerosOnlyBeforeTheFirstAcknowledgement) {
+  const Write write = begin_write(model);
+  EXPECT_EQ(check_read(model, Data(kBlockSize)), "");
+  model.end_write(kBlock, write.version, true);
+  EXPECT_THAT(check_read(model, Data(kBlockSize)), HasSubstr("stale"));
+}
+
+TEST_P(VolumeModelTest, RejectsStaleData) {
+  const Data old_data = complete_write(model);
+  const Data new_data = complete_write(model);
+  EXPECT_THAT(check_read(model, old_data), HasSubstr("volume=volume offset=12288: stale"));
+  EXPECT_EQ(check_read(model, new_data), "");
+}
+
+TEST_P(VolumeModelTest, RejectsTornDataWhileBothVersionsAreLegal) {
+  const Data old_data = complete_write(model);
+  const Write write = begin_write(model);
+  EXPECT_THAT(check_read(model, overlay_data(old_data, 0, Bytes(write.data).first(1024))), HasSubstr("torn"));
+  EXPECT_THAT(check_read(model, overlay_data(old_data, 0, Bytes(write.data).first(100))), HasSubstr("corrupt"));
+}
+
+TEST_P(VolumeModelTest, RejectsMisdirectedData) {
+  complete_write(model);
+  EXPECT_THAT(check_read(model, complete_write(model, {0, kBlockSize})), HasSubstr("sector 0 of this volume"));
+  VolumeModel other_model("other", kVolumeSize, InitialContent::kZeros, 100);
+  EXPECT_THAT(check_read(model, complete_write(other_model)), HasSubstr("of another volume"));
+}
+
+TEST_P(VolumeModelTest, RejectsEveryChangedByte) {
+  const Data data = complete_write(model);
+  for (size_t offset = 0; offset < data.size(); ++offset) {
+    Data changed_data = data;
+    changed_data[offset] ^= 1U << (offset % 8);
+    ASSERT_THAT(check_read(model, changed_data), HasSubstr("corrupt")) << offset;
+  }
+}
+
+TEST_P(VolumeModelTest, FirstReadDecidesBetweenConcurrentWrites) {
+  for (const size_t winner_index : {0, 1}) {
+    const std::array writes = {begin_write(model), begin_write(model)};
+    for (const Write& write : writes) model.end_write(kBlock, write.version, true);
+    EXPECT_EQ(check_read(model, writes[winner_index].data), "");
+    EXPECT_THAT(check_read(model, writes[1 - winner_index].data), HasSubstr("stale"));
+  }
+}
+
+TEST_P(VolumeModelTest, ReadMayReturnAnyWriteThatOverlapsItInTime) {
+  const Data old_data = complete_write(model);
+  const VolumeModel::PendingRead read = model.begin_read(kBlock);
+  for (const Data& data : {old_data, complete_write(model), complete_write(model)}) {
+    EXPECT_EQ(model.end_read(read, data).first_problem, "");
+  }
+}
+
+TEST_P(VolumeModelTest, RejectsOldDataAfterAReadReturnedAnOutstandingWrite) {
+  const Data old_data = complete_write(model);
+  EXPECT_EQ(check_read(model, begin_write(model).data), "");
+  EXPECT_THAT(check_read(model, old_data), HasSubstr("stale"));
+}
+
+TEST_P(VolumeModelTest, FailedWriteReadsAsOldOrNewButNotBoth) {
+  for (const bool is_applied : {false, true}) {
+    const Data old_data = complete_write(model);
+    const Write write = begin_write(model);
+    model.end_write(kBlock, write.version, false);
+    EXPECT_EQ(check_read(model, is_applied ? write.data : old_data), "");
+    EXPECT_THAT(check_read(model, is_applied ? old_data : write.data), HasSubstr("stale"));
+  }
+}
+
+TEST_P(VolumeModelTest, RejectsALostSectorWrite) {
+  const Data block = complete_write(model);
+  const Data first = overlay_data(block, 512, complete_write(model, {kBlock.offset + 512, 512}));
+  const Data second_sector = complete_write(model, {kBlock.offset + 1024, 512});
+  EXPECT_EQ(check_read(model, overlay_data(first, 1024, second_sector)), "");
+  EXPECT_THAT(check_read(model, overlay_data(block, 1024, second_sector)), HasSubstr("stale: sector 1"));
+}
+
+// Each request takes effect at a random time between its start and its end, as on any correct server.
+TEST_P(VolumeModelTest, AcceptsRandomLinearizableHistories) {
+  struct Request {
+    Write write;
+    std::optional<VolumeModel::PendingRead> read;
+    bool is_applied = false;
+  };
+  constexpr uint64_t kSectorCount = 3 * kSectorsPerBlock;
+  LoadRandom random(7);
+  Data volume(kSectorCount * kLoadSectorSize);
+  std::vector<std::optional<Request>> requests(6);
+  uint64_t checked_block_count = 0;
+  for (int step = 0; step < 60'000; ++step) {
+    std::optional<Request>& request = requests[random.draw_below(requests.size())];
+    if (!request) {
+      const uint64_t first_sector = random.draw_below(kSectorCount);
+      const auto sector_count = static_cast<uint32_t>(1 + random.draw_below(kSectorCount - first_sector));
+      const ByteRange range{first_sector * kLoadSectorSize, sector_count * 512};
+      request = random.draw_below(2) == 0 ? Request{.write = begin_write(model, range)}
+                                          : Request{.write = {.range = range}, .read = model.begin_read(range)};
+    } else if (!std::exchange(request->is_applied, true)) {
+      uint8_t* const start = &volume[request->write.range.offset];
+      if (request->read) request->write.data.assign(start, start + request->write.range.length);
+      std::ranges::copy(request->write.data, start);
+    } else if (const Request finished = *std::exchange(request, std::nullopt); finished.read) {
+      const VolumeModel::ReadVerdict verdict = model.end_read(*finished.read, finished.write.data);
+      ASSERT_EQ(verdict.first_problem, "") << step;
+      checked_block_count += verdict.checked_block_count;
+    } else {
+      model.end_write(finished.write.range, finished.write.version, true);
+    }
+  }
+  EXPECT_GT(checked_block_count, 10'000U);
+}
+
+TEST(VolumeModelContentTest, AcceptsAnEarlierLoadOnlyWhenConfigured) {
+  VolumeModel earlier_model("volume", kVolumeSize, InitialContent::kZeros, 1);
+  const Data earlier_data = complete_write(earlier_model);
+  VolumeModel strict_model("volume", kVolumeSize, InitialContent::kZeros, 100);
+  EXPECT_THAT(check_read(strict_model, earlier_data), HasSubstr("stale"));
+  VolumeModel model("volume", kVolumeSize, InitialContent::kEarlierLoad, 100);
+  EXPECT_EQ(check_read(model, earlier_data), "");
+  complete_write(model);
+  EXPECT_THAT(check_read(model, earlier_data), HasSubstr("stale"));
+}
+
+TEST(VolumeModelContentTest, ListsOnlyTheWrittenBlocksOfAHugeVolume) {
+  constexpr uint64_t kOffset = uint64_t{1} << 55;
+  VolumeModel model("volume", 2 * kOffset, InitialContent::kZeros, 1);
+  complete_write(model, {kOffset, 3 * kBlockSize});
+  complete_write(model, {512, 512});
+  EXPECT_THAT(model.list_written_ranges(2 * kBlockSize),
+              testing::UnorderedElementsAre(ByteRange{0, kBlockSize}, ByteRange{kOffset, 2 * kBlockSize},
+                                            ByteRange{kOffset + 2 * kBlockSize, kBlockSize}));
+}
+
+TEST(VolumeModelContentTest, DataHasUniformBytesAndNoRepeatedWord) {
+  VolumeModel model("volume", kVolumeSize, InitialContent::kZeros, 1);
+  const Data data = complete_write(model, {0, kVolumeSize});
+  std::array<double, 256> probabilities{};
+  for (const uint8_t value : data) probabilities[value] += 1.0 / kVolumeSize;
+  double entropy_bits = 0;
+  for (const double probability : probabilities) entropy_bits -= probability * std::log2(probability);
+  EXPECT_GT(entropy_bits, 7.99);
+  std::set<Data> words;
+  for (size_t offset = 0; offset < 64 * kKiB; offset += 8) words.emplace(&data[offset], &data[offset + 8]);
+  EXPECT_EQ(words.size(), 8 * kKiB);
+}
+
+}  // namespace
+}  // namespace ecvol

@@ -1,0 +1,260 @@
+#include "tools/bench/benchmark_set.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "io/file_descriptor.h"
+#include "tools/bench/interruption.h"
+#include "tools/cluster/memory_usage.h"
+
+namespace ecvol {
+namespace {
+
+constexpr Duration kStatusPollInterval = 5ms;
+constexpr Duration kStatusTimeout = 5min;
+constexpr double kVolumeCoverage = 0.9;
+
+Status make_file_error(std::string_view operation, const std::filesystem::path& path) {
+  return make_system_error(ErrorCode::kInternal, errno, fmt::format("cannot {} {}", operation, path.string()));
+}
+
+Status overwrite_with_zeros(const std::filesystem::path& path, uint64_t size) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file) return make_file_error("open", path);
+  const std::vector<uint8_t> zeros(128 * kKiB);
+  for (uint64_t offset = 0; offset < size;) {
+    const ssize_t written = pwrite(file.get(), zeros.data(), std::min(zeros.size(), size - offset), offset);
+    if (written <= 0) return make_file_error("overwrite", path);
+    offset += written;
+  }
+  return {};
+}
+
+ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
+  ClusterOptions options{.data_count = kDataDiskCount,
+                         .parity_count = kParityDiskCount,
+                         .extra_disk_count = 1,
+                         .has_standby = true,
+                         .disk_size = setup.disk_size,
+                         .disk_profile = setup.disk_profile,
+                         .cpus = setup.set_cpus,
+                         .disk_cpus = setup.disk_cpus,
+                         .is_bound_to_parent = kind != SetKind::kPersistent};
+  if (kind != SetKind::kSparse) options.disk_arguments.emplace_back("--preallocate");
+  for (const std::string& option : setup.disk_options) options.disk_arguments.push_back("--" + option);
+  for (const std::string& setting : setup.controller_settings) {
+    options.controller_arguments.insert(options.controller_arguments.end(), {"--set", setting});
+  }
+  return options;
+}
+
+bool is_healthy(const SetStatus& status) {
+  return status.state == SetState::kHealthy;
+}
+
+}  // namespace
+
+LoadOptions make_load_options(const BenchmarkSetup& setup) {
+  return {.thread_count = setup.load_thread_count,
+          .cpus = setup.load_cpus,
+          .is_polling = setup.load_cpus != setup.set_cpus && setup.load_thread_count <= setup.load_cpus.size(),
+          .seed = setup.seed};
+}
+
+std::string make_volume_name(uint32_t index) {
+  return fmt::format("{}{:04}", BenchmarkSet::kVolumePrefix, index);
+}
+
+Result<std::unique_ptr<BenchmarkSet>> BenchmarkSet::create_set(const BenchmarkSetup& setup,
+                                                               const std::filesystem::path& directory, SetKind kind) {
+  spdlog::info("starting {} disks of {} in {}", kMemberCount + 1, format_size(setup.disk_size), directory.string());
+  Result<LocalCluster> cluster = LocalCluster::create_cluster(directory, make_cluster_options(setup, kind));
+  if (!cluster.ok()) return cluster.status();
+  std::unique_ptr<BenchmarkSet> set(new BenchmarkSet(setup, *std::move(cluster)));
+  ECVOL_RETURN_IF_ERROR(set->cluster_.kill_node(set->get_standby()));
+  ECVOL_RETURN_IF_ERROR(set->create_volumes());
+  ECVOL_RETURN_IF_ERROR(set->attach_to_set(InitialContent::kZeros));
+  if (kind != SetKind::kSparse) {
+    spdlog::info("prefilling {} volumes of {}", set->volumes_.size(), format_size(set->volumes_.front().size_bytes));
+    ECVOL_RETURN_IF_ERROR(set->generator_->prefill_volumes());
+  }
+  set->is_persistent_ = kind == SetKind::kPersistent;
+  return set;
+}
+
+Result<std::unique_ptr<BenchmarkSet>> BenchmarkSet::open_set(const BenchmarkSetup& setup,
+                                                             const std::filesystem::path& directory) {
+  Result<LocalCluster> cluster = LocalCluster::open_cluster(directory);
+  if (!cluster.ok()) return cluster.status();
+  if (cluster->get_disks().size() != kMemberCount + 1 || cluster->get_controllers().size() != 2) {
+    return make_error(ErrorCode::kFailedPrecondition, "directory={} was not made by `ecvol-bench up`",
+                      directory.string());
+  }
+  std::unique_ptr<BenchmarkSet> set(new BenchmarkSet(setup, *std::move(cluster)));
+  set->is_persistent_ = true;
+  const Result<ClusterNode> controller = set->cluster_.wait_for_active_controller(10s);
+  if (!controller.ok()) return controller.status();
+  if (controller->name != set->get_controller().name) set->swap_controllers();
+  ECVOL_RETURN_IF_ERROR(set->attach_to_set(InitialContent::kEarlierLoad));
+  return set;
+}
+
+BenchmarkSet::~BenchmarkSet() {
+  generator_.reset();
+  if (is_persistent_) return;
+  if (const Status status = cluster_.destroy_cluster(); !status.ok()) spdlog::warn("{}", get_message(status));
+}
+
+LoadOptions BenchmarkSet::make_load_options() const {
+  LoadOptions options = ecvol::make_load_options(setup_);
+  options.address = get_controller().listen_address;
+  options.standby_address = get_standby().listen_address;
+  return options;
+}
+
+Result<SetStatus> BenchmarkSet::wait_for_status(std::string_view goal, const StatusPredicate& predicate) const {
+  const TimePoint deadline = get_steady_time() + kStatusTimeout;
+  while (true) {
+    Result<SetStatus> status = get_admin().get_status();
+    if (status.ok() && predicate(*status)) return status;
+    if (!status.ok() && cluster_.get_node_status(get_controller()).state == NodeState::kStopped) {
+      return make_error(ErrorCode::kUnavailable, "{} exited while waiting for {}", get_controller().name, goal);
+    }
+    if (get_steady_time() > deadline) {
+      return make_error(ErrorCode::kDeadlineExceeded, "timed out after {}s waiting for {}; status: {}",
+                        to_seconds(kStatusTimeout), goal,
+                        status.ok() ? format_json(*status) : get_message(status.status()));
+    }
+    ECVOL_RETURN_IF_ERROR(sleep_interruptibly(kStatusPollInterval));
+  }
+}
+
+Status BenchmarkSet::wait_until_healthy() const {
+  return wait_for_status("a healthy set", is_healthy).status();
+}
+
+Status BenchmarkSet::wait_until_idle() const {
+  const auto is_idle = [](const SetStatus& status) { return is_healthy(status) && status.destage_backlog_bytes == 0; };
+  return wait_for_status("a healthy set without a destage backlog", is_idle).status();
+}
+
+CpuSnapshot BenchmarkSet::take_cpu_snapshot() const {
+  CpuSnapshot snapshot;
+  snapshot.add_process(cluster_.get_node_status(get_controller()).process_id, "controller");
+  for (const ClusterNode& disk : cluster_.get_disks()) {
+    snapshot.add_process(cluster_.get_node_status(disk).process_id, "disks");
+  }
+  return snapshot;
+}
+
+uint64_t BenchmarkSet::get_controller_peak_bytes() const {
+  return get_peak_resident_bytes(cluster_.get_node_status(get_controller()).process_id);
+}
+
+Result<uint64_t> BenchmarkSet::count_decoded_bytes() const {
+  const Result<std::vector<VolumeInfo>> volumes = get_admin().list_volumes();
+  if (!volumes.ok()) return volumes.status();
+  uint64_t byte_count = 0;
+  for (const VolumeInfo& volume : *volumes) byte_count += std::min(volume.allocated_bytes, volume.size_bytes);
+  return byte_count / kDataDiskCount;
+}
+
+Status BenchmarkSet::kill_member(uint32_t index) const {
+  ECVOL_RETURN_IF_ERROR(cluster_.kill_node(members_[index]));
+  const auto is_lost = [index](const SetStatus& status) {
+    return status.members.at(index).state != MemberState::kInSync;
+  };
+  return wait_for_status(fmt::format("member {} to be absent", index), is_lost).status();
+}
+
+Status BenchmarkSet::replace_member(uint32_t index) {
+  ECVOL_RETURN_IF_ERROR(get_admin().replace_disk(index, blank_disk_.get_uri()));
+  std::swap(members_[index], blank_disk_);
+  return {};
+}
+
+Status BenchmarkSet::prepare_blank_disk() const {
+  ECVOL_RETURN_IF_ERROR(overwrite_with_zeros(blank_disk_.file_path, cluster_.get_options().disk_size));
+  // A new drive has no reservation either.
+  std::error_code error;
+  std::filesystem::remove(blank_disk_.file_path.string() + ".reservation", error);
+  return cluster_.start_node(blank_disk_);
+}
+
+Status BenchmarkSet::read_back_degraded() const {
+  const auto change_members = [this](const std::string& operation) {
+    Status status;
+    for (uint32_t index = kDataDiskCount; index < kMemberCount; ++index) {
+      status.Update(get_admin().send_request(operation, {{"index", index}}).status());
+    }
+    return status;
+  };
+  // With a backlog, the cache would answer some of the reads.
+  ECVOL_RETURN_IF_ERROR(wait_until_idle());
+  spdlog::info("reading everything back with members {} and {} offline", kDataDiskCount, kDataDiskCount + 1);
+  ECVOL_RETURN_IF_ERROR(change_members("disk/offline"));
+  ECVOL_RETURN_IF_ERROR(generator_->read_back_volumes());
+  ECVOL_RETURN_IF_ERROR(change_members("disk/online"));
+  return wait_until_healthy();
+}
+
+void BenchmarkSet::save_logs(const std::filesystem::path& output_directory) const {
+  std::error_code error;
+  std::filesystem::create_directories(output_directory, error);
+  for (const auto* nodes : {&cluster_.get_controllers(), &cluster_.get_disks()}) {
+    for (const ClusterNode& node : *nodes) {
+      std::filesystem::copy_file(node.log_path, output_directory / (node.name + ".log"),
+                                 std::filesystem::copy_options::overwrite_existing, error);
+      if (error) spdlog::warn("cannot copy {}: {}", node.log_path.string(), error.message());
+    }
+  }
+}
+
+Status BenchmarkSet::create_volumes() const {
+  const Result<SetStatus> status = wait_for_status("a healthy set", is_healthy);
+  if (!status.ok()) return status.status();
+  const auto covered_bytes = static_cast<uint64_t>(kVolumeCoverage * static_cast<double>(status->capacity_bytes)) + 1;
+  const uint64_t extent_count =
+      std::max<uint64_t>(divide_rounding_up(covered_bytes, status->extent_bytes), setup_.volume_count);
+  if (extent_count * status->extent_bytes > status->free_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume_count={} volumes of at least extent_bytes={} exceed free_bytes={}; "
+                      "use fewer volumes or larger disks",
+                      setup_.volume_count, status->extent_bytes, status->free_bytes);
+  }
+  for (uint32_t index = 0; index < setup_.volume_count; ++index) {
+    ECVOL_RETURN_IF_ERROR(check_not_interrupted());
+    // The sizes differ by at most one extent, and add up to `extent_count`.
+    const uint64_t volume_size = (extent_count + index) / setup_.volume_count * status->extent_bytes;
+    ECVOL_RETURN_IF_ERROR(get_admin().create_volume(make_volume_name(index), volume_size));
+  }
+  return {};
+}
+
+Status BenchmarkSet::attach_to_set(InitialContent initial_content) {
+  const Result<SetStatus> status = get_admin().get_status();
+  if (!status.ok()) return status.status();
+  members_.resize(kMemberCount);
+  for (const ClusterNode& disk : cluster_.get_disks()) {
+    const auto member = std::ranges::find(status->members, disk.get_uri(), &MemberStatus::address);
+    (member == status->members.end() ? blank_disk_ : members_.at(member->index)) = disk;
+  }
+
+  Result<std::vector<VolumeInfo>> volumes = get_admin().list_volumes();
+  if (!volumes.ok()) return volumes.status();
+  volumes_ = *std::move(volumes);
+  std::erase_if(volumes_, [](const VolumeInfo& volume) { return !volume.name.starts_with(kVolumePrefix); });
+  std::ranges::sort(volumes_, {}, &VolumeInfo::name);
+  LoadOptions options = make_load_options();
+  options.initial_content = initial_content;
+  for (const VolumeInfo& volume : volumes_) options.volume_names.push_back(volume.name);
+  Result<std::unique_ptr<LoadGenerator>> generator = LoadGenerator::connect(std::move(options));
+  if (!generator.ok()) return generator.status();
+  generator_ = *std::move(generator);
+  return {};
+}
+
+}  // namespace ecvol

@@ -1,0 +1,36 @@
+#include "tools/bench/process_usage.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+namespace ecvol {
+
+void CpuSnapshot::add_process(int process_id, std::string_view group) {
+  std::error_code error;
+  std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process_id), error);
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    std::string name;
+    int64_t nanoseconds = 0;
+    std::getline(std::ifstream(entry->path() / "comm"), name);
+    if (!(std::ifstream(entry->path() / "schedstat") >> nanoseconds)) continue;
+    name.erase(name.find_last_not_of("0123456789-_") + 1);
+    threads_[entry->path().filename()] = {fmt::format("{}/{}", group, name), Duration(nanoseconds)};
+  }
+}
+
+void CpuUsage::add_interval(const CpuSnapshot& start, const CpuSnapshot& end) {
+  elapsed_ += end.time_ - start.time_;
+  for (const auto& [thread_id, thread] : end.threads_) {
+    const auto earlier = start.threads_.find(thread_id);
+    cpu_times_[thread.name] += thread.cpu_time - (earlier == start.threads_.end() ? 0s : earlier->second.cpu_time);
+  }
+}
+
+std::map<std::string, double> CpuUsage::get_core_counts() const {
+  std::map<std::string, double> core_counts;
+  for (const auto& [name, cpu_time] : cpu_times_) core_counts[name] = to_seconds(cpu_time) / to_seconds(elapsed_);
+  return core_counts;
+}
+
+}  // namespace ecvol

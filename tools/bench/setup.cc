@@ -1,0 +1,96 @@
+#include "tools/bench/setup.h"
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+
+#include "base/units.h"
+#include "io/event_loop.h"
+#include "tools/cluster/memory_usage.h"
+
+namespace ecvol {
+namespace {
+
+constexpr size_t kReferenceCpuCount = 32;
+constexpr size_t kReferenceLoadCpuCount = 6;
+constexpr size_t kReferenceSetCpuCount = kReferenceCpuCount - kReferenceLoadCpuCount;
+constexpr size_t kDestageCpuCount = 6;
+constexpr double kReferenceWritesPerSecond = 150'000;
+constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
+constexpr uint64_t kDiskSizeStep = 256 * kMiB;
+constexpr double kMemoryFractionForDisks = 0.6;
+
+}  // namespace
+
+Workload BenchmarkSetup::make_main_load(AccessPattern pattern) const {
+  return {.requests_per_second = get_requests_per_second(), .write_fraction = 0.75, .pattern = pattern};
+}
+
+double BenchmarkSetup::get_rate_scale() const {
+  return writes_per_second / kReferenceWritesPerSecond;
+}
+
+MachineResources measure_resources(const std::filesystem::path& directory) {
+  uint64_t memory_bytes = read_memory_field("/proc/meminfo", "MemAvailable");
+  if (uint64_t limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) {
+    memory_bytes = std::min(memory_bytes, limit);
+  }
+  // An error reports the maximum, and creating the set then names the problem.
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(directory, error).available;
+  return {get_allowed_cpus(), std::min<uint64_t>(free_bytes, memory_bytes * kMemoryFractionForDisks)};
+}
+
+BenchmarkSetup fit_to_machine(BenchmarkSetup setup, const MachineResources& resources) {
+  const size_t cpu_count = std::min(resources.cpus.size(), kReferenceCpuCount);
+  if (setup.load_thread_count == 0) {
+    setup.load_thread_count = std::max<size_t>(1, cpu_count * kReferenceLoadCpuCount / kReferenceCpuCount);
+  }
+  // With a single CPU, both lists hold it.
+  const size_t set_cpu_count = cpu_count - std::min<size_t>(setup.load_thread_count, cpu_count - 1);
+  const auto first_cpu = resources.cpus.begin();
+  setup.set_cpus.assign(first_cpu, first_cpu + set_cpu_count);
+  setup.load_cpus.assign(first_cpu + std::min(set_cpu_count, cpu_count - 1), first_cpu + cpu_count);
+  if (set_cpu_count >= kReferenceSetCpuCount) {
+    const auto first_disk_cpu = setup.set_cpus.end() - kMemberCount;
+    setup.disk_cpus.assign(first_disk_cpu, setup.set_cpus.end());
+    setup.destage_cpus.assign(first_disk_cpu - kDestageCpuCount, first_disk_cpu);
+  }
+  if (setup.writes_per_second == 0) {
+    setup.writes_per_second =
+        std::round(kReferenceWritesPerSecond * std::min(set_cpu_count, kReferenceSetCpuCount) / kReferenceSetCpuCount);
+  }
+  if (setup.disk_size == 0) {
+    const uint64_t affordable_size = resources.available_bytes / (kMemberCount + 1) / kDiskSizeStep * kDiskSizeStep;
+    setup.disk_size = std::clamp(affordable_size, kDiskSizeStep, kReferenceDiskSize);
+  }
+  return setup;
+}
+
+std::vector<std::string> list_deviations(const BenchmarkSetup& setup) {
+  const BenchmarkSetup reference;
+  std::vector<std::string> deviations;
+  const auto compare_values = [&](std::string_view name, const auto& value, const auto& reference_value) {
+    if (value != reference_value) deviations.push_back(fmt::format("{}={}", name, value));
+  };
+  const auto compare_durations = [&](std::string_view name, Duration BenchmarkSetup::* field) {
+    if (setup.*field < reference.*field) deviations.push_back(fmt::format("{}={}s", name, to_seconds(setup.*field)));
+  };
+  compare_values("set_cpus", setup.set_cpus.size(), kReferenceSetCpuCount);
+  compare_values("load_cpus", setup.load_cpus.size(), kReferenceLoadCpuCount);
+  compare_values("writes_per_second", setup.writes_per_second, kReferenceWritesPerSecond);
+  compare_values("disk_size", format_size(setup.disk_size), format_size(kReferenceDiskSize));
+  compare_values("profile", setup.disk_profile, reference.disk_profile);
+  compare_values("volumes", setup.volume_count, reference.volume_count);
+  compare_values("skip_read_back", setup.skips_read_back, false);
+  compare_durations("healthy", &BenchmarkSetup::healthy_duration);
+  compare_durations("cycles", &BenchmarkSetup::cycle_duration);
+  compare_durations("duration", &BenchmarkSetup::scenario_duration);
+  compare_durations("absence", &BenchmarkSetup::absence_duration);
+  if (setup.run_count < reference.run_count) deviations.push_back(fmt::format("runs={}", setup.run_count));
+  deviations.insert(deviations.end(), setup.disk_options.begin(), setup.disk_options.end());
+  deviations.insert(deviations.end(), setup.controller_settings.begin(), setup.controller_settings.end());
+  return deviations;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,43 @@
+#include "tools/bench/setup_options.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "io/event_loop.h"
+#include "tools/bench/interruption.h"
+
+namespace ecvol {
+
+void add_set_options(CLI::App& command, BenchmarkSetup& setup) {
+  add_size_option(command, "--disk-size", setup.disk_size, "Size of each disk [4 GiB, or less if memory is short]");
+  command.add_option("--profile", setup.disk_profile, "Timing model of the disks")
+      ->check(CLI::IsMember({"nvme", "none"}))
+      ->capture_default_str();
+  command.add_option("--volumes", setup.volume_count, "Number of volumes, which cover 90% of the capacity")
+      ->check(CLI::Range(2, 4000))
+      ->capture_default_str();
+  command.add_option("--set", setup.controller_settings, "A setting for ecvold; may be repeated")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command
+      .add_option("--disk-option", setup.disk_options, "An option for ecvol-disk, without its dashes; may be repeated")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+}
+
+void add_generator_options(CLI::App& command, BenchmarkSetup& setup) {
+  command.add_option("--threads", setup.load_thread_count, "Load generator threads, each on its own CPU [6 of 32]")
+      ->check(CLI::Range(1, 64));
+  command.add_option("--seed", setup.seed, "Seed of the arrivals and addresses")->capture_default_str();
+}
+
+BenchmarkSetup prepare_process(const BenchmarkSetup& setup) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("ecvol-bench"));
+  spdlog::set_pattern("%T %v");
+  install_interruption_handler();
+  BenchmarkSetup fitted = fit_to_machine(setup, measure_resources(setup.parent_directory));
+  ECVOL_CHECK(set_allowed_cpus(fitted.set_cpus).ok());
+  return fitted;
+}
+
+}  // namespace ecvol

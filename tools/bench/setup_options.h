@@ -1,0 +1,24 @@
+// Command-line options that several subcommands share.
+#pragma once
+
+#include <map>
+
+#include "tools/bench/command.h"
+#include "tools/bench/setup.h"
+
+namespace ecvol {
+
+// Adds the options that shape a new set.
+void add_set_options(CLI::App& command, BenchmarkSetup& setup);
+// Adds the options of the load generator's threads.
+void add_generator_options(CLI::App& command, BenchmarkSetup& setup);
+
+// Fits `setup` to this machine, confines this thread and its future children to the set's CPUs, sends the log to
+// standard error, and handles SIGINT and SIGTERM.
+BenchmarkSetup prepare_process(const BenchmarkSetup& setup);
+
+inline const std::map<std::string, AccessPattern> kPatternsByName = {{"uniform", AccessPattern::kUniform},
+                                                                     {"skewed", AccessPattern::kSkewed},
+                                                                     {"sequential", AccessPattern::kSequential}};
+
+}  // namespace ecvol

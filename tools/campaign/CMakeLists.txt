@@ -1,0 +1,1 @@
+ecvol_add_library(campaign ecvol_cluster ecvol_checker)

@@ -1,0 +1,212 @@
+#include "tools/campaign/campaign.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "tools/campaign/fault_injector.h"
+#include "tools/campaign/long_rebuild.h"
+#include "tools/campaign/recovery.h"
+#include "tools/checker/history_checker.h"
+
+namespace ecvol::campaign {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kScratchVolumeSize = 8 * kMiB;
+constexpr uint64_t kVolumeCapacityPercent = 75;
+
+bool is_long_rebuild(const CampaignOptions& options) {
+  return options.rebuild_duration > Duration::zero();
+}
+
+// A rebuild of the random campaign takes a few seconds, so that other faults overlap it. The long rebuild covers about
+// half of the disk in its time, which is less than the volumes allocate.
+uint64_t get_rebuild_rate_cap(const CampaignOptions& options) {
+  const double seconds = is_long_rebuild(options) ? 2.2 * to_seconds(options.rebuild_duration) : 3;
+  return static_cast<uint64_t>(options.disk_size / seconds);
+}
+
+ClusterOptions get_cluster_options(const CampaignOptions& options) {
+  ClusterOptions cluster{.data_count = options.data_count,
+                         .parity_count = options.parity_count,
+                         .extra_disk_count = 2 * options.parity_count + 3,
+                         .has_standby = true,
+                         .disk_size = options.disk_size,
+                         .has_volatile_cache = true,
+                         .controller_arguments = options.controller_arguments,
+                         .is_bound_to_parent = true,
+                         .program_directory = options.program_directory};
+  // A floor at the cap keeps the rebuild's duration independent of the load.
+  const uint64_t cap = get_rebuild_rate_cap(options);
+  cluster.controller_arguments.push_back(fmt::format("--set=pacer.max_bytes_per_second={}", cap));
+  cluster.controller_arguments.push_back(
+      fmt::format("--set=pacer.min_bytes_per_second={}", std::min(cap, PacerOptions{}.min_bytes_per_second)));
+  if (options.spare_timeout > Duration::zero()) {
+    ++cluster.extra_disk_count;
+    cluster.controller_arguments.push_back(fmt::format("--set=engine.spare_timeout={}us", options.spare_timeout / 1us));
+  }
+  return cluster;
+}
+
+Result<std::vector<std::string>> create_volumes(const Testbed& testbed, uint32_t volume_count) {
+  const Result<ActiveController> controller = testbed.wait_for_active_controller(30s);
+  if (!controller.ok()) return controller.status();
+  const uint64_t size = controller->status.free_bytes / 100 * kVolumeCapacityPercent / volume_count / kMiB * kMiB;
+  std::vector<std::string> names;
+  for (uint32_t index = 0; index < volume_count; ++index) {
+    names.push_back(fmt::format("volume{}", index));
+    ECVOL_RETURN_IF_ERROR(controller->client.create_volume(names.back(), size));
+  }
+  return names;
+}
+
+// Repeats `operation` on the active controller until it succeeds. Returns false if a stop was requested first.
+bool retry_operation(const Testbed& testbed, std::stop_token stop_token,
+                     const std::function<bool(const AdminClient&)>& operation) {
+  while (history::sleep_unless_stopped(200ms, stop_token)) {
+    const Result<ActiveController> controller = testbed.find_active_controller();
+    if (controller.ok() && operation(controller->client)) return true;
+  }
+  return false;
+}
+
+// Creates, uses and deletes small volumes, so that extents are freed and reused during the faults. A new volume must
+// read as zeros, and never as the data of a deleted one.
+void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::ClientOptions options) {
+  options.connection_count = 1;
+  options.workload.requests_per_second = std::max(options.workload.requests_per_second / 2, 1U);
+  for (uint64_t index = 0;; ++index) {
+    const std::string name = fmt::format("scratch{}", index);
+    const auto create_volume = [&](const AdminClient& client) {
+      const Status status = client.create_volume(name, kScratchVolumeSize);
+      return status.ok() || absl::IsAlreadyExists(status);
+    };
+    const auto delete_volume = [&](const AdminClient& client) {
+      const Status status = client.delete_volume(name);
+      return status.ok() || absl::IsNotFound(status);
+    };
+    if (!retry_operation(testbed, stop_token, create_volume)) return;
+    history::VolumeClient client(testbed.get_writer(), options, name);
+    if (client.open_volume(history::InitialContent::kAssumeZeros, stop_token).ok()) {
+      std::jthread workload([&](std::stop_token workload_stop_token) { client.run_workload(workload_stop_token); });
+      history::sleep_unless_stopped(2s, stop_token);
+      workload = {};
+      client.read_back_volume(stop_token);
+    } else if (!stop_token.stop_requested()) {
+      testbed.get_writer().append_event(history::ReadBackEvent{
+          testbed.get_writer().append_volume({.size = kScratchVolumeSize, .name = name}), kScratchVolumeSize});
+    }
+    if (!retry_operation(testbed, stop_token, delete_volume)) return;
+  }
+}
+
+Status run_random_faults(Testbed& testbed, history::Recorder& recorder, const history::ClientOptions& client_options,
+                         const CampaignOptions& options) {
+  const std::jthread churn(churn_volumes, std::cref(testbed), client_options);
+  FaultInjector injector(testbed, recorder, options.seed, options.spare_timeout);
+  while (count_faults(testbed.get_fault_counts()) < options.fault_count) {
+    ECVOL_RETURN_IF_ERROR(injector.run_episode());
+    ECVOL_RETURN_IF_ERROR(testbed.get_writer().flush_file());
+  }
+  return Status{};
+}
+
+Status verify_set(Testbed& testbed, history::Recorder& recorder, uint64_t seed) {
+  testbed.log_message("read-back");
+  recorder.read_back_volumes();
+  ECVOL_RETURN_IF_ERROR(wait_for_healthy_set(testbed).status());
+  ECVOL_RETURN_IF_ERROR(check_parity(testbed));
+  std::vector<Member> removed_members;
+  std::sample(testbed.get_members().begin(), testbed.get_members().end(), std::back_inserter(removed_members),
+              testbed.get_parity_count(), std::mt19937_64(seed));
+  for (const Member& member : removed_members) {
+    const ClusterNode& disk = testbed.get_disk(member.disk_indexes.back());
+    testbed.log_message("remove " + disk.name);
+    ECVOL_RETURN_IF_ERROR(testbed.set_node_fault(disk, NodeFault::kKilled));
+  }
+  ECVOL_RETURN_IF_ERROR(start_controllers(testbed));
+  testbed.log_message("read-back without p disks");
+  recorder.read_back_volumes();
+  return testbed.stop_controllers();
+}
+
+Status run_load_and_faults(Testbed& testbed, const CampaignOptions& options, Json& measurements) {
+  const Result<std::vector<std::string>> volume_names = create_volumes(testbed, options.volume_count);
+  if (!volume_names.ok()) return volume_names.status();
+  history::ClientOptions client_options{.max_span = UINT64_MAX, .seed = options.seed, .workload = options.workload};
+  std::vector<std::string> admin_endpoints;
+  for (const ClusterNode& node : testbed.get_cluster().get_controllers()) {
+    client_options.addresses.push_back(history::parse_server_address(node.listen_address).value());
+    admin_endpoints.push_back(node.socket_path);
+  }
+  history::Recorder recorder(testbed.get_writer(), client_options, *volume_names, admin_endpoints);
+  // After a failure, requests to a paused or hung process would delay the recorder's end.
+  absl::Cleanup kill_nodes = [&] { testbed.kill_all_nodes().IgnoreError(); };
+  ECVOL_RETURN_IF_ERROR(recorder.open_volumes(history::InitialContent::kAssumeZeros));
+  // In the random campaign one volume starts unallocated.
+  ECVOL_RETURN_IF_ERROR(recorder.fill_volumes(options.volume_count - (is_long_rebuild(options) ? 0 : 1)));
+  recorder.start_workload();
+  ECVOL_RETURN_IF_ERROR(is_long_rebuild(options) ? run_long_rebuild(testbed, options, measurements)
+                                                 : run_random_faults(testbed, recorder, client_options, options));
+  recorder.stop_workload();
+  return verify_set(testbed, recorder, options.seed);
+}
+
+Status check_logs(const Testbed& testbed) {
+  constexpr std::array kCrashMarkers = {"Sanitizer", "runtime error:", "check failed:", "terminate called"};
+  for (const ClusterNode& node : testbed.list_nodes()) {
+    std::ifstream log(node.log_path);
+    for (std::string line; std::getline(log, line);) {
+      if (std::ranges::any_of(kCrashMarkers,
+                              [&](const char* marker) { return line.find(marker) != std::string::npos; })) {
+        return make_error(ErrorCode::kInternal, "{}: {}", node.log_path.string(), line);
+      }
+    }
+  }
+  return Status{};
+}
+
+// The directory was empty at the start, so everything in it belongs to the campaign.
+Status remove_files(const fs::path& directory) {
+  std::error_code error;
+  fs::remove_all(directory, error);
+  return error ? make_error(ErrorCode::kUnavailable, "cannot remove {}: {}", directory.string(), error.message())
+               : Status{};
+}
+
+}  // namespace
+
+uint64_t count_faults(const std::map<std::string, uint64_t>& fault_counts) {
+  uint64_t total_count = 0;
+  for (const auto& [name, count] : fault_counts) total_count += count;
+  return total_count;
+}
+
+Result<CampaignReport> run_campaign(const CampaignOptions& options) {
+  ECVOL_RETURN_IF_ERROR(history::validate_workload(options.workload));
+  Result<LocalCluster> cluster = LocalCluster::create_cluster(options.directory, get_cluster_options(options));
+  if (!cluster.ok()) return cluster.status();
+  const fs::path history_path = options.directory / "history";
+  const auto writer = history::HistoryWriter::create_file(history_path);
+  if (!writer.ok()) return writer.status();
+  Testbed testbed(*std::move(cluster), **writer);
+  // The nodes' logs use the wall clock.
+  testbed.log_message(fmt::format("seed {}, at {}", options.seed,
+                                  absl::FormatTime("%H:%M:%E3S UTC", absl::Now(), absl::UTCTimeZone())));
+
+  CampaignReport report;
+  report.failure = run_load_and_faults(testbed, options, report.measurements);
+  report.failure.Update(check_logs(testbed));
+  report.fault_counts = testbed.get_fault_counts();
+  ECVOL_RETURN_IF_ERROR((*writer)->flush_file());
+  Result<history::HistoryReport> history_report = history::check_history_file(history_path, {});
+  if (!history_report.ok()) return report.failure.ok() ? history_report.status() : report.failure;
+  report.history = *std::move(history_report);
+  if (report.is_clean() && !options.should_keep_files) ECVOL_RETURN_IF_ERROR(remove_files(options.directory));
+  return report;
+}
+
+}  // namespace ecvol::campaign

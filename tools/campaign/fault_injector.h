@@ -1,0 +1,78 @@
+// Seeded random faults, in episodes. An episode starts on a healthy set, overlaps several faults with the return of
+// some nodes, restores the rest in random order, and waits until the set is healthy again.
+//
+// A fault that destroys data is injected only while at most p members, its target included, are suspect. Faults that
+// only make a disk unreachable exceed p in some episodes.
+#pragma once
+
+#include <random>
+#include <set>
+
+#include "tools/campaign/testbed.h"
+#include "tools/checker/recorder.h"
+
+namespace ecvol::campaign {
+
+class FaultInjector {
+ public:
+  // A `spare_timeout` of zero uses no spares, and draws no random number for them.
+  FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed, Duration spare_timeout);
+
+  Status run_episode();
+
+ private:
+  uint64_t draw_integer(uint64_t min_value, uint64_t max_value);
+  bool draw_chance(uint32_t percent) { return draw_integer(0, 99) < percent; }
+  void sleep_randomly(Duration max_duration);
+  size_t draw_member();
+  const ClusterNode& draw_disk(size_t member_index);
+  const ClusterNode& get_newest_disk(size_t member_index);
+  bool can_destroy_member(size_t member_index);
+  std::filesystem::path get_copy_path(size_t member_index) const;
+
+  Status add_base_latency();
+  Status add_spare();
+  Status wait_for_spare_activation();
+  void detect_spare_activation();
+  Status remove_spare();
+  Status run_step();
+  Status restore_node(const ClusterNode& node);
+  Status restore_random_node();
+  Status finish_episode();
+
+  // Each of these does nothing if the fault does not apply in the current state.
+  Status disconnect_disk(size_t member_index);
+  Status disconnect_random_disk() { return disconnect_disk(draw_member()); }
+  Status disconnect_excess_disks();
+  Status disconnect_disks_in_turn();
+  Status slow_disk();
+  Status fill_disk();
+  Status add_media_errors();
+  Status reset_disk(size_t member_index);
+  Status reset_random_disk();
+  Status start_older_clone();
+  Status swap_disks();
+  Status replace_dead_disk();
+  Status replace_working_disk();
+  Status start_replacement(const char* fault_name, const ActiveController& controller, size_t member_index);
+  Status set_disk_offline();
+  Status start_scrub();
+  Status disturb_controller(NodeFault fault);
+  Status kill_controller() { return disturb_controller(NodeFault::kKilled); }
+  Status pause_controller() { return disturb_controller(NodeFault::kPaused); }
+  Status crash_during_recovery();
+  Status cut_power();
+
+  Testbed& testbed_;
+  history::Recorder& recorder_;
+  std::mt19937_64 random_;
+  const Duration spare_timeout_;
+  std::set<size_t> copied_members_;  // An older copy of their current disk exists.
+  // Of the current episode.
+  bool may_exceed_parity_ = false;
+  bool has_paused_controller_ = false;
+  bool has_scrub_ = false;
+  bool has_media_errors_ = false;
+};
+
+}  // namespace ecvol::campaign

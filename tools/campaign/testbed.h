@@ -1,0 +1,102 @@
+// A local cluster together with the record of what was done to it.
+//
+// The testbed knows which members may be lost, independently of the controller's opinion. It writes the resulting
+// conditions to the history, and decides whether P1 promises to survive the loss of a further member.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "admin/client.h"
+#include "tools/checker/history_writer.h"
+#include "tools/cluster/local_cluster.h"
+
+namespace ecvol::campaign {
+
+enum class NodeFault : uint8_t { kNone, kKilled, kPaused, kCut, kSlow, kFull };
+
+struct Member {
+  // Indexes of the disks that may hold this member. The last one is the newest replacement.
+  std::vector<size_t> disk_indexes;
+  bool is_suspect = false;  // It may be unreachable, stale or damaged until the set is next seen healthy.
+  bool is_reset = false;    // Its disk was emptied or rolled back, so it may need `disk replace`.
+};
+
+struct ActiveController {
+  ClusterNode node;
+  AdminClient client;
+  SetStatus status;
+};
+
+class Testbed {
+ public:
+  Testbed(LocalCluster cluster, history::HistoryWriter& writer);
+
+  const LocalCluster& get_cluster() const { return cluster_; }
+  const ClusterNode& get_disk(size_t disk_index) const { return cluster_.get_disks()[disk_index]; }
+  history::HistoryWriter& get_writer() const { return writer_; }
+  uint32_t get_parity_count() const { return cluster_.get_options().parity_count; }
+  std::vector<Member>& get_members() { return members_; }
+  std::map<std::string, uint64_t>& get_fault_counts() { return fault_counts_; }
+
+  // Writes `text` to the history and to standard error.
+  void log_message(const std::string& text) const;
+  void log_fault(const std::string& name, const std::string& details);
+
+  NodeFault get_node_fault(const ClusterNode& node) const;
+  std::vector<ClusterNode> list_nodes() const;
+  std::vector<ClusterNode> list_faulty_nodes() const;
+  // A faulty node can only be killed or restored (kNone), and a controller only killed or paused.
+  // `latency` is for kSlow.
+  Status set_node_fault(const ClusterNode& node, NodeFault fault, Duration latency = {});
+  Status kill_all_nodes();
+  // SIGTERM to every controller, which must record a clean stop.
+  Status stop_controllers();
+  // Fails if a process ended by itself.
+  Status check_processes() const;
+
+  // The running controller with the highest term that has finished recovery. Thread-safe.
+  Result<ActiveController> find_active_controller() const;
+  Result<ActiveController> wait_for_active_controller(Duration timeout) const;
+  bool has_working_controller() const;
+
+  size_t count_suspects() const;
+  // Marks the members that `status` does not show in sync.
+  void add_suspects(const SetStatus& status);
+  // Whether at most p members are lost if the member is lost too.
+  bool can_lose_member(size_t member_index) const;
+  void mark_member_reset(size_t member_index);
+  // Takes the members' disks from the status of a healthy set, and clears every suspicion.
+  Status adopt_healthy_status(const SetStatus& status);
+  // Starts a disk that holds no member, blank.
+  Result<size_t> prepare_blank_disk();
+
+  // Registers a blank disk as the hot spare of a healthy set.
+  Status add_spare(const ActiveController& controller);
+  // Unregisters the spare, unless the healthy set has used it.
+  Status remove_spare(const ActiveController& controller);
+  // Whether a spare is registered, and was not yet seen as a member.
+  bool has_spare() const { return spare_disk_index_.has_value(); }
+  // Makes the spare the newest disk of the member that `status` shows on it.
+  void detect_spare_activation(const SetStatus& status);
+
+ private:
+  using Conditions = std::array<bool, 4>;
+
+  Status apply_node_fault(const ClusterNode& node, NodeFault previous_fault, NodeFault fault, Duration latency) const;
+  Conditions compute_conditions() const;
+  void record_conditions(bool is_before_change);
+  void record_condition(history::Condition condition, bool is_present);
+
+  LocalCluster cluster_;
+  history::HistoryWriter& writer_;
+  std::vector<Member> members_;
+  std::optional<size_t> spare_disk_index_;
+  std::map<std::string, NodeFault> node_faults_;
+  std::map<std::string, uint64_t> fault_counts_;
+  std::map<std::string, history::Timestamp> pause_times_;  // By node name.
+  Conditions conditions_{};
+  history::Timestamp excess_unreachable_time_{};  // The start of the latest period of kExcessUnreachable.
+};
+
+}  // namespace ecvol::campaign

@@ -1,0 +1,63 @@
+// Checks when requests may fail and how long they may take (P4).
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "tools/checker/report.h"
+
+namespace ecvol::history {
+
+struct AvailabilityLimits {
+  Duration reply_timeout = 5s;  // For every reply, unless a controller is paused.
+  // After a fault that excuses errors has ended, errors stop and writes succeed within this time.
+  Duration resume_timeout = 10s;
+  Duration refusal_delay = 2s;  // Writes are refused this long after more than p members became unreachable.
+};
+
+// The periods with more than p lost members come from condition events. A history without any takes them from the
+// status samples, and is not checked for the resumption of service. With neither, only reply times are checked.
+class AvailabilityChecker {
+ public:
+  AvailabilityChecker(AvailabilityLimits limits, HistoryReport& report) : limits_(limits), report_(report) {}
+
+  void add_condition(Timestamp time, const ConditionEvent& event);
+  void add_status(Timestamp time, const StatusEvent& event);
+  void add_load(Timestamp time, const LoadEvent& event);
+  void add_reply(Timestamp submit_time, Timestamp time, const RequestEvent& request, Outcome outcome);
+  void finish_history(Timestamp end_time);
+
+ private:
+  struct Period {
+    Timestamp begin{};
+    Timestamp end = Timestamp::max();
+  };
+  using Periods = std::vector<Period>;
+  struct SuspectPeriod {
+    Period period;
+    std::string subject;
+  };
+
+  static void update_periods(Periods& periods, Timestamp time, bool is_present);
+  static bool overlaps_any(const Periods& periods, Period period, Duration extension);
+  const Periods& get_periods(Condition condition) const { return conditions_[static_cast<size_t>(condition)]; }
+  void add_successful_write(Timestamp submit_time, Timestamp time, const RequestEvent& request);
+  void end_write_gap(Timestamp time, uint32_t volume_index);
+  Duration get_longest_unexcused_time(Period period) const;
+  void report_period(ViolationKind kind, const SuspectPeriod& suspect);
+
+  AvailabilityLimits limits_;
+  HistoryReport& report_;
+  bool has_conditions_ = false;
+  bool has_status_ = false;
+  std::array<Periods, 4> conditions_;
+  Periods reported_excess_loss_;
+  std::map<uint32_t, Timestamp> last_write_times_;  // Of the volumes under load.
+  std::vector<SuspectPeriod> errors_;
+  std::vector<SuspectPeriod> write_gaps_;
+  Duration max_reply_time_{};
+};
+
+}  // namespace ecvol::history

@@ -1,0 +1,55 @@
+// One non-blocking libnbd connection. libnbd shares no code with the server under test.
+#pragma once
+
+#include <poll.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/socket.h"
+#include "tools/checker/event.h"
+
+struct nbd_handle;
+
+namespace ecvol::history {
+
+// Accepts HOST:PORT and [IPV6]:PORT, with an optional nbd:// prefix.
+Result<HostPort> parse_server_address(std::string_view text);
+
+struct Command {
+  RequestEvent request;
+  TimePoint submit_time;
+  std::vector<uint64_t> words;  // The payload of a read or write.
+  Outcome outcome = Outcome::kAbandoned;
+};
+
+class NbdSession {
+ public:
+  NbdSession(const HostPort& address, const std::string& export_name);
+
+  bool is_ready() const;
+  bool is_closed() const { return !handle_; }
+  uint64_t get_export_size() const;
+  const std::string& get_last_error() const { return last_error_; }
+  // Outstanding commands by cookie; the first is the oldest.
+  const std::map<int64_t, Command>& get_commands() const { return commands_; }
+
+  void submit_command(Command command);
+  pollfd get_poll_entry() const;
+  void handle_poll_events(short events);
+  // Outstanding commands complete with `outcome`.
+  void close_connection(Outcome outcome);
+  std::vector<Command> take_completed_commands();
+
+ private:
+  void collect_replies();
+
+  std::map<int64_t, Command> commands_;  // Outlives handle_, which points into the payloads.
+  std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
+  std::vector<Command> completed_commands_;
+  std::string last_error_;
+};
+
+}  // namespace ecvol::history

@@ -1,0 +1,76 @@
+// Sends requests to one volume over several connections, and records them.
+//
+// The client keeps connections to every controller address. A connection that stops answering stays open and keeps
+// receiving reads of the last acknowledged write, so that a deposed controller has every chance to give a stale answer.
+#pragma once
+
+#include "tools/checker/history_writer.h"
+#include "tools/checker/nbd_session.h"
+#include "tools/checker/request_source.h"
+#include "tools/checker/sector_pattern.h"
+
+namespace ecvol::history {
+
+struct ClientOptions {
+  std::vector<HostPort> addresses;
+  uint32_t connection_count = 3;  // Per volume and address.
+  uint32_t queue_depth = 6;       // Per connection.
+  uint64_t max_span = kGiB;       // Only this prefix of a volume is used, which bounds the checker's memory.
+  Duration timeout = 60s;         // For opening a volume, for a reply, and for progress in a sequential pass.
+  uint64_t seed = 1;
+  WorkloadOptions workload;
+};
+
+enum class InitialContent : uint8_t {
+  kAssumeZeros,   // For a new volume: other content is a violation.
+  kRequireZeros,  // Refuses a volume that holds data.
+  kOverwrite,
+};
+
+// The methods block, and only request_large_write() may be called concurrently with another.
+class VolumeClient {
+ public:
+  VolumeClient(HistoryWriter& writer, ClientOptions options, std::string name);
+
+  // Must succeed before the other methods are called.
+  Status open_volume(InitialContent initial_content, std::stop_token stop_token = {});
+  Status fill_volume();
+  void run_workload(std::stop_token stop_token);
+  // An incomplete read-back is recorded as a violation, unless it was stopped.
+  void read_back_volume(std::stop_token stop_token = {});
+  void request_large_write() { is_large_write_due_ = true; }
+
+ private:
+  struct Connection {
+    uint32_t address_index = 0;
+    uint64_t id = 0;
+    std::unique_ptr<NbdSession> session;
+    TimePoint connect_time;    // Of the current attempt, or of the next one without a session.
+    TimePoint reconnect_time;  // From then on the connection drains, and is closed.
+    TimePoint last_submit_time;
+  };
+
+  Status run_pass(SequentialPass& pass);
+  void run_source(RequestSource& source);
+  void maintain_connection(Connection& connection, TimePoint now);
+  void submit_due_requests(RequestSource& source, TimePoint now);
+  void submit_request(Connection& connection, const PlannedRequest& planned_request, TimePoint now);
+  void poll_connections();
+  void record_replies(Connection& connection, RequestSource& source);
+  SectorAddress get_sector_address(uint64_t offset) const;
+
+  HistoryWriter& writer_;
+  const ClientOptions options_;
+  const std::string name_;
+  std::mt19937_64 random_;
+  std::vector<Connection> connections_;
+  std::optional<uint32_t> volume_index_;  // Requests are recorded once it is set.
+  uint64_t size_ = 0;
+  uint64_t last_connection_id_ = 0;
+  size_t outstanding_count_ = 0;
+  std::optional<PlannedRequest> stale_read_probe_;  // Set during the workload.
+  std::string last_error_ = "no reply";
+  std::atomic<bool> is_large_write_due_ = false;
+};
+
+}  // namespace ecvol::history

@@ -1,0 +1,153 @@
+// Creating, opening and destroying a LocalCluster.
+#include <sys/un.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "tools/cluster/local_cluster.h"
+#include "tools/cluster/text_file.h"
+
+namespace ecvol {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, data_count, parity_count, extra_disk_count, has_standby,
+                                                disk_size, disk_profile, has_volatile_cache, listen_address,
+                                                disk_arguments, format_arguments, controller_arguments, cpus, disk_cpus,
+                                                is_bound_to_parent, program_directory)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kConfigurationName = "cluster.json";
+constexpr uint64_t kMaxDiskCount = 64;
+// Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
+constexpr uint32_t kFirstDiskPort = 20000;
+constexpr uint32_t kFirstNbdPort = 20100;
+constexpr uint32_t kFirstHttpPort = 20200;
+
+// Each cluster has one of 16 million loopback addresses to itself. A port that is merely free on 127.0.0.1 could be
+// given to another cluster while its node is stopped.
+std::string choose_host() {
+  std::random_device random;
+  std::uniform_int_distribution<int> octet(1, 254);
+  return fmt::format("127.{}.{}.{}", octet(random), octet(random), octet(random));
+}
+
+Result<fs::path> make_absolute_path(const fs::path& path) {
+  std::error_code error;
+  fs::path result = fs::absolute(path, error);
+  if (!error) result = fs::weakly_canonical(result, error);
+  if (error) return make_error(ErrorCode::kInvalidArgument, "'{}': {}", path.string(), error.message());
+  return result;
+}
+
+Status create_empty_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (!error && fs::is_empty(directory, error)) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "cannot create a cluster in '{}': {}", directory.string(),
+                    error ? error.message() : "the directory is not empty");
+}
+
+}  // namespace
+
+Result<LocalCluster> LocalCluster::create_cluster(const fs::path& directory, ClusterOptions options) {
+  const Result<fs::path> absolute_directory = make_absolute_path(directory);
+  if (!absolute_directory.ok()) return absolute_directory.status();
+  LocalCluster cluster;
+  cluster.directory_ = *absolute_directory;
+  cluster.options_ = std::move(options);
+  cluster.host_ = choose_host();
+  ECVOL_RETURN_IF_ERROR(cluster.assign_nodes());
+  ECVOL_RETURN_IF_ERROR(create_empty_directory(cluster.directory_));
+  if (Status status = cluster.start_new_set(); !status.ok()) {
+    cluster.destroy_cluster().IgnoreError();
+    return status;
+  }
+  return cluster;
+}
+
+Result<LocalCluster> LocalCluster::open_cluster(const fs::path& directory) {
+  const Result<fs::path> absolute_directory = make_absolute_path(directory);
+  if (!absolute_directory.ok()) return absolute_directory.status();
+  LocalCluster cluster;
+  cluster.directory_ = *absolute_directory;
+  const fs::path path = cluster.directory_ / kConfigurationName;
+  const std::string text = read_text_file(path);
+  if (text.empty()) return make_error(ErrorCode::kNotFound, "'{}' holds no cluster", directory.string());
+  try {
+    const nlohmann::json document = nlohmann::json::parse(text);
+    document.at("options").get_to(cluster.options_);
+    document.at("host").get_to(cluster.host_);
+  } catch (const nlohmann::json::exception& exception) {
+    return make_error(ErrorCode::kDataLoss, "cannot parse '{}': {}", path.string(), exception.what());
+  }
+  ECVOL_RETURN_IF_ERROR(cluster.assign_nodes());
+  return cluster;
+}
+
+Status LocalCluster::assign_nodes() {
+  const uint64_t disk_count = uint64_t{options_.data_count} + options_.parity_count + options_.extra_disk_count;
+  if (disk_count > kMaxDiskCount) {
+    return make_error(ErrorCode::kInvalidArgument, "disk_count={} exceeds the limit of {}", disk_count, kMaxDiskCount);
+  }
+  const auto make_node = [&](NodeKind kind, const std::string& name, uint32_t port) {
+    return ClusterNode{.name = name,
+                       .kind = kind,
+                       .listen_address = fmt::format("{}:{}", host_, port),
+                       .socket_path = directory_ / (name + ".sock"),
+                       .log_path = directory_ / (name + ".log")};
+  };
+  for (uint32_t index = 0; index < disk_count; ++index) {
+    disks_.push_back(make_node(NodeKind::kDisk, fmt::format("disk{}", index), kFirstDiskPort + index));
+    disks_.back().file_path = directory_ / (disks_.back().name + ".img");
+  }
+  for (uint32_t index = 0; index < (options_.has_standby ? 2 : 1); ++index) {
+    controllers_.push_back(make_node(NodeKind::kController, fmt::format("controller{}", index), kFirstNbdPort + index));
+    controllers_.back().http_address = fmt::format("{}:{}", host_, kFirstHttpPort + index);
+  }
+  if (!options_.listen_address.empty()) controllers_[0].listen_address = options_.listen_address;
+  const std::string socket_path = controllers_[0].socket_path;
+  if (socket_path.size() < sizeof(sockaddr_un::sun_path)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the socket path '{}' exceeds {} bytes; choose a shorter directory",
+                    socket_path, sizeof(sockaddr_un::sun_path) - 1);
+}
+
+Status LocalCluster::save_configuration() const {
+  try {
+    const nlohmann::json document = {{"host", host_}, {"options", options_}};
+    return replace_text_file(directory_ / kConfigurationName, document.dump(2) + "\n");
+  } catch (const nlohmann::json::exception& exception) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot record the cluster's options: {}", exception.what());
+  }
+}
+
+Status LocalCluster::start_new_set() const {
+  ECVOL_RETURN_IF_ERROR(save_configuration());
+  ECVOL_RETURN_IF_ERROR(start_nodes(disks_));
+  std::vector<std::string> arguments = {"format", "--data", std::to_string(options_.data_count), "--parity",
+                                        std::to_string(options_.parity_count)};
+  arguments.insert(arguments.end(), options_.format_arguments.begin(), options_.format_arguments.end());
+  for (uint32_t index = 0; index < options_.data_count + options_.parity_count; ++index) {
+    arguments.push_back(disks_[index].get_uri());
+  }
+  ECVOL_RETURN_IF_ERROR(run_cli(arguments).status());
+  return start_cluster();
+}
+
+Status LocalCluster::destroy_cluster() const {
+  Status status;
+  for (const ClusterNode& node : list_nodes()) status.Update(kill_node(node));
+  ECVOL_RETURN_IF_ERROR(status);
+  for (const ClusterNode& node : list_nodes()) {
+    for (const char* extension : {".img", ".img.reservation", ".sock", ".log", ".pid", ".cut", ".lock"}) {
+      ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
+    }
+  }
+  ECVOL_RETURN_IF_ERROR(remove_file(directory_ / kConfigurationName));
+  std::error_code error;
+  fs::remove(directory_, error);  // Fails, as intended, if the directory holds other files.
+  return {};
+}
+
+}  // namespace ecvol

@@ -1,0 +1,296 @@
+// Starting, stopping and disturbing the nodes of a LocalCluster.
+#include "tools/cluster/local_cluster.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <thread>
+
+#include "admin/client.h"
+#include "io/file_descriptor.h"
+#include "tools/cluster/process.h"
+#include "tools/cluster/text_file.h"
+#include "tools/disk_server/control_client.h"
+
+namespace ecvol {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStopTimeout = 120s;
+constexpr Duration kKillTimeout = 60s;
+constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kPollInterval = 5ms;
+
+// Returns the first success of `attempt`, or its last error after `timeout`. kAborted ends the attempts at once.
+template <typename Attempt>
+auto retry_until_ok(Duration timeout, Attempt attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    Status status = attempt();
+    if (status.ok() || absl::IsAborted(status) || std::chrono::steady_clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+std::string read_last_line(const fs::path& path) {
+  std::string text = read_text_file(path);
+  absl::StripTrailingAsciiWhitespace(&text);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+Status make_not_running_error(const ClusterNode& node) {
+  return make_error(ErrorCode::kFailedPrecondition, "{} is not running", node.name);
+}
+
+}  // namespace
+
+fs::path LocalCluster::get_node_path(const ClusterNode& node, const char* extension) const {
+  return directory_ / (node.name + extension);
+}
+
+fs::path LocalCluster::get_program_path(const char* name) const {
+  const fs::path& directory = options_.program_directory;
+  return (directory.empty() ? fs::read_symlink("/proc/self/exe").parent_path() : directory) / name;
+}
+
+std::optional<Process> LocalCluster::find_process(const ClusterNode& node) const {
+  return Process::find_process(read_text_file(get_node_path(node, ".pid")));
+}
+
+std::vector<ClusterNode> LocalCluster::list_nodes() const {
+  std::vector<ClusterNode> nodes = controllers_;
+  nodes.insert(nodes.end(), disks_.begin(), disks_.end());
+  return nodes;
+}
+
+Result<ClusterNode> LocalCluster::find_node(std::string_view name) const {
+  if (name == "controller") {
+    return options_.has_standby ? wait_for_active_controller(0s).value_or(controllers_[0]) : controllers_[0];
+  }
+  for (const ClusterNode& node : list_nodes()) {
+    if (node.name == name || node.get_uri() == name || node.name == fmt::format("disk{}", name)) return node;
+  }
+  return make_error(ErrorCode::kNotFound, "no node is named '{}'; the nodes are disk0 to disk{}, controller0{}", name,
+                    disks_.size() - 1, options_.has_standby ? " and controller1" : "");
+}
+
+NodeStatus LocalCluster::get_node_status(const ClusterNode& node) const {
+  const std::optional<Process> process = find_process(node);
+  if (!process) return {};
+  return {.state = process->is_paused() ? NodeState::kPaused : NodeState::kRunning,
+          .process_id = process->get_id(),
+          .is_cut = fs::exists(get_node_path(node, ".cut"))};
+}
+
+Result<ClusterNode> LocalCluster::wait_for_active_controller(Duration timeout) const {
+  const ClusterNode* active_controller = nullptr;
+  ECVOL_RETURN_IF_ERROR(retry_until_ok(timeout, [&] {
+    std::string reasons;
+    uint64_t highest_term = 0;
+    for (const ClusterNode& node : controllers_) {
+      Result<SetStatus> set = make_not_running_error(node);
+      if (get_node_status(node).state == NodeState::kRunning) {
+        set = AdminClient(node.socket_path, kStatusTimeout).get_status();
+      }
+      if (set.ok() && set->is_active && set->state != SetState::kRecovering && set->term >= highest_term) {
+        highest_term = set->term;
+        active_controller = &node;
+      }
+      absl::StrAppend(&reasons, "; ", set.ok() ? node.name + ": " + set->reason : get_message(set.status()));
+    }
+    return active_controller ? Status() : make_error(ErrorCode::kUnavailable, "no controller is active{}", reasons);
+  }));
+  return *active_controller;
+}
+
+std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) const {
+  std::vector<std::string> command;
+  const auto append = [&](const std::vector<std::string>& arguments) {
+    command.insert(command.end(), arguments.begin(), arguments.end());
+  };
+  if (node.kind == NodeKind::kDisk) {
+    append({get_program_path("ecvol-disk"), "--file", node.file_path, "--size", std::to_string(options_.disk_size)});
+    append({"--listen", node.listen_address, "--control", node.socket_path, "--profile", options_.disk_profile});
+    if (options_.has_volatile_cache) append({"--volatile-cache"});
+    if (!options_.disk_cpus.empty()) append({"--destage-threads", "0", "--bulk-threads", "0", "--poll", "1ms"});
+    append(options_.disk_arguments);
+    return command;
+  }
+  append({get_program_path("ecvold"), "--listen", node.listen_address, "--socket", node.socket_path});
+  append({"--http-listen", node.http_address});
+  // The disks, and maybe other sets, share the controller's CPUs in no fixed arrangement.
+  if (options_.disk_cpus.empty())
+    append({"--set", "resources.pin_threads=false", "--set", "resources.background_poll_duration=0s"});
+  append(options_.controller_arguments);
+  // Every disk is a starting point, because the extra disks may have replaced most of the original members.
+  for (const ClusterNode& disk : disks_) append({disk.get_uri()});
+  return command;
+}
+
+Status LocalCluster::launch_node(const ClusterNode& node) const {
+  const fs::path lock_path = get_node_path(node, ".lock");
+  const FileDescriptor lock(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  if (!lock || TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) {
+    return make_system_error(ErrorCode::kUnavailable, errno, lock_path.string());
+  }
+  if (find_process(node)) return {};
+  if (fs::exists(get_node_path(node, ".cut"))) ECVOL_RETURN_IF_ERROR(heal_node(node));
+  const bool has_disk_cpus = node.kind == NodeKind::kDisk && !options_.disk_cpus.empty();
+  const Result<Process> process = Process::spawn_process({.command = build_command(node),
+                                                          .log_path = node.log_path,
+                                                          .cpus = has_disk_cpus ? options_.disk_cpus : options_.cpus,
+                                                          .is_bound_to_parent = options_.is_bound_to_parent});
+  if (!process.ok()) return process.status();
+  Status status = replace_text_file(get_node_path(node, ".pid"), process->get_identity());
+  if (!status.ok()) process->send_signal(SIGKILL).IgnoreError();
+  return status;
+}
+
+Status LocalCluster::wait_until_ready(const ClusterNode& node) const {
+  return retry_until_ok(kStartTimeout, [&]() -> Status {
+    const NodeState state = get_node_status(node).state;
+    if (state == NodeState::kPaused) return {};
+    if (state == NodeState::kStopped) {
+      return make_error(ErrorCode::kAborted, "{} ended while starting: {}", node.name, read_last_line(node.log_path));
+    }
+    if (node.kind == NodeKind::kDisk) return send_controller_cuts(node);
+    return AdminClient(node.socket_path, kStatusTimeout).get_status_json().status();
+  });
+}
+
+Status LocalCluster::start_nodes(const std::vector<ClusterNode>& nodes) const {
+  for (const ClusterNode& node : nodes) ECVOL_RETURN_IF_ERROR(launch_node(node));
+  for (const ClusterNode& node : nodes) ECVOL_RETURN_IF_ERROR(wait_until_ready(node));
+  return {};
+}
+
+Status LocalCluster::start_node(const ClusterNode& node) const {
+  return start_nodes({node});
+}
+
+Status LocalCluster::kill_node(const ClusterNode& node) const {
+  const std::optional<Process> process = find_process(node);
+  if (!process) return {};
+  ECVOL_RETURN_IF_ERROR(process->send_signal(SIGKILL));
+  if (process->wait_for_exit(kKillTimeout)) return {};
+  return make_error(ErrorCode::kDeadlineExceeded, "{} (process {}) did not end", node.name, process->get_id());
+}
+
+Status LocalCluster::stop_node(const ClusterNode& node) const {
+  const std::optional<Process> process = find_process(node);
+  if (!process) return {};
+  ECVOL_RETURN_IF_ERROR(process->send_signal(SIGTERM));
+  ECVOL_RETURN_IF_ERROR(process->send_signal(SIGCONT));
+  if (process->wait_for_exit(kStopTimeout)) return {};
+  ECVOL_RETURN_IF_ERROR(kill_node(node));
+  return make_error(ErrorCode::kDeadlineExceeded, "{} was killed {} s after SIGTERM", node.name,
+                    to_seconds(kStopTimeout));
+}
+
+Status LocalCluster::restart_node(const ClusterNode& node) const {
+  ECVOL_RETURN_IF_ERROR(kill_node(node));
+  return start_node(node);
+}
+
+Status LocalCluster::set_paused(const ClusterNode& node, bool is_paused) const {
+  const std::optional<Process> process = find_process(node);
+  if (!process) return make_not_running_error(node);
+  ECVOL_RETURN_IF_ERROR(process->send_signal(is_paused ? SIGSTOP : SIGCONT));
+  return retry_until_ok(kKillTimeout, [&]() -> Status {
+    if (process->is_paused() == is_paused || process->wait_for_exit(0s)) return {};
+    return make_error(ErrorCode::kDeadlineExceeded, "{} did not react to the signal", node.name);
+  });
+}
+
+Status LocalCluster::pause_node(const ClusterNode& node) const {
+  return set_paused(node, true);
+}
+
+Status LocalCluster::resume_node(const ClusterNode& node) const {
+  ECVOL_RETURN_IF_ERROR(set_paused(node, false));
+  return node.kind == NodeKind::kDisk ? send_controller_cuts(node) : Status();
+}
+
+// A controller is cut off at the disks, which learn its process id now, or when they start or resume.
+Status LocalCluster::send_controller_cuts(const ClusterNode& disk) const {
+  std::vector<int> process_ids;
+  for (const ClusterNode& controller : controllers_) {
+    if (const NodeStatus status = get_node_status(controller); status.is_cut) process_ids.push_back(status.process_id);
+  }
+  return DiskControlClient(disk.socket_path).set_cut_processes(process_ids);
+}
+
+Status LocalCluster::set_cut(const ClusterNode& node, bool is_cut) const {
+  if (node.kind == NodeKind::kDisk && find_process(node)) {
+    ECVOL_RETURN_IF_ERROR(send_disk_command(node, is_cut ? "cut" : "heal").status());
+  }
+  const fs::path marker_path = get_node_path(node, ".cut");
+  ECVOL_RETURN_IF_ERROR(is_cut ? replace_text_file(marker_path, "") : remove_file(marker_path));
+  if (node.kind == NodeKind::kDisk) return {};
+  for (const ClusterNode& disk : disks_) {
+    if (get_node_status(disk).state == NodeState::kRunning) ECVOL_RETURN_IF_ERROR(send_controller_cuts(disk));
+  }
+  return {};
+}
+
+Status LocalCluster::cut_node(const ClusterNode& node) const {
+  return find_process(node) ? set_cut(node, true) : make_not_running_error(node);
+}
+
+Status LocalCluster::heal_node(const ClusterNode& node) const {
+  return set_cut(node, false);
+}
+
+Status LocalCluster::erase_disk(const ClusterNode& disk) const {
+  if (disk.kind != NodeKind::kDisk) return make_error(ErrorCode::kInvalidArgument, "{} is not a disk", disk.name);
+  ECVOL_RETURN_IF_ERROR(kill_node(disk));
+  return remove_file(disk.file_path);
+}
+
+Result<std::string> LocalCluster::send_disk_command(const ClusterNode& disk, std::string_view command) const {
+  if (disk.kind != NodeKind::kDisk) return make_error(ErrorCode::kInvalidArgument, "{} is not a disk", disk.name);
+  if (const NodeState state = get_node_status(disk).state; state != NodeState::kRunning) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is {}", disk.name,
+                      state == NodeState::kPaused ? "paused" : "not running");
+  }
+  return DiskControlClient(disk.socket_path).send_command(command);
+}
+
+Status LocalCluster::start_cluster() const {
+  ECVOL_RETURN_IF_ERROR(start_nodes(disks_));
+  // The standby starts last, so that controller0 is the one that takes a stopped set over.
+  ECVOL_RETURN_IF_ERROR(start_node(controllers_[0]));
+  ECVOL_RETURN_IF_ERROR(wait_for_active_controller(kStartTimeout).status());
+  return start_nodes(controllers_);
+}
+
+Status LocalCluster::stop_controllers() const {
+  // A standby stops first; otherwise it would take the set over from the controller that is stopping.
+  const std::string active_name = find_node("controller")->name;
+  Status status;
+  for (const bool is_active : {false, true}) {
+    for (const ClusterNode& node : controllers_) {
+      if ((node.name == active_name) == is_active) status.Update(stop_node(node));
+    }
+  }
+  return status;
+}
+
+Status LocalCluster::stop_cluster() const {
+  Status status = stop_controllers();
+  for (const ClusterNode& disk : disks_) status.Update(stop_node(disk));
+  return status;
+}
+
+Result<std::string> LocalCluster::run_cli(const std::vector<std::string>& arguments) const {
+  std::vector<std::string> command = {get_program_path("ecvol")};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  return run_command(command);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,172 @@
+#include "tools/disk_server/backing_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+#include <limits>
+
+namespace ecvol {
+namespace {
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1; glibc 2.36 lacks the name.
+
+// A drive's media is not in the processor's cache. Non-temporal stores also save reading the old content.
+void copy_past_cache(uint8_t* destination, Bytes source) {
+  size_t offset = 0;
+#ifdef __SSE2__
+  if (reinterpret_cast<uintptr_t>(destination) % sizeof(__m128i) == 0) {
+    for (; offset + sizeof(__m128i) <= source.size(); offset += sizeof(__m128i)) {
+      _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
+                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(source.data() + offset)));
+    }
+    _mm_sfence();
+  }
+#endif
+  std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BackingFile>> BackingFile::open_file(const std::string& path, std::optional<uint64_t> size) {
+  if (size && (*size == 0 || *size % kBlockSize != 0 || *size > std::numeric_limits<off_t>::max())) {
+    return make_error(ErrorCode::kInvalidArgument, "size {} must be a positive multiple of {} bytes", *size,
+                      kBlockSize);
+  }
+  std::unique_ptr<BackingFile> file(new BackingFile);
+  file->path_ = path;
+  const bool existed = access(path.c_str(), F_OK) == 0;
+  file->descriptor_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | (size ? O_CREAT : 0), S_IRUSR | S_IWUSR));
+  if (!file->descriptor_) {
+    return make_system_error(
+        ErrorCode::kInvalidArgument, errno,
+        fmt::format("cannot open '{}'{}", path, size || existed ? "" : " (creating it needs a size)"));
+  }
+  if (flock(file->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error(ErrorCode::kUnavailable, errno, "cannot lock " + path);
+    return make_error(ErrorCode::kFailedPrecondition, "'{}' is in use by another ecvol-disk process", path);
+  }
+  if (Status status = file->initialize_size(size); !status.ok()) {
+    if (!existed) unlink(path.c_str());
+    return status;
+  }
+  fcntl(file->get_descriptor(), F_SETFL, O_NOATIME);  // An optimization, which only the file's owner may use.
+  struct statfs file_system{};
+  file->is_on_tmpfs_ = fstatfs(file->get_descriptor(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+  return file;
+}
+
+Status BackingFile::initialize_size(std::optional<uint64_t> size) {
+  struct stat file_status{};
+  if (fstat(get_descriptor(), &file_status) != 0 || !S_ISREG(file_status.st_mode)) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a regular file", path_);
+  }
+  size_ = size.value_or(file_status.st_size);
+  is_new_ = file_status.st_size == 0;
+  if (size_ == 0) return make_error(ErrorCode::kInvalidArgument, "'{}' is empty, and no size is given", path_);
+  if (!is_new_) {
+    if (size_ == static_cast<uint64_t>(file_status.st_size)) return {};
+    return make_error(ErrorCode::kInvalidArgument, "'{}' has {} bytes, not the requested size {}", path_,
+                      file_status.st_size, size_);
+  }
+  if (ftruncate(get_descriptor(), size_) != 0 || fsync(get_descriptor()) != 0) {
+    return make_system_error(ErrorCode::kInvalidArgument, errno, fmt::format("cannot give '{}' size {}", path_, size_));
+  }
+  return sync_parent_directory(path_);
+}
+
+Status BackingFile::make_io_error(std::string_view operation, uint64_t offset) const {
+  const int error_number = errno;
+  const bool is_full = error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG;
+  return make_system_error(is_full ? ErrorCode::kResourceExhausted : ErrorCode::kDataLoss, error_number,
+                           fmt::format("cannot {} '{}' at offset {}", operation, path_, offset));
+}
+
+Status BackingFile::read_bytes(uint64_t offset, MutableBytes buffer) const {
+  if (mapped_content_ != nullptr) {
+    std::memcpy(buffer.data(), mapped_content_ + offset, buffer.size());
+    return {};
+  }
+  while (!buffer.empty()) {
+    const ssize_t length = TEMP_FAILURE_RETRY(pread(get_descriptor(), buffer.data(), buffer.size(), offset));
+    if (length < 0) return make_io_error("read", offset);
+    if (length == 0) return make_error(ErrorCode::kDataLoss, "'{}' was truncated before offset {}", path_, offset);
+    buffer = buffer.subspan(length);
+    offset += length;
+  }
+  return {};
+}
+
+Status BackingFile::write_bytes(uint64_t offset, Bytes data) const {
+  if (mapped_content_ != nullptr) {
+    copy_past_cache(mapped_content_ + offset, data);
+    return {};
+  }
+  while (!data.empty()) {
+    const ssize_t length = TEMP_FAILURE_RETRY(pwrite(get_descriptor(), data.data(), data.size(), offset));
+    if (length <= 0) return make_io_error("write", offset);
+    data = data.subspan(length);
+    offset += length;
+  }
+  return {};
+}
+
+Status BackingFile::sync_data() const {
+  if (mapped_content_ != nullptr) return {};  // tmpfs has nothing to write back.
+  return TEMP_FAILURE_RETRY(fdatasync(get_descriptor())) == 0 ? Status() : make_io_error("sync", 0);
+}
+
+uint64_t BackingFile::find_data(uint64_t offset) const {
+  if (mapped_content_ != nullptr) return offset;
+  const off_t position = lseek(get_descriptor(), offset, SEEK_DATA);
+  if (position >= 0) return position;
+  return errno == ENXIO ? size_ : offset;
+}
+
+Status BackingFile::preallocate() {
+  if (!is_on_tmpfs_) return fallocate(get_descriptor(), 0, 0, size_) == 0 ? Status() : make_io_error("preallocate", 0);
+  // The kernel places a mapping on a huge-page boundary only if the mount has huge pages, so this one is placed by
+  // hand.
+  void* const area =
+      mmap(nullptr, size_ + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (area == MAP_FAILED) return make_io_error("map", 0);
+  mapped_area_ = {static_cast<uint8_t*>(area), size_ + kHugePageSize};
+  const auto address = reinterpret_cast<uintptr_t>(area);
+  uint8_t* const content = mapped_area_.data() + (round_up(address, kHugePageSize) - address);
+  if (mmap(content, size_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, get_descriptor(), 0) == MAP_FAILED) {
+    return make_io_error("map", 0);
+  }
+  // Huge pages are an optimization, and the kernel may refuse them. It collapses only ranges that have a page.
+  for (uint64_t offset = 0; offset + kHugePageSize <= size_; offset += kHugePageSize) {
+    madvise(content + offset, kBlockSize, MADV_POPULATE_WRITE);
+    madvise(content + offset, kHugePageSize, kMadviseCollapse);
+  }
+  // fallocate() reports a lack of space, but leaves the pages to be touched on their first use.
+  if (madvise(content, size_, MADV_POPULATE_WRITE) != 0) {
+    return fallocate(get_descriptor(), 0, 0, size_) == 0 ? Status() : make_io_error("preallocate", 0);
+  }
+  mapped_content_ = content;
+  return {};
+}
+
+BackingFile::~BackingFile() {
+  if (!mapped_area_.empty()) munmap(mapped_area_.data(), mapped_area_.size());
+}
+
+Status sync_parent_directory(const std::string& path) {
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor && fsync(descriptor.get()) == 0) return {};
+  return make_system_error(ErrorCode::kDataLoss, errno, "cannot sync directory " + directory.string());
+}
+
+}  // namespace ecvol

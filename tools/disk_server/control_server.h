@@ -1,0 +1,38 @@
+// The control socket, which injects faults. A connection carries one command line and one reply line, which is "ok",
+// "ok TEXT" or "error MESSAGE". control_client.h lists the commands.
+#pragma once
+
+#include <thread>
+
+#include "nbd/server.h"
+#include "tools/disk_server/disk_export.h"
+
+namespace ecvol {
+
+// Serves one connection at a time, on its own thread.
+class DiskControlServer {
+ public:
+  static Result<std::unique_ptr<DiskControlServer>> start(const std::string& socket_path, DiskDevice& device,
+                                                          NbdServer& nbd_server);
+  // Removes the socket file.
+  ~DiskControlServer();
+
+ private:
+  DiskControlServer(Listener listener, DiskDevice& device, NbdServer& nbd_server);
+  void serve_connections();
+  Result<std::string> execute_command(const std::vector<std::string>& words);
+  void set_cut(bool is_cut);
+  Status set_cut_processes(std::span<const std::string> words);
+  Status set_latency(const std::string& text);
+  Status add_media_error(const std::string& offset_text, const std::string& length_text);
+  std::string format_status() const;
+
+  Listener listener_;
+  DiskDevice& device_;
+  NbdServer& nbd_server_;
+  bool is_cut_ = false;
+  std::vector<int> cut_process_ids_;
+  std::thread thread_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,174 @@
+#include "tools/disk_server/disk_export.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "nbd/payload_buffer.h"
+
+namespace ecvol {
+namespace {
+
+// A write holds the file's inode lock, so this bounds how long a bulk write delays a small one.
+constexpr uint64_t kChunkSize = 64 * kKiB;
+// A request yields the event loop after this many bytes.
+constexpr uint64_t kYieldInterval = kMiB;
+constexpr uint64_t kMinSendfileLength = 64 * kKiB;
+
+// Chunks end at multiples of kChunkSize, so that an aborted write is never cut inside a sector.
+uint64_t get_chunk_length(uint64_t offset, uint64_t end) {
+  return std::min(end - offset, kChunkSize - offset % kChunkSize);
+}
+
+Duration get_max_extra_delay(TrafficClass traffic_class) {
+  return traffic_class == TrafficClass::kDestage ? 400us : 30us;
+}
+
+}  // namespace
+
+DiskExport::DiskExport(DiskDevice& device, EventLoop& loop, TrafficClass traffic_class,
+                       std::optional<uint64_t> generation)
+    : device_(device),
+      loop_(loop),
+      traffic_class_(traffic_class),
+      generation_(generation),
+      completions_(get_max_extra_delay(traffic_class)) {}
+
+NbdExportProperties DiskExport::get_properties() const {
+  return {.is_read_only = !generation_,
+          .supports_multiple_connections = device_.volatile_cache == nullptr,
+          .is_background = traffic_class_ != TrafficClass::kForeground,
+          .max_immediate_write_size = kYieldInterval};
+}
+
+TimePoint DiskExport::start_request(DiskOperation operation, uint64_t length) {
+  return device_.timeline.add_request(operation, length, loop_.get_time()) + device_.faults.extra_latency.load();
+}
+
+Task<Status> DiskExport::finish_request(Status status, TimePoint completion_time, bool needs_sync) {
+  if (status.ok() && needs_sync) status = co_await device_.sync_worker.sync_file();
+  if (completion_time > loop_.get_time()) co_await completions_.wait_until(completion_time);
+  // A preemption also fails the requests that were outstanding.
+  co_return status.ok() ? check_access() : status;
+}
+
+Status DiskExport::check_access() const {
+  return generation_ ? device_.reservation->check_access(*generation_) : Status();
+}
+
+Status DiskExport::check_readable(uint64_t offset, uint64_t length) const {
+  ECVOL_RETURN_IF_ERROR(check_access());
+  return device_.faults.media_errors.check_range(offset, length);
+}
+
+Status DiskExport::check_writable() const {
+  ECVOL_RETURN_IF_ERROR(check_access());
+  return device_.faults.is_full.load() ? Status(ErrorCode::kResourceExhausted, "injected lack of space") : Status();
+}
+
+Task<Status> DiskExport::read_bytes(uint64_t offset, MutableBytes buffer) {
+  const TimePoint completion_time = start_request(DiskOperation::kRead, buffer.size());
+  Status status = check_readable(offset, buffer.size());
+  for (uint64_t position = 0; status.ok() && position < buffer.size(); position += kYieldInterval) {
+    if (position > 0) co_await yield_execution();
+    const MutableBytes part = buffer.subspan(position, std::min(kYieldInterval, buffer.size() - position));
+    status = device_.volatile_cache != nullptr ? device_.volatile_cache->read_bytes(offset + position, part)
+                                               : device_.file->read_bytes(offset + position, part);
+  }
+  co_return co_await finish_request(std::move(status), completion_time);
+}
+
+// sendfile() cannot report a read error once the reply's header is sent, and only tmpfs has none.
+std::optional<int> DiskExport::get_read_descriptor(uint64_t /*offset*/, uint64_t length) {
+  if (length < kMinSendfileLength || device_.volatile_cache != nullptr || !device_.file->is_on_tmpfs())
+    return std::nullopt;
+  return device_.file->get_descriptor();
+}
+
+Bytes DiskExport::get_read_memory(uint64_t offset, uint64_t length) {
+  return device_.volatile_cache != nullptr ? Bytes() : device_.file->get_mapped_bytes(offset, length);
+}
+
+Task<Status> DiskExport::prepare_direct_read(uint64_t offset, uint64_t length) {
+  return finish_request(check_readable(offset, length), start_request(DiskOperation::kRead, length));
+}
+
+Task<Status> DiskExport::write_bytes(uint64_t offset, Bytes data, bool force_unit_access) {
+  const TimePoint completion_time = start_request(DiskOperation::kWrite, data.size());
+  const uint64_t end = offset + data.size();
+  Status status = check_writable();
+  for (uint64_t position = offset; status.ok() && position < end;) {
+    if (data.size() > kYieldInterval && position % kYieldInterval == 0) co_await yield_execution();
+    const Bytes chunk = data.subspan(position - offset, get_chunk_length(position, end));
+    status = write_chunk(position, chunk, force_unit_access);
+    position += chunk.size();
+  }
+  if (status.ok()) device_.faults.media_errors.remove_range(offset, data.size());
+  co_return co_await finish_request(std::move(status), completion_time, force_unit_access);
+}
+
+Status DiskExport::write_chunk(uint64_t offset, Bytes data, bool force_unit_access) {
+  return device_.reservation->run_write(*generation_, [&] {
+    if (device_.volatile_cache == nullptr) return device_.file->write_bytes(offset, data);
+    return device_.volatile_cache->write_bytes(offset, data, force_unit_access, unflushed_blocks_);
+  });
+}
+
+// It overwrites only the blocks that are not zero, so it neither allocates nor frees pages, and skips holes at once.
+Task<Status> DiskExport::write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) {
+  const TimePoint completion_time = start_request(DiskOperation::kWriteZeroes, length);
+  const uint64_t end = offset + length;
+  Status status = check_writable();
+  // Afterwards the file shows which blocks are not zero.
+  if (status.ok() && device_.volatile_cache != nullptr)
+    status = device_.volatile_cache->write_back_range(offset, length);
+  uint64_t position = offset;
+  for (uint64_t chunk_count = 1; status.ok() && (position = device_.file->find_data(position)) < end; ++chunk_count) {
+    const uint64_t chunk_length = get_chunk_length(position, end);
+    status = zero_chunk(position, chunk_length, force_unit_access);
+    position += chunk_length;
+    if (chunk_count % 4 == 0) co_await yield_execution();
+  }
+  if (status.ok()) device_.faults.media_errors.remove_range(offset, length);
+  co_return co_await finish_request(std::move(status), completion_time, force_unit_access);
+}
+
+Status DiskExport::zero_chunk(uint64_t offset, size_t length, bool force_unit_access) {
+  static const std::array<uint8_t, kChunkSize> zeros{};
+  const nbd::PayloadBuffer buffer(length);
+  const MutableBytes content = buffer.get_bytes();
+  // An unreadable chunk is overwritten completely.
+  if (!device_.file->read_bytes(offset, content).ok()) std::ranges::fill(content, 1);
+  size_t run_start = 0;  // Of consecutive blocks that are not zero.
+  for (size_t position = 0; position < length;) {
+    const size_t block_end = std::min(length, position + kBlockSize - (offset + position) % kBlockSize);
+    const bool is_zero = is_all_zero(content.subspan(position, block_end - position));
+    const size_t run_end = is_zero ? position : block_end;
+    if (run_start < run_end && (is_zero || block_end == length)) {
+      ECVOL_RETURN_IF_ERROR(
+          write_chunk(offset + run_start, Bytes(zeros).first(run_end - run_start), force_unit_access));
+    }
+    if (is_zero) run_start = block_end;
+    position = block_end;
+  }
+  return {};
+}
+
+Task<Status> DiskExport::flush_writes() {
+  const TimePoint completion_time = start_request(DiskOperation::kFlush, 0);
+  Status status = check_access();
+  if (status.ok() && device_.volatile_cache != nullptr)
+    status = device_.volatile_cache->write_back_blocks(unflushed_blocks_);
+  return finish_request(std::move(status), completion_time, /*needs_sync=*/true);
+}
+
+// Data is not searched for its end, because SEEK_HOLE on tmpfs takes time in proportion to the file's size.
+Task<Result<std::vector<NbdExtent>>> DiskExport::get_allocation(uint64_t offset, uint64_t length) {
+  ECVOL_CO_RETURN_IF_ERROR(check_access());
+  const uint64_t data_offset = device_.volatile_cache != nullptr ? offset : device_.file->find_data(offset);
+  const NbdExtent extent = data_offset > offset ? NbdExtent{.length = std::min(data_offset - offset, length)}
+                                                : NbdExtent{.length = std::min(kMiB, length), .is_allocated = true};
+  co_return std::vector{extent};
+}
+
+}  // namespace ecvol

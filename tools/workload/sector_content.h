@@ -1,0 +1,30 @@
+// Incompressible sector data that names its own address and version.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "tools/workload/workload.h"
+
+namespace ecvol {
+
+inline constexpr uint64_t kSectorsPerBlock = kBlockSize / kLoadSectorSize;
+
+struct SectorLabel {
+  uint64_t volume_key = 0;
+  uint64_t sector_index = 0;
+  uint64_t version = 0;     // Less than 2^56.
+  uint8_t sector_mask = 0;  // The sectors of the same block that the write covered.
+
+  bool operator==(const SectorLabel&) const = default;
+};
+
+// The same in every process.
+uint64_t get_volume_key(std::string_view volume_name);
+
+// `sector` points to kLoadSectorSize bytes.
+void encode_sector(const SectorLabel& label, uint8_t* sector);
+// Returns nullopt unless every byte is what encode_sector() writes for some label.
+std::optional<SectorLabel> decode_sector(const uint8_t* sector);
+
+}  // namespace ecvol
