@@ -1,6 +1,8 @@
 // The content of one simulated disk: durable blocks under a volatile write cache.
 #pragma once
 
+#include <functional>
+#include <set>
 #include <vector>
 
 #include "base/buffer.h"
@@ -13,6 +15,9 @@ using DiskImage = std::vector<Block>;
 
 class DiskMedia {
  public:
+  // Called when a block enters or leaves get_damaged_blocks().
+  using DamageObserver = std::function<void(uint64_t index, bool is_damaged)>;
+
   DiskMedia(uint64_t block_count, Random& random) : random_(random), entries_(block_count) {}
 
   uint64_t get_block_count() const { return entries_.size(); }
@@ -30,8 +35,18 @@ class DiskMedia {
   void set_media_error(uint64_t index) { entries_[index].has_media_error = true; }
   uint64_t count_media_errors() const;
   void clear_media_errors();
-  // Replaces the content durably and without an error indication.
+
+  // Silent corruption. The first three functions change the content durably and without an error indication.
   void corrupt_block(uint64_t index);
+  void flip_bits(uint64_t index, uint64_t bit_count = 1);
+  void overwrite_block(uint64_t index, Block content);
+  // Like write_block(), except that the block keeps its content.
+  void lose_block_write(uint64_t index, const Block& content, uint64_t write_serial);
+  // The blocks that read, or after a power loss may read, as something that their writer did not store. A block leaves
+  // the set when an untorn write of it is durable. Images do not record damage, so restore_image() empties the set.
+  const std::set<uint64_t>& get_damaged_blocks() const { return damaged_blocks_; }
+  bool is_damaged(uint64_t index) const { return damaged_blocks_.contains(index); }
+  void set_damage_observer(DamageObserver observer) { damage_observer_ = std::move(observer); }
 
   DiskImage copy_image() const;
   // An empty `image` blanks the disk.
@@ -41,17 +56,24 @@ class DiskMedia {
   struct Version {
     uint64_t write_serial;
     Block content;
+    bool is_damaged = false;
   };
   struct Entry {
     Block durable_content;
     std::vector<Version> volatile_versions;  // Oldest first.
     bool has_media_error = false;
+    bool is_durable_content_damaged = false;
   };
 
   Block mix_sectors(const Block& first, const Block& second);
+  bool is_content_damaged(uint64_t index) const;
+  void update_damage(uint64_t index);
+  void update_damaged_blocks();
 
   Random& random_;
   std::vector<Entry> entries_;
+  std::set<uint64_t> damaged_blocks_;
+  DamageObserver damage_observer_;
 };
 
 inline const uint8_t* get_content(const Block& block) {

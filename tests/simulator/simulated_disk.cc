@@ -328,9 +328,26 @@ Status SimulatedDisk::execute_write(Operation& operation) {
 void SimulatedDisk::apply_write(Operation& operation, bool is_torn) {
   operation.write_serial = next_write_serial_++;
   for (uint64_t index = 0; index < operation.block_count; ++index) {
-    media_.write_block(operation.first_block + index, operation.blocks.empty() ? Block() : operation.blocks[index],
-                       operation.write_serial, is_torn);
+    const uint64_t block_index = operation.first_block + index;
+    Block content = operation.blocks.empty() ? Block() : operation.blocks[index];
+    const WriteFault fault = is_torn ? WriteFault() : take_write_fault(operation, block_index);
+    if (fault.kind == WriteFault::Kind::kNone) {
+      media_.write_block(block_index, std::move(content), operation.write_serial, is_torn);
+      continue;
+    }
+    const bool is_misdirected = fault.kind == WriteFault::Kind::kMisdirected;
+    scheduler_.trace("{} {} the write of block {}", name_, is_misdirected ? "misdirects" : "loses", block_index);
+    ++scheduler_.get_counters()[is_misdirected ? "disk.misdirected_blocks" : "disk.lost_blocks"];
+    media_.lose_block_write(block_index, content, operation.write_serial);
+    if (is_misdirected) media_.overwrite_block(fault.target_block, std::move(content));
   }
+  if (!is_torn) loses_next_write_ = false;
+}
+
+WriteFault SimulatedDisk::take_write_fault(const Operation& operation, uint64_t block_index) {
+  if (loses_next_write_) return {.kind = WriteFault::Kind::kLost};
+  if (const auto node = next_write_faults_.extract(block_index)) return node.mapped();
+  return write_fault_function_ ? write_fault_function_(operation, block_index) : WriteFault();
 }
 
 void SimulatedDisk::execute_flush(const Operation& operation) {

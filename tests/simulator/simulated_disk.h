@@ -29,6 +29,13 @@ struct OperationInfo {
   bool is_write() const { return operation == DiskOperation::kWrite || operation == DiskOperation::kWriteZeroes; }
 };
 
+// What silently happens to one block of a write that the disk acknowledges. DiskMedia tracks the damaged blocks.
+struct WriteFault {
+  enum class Kind : uint8_t { kNone, kLost, kMisdirected };
+  Kind kind = Kind::kNone;
+  uint64_t target_block = 0;  // For kMisdirected: the block that is overwritten instead.
+};
+
 // Steps in the life of a reserving connection, at the instant at which its host takes them.
 enum class ReservationEvent : uint8_t {
   kSessionStart,  // Its first write beyond the superblock slots: every session starts by writing the state log.
@@ -43,6 +50,8 @@ class SimulatedDisk {
   using Observer = std::function<void(SimulatedDisk&, const OperationInfo&)>;
   // Returns the time by which an operation is delayed before it executes.
   using DelayFunction = std::function<Duration(const OperationInfo&)>;
+  // Called for each block of a write or a zeroing that executes without an error, in ascending order of `block_index`.
+  using WriteFaultFunction = std::function<WriteFault(const OperationInfo&, uint64_t block_index)>;
 
   SimulatedDisk(Scheduler& scheduler, std::string name, uint64_t size, Duration latency);
   ~SimulatedDisk();
@@ -74,6 +83,11 @@ class SimulatedDisk {
   // The error of a full disk. A block device reports EIO as kUnavailable.
   void set_write_error_code(ErrorCode code) { write_error_code_ = code; }
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
+  void set_write_fault_function(WriteFaultFunction function) { write_fault_function_ = std::move(function); }
+  // Applies `fault` once, to the next write of `block_index`.
+  void set_next_write_fault(uint64_t block_index, WriteFault fault) { next_write_faults_[block_index] = fault; }
+  // Loses every block of the next write.
+  void lose_next_write() { loses_next_write_ = true; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
   void set_reservation_observer(ReservationObserver observer) { reservation_observer_ = std::move(observer); }
 
@@ -101,6 +115,7 @@ class SimulatedDisk {
   Status execute_write(Operation& operation);
   void execute_flush(const Operation& operation);
   void apply_write(Operation& operation, bool is_torn);
+  WriteFault take_write_fault(const Operation& operation, uint64_t block_index);
   void post_completion(const OperationPointer& operation, Status status);
   void complete_operation(Operation& operation, const Status& status);
   void stream_blocks(std::span<const Block> blocks, ReadConsumer& consumer);
@@ -131,6 +146,9 @@ class SimulatedDisk {
   std::vector<OperationPointer> pending_writes_;  // Submitted under the current reservation and not yet executed.
   std::vector<bool> has_outstanding_write_;       // By block, as far as the writer can know (invariant A4).
   DelayFunction delay_function_;
+  WriteFaultFunction write_fault_function_;
+  std::map<uint64_t, WriteFault> next_write_faults_;
+  bool loses_next_write_ = false;
   Observer observer_;
   ReservationObserver reservation_observer_;
 };

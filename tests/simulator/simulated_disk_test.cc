@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <set>
 
@@ -84,6 +85,47 @@ TEST(SimulatedDiskTest, FlushOnAnotherConnectionLeavesWriteVolatile) {
     user.execute([&] { other_connection.submit(flush); });
   });
   EXPECT_THAT(contents, testing::ElementsAre(Content::kOld, Content::kNew, Content::kTorn));
+}
+
+TEST(SimulatedDiskTest, LostWriteIsAcknowledgedAndDamagesTheBlockUntilARewriteIsDurable) {
+  DiskUser user(1);
+  DiskConnection& connection = user.connect(DiskAccess::kReserve);
+  std::vector<bool> damage_changes;
+  user.disk.get_media().set_damage_observer([&](uint64_t, bool is_damaged) { damage_changes.push_back(is_damaged); });
+  BlockWrite write(/*is_durable=*/true);
+  user.disk.lose_next_write();
+  user.execute([&] { connection.submit(write); });
+  EXPECT_EQ(write.result, Status());
+  EXPECT_EQ(user.get_block_content(), Content::kOld);
+
+  BlockWrite rewrite;
+  user.execute([&] { connection.submit(rewrite); });
+  EXPECT_EQ(user.get_block_content(), Content::kNew);
+  EXPECT_THAT(damage_changes, testing::ElementsAre(true));
+  Flush flush;
+  user.execute([&] { connection.submit(flush); });
+  EXPECT_THAT(damage_changes, testing::ElementsAre(true, false));
+}
+
+TEST(SimulatedDiskTest, MisdirectedWriteDamagesBothBlocks) {
+  DiskUser user(1);
+  DiskConnection& connection = user.connect(DiskAccess::kReserve);
+  user.disk.set_next_write_fault(0, {.kind = WriteFault::Kind::kMisdirected, .target_block = 5});
+  BlockWrite write;
+  user.execute([&] { connection.submit(write); });
+  EXPECT_EQ(user.get_block_content(), Content::kOld);
+  EXPECT_EQ(get_content(user.disk.get_media().get_block(5))[0], 1);
+  EXPECT_THAT(user.disk.get_media().get_damaged_blocks(), testing::ElementsAre(0, 5));
+}
+
+TEST(SimulatedDiskTest, FlipsTheRequestedNumberOfBits) {
+  DiskUser user(1);
+  user.disk.get_media().flip_bits(3, 7);
+  const uint8_t* const data = get_content(user.disk.get_media().get_block(3));
+  int bit_count = 0;
+  for (uint64_t offset = 0; offset < kBlockSize; ++offset) bit_count += std::popcount(data[offset]);
+  EXPECT_EQ(bit_count, 7);
+  EXPECT_TRUE(user.disk.get_media().is_damaged(3));
 }
 
 TEST(SimulatedDiskTest, FlushDoesNotCoverOutstandingWrite) {

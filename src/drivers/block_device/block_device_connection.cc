@@ -89,7 +89,9 @@ Status make_closed_error() {
 }  // namespace
 
 BlockDeviceConnection::BlockDeviceConnection(std::shared_ptr<OpenDevice> device, uint64_t generation, bool is_writable)
-    : size_(device->get_size()), state_(std::make_shared<State>(State{std::move(device), generation, is_writable})) {}
+    : size_(device->get_size()),
+      identity_(device->get_identity()),
+      state_(std::make_shared<State>(State{std::move(device), generation, is_writable})) {}
 
 void BlockDeviceConnection::submit(DiskRequest& request) {
   run_request(state_, &request);

@@ -16,6 +16,7 @@ class BlockDeviceConnection final : public DiskConnection {
   ~BlockDeviceConnection() override { close(); }
 
   uint64_t get_size() const override { return size_; }
+  DriveIdentity get_drive_identity() const override { return identity_; }
   void submit(DiskRequest& request) override;
   void close() override { state_->device.reset(); }
 
@@ -30,6 +31,7 @@ class BlockDeviceConnection final : public DiskConnection {
   static DetachedTask run_request(std::shared_ptr<State> state, DiskRequest* request);
 
   uint64_t size_;
+  DriveIdentity identity_;
   std::shared_ptr<State> state_;
 };
 

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "base/buffer.h"
+#include "drivers/block_device/drive_identity.h"
 
 namespace ecvol {
 namespace {
@@ -48,7 +49,8 @@ Result<std::shared_ptr<OpenDevice>> OpenDevice::open_device(const std::string& p
     return make_error(ErrorCode::kInvalidArgument, "sector_size={} exceeds {}", sector_size, kBlockSize);
   }
   if (is_writable && is_read_only != 0) return make_open_error(EROFS);
-  return std::make_shared<OpenDevice>(std::move(descriptor), size - size % kBlockSize);
+  return std::make_shared<OpenDevice>(std::move(descriptor), size - size % kBlockSize,
+                                      read_drive_identity(device_number));
 }
 
 bool OpenDevice::has_shrunk() const {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/notifier.h"
+#include "engine/disk/disk.h"
 #include "io/file_descriptor.h"
 
 namespace ecvol {
@@ -23,10 +24,12 @@ class OpenDevice {
   // Blocks. A writable device is opened with O_EXCL, and fails with kPermissionDenied while something else holds it.
   static Result<std::shared_ptr<OpenDevice>> open_device(const std::string& path, dev_t device_number,
                                                          bool is_writable);
-  OpenDevice(FileDescriptor descriptor, uint64_t size) : descriptor_(std::move(descriptor)), size_(size) {}
+  OpenDevice(FileDescriptor descriptor, uint64_t size, DriveIdentity identity)
+      : descriptor_(std::move(descriptor)), size_(size), identity_(std::move(identity)) {}
 
   int get_descriptor() const { return descriptor_.get(); }
   uint64_t get_size() const { return size_; }
+  const DriveIdentity& get_identity() const { return identity_; }
   // Whether the device is now smaller than get_size(), or its size cannot be read.
   bool has_shrunk() const;
 
@@ -42,6 +45,7 @@ class OpenDevice {
  private:
   const FileDescriptor descriptor_;
   const uint64_t size_;
+  const DriveIdentity identity_;
   std::mutex mutex_;  // Guards `key_`, and changes of `generation_`.
   uint64_t key_ = 0;  // Zero until the older generations have drained, so that nothing joins before then.
   std::atomic<uint64_t> generation_ = 0;

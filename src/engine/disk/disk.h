@@ -50,12 +50,23 @@ struct DiskRequest {
   std::span<const ByteRange> ranges;
 };
 
+// What an operator needs to find a drive in its chassis. A field is empty where the kernel does not know it.
+struct DriveIdentity {
+  std::string model;
+  std::string serial_number;
+  std::string slot;  // The name of the PCIe slot or of the enclosure's bay.
+
+  bool operator==(const DriveIdentity&) const = default;
+};
+
 // Belongs to the executor that opened it. It has no timeouts; the caller closes a connection that does not answer.
 class DiskConnection {
  public:
   // Closes the connection. Outstanding requests still complete.
   virtual ~DiskConnection() = default;
   virtual uint64_t get_size() const = 0;
+  // As of the time of connecting. It does not access the drive.
+  virtual DriveIdentity get_drive_identity() const { return {}; }
   virtual bool can_stream_reads() const { return false; }
   virtual bool can_scatter() const { return false; }
   // Whether the connection is known to be lost, which needs no outstanding request.

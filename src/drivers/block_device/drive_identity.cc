@@ -1,0 +1,66 @@
+#include "drivers/block_device/drive_identity.h"
+
+#include <absl/strings/ascii.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <sstream>
+#include <vector>
+
+namespace ecvol {
+namespace {
+
+namespace fs = std::filesystem;
+
+// SCSI's Unit Serial Number page has a header before the text.
+constexpr size_t kVpdHeaderSize = 4;
+constexpr std::string_view kEnclosureLinkPrefix = "enclosure_device:";
+
+// Returns the printable characters from `offset` on, without padding. Empty if the attribute does not exist.
+std::string read_attribute(const fs::path& path, size_t offset = 0) {
+  std::ostringstream content;
+  content << std::ifstream(path).rdbuf();
+  std::string text = content.str().erase(0, offset);
+  std::erase_if(text, [](char character) { return !absl::ascii_isprint(character); });
+  return std::string(absl::StripAsciiWhitespace(text));
+}
+
+std::vector<fs::path> list_directory(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+std::string find_slot(const fs::path& device_directory, const fs::path& sysfs_directory) {
+  std::string pci_address = read_attribute(device_directory / "address");
+  for (const fs::path& path : list_directory(device_directory)) {
+    const std::string name = path.filename();
+    if (name.starts_with(kEnclosureLinkPrefix)) return name.substr(kEnclosureLinkPrefix.size());
+    // With native NVMe multipathing, the device is the subsystem, which links to its controllers.
+    if (pci_address.empty() && name.starts_with("nvme")) pci_address = read_attribute(path / "address");
+  }
+  // A slot's address omits the PCI function.
+  for (const fs::path& slot : list_directory(sysfs_directory / "bus/pci/slots")) {
+    if (pci_address.starts_with(read_attribute(slot / "address") + ".")) return slot.filename();
+  }
+  return {};
+}
+
+}  // namespace
+
+DriveIdentity read_drive_identity(dev_t device_number, const fs::path& sysfs_directory) {
+  fs::path disk = sysfs_directory / fmt::format("dev/block/{}:{}", major(device_number), minor(device_number));
+  if (!read_attribute(disk / "partition").empty()) disk /= "..";
+  const fs::path device = disk / "device";
+  // NVMe has the first attribute, and SCSI and SATA have the second.
+  std::string serial_number = read_attribute(device / "serial");
+  if (serial_number.empty()) serial_number = read_attribute(device / "vpd_pg80", kVpdHeaderSize);
+  return {.model = read_attribute(device / "model"),
+          .serial_number = std::move(serial_number),
+          .slot = find_slot(device, sysfs_directory)};
+}
+
+}  // namespace ecvol
