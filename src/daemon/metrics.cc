@@ -106,6 +106,8 @@ void add_member_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   add_per_member("member_read_bytes_total", "Bytes read from the member.", &MemberStatus::read_bytes);
   add_per_member("member_written_bytes_total", "Bytes written to the member.", &MemberStatus::written_bytes);
   add_per_member("member_media_errors_total", "Media errors of the member.", &MemberStatus::media_error_count);
+  add_per_member("member_checksum_errors_total", "Blocks that the member returned with wrong content.",
+                 &MemberStatus::checksum_error_count);
   add_per_member("member_disconnects_total", "Lost connections to the member.", &MemberStatus::disconnect_count);
   add_per_member("rebuild_size_bytes", "Size of the member's rebuild; 0 without one.",
                  from_rebuild(&RebuildStatus::total_bytes));

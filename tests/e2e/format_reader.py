@@ -52,7 +52,7 @@ class FieldReader(io.BytesIO):
         return SimpleNamespace(**{name: types.get(name, self.read_int)() for name in names.split()})
 
 
-def parse_superblock(body):
+def parse_superblock(body, version):
     reader = FieldReader(body)
 
     def read_pair():
@@ -60,8 +60,8 @@ def parse_superblock(body):
 
     def read_member():
         return reader.read_struct("disk_uuid address confirmed cursor is_out_of_sync is_rebuilding is_offline "
-                                  "has_lost_fragments", disk_uuid=read_pair, address=reader.read_bytes,
-                                  confirmed=read_pair)
+                                  "has_lost_fragments" + " media_error_count checksum_error_count" * (version >= 2),
+                                  disk_uuid=read_pair, address=reader.read_bytes, confirmed=read_pair)
 
     def read_journal_state():
         return reader.read_struct("tail term start_sequence previous_term complete_sequence oldest_term")
@@ -84,7 +84,7 @@ def read_superblock(image):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
             assert version in (1, 2) and flags == 0
-            superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length]))
+            superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length], version))
     return max(superblocks, key=lambda superblock: superblock.write_count)
 
 

@@ -63,6 +63,20 @@ TEST_F(DamageTest, ReadRepairsMediaError) {
   set.verify_set();
 }
 
+TEST_F(DamageTest, MediaErrorCountSurvivesARestartButNotAReplacement) {
+  get_media().set_media_error(home.disk_block);
+  EXPECT_TRUE(set.read_blocks(volume, kDamagedBlock).ok());
+  set.run_for(1s);
+  const uint64_t error_count = set.get_status().members[home.member_index].media_error_count;
+  ASSERT_GT(error_count, 0);
+  set.restart_controller();
+  EXPECT_EQ(set.get_status().members[home.member_index].media_error_count, error_count);
+  set.remove_member(home.member_index);
+  set.replace_member(home.member_index);
+  set.restart_controller();
+  EXPECT_EQ(set.get_status().members[home.member_index].media_error_count, 0);
+}
+
 TEST_F(DamageTest, WriteSurvivesMediaErrorsInItsRow) {
   for (uint32_t distance = 1; distance < 6; ++distance) {
     get_media().set_media_error(home.disk_block);

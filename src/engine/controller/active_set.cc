@@ -317,6 +317,7 @@ SetStatus ActiveSet::get_status() const {
     member.read_bytes = statistics.read_bytes;
     member.written_bytes = statistics.written_bytes;
     member.media_error_count = statistics.media_error_count;
+    member.checksum_error_count = statistics.checksum_error_count;
     member.disconnect_count = statistics.disconnect_count;
     member.dirty_bytes = validity_.count_marks(index, RowMark::kDirty) * kBlockSize;
     if (!member.is_reachable && !member.is_offline) {

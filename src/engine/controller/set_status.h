@@ -45,10 +45,12 @@ struct MemberStatus {
   std::string incoming_address;  // Set while a working disk is copied; `rebuild` then describes the copy.
   std::optional<RebuildStatus> rebuild;
   uint64_t dirty_bytes = 0;
+  // Since the disk joined the set.
+  uint64_t media_error_count = 0;
+  uint64_t checksum_error_count = 0;
   // Since this controller became active.
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
-  uint64_t media_error_count = 0;
   uint64_t disconnect_count = 0;
 };
 

@@ -12,7 +12,9 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
                       .address = record.address,
                       .disk_uuid = record.disk_uuid.to_string(),
                       .is_reachable = reachable_slots.contains(index),
-                      .is_offline = record.is_offline};
+                      .is_offline = record.is_offline,
+                      .media_error_count = record.media_error_count,
+                      .checksum_error_count = record.checksum_error_count};
   const auto set_rebuild = [&](const MemberRecord& target) {
     member.rebuild = {layout.get_row_count() * kBlockSize, target.cursor * kBlockSize, target.cursor * kBlockSize};
   };

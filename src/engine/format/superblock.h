@@ -45,10 +45,14 @@ struct MemberRecord {
   bool is_offline = false;      // By the operator's request.
   bool has_lost_fragments =
       false;  // The disk was replaced, and the tails have not passed the old one's fragments (J7).
+  // Both count from the time at which the disk was claimed.
+  uint64_t media_error_count = 0;
+  uint64_t checksum_error_count = 0;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_rebuilding,
             self.is_offline, self.has_lost_fragments);
+    if (archive.has_version(2)) archive(self.media_error_count, self.checksum_error_count);
   }
 };
 

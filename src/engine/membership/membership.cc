@@ -26,6 +26,8 @@ Membership::Membership(Context& context, Sessions& sessions, Validity& validity,
   state_.is_stopped = false;
   for (uint32_t slot = 0; slot < state_.slots.size(); ++slot) {
     slots_[slot].disconnect_time = get_time();
+    sessions_.get_statistics(slot).media_error_count = state_.slots[slot].media_error_count;
+    sessions_.get_statistics(slot).checksum_error_count = state_.slots[slot].checksum_error_count;
     // The checkpoint that was read may be uncommitted. The first one of this term commits what it says.
     if (state_.slots[slot].is_out_of_sync) slots_[slot].out_of_sync_sequence = 1;
     if (takeover.observed_members.contains(slot)) continue;
@@ -273,6 +275,10 @@ Checkpoint Membership::build_checkpoint() {
   if (sessions_.has_quorum() && !is_recovery_blocked_) serving_time_ = get_time();
   state_.can_serve = get_time() - serving_time_ < context_.options.lease_duration;
   state_.journals = journals_.get_states();
+  for (uint32_t slot = 0; slot < state_.slots.size(); ++slot) {
+    state_.slots[slot].media_error_count = sessions_.get_statistics(slot).media_error_count;
+    state_.slots[slot].checksum_error_count = sessions_.get_statistics(slot).checksum_error_count;
+  }
   return state_;
 }
 

@@ -31,12 +31,15 @@ struct SlotStatistics {
     read_bytes = source.read_bytes.load();
     written_bytes = source.written_bytes.load();
     media_error_count = source.media_error_count.load();
+    checksum_error_count = source.checksum_error_count.load();
     disconnect_count = source.disconnect_count.load();
   }
 
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> written_bytes = 0;
+  // Each checkpoint records these two.
   std::atomic<uint64_t> media_error_count = 0;
+  std::atomic<uint64_t> checksum_error_count = 0;  // Blocks that the disk returned with wrong content.
   std::atomic<uint64_t> disconnect_count = 0;
   // Since when the oldest home write waits to be settled.
   std::atomic<TimePoint> oldest_unsettled_time = kNoDeadline;

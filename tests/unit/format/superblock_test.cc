@@ -35,7 +35,9 @@ TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
   superblock.checkpoint = {
       .id = {kMax, kMax},
       .lease_nanoseconds = uint64_t{1} << 60,
-      .slots = std::vector(layout.get_slot_count(), MemberRecord{{kMax, kMax}, address, {kMax, kMax}, cursor}),
+      .slots =
+          std::vector(layout.get_slot_count(),
+                      MemberRecord{{kMax, kMax}, address, {kMax, kMax}, cursor, true, true, true, true, kMax, kMax}),
       .copied_member = 31,
       .journals = std::vector(2 * kMaxLaneCount, JournalState{kMax, kMax, kMax, kMax, kMax, kMax}),
       .state_log_length = layout.get_state_log_size(),
