@@ -32,6 +32,8 @@ def test_run_measures_the_headline_and_removes_its_set(work_directory):
     rate = scenarios["rebuild"]["gb_per_second"]
     assert rate["runs"] == [rate["median"]] == [report["headline"]["rebuild_gb_per_second"]]
     assert rate["verdict"] == ("pass" if rate["median"] >= 2.2 else "miss")
+    assert scenarios["rebuild"]["healthy_packet_rate"]["median"] > 0
+    assert scenarios["rebuild"]["write_amplification"]["median"] > 1
     assert report["read_back_count"] == 2
     assert report["totals"]["checked_block_count"] > 400_000
     assert report["totals"]["wrong_block_count"] == report["totals"]["failed_request_count"] == 0

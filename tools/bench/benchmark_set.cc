@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "io/file_descriptor.h"
+#include "io/socket.h"
 #include "tools/bench/interruption.h"
 #include "tools/cluster/memory_usage.h"
 
@@ -148,6 +149,10 @@ CpuSnapshot BenchmarkSet::take_cpu_snapshot() const {
     snapshot.add_process(cluster_.get_node_status(disk).process_id, "disks");
   }
   return snapshot;
+}
+
+Result<PacketCounts> BenchmarkSet::read_packet_counts() const {
+  return ecvol::read_packet_counts(parse_host_port(get_standby().listen_address)->host);
 }
 
 uint64_t BenchmarkSet::get_controller_peak_bytes() const {

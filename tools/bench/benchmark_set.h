@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "admin/client.h"
+#include "tools/bench/packet_count.h"
 #include "tools/bench/process_usage.h"
 #include "tools/bench/setup.h"
 #include "tools/cluster/local_cluster.h"
@@ -52,6 +53,8 @@ class BenchmarkSet {
   // Healthy, and with an empty destage backlog.
   Status wait_until_idle() const;
   CpuSnapshot take_cpu_snapshot() const;
+  // Of the tenants' connections to the controllers, and of the controllers' connections to the disks.
+  Result<PacketCounts> read_packet_counts() const;
   uint64_t get_controller_peak_bytes() const;
   // The volumes' allocated bytes on one member, which is a lower bound of what a rebuild decodes.
   Result<uint64_t> count_decoded_bytes() const;

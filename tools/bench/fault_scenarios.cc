@@ -75,7 +75,7 @@ Result<Measurement> measure_disk_outage(const ScenarioContext& context) {
   ECVOL_RETURN_IF_ERROR(run_outage(*context.set, **session, &LocalCluster::cut_node, &LocalCluster::heal_node));
   Measurement measurement = (*session)->finish_load();
   measurement.add_latencies("", (*session)->get_statistics(Phase::kFault));
-  measurement.promote_metric("max_ms", require_at_most(50));
+  measurement.promote_metric("max_ms", require_at_most(20));
   return measurement;
 }
 
@@ -97,7 +97,7 @@ Result<Measurement> measure_catch_up(const ScenarioContext& context) {
     return make_error(ErrorCode::kNotFound, "the controller's status has no counter={}", kCatchUpCounterName);
   }
   const auto dirty_bytes = static_cast<double>(absent_status->members.at(index).dirty_bytes);
-  measurement.add_result("seconds", (*session)->get_phase_seconds(Phase::kFault), require_at_most(10));
+  measurement.add_result("seconds", (*session)->get_phase_seconds(Phase::kFault), require_at_most(2));
   const auto written_bytes = static_cast<double>(measurement.counters[kCatchUpCounterName] * kBlockSize);
   measurement.add_result("write_ratio", written_bytes / dirty_bytes, require_at_most(1.2));
   measurement.add_detail("dirty_mib", dirty_bytes / kMiB);
@@ -110,7 +110,7 @@ Result<Measurement> measure_controller_loss(const ScenarioContext& context) {
   for (const bool has_standby : {false, true}) {
     const Result<double> seconds = measure_service_gap(context, has_standby);
     if (!seconds.ok()) return seconds.status();
-    measurement.add_result(has_standby ? "takeover_seconds" : "restart_seconds", *seconds, require_at_most(2));
+    measurement.add_result(has_standby ? "takeover_seconds" : "restart_seconds", *seconds, require_at_most(1.5));
   }
   return measurement;
 }
@@ -152,7 +152,7 @@ Result<Measurement> measure_rebuild_crash(const ScenarioContext& context) {
       static_cast<double>(before.checkpoint_bytes) / static_cast<double>(std::max<uint64_t>(before.total_bytes, 1));
   Measurement measurement = (*session)->finish_load();
   measurement.add_result("lost_seconds", kill_seconds - find_cursor_time(samples, checkpoint_fraction),
-                         require_at_most(0.25));
+                         require_at_most(0.1));
   return measurement;
 }
 

@@ -56,6 +56,8 @@ void LoadSession::enter_phase(Phase phase) {
 Result<SteadyInterval> LoadSession::run_steady_phase(Duration duration) {
   ECVOL_RETURN_IF_ERROR(sleep_interruptibly(duration / 5));
   const CpuSnapshot first_snapshot = set_.take_cpu_snapshot();
+  const Result<PacketCounts> first_packets = set_.read_packet_counts();
+  if (!first_packets.ok()) return first_packets.status();
   const Result<SetStatus> first_status = set_.get_admin().get_status();
   if (!first_status.ok()) return first_status.status();
   const TimePoint start_time = get_steady_time();
@@ -65,7 +67,9 @@ Result<SteadyInterval> LoadSession::run_steady_phase(Duration duration) {
   const Duration elapsed = get_steady_time() - start_time;
   const Result<SetStatus> last_status = set_.get_admin().get_status();
   if (!last_status.ok()) return last_status.status();
-  SteadyInterval interval{elapsed, *first_status, *last_status, {}};
+  const Result<PacketCounts> last_packets = set_.read_packet_counts();
+  if (!last_packets.ok()) return last_packets.status();
+  SteadyInterval interval{elapsed, *first_status, *last_status, {}, count_new_packets(*first_packets, *last_packets)};
   interval.cpu_usage.add_interval(first_snapshot, set_.take_cpu_snapshot());
   return interval;
 }

@@ -23,6 +23,7 @@ struct SteadyInterval {
   SetStatus first_status;
   SetStatus last_status;
   CpuUsage cpu_usage;
+  uint64_t packet_count = 0;
 
   uint64_t count_disk_written_bytes() const;
 };

@@ -89,6 +89,7 @@ void add_tenant_metrics(Measurement& measurement, const LoadSession& session, co
   measurement.add_latencies("healthy_", healthy);
   measurement.add_detail("write_amplification", static_cast<double>(healthy_interval.count_disk_written_bytes()) /
                                                     static_cast<double>(healthy.writes.byte_count));
+  measurement.add_detail("healthy_packet_rate", healthy_interval.packet_count / to_seconds(healthy_interval.duration));
   double healthy_core_count = 0;
   for (const auto& [name, count] : healthy_interval.cpu_usage.get_core_counts()) healthy_core_count += count;
   measurement.add_detail("healthy_core_count", healthy_core_count);
@@ -127,7 +128,11 @@ Result<Measurement> measure_loaded_rebuild(const ScenarioContext& context) {
   measurement->promote_metric("backlog_mib", require_at_most(256));
   measurement->promote_metric("backlog_rise_mib", require_at_most(64));
   measurement->promote_metric("healthy_write_p99_ms");
-  measurement->promote_metric("write_amplification");
+  measurement->promote_metric("write_amplification", context.pattern == AccessPattern::kUniform
+                                                         ? std::optional(require_at_most(5))
+                                                         : std::nullopt);
+  measurement->promote_metric("healthy_packet_rate");
+  measurement->promote_metric("healthy_core_count");
   return measurement;
 }
 
@@ -138,7 +143,7 @@ Result<Measurement> measure_idle_rebuild(const ScenarioContext& context) {
   if (!cycles.ok()) return cycles.status();
   Measurement measurement = (*session)->finish_load();
   add_rebuild_metrics(measurement, *cycles);
-  measurement.promote_metric(kHeadlineMetricName, require_at_least(3));
+  measurement.promote_metric(kHeadlineMetricName, require_at_least(3.2));
   return measurement;
 }
 

@@ -133,7 +133,7 @@ Result<Measurement> measure_latency_floor(const ScenarioContext& context) {
 
 Result<Measurement> measure_sustained_writes(const ScenarioContext& context) {
   Result<Measurement> measurement =
-      measure_write_rate(context, make_sustained_load(*context.set), require_at_least(350'000));
+      measure_write_rate(context, make_sustained_load(*context.set), require_at_least(450'000));
   if (measurement.ok()) measurement->promote_metric("write_amplification", require_at_most(7));
   return measurement;
 }
@@ -144,7 +144,7 @@ Result<Measurement> measure_degraded_writes(const ScenarioContext& context) {
   const uint32_t first_index = set.choose_next_member();
   const std::array indexes = {first_index, (first_index + kDataDiskCount / 2) % kDataDiskCount};
   for (const uint32_t index : indexes) ECVOL_RETURN_IF_ERROR(set.kill_member(index));
-  Result<Measurement> measurement = measure_write_rate(context, make_sustained_load(set), require_at_least(250'000));
+  Result<Measurement> measurement = measure_write_rate(context, make_sustained_load(set), require_at_least(350'000));
   if (!measurement.ok()) return measurement;
   for (const uint32_t index : indexes) {
     ECVOL_RETURN_IF_ERROR(set.replace_member(index));
@@ -157,16 +157,16 @@ Result<Measurement> measure_queue_depth_one(const ScenarioContext& context) {
   const Workload workload{.queue_depth = 1, .write_fraction = 1, .volume_count = 1};
   Result<SteadyResult> result = run_steady_load(*context.set, {workload}, context.setup.scenario_duration);
   if (!result.ok()) return result.status();
-  result->measurement.promote_metric("write_p50_ms", require_at_most(0.2));
+  result->measurement.promote_metric("write_p50_ms", require_at_most(0.1));
   return result->measurement;
 }
 
 Result<Measurement> measure_sequential_writes(const ScenarioContext& context) {
-  return measure_sequential_rate(context, 1, require_at_least(3));
+  return measure_sequential_rate(context, 1, require_at_least(4));
 }
 
 Result<Measurement> measure_sequential_reads(const ScenarioContext& context) {
-  return measure_sequential_rate(context, 0, require_at_least(6));
+  return measure_sequential_rate(context, 0, require_at_least(8));
 }
 
 Result<Measurement> measure_hot_volume(const ScenarioContext& context) {
