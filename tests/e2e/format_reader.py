@@ -267,24 +267,43 @@ class SetReader:
         blocks = {index: block for index, block in (blocks | self.intended_blocks[row]).items() if block}
         return blocks.get(position) or decode_data(blocks, self.state.data_count)[position]
 
-    def read_blocks(self, first_address, block_count):
-        return b"".join(self.read_block(first_address + index) for index in range(block_count))
+    def read_catalog_block(self, index):
+        """Returns whether the block is sealed, and its body."""
+        block = self.read_block(index)
+        magic, checksum, _, sealed_index = struct.unpack_from("<8sQQI", block)
+        if magic != b"EVOLCTLG":
+            return False, block
+        assert (checksum, sealed_index) == (compute_crc(block[16:]) * 0x9e3779b97f4a7c15 % 2**64, index)
+        return True, block[28:]
+
+    def read_volume_entries(self, index):
+        is_sealed, body = self.read_catalog_block(index)
+        reader = FieldReader(body)
+        for slot in range(reader.read_int() if is_sealed else 16):
+            reader = reader if is_sealed else FieldReader(body[256 * slot:])
+            yield reader.read_int(), reader.read_int(), reader.read_bytes()
+            for _ in range(2 * reader.read_int() if is_sealed else 0):
+                reader.read_bytes()
+
+    def read_extent_owners(self, index):
+        is_sealed, body = self.read_catalog_block(index)
+        size = 7 if is_sealed else 8
+        return [struct.unpack("<II", body[size * entry:size * (entry + 1)].ljust(8, b"\0")) for entry in range(512)]
 
     def read_volumes(self):
         """Returns each volume's content by name."""
         state = self.state
         extent_block_count = state.extent_stripe_count * state.data_count * state.strip_block_count
-        table_block_count = divide_rounding_up(state.max_volume_count, 16)
-        table = self.read_blocks(1, table_block_count)
-        extent_map = self.read_blocks(1 + table_block_count, divide_rounding_up(state.extent_count, 512))
-        extents = {owner: extent for extent, owner in enumerate(struct.iter_unpack("<II", extent_map))}
+        map_index = 1 + divide_rounding_up(state.max_volume_count, 16)
+        owners = [owner for index in range(divide_rounding_up(state.extent_count, 512))
+                  for owner in self.read_extent_owners(map_index + index)]
+        extents = {owner: extent for extent, owner in enumerate(owners)}
         volumes = {}
-        for offset in range(0, len(table), 256):
-            reader = FieldReader(table[offset:offset + 256])
-            volume_id, size, name = reader.read_int(), reader.read_int(), reader.read_bytes()
-            if volume_id != 0:
-                locations = (divmod(block, extent_block_count) for block in range(size // BLOCK_SIZE))
-                volumes[name.decode()] = b"".join(
-                    self.read_block(extents[volume_id, index] * extent_block_count + block)
-                    if (volume_id, index) in extents else ZERO_BLOCK for index, block in locations)
+        for table_index in range(1, map_index):
+            for volume_id, size, name in self.read_volume_entries(table_index):
+                if volume_id != 0:
+                    locations = (divmod(block, extent_block_count) for block in range(size // BLOCK_SIZE))
+                    volumes[name.decode()] = b"".join(
+                        self.read_block(extents[volume_id, index] * extent_block_count + block)
+                        if (volume_id, index) in extents else ZERO_BLOCK for index, block in locations)
         return volumes

@@ -218,7 +218,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   TaskGroup starts;
   for (Lane& lane : lanes_) starts.spawn(call_on(lane.get_executor(), [&lane] { lane.start(); }));
   co_await starts.join();
-  catalog_ = std::make_unique<Catalog>(array_, lanes_.front(), std::move(volume_lanes));
+  catalog_ = std::make_unique<Catalog>(array_, lanes_.front(), std::move(volume_lanes), set_uuid_);
   co_return Status{};
 }
 

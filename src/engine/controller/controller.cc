@@ -229,9 +229,27 @@ Task<Result<std::vector<VolumeInfo>>> Controller::list_volumes() {
   });
 }
 
-Task<Status> Controller::create_volume(std::string name, uint64_t size) {
-  return implementation_->run_operation(Implementation::Requirement::kLease, [name, size](const ActivePointer& active) {
-    return active->get_catalog().create_volume(name, size);
+Task<Result<VolumeInfo>> Controller::get_volume_info(std::string name) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
+    return make_ready_task(active->get_catalog().get_volume_info(name));
+  });
+}
+
+Task<Status> Controller::create_volume(std::string name, uint64_t size, VolumeAttributes attributes) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().create_volume(name, size, attributes);
+  });
+}
+
+Task<Status> Controller::rename_volume(std::string name, std::string new_name) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().rename_volume(name, new_name);
+  });
+}
+
+Task<Status> Controller::update_volume_attributes(std::string name, AttributeEditor editor) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().update_volume_attributes(name, editor);
   });
 }
 

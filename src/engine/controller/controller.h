@@ -44,14 +44,20 @@ class Controller {
   SetStatus get_status() const;
   LatencyStatus get_latencies() const;
 
+  // An existing volume is addressed by its name or by its identity.
   // Waits up to the I/O timeout while the controller starts or recovers.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes();
+  Task<Result<VolumeInfo>> get_volume_info(std::string name);
   // A name has 1 to 128 letters, digits, '.', '_' and '-'. A size is a positive multiple of 4 KiB.
-  Task<Status> create_volume(std::string name, uint64_t size);
+  Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes = {});
+  // Open handles stay usable.
+  Task<Status> rename_volume(std::string name, std::string new_name);
+  // Calls `editor` on the control thread, between other changes of volumes, and commits the attributes that it leaves.
+  Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
   // Refuses to shrink.
   Task<Status> resize_volume(std::string name, uint64_t size);
-  // Refuses while the volume is open.
+  // Refuses while the volume is open or protected.
   Task<Status> delete_volume(std::string name);
 
   struct ReplaceOptions {

@@ -25,6 +25,15 @@ struct RowRange {
   bool overlaps(RowRange other) const { return begin < other.end && other.begin < end; }
 };
 
+struct ExtentRun {
+  uint32_t first = 0;
+  uint32_t count = 0;
+  uint32_t get_end() const { return first + count; }
+  bool contains(uint32_t extent) const { return extent >= first && extent < get_end(); }
+  bool operator==(const ExtentRun&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.first, self.count); }
+};
+
 struct BlockLocation {
   uint64_t row = 0;
   uint32_t position = 0;

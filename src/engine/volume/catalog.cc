@@ -3,13 +3,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 
 namespace ecvol {
 namespace {
 
-constexpr size_t kMaxNameLength = 128;
 // A client's connection closes a moment after its program exits.
 constexpr Duration kCloseGrace = 500ms;
 // Bytes per member. Nobody serves during a drain, so it leaves more zeroing than this to the next controller.
@@ -17,13 +17,18 @@ constexpr uint64_t kMaxDrainedZeroSize = kGiB;
 
 class VolumeHandle final : public Volume {
  public:
-  VolumeHandle(std::shared_ptr<void> owner, Scope& scope, std::shared_ptr<VolumeState> state,
+  VolumeHandle(std::shared_ptr<void> owner, Scope& scope, std::string identity, std::shared_ptr<VolumeState> state,
                std::shared_ptr<std::atomic<uint32_t>> open_count)
-      : owner_(std::move(owner)), scope_(scope), state_(std::move(state)), open_count_(std::move(open_count)) {
+      : owner_(std::move(owner)),
+        scope_(scope),
+        identity_(std::move(identity)),
+        state_(std::move(state)),
+        open_count_(std::move(open_count)) {
     ++*open_count_;
   }
   ~VolumeHandle() override { --*open_count_; }
 
+  const std::string& get_identity() const override { return identity_; }
   uint64_t get_size() const override { return state_->get_size(); }
   Executor& get_executor() const override { return state_->get_executor(); }
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
@@ -56,24 +61,25 @@ class VolumeHandle final : public Volume {
 
   const std::shared_ptr<void> owner_;
   Scope& scope_;
+  const std::string identity_;
   const std::shared_ptr<VolumeState> state_;
   const std::shared_ptr<std::atomic<uint32_t>> open_count_;
 };
 
 std::string quote_name(const std::string& name) {
-  return "'" + absl::CHexEscape(name.substr(0, 2 * kMaxNameLength)) + "'";
+  return "'" + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameLength)) + "'";
 }
 
 Status check_name(const std::string& name) {
   const auto is_allowed = [](char letter) {
     return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
   };
-  if (!name.empty() && name.size() <= kMaxNameLength && std::ranges::all_of(name, is_allowed) && name != "." &&
+  if (!name.empty() && name.size() <= kMaxVolumeNameLength && std::ranges::all_of(name, is_allowed) && name != "." &&
       name != "..") {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument, "volume name {} is not 1 to {} letters, digits, '.', '_' and '-'",
-                    quote_name(name), kMaxNameLength);
+                    quote_name(name), kMaxVolumeNameLength);
 }
 
 Status check_size(uint64_t size) {
@@ -83,12 +89,13 @@ Status check_size(uint64_t size) {
 
 }  // namespace
 
-Catalog::Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes)
+Catalog::Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes, const Uuid& set_uuid)
     : array_(array),
       context_(array.context),
       layout_(context_.layout),
       catalog_lane_(catalog_lane),
       volume_lanes_(std::move(volume_lanes)),
+      identity_prefix_(set_uuid.to_string() + ":"),
       store_(context_, catalog_lane),
       services_{context_, array.sessions, array.checkpointer, [this](uint32_t volume_id, uint32_t volume_extent) {
                   return run_on(catalog_lane_.get_executor(), allocate_extent(volume_id, volume_extent));
@@ -96,20 +103,25 @@ Catalog::Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volum
   context_.scope.watch(changed_);
 }
 
-Catalog::Entry& Catalog::add_entry(size_t table_index) {
-  const VolumeEntry& volume = store_.volume_entries[table_index];
+void Catalog::add_entry(VolumeEntry volume) {
   // The lane count changes only while the journals are empty, so a volume's records are always in one journal.
   const VolumeLane& lane = volume_lanes_[volume.id % volume_lanes_.size()];
   volume_ids_[volume.name] = volume.id;
-  return entries_[volume.id] = {
-             .table_index = table_index,
-             .state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, volume.id, volume.size)};
+  Entry& entry = entries_[volume.id];
+  entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, volume.id, volume.size);
+  entry.volume = std::move(volume);
 }
 
 Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
-  const auto found = volume_ids_.find(name);
-  if (found == volume_ids_.end()) return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
-  return &entries_.at(found->second);
+  if (const auto found = volume_ids_.find(name); found != volume_ids_.end()) return &entries_.at(found->second);
+  uint32_t volume_id = 0;
+  if (name.starts_with(identity_prefix_) && absl::SimpleAtoi(name.substr(identity_prefix_.size()), &volume_id) &&
+      name == get_identity(volume_id)) {
+    const auto found = entries_.find(volume_id);
+    // A volume loses its name when its deletion starts.
+    if (found != entries_.end() && volume_ids_.contains(found->second.volume.name)) return &found->second;
+  }
+  return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
 }
 
 void Catalog::update_totals() {
@@ -124,18 +136,31 @@ void Catalog::update_totals() {
 Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, std::shared_ptr<void> owner) {
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) return entry.status();
-  return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, (*entry)->state, (*entry)->open_count);
+  return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, get_identity((*entry)->volume.id),
+                                        (*entry)->state, (*entry)->open_count);
+}
+
+VolumeInfo Catalog::describe_entry(const Entry& entry) const {
+  const VolumeEntry& volume = entry.volume;
+  return {.name = volume.name,
+          .size_bytes = volume.size,
+          .allocated_bytes = std::min(volume.size, entry.allocated_extent_count * layout_.get_extent_size()),
+          .open_count = *entry.open_count,
+          .identity = get_identity(volume.id),
+          .attributes = volume.attributes};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {
   std::vector<VolumeInfo> volumes;
-  for (const auto& [name, id] : volume_ids_) {
-    const Entry& entry = entries_.at(id);
-    const uint64_t size = entry.state->get_size();
-    volumes.push_back(
-        {name, size, std::min(size, entry.allocated_extent_count * layout_.get_extent_size()), *entry.open_count});
-  }
+  volumes.reserve(volume_ids_.size());
+  for (const auto& [name, id] : volume_ids_) volumes.push_back(describe_entry(entries_.at(id)));
   return volumes;
+}
+
+Result<VolumeInfo> Catalog::get_volume_info(const std::string& name) {
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) return entry.status();
+  return describe_entry(**entry);
 }
 
 Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline) {
@@ -183,7 +208,7 @@ Task<> Catalog::run_change(Task<> change, std::shared_ptr<bool> is_finished) {
   update_totals();
 }
 
-Task<Status> Catalog::create_volume(std::string name, uint64_t size) {
+Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttributes attributes) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_size(size));
   const TimePoint deadline = context_.get_io_deadline();
@@ -191,19 +216,64 @@ Task<Status> Catalog::create_volume(std::string name, uint64_t size) {
   if (volume_ids_.contains(name))
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_space(count_extents(size), size));
-  if (volume_ids_.size() >= layout_.max_volume_count || store_.last_volume_id == UINT32_MAX) {
+  if (volume_ids_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kTrimmed) {
     co_return make_error(ErrorCode::kResourceExhausted, "no room for volume {}: the set holds at most {} volumes",
                          quote_name(name), layout_.max_volume_count);
   }
-  const size_t table_index =
-      std::ranges::find(store_.volume_entries, 0U, &VolumeEntry::id) - store_.volume_entries.begin();
-  store_.volume_entries[table_index] = {++store_.last_volume_id, size, std::move(name)};
-  reserved_extent_count_ += count_extents(size);
-  co_return co_await apply_change(commit_creation(table_index), deadline);
+  VolumeEntry volume{store_.get_last_volume_id() + 1, size, std::move(name), std::move(attributes)};
+  co_return co_await change_volume(std::move(volume), count_extents(size), deadline);
 }
 
-Task<> Catalog::commit_creation(size_t table_index) {
-  if (co_await store_.store_volume_entry(table_index)) add_entry(table_index);
+Task<Status> Catalog::change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline) {
+  if (const size_t size = get_encoded_size(volume.attributes); size > kMaxVolumeAttributesSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the settings of volume {} take {} bytes, and the limit is {}",
+                         quote_name(volume.name), size, kMaxVolumeAttributesSize);
+  }
+  if (!store_.can_store_volume(volume)) {
+    co_return make_error(ErrorCode::kResourceExhausted,
+                         "the volume table has no block with {} free bytes for volume {}; shorten the settings of "
+                         "other volumes",
+                         get_encoded_size(volume), quote_name(volume.name));
+  }
+  reserved_extent_count_ += added_extent_count;
+  update_totals();
+  co_return co_await apply_change(commit_volume(std::move(volume)), deadline);
+}
+
+Task<> Catalog::commit_volume(VolumeEntry volume) {
+  if (!co_await store_.store_volume(volume)) co_return;
+  if (!entries_.contains(volume.id)) co_return add_entry(std::move(volume));
+  Entry& entry = entries_.at(volume.id);
+  co_await call_on(entry.state->get_executor(), [&] { entry.state->set_size(volume.size); });
+  volume_ids_.erase(entry.volume.name);
+  volume_ids_[volume.name] = volume.id;
+  entry.volume = std::move(volume);
+}
+
+Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
+  ECVOL_CO_RETURN_IF_ERROR(check_name(new_name));
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) co_return entry.status();
+  if (volume_ids_.contains(new_name))
+    co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
+  VolumeEntry volume = (*entry)->volume;
+  volume.name = std::move(new_name);
+  co_return co_await change_volume(std::move(volume), 0, deadline);
+}
+
+Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor editor) {
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) co_return entry.status();
+  VolumeInfo info = describe_entry(**entry);
+  ECVOL_CO_RETURN_IF_ERROR(editor(info));
+  VolumeEntry volume = (*entry)->volume;
+  if (info.attributes == volume.attributes) co_return Status{};
+  volume.attributes = std::move(info.attributes);
+  co_return co_await change_volume(std::move(volume), 0, deadline);
 }
 
 Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
@@ -218,22 +288,15 @@ Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
       co_await wait_for_change(std::min<uint64_t>(count_added_extents(), layout_.extent_count), deadline));
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
-  VolumeEntry& volume = store_.volume_entries[(*entry)->table_index];
+  VolumeEntry volume = (*entry)->volume;
   if (size < volume.size) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "size {} is less than the size {} of volume {}; volumes only grow", size, volume.size,
                          quote_name(name));
   }
   ECVOL_CO_RETURN_IF_ERROR(check_space(count_added_extents(), size));
-  reserved_extent_count_ += count_added_extents();
   volume.size = size;
-  co_return co_await apply_change(commit_resize(**entry), deadline);
-}
-
-Task<> Catalog::commit_resize(Entry& entry) {
-  if (!co_await store_.store_volume_entry(entry.table_index)) co_return;
-  const uint64_t size = store_.volume_entries[entry.table_index].size;
-  co_await call_on(entry.state->get_executor(), [&] { entry.state->set_size(size); });
+  co_return co_await change_volume(std::move(volume), count_added_extents(), deadline);
 }
 
 Task<Status> Catalog::delete_volume(std::string name) {
@@ -243,10 +306,13 @@ Task<Status> Catalog::delete_volume(std::string name) {
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
     const Result<Entry*> entry = find_entry(name);
     if (!entry.ok()) co_return entry.status();
+    if ((*entry)->volume.attributes.contains(kProtectedAttribute)) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is protected from deletion", quote_name(name));
+    }
     const uint32_t open_count = *(*entry)->open_count;
     if (open_count == 0) {
-      const uint32_t volume_id = volume_ids_.extract(name).mapped();
-      co_return co_await apply_change(commit_deletion(**entry, volume_id), deadline);
+      volume_ids_.erase((*entry)->volume.name);
+      co_return co_await apply_change(commit_deletion(**entry), deadline);
     }
     if (get_time() >= close_deadline) {
       co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is in use by {} connections", quote_name(name),
@@ -256,13 +322,13 @@ Task<Status> Catalog::delete_volume(std::string name) {
   }
 }
 
-Task<> Catalog::commit_deletion(Entry entry, uint32_t volume_id) {
+Task<> Catalog::commit_deletion(Entry entry) {
+  const uint32_t volume_id = entry.volume.id;
   co_await run_on(entry.state->get_executor(), entry.state->wait_until_idle());
-  store_.volume_entries[entry.table_index] = {};
-  if (!co_await store_.store_volume_entry(entry.table_index)) co_return;
+  if (!co_await store_.erase_volume(volume_id)) co_return;
   std::vector<uint32_t> extents;
   for (uint32_t extent = 0; extent < layout_.extent_count; ++extent) {
-    if (store_.extent_owners[extent].volume_id == volume_id) extents.push_back(extent);
+    if (store_.get_extent_owner(extent).volume_id == volume_id) extents.push_back(extent);
   }
   reserved_extent_count_ -= count_extents(entry.state->get_size());
   entries_.erase(volume_id);
@@ -273,7 +339,7 @@ Task<Status> Catalog::resolve_bad_block(std::string name, uint64_t offset, bool 
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
   const std::shared_ptr<VolumeState> state = (*entry)->state;
-  const VolumeHandle handle(nullptr, context_.scope, state, (*entry)->open_count);
+  const VolumeHandle handle(nullptr, context_.scope, {}, state, (*entry)->open_count);
   const Status status = co_await run_on(state->get_executor(), state->resolve_bad_block(offset, is_stored));
   if (!absl::IsNotFound(status)) co_return status;
   co_return make_error(ErrorCode::kNotFound, "volume {} has no bad block at offset {}", quote_name(name), offset);
@@ -282,13 +348,13 @@ Task<Status> Catalog::resolve_bad_block(std::string name, uint64_t offset, bool 
 std::optional<VolumeLocation> Catalog::locate_address(uint64_t address) const {
   const uint64_t extent = address / layout_.get_extent_block_count();
   if (extent < layout_.get_first_volume_extent()) return VolumeLocation{"", address * kBlockSize};
-  const ExtentOwner owner = store_.extent_owners[extent];
+  const ExtentOwner owner = store_.get_extent_owner(extent);
   const auto entry = entries_.find(owner.volume_id);
   if (entry == entries_.end()) return std::nullopt;
   const uint64_t offset =
       owner.volume_extent * layout_.get_extent_size() + address % layout_.get_extent_block_count() * kBlockSize;
   if (offset >= entry->second.state->get_size()) return std::nullopt;
-  return VolumeLocation{store_.volume_entries[entry->second.table_index].name, offset};
+  return VolumeLocation{entry->second.volume.name, offset};
 }
 
 Task<Status> Catalog::drain(TimePoint deadline) {

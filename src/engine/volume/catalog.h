@@ -31,15 +31,25 @@ struct VolumeLocation {
 // Belongs to the executor of the catalog's lane (V1). One change of the volume table is in progress at a time.
 class Catalog {
  public:
-  Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes);
+  Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes, const Uuid& set_uuid);
+  // Precedes load(). System extents have no owner in the extent map, and are never free.
+  void set_system_extents(std::vector<ExtentRun> runs) { system_extents_ = std::move(runs); }
   // May be called again after a failure.
   Task<Status> load(TimePoint deadline);
   const CatalogTotals& get_totals() const { return totals_; }
 
+  // Turns zeroed extents that no volume has reserved into system extents: the fewest runs, as near to the end of the
+  // array as possible. The caller makes the runs durable before it writes to them.
+  Result<std::vector<ExtentRun>> take_system_extents(uint64_t extent_count, size_t max_run_count);
+
+  // `name` is the name or the identity of an existing volume.
   // `owner` keeps the catalog alive as long as the handle exists.
   Result<std::shared_ptr<Volume>> open_volume(const std::string& name, std::shared_ptr<void> owner);
   std::vector<VolumeInfo> list_volumes() const;
-  Task<Status> create_volume(std::string name, uint64_t size);
+  Result<VolumeInfo> get_volume_info(const std::string& name);
+  Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes);
+  Task<Status> rename_volume(std::string name, std::string new_name);
+  Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
   Task<Status> resize_volume(std::string name, uint64_t size);
   Task<Status> delete_volume(std::string name);
   Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
@@ -52,13 +62,15 @@ class Catalog {
 
  private:
   struct Entry {
-    size_t table_index = 0;
+    VolumeEntry volume;  // As committed.
     uint64_t allocated_extent_count = 0;
     std::shared_ptr<VolumeState> state;
     std::shared_ptr<std::atomic<uint32_t>> open_count = std::make_shared<std::atomic<uint32_t>>(0);
   };
 
-  Entry& add_entry(size_t table_index);
+  void add_entry(VolumeEntry volume);
+  std::string get_identity(uint32_t volume_id) const { return identity_prefix_ + std::to_string(volume_id); }
+  VolumeInfo describe_entry(const Entry& entry) const;
   Result<Entry*> find_entry(const std::string& name);
   uint64_t count_extents(uint64_t size) const { return divide_rounding_up(size, layout_.get_extent_size()); }
   void update_totals();
@@ -68,9 +80,10 @@ class Catalog {
   // The change continues after a timeout, because a submitted record is never abandoned.
   Task<Status> apply_change(Task<> change, TimePoint deadline);
   Task<> run_change(Task<> change, std::shared_ptr<bool> is_finished);
-  Task<> commit_creation(size_t table_index);
-  Task<> commit_resize(Entry& entry);
-  Task<> commit_deletion(Entry entry, uint32_t volume_id);
+  // Adds or replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
+  Task<Status> change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline);
+  Task<> commit_volume(VolumeEntry volume);
+  Task<> commit_deletion(Entry entry);
   Task<> count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count);
 
   Task<Result<uint32_t>> allocate_extent(uint32_t volume_id, uint32_t volume_extent);
@@ -85,6 +98,7 @@ class Catalog {
   const Layout& layout_;
   Lane& catalog_lane_;
   const std::vector<VolumeLane> volume_lanes_;
+  const std::string identity_prefix_;
   CatalogStore store_;
   VolumeServices services_;
   CatalogTotals totals_;
@@ -92,7 +106,8 @@ class Catalog {
   std::map<uint32_t, Entry> entries_;
   absl::btree_set<uint32_t> free_extents_;
   absl::btree_set<uint32_t> unzeroed_extents_;  // No record names them. zero_extents() runs while there are any.
-  uint64_t reserved_extent_count_ = 0;
+  std::vector<ExtentRun> system_extents_;
+  uint64_t reserved_extent_count_ = 0;  // By volumes and system extents.
   uint64_t freeing_extent_count_ = 0;
   std::vector<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.
   bool is_changing_ = false;

@@ -1,6 +1,7 @@
 // Loads the extent map, and allocates and frees extents.
 #include <algorithm>
 
+#include "base/units.h"
 #include "engine/volume/catalog.h"
 
 namespace ecvol {
@@ -23,15 +24,16 @@ void append_zero_ranges(std::vector<RowRange>& ranges, RowRange rows) {
 
 Task<Status> Catalog::load(TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await store_.load_blocks(deadline));
-  for (size_t index = 0; index < store_.volume_entries.size(); ++index) {
-    if (store_.volume_entries[index].id == 0) continue;
-    add_entry(index);
-    reserved_extent_count_ += count_extents(store_.volume_entries[index].size);
+  for (VolumeEntry& volume : store_.list_volumes()) {
+    reserved_extent_count_ += count_extents(volume.size);
+    add_entry(std::move(volume));
   }
+  for (const ExtentRun run : system_extents_) reserved_extent_count_ += run.count;
   services_.is_map_complete = store_.is_complete();
   std::vector<uint32_t> freeing_extents;
   for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
-    const ExtentOwner owner = store_.extent_owners[extent];
+    if (std::ranges::any_of(system_extents_, [&](ExtentRun run) { return run.contains(extent); })) continue;
+    const ExtentOwner owner = store_.get_extent_owner(extent);
     const auto entry = entries_.find(owner.volume_id);
     if (entry != entries_.end() && owner.volume_extent < count_extents(entry->second.state->get_size())) {
       entry->second.state->load_mapping(owner.volume_extent, extent);
@@ -78,11 +80,50 @@ Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t vol
   if (free_extents_.empty()) co_return absl::ResourceExhaustedError("no extent is free");
   const uint32_t extent = free_extents_.extract(free_extents_.begin()).value();
   array_.set_extent_state(extent, ExtentState::kAllocated);
-  store_.extent_owners[extent] = {volume_id, volume_extent};
   ++entries_.at(volume_id).allocated_extent_count;
-  if (!co_await store_.store_extent_owner(extent)) co_return context_.make_wait_error("the catalog");
+  Task<bool> store = store_.store_extent_owners({extent}, {volume_id, volume_extent});
+  if (!co_await store) co_return context_.make_wait_error("the catalog");
   context_.counters.allocated_extents.add();
   co_return extent;
+}
+
+Result<std::vector<ExtentRun>> Catalog::take_system_extents(uint64_t extent_count, size_t max_run_count) {
+  const uint64_t extent_size = layout_.get_extent_size();
+  std::vector<ExtentRun> free_runs;
+  for (const uint32_t extent : free_extents_) {
+    if (free_runs.empty() || free_runs.back().get_end() != extent) free_runs.push_back({extent, 0});
+    ++free_runs.back().count;
+  }
+  const uint64_t available_count = std::min(extent_count, totals_.free_bytes / extent_size);
+  uint64_t taken_count = 0;
+  std::vector<ExtentRun> runs;
+  while (taken_count < available_count && runs.size() < max_run_count && !free_runs.empty()) {
+    const auto get_usable_count = [&](ExtentRun run) {
+      return std::min<uint64_t>(run.count, available_count - taken_count);
+    };
+    const auto best = std::ranges::max_element(
+        free_runs, {}, [&](ExtentRun run) { return std::pair(get_usable_count(run), run.first); });
+    const auto count = static_cast<uint32_t>(get_usable_count(*best));
+    runs.push_back({best->get_end() - count, count});
+    taken_count += count;
+    free_runs.erase(best);
+  }
+  if (taken_count < extent_count) {
+    return make_error(ErrorCode::kResourceExhausted, "{} more must be free, for {} in at most {} contiguous ranges",
+                      format_size((extent_count - taken_count) * extent_size), format_size(extent_count * extent_size),
+                      max_run_count);
+  }
+  std::ranges::sort(runs, {}, &ExtentRun::first);
+  for (const ExtentRun run : runs) {
+    for (uint32_t extent = run.first; extent < run.get_end(); ++extent) {
+      free_extents_.erase(extent);
+      array_.set_extent_state(extent, ExtentState::kAllocated);
+    }
+    system_extents_.push_back(run);
+  }
+  reserved_extent_count_ += extent_count;
+  update_totals();
+  return runs;
 }
 
 Task<bool> Catalog::wait_until_trimmed(TimePoint deadline) {
@@ -136,13 +177,7 @@ Task<> Catalog::zero_extents() {
 
 // `extents` are sorted and zeroed.
 Task<bool> Catalog::commit_free_extents(std::span<const uint32_t> extents) {
-  std::vector<Task<bool>> stores;
-  for (const uint32_t extent : extents) store_.extent_owners[extent] = {};
-  for (size_t index = 0; index < extents.size(); ++index) {
-    if (index == 0 || extents[index] / kExtentEntriesPerBlock != extents[index - 1] / kExtentEntriesPerBlock)
-      stores.push_back(store_.store_extent_owner(extents[index]));
-  }
-  if (std::ranges::count(co_await run_all(std::move(stores)), false) != 0) co_return false;
+  if (!co_await store_.store_extent_owners({extents.begin(), extents.end()}, {})) co_return false;
   for (const uint32_t extent : extents) {
     array_.set_extent_state(extent, ExtentState::kFree);
     free_extents_.insert(extent);

@@ -1,26 +1,13 @@
 // The catalog's blocks: a header, the volume table and the extent map, stored twice at the start of the array.
 #pragma once
 
-#include <string>
+#include <map>
 #include <vector>
 
 #include "engine/lane/lane.h"
+#include "engine/volume/catalog_format.h"
 
 namespace ecvol {
-
-struct VolumeEntry {
-  uint32_t id = 0;  // Zero for an unused entry. Ids are never reused.
-  uint64_t size = 0;
-  std::string name;
-  static void visit_fields(auto& self, auto& archive) { archive(self.id, self.size, self.name); }
-};
-
-// An extent whose volume no longer exists is being freed (V2).
-struct ExtentOwner {
-  uint32_t volume_id = 0;  // Zero for a free extent.
-  uint32_t volume_extent = 0;
-};
-static_assert(sizeof(ExtentOwner) == sizeof(uint64_t));
 
 // Belongs to the executor of the catalog's lane. Blocks of zeros are an empty catalog.
 class CatalogStore {
@@ -29,32 +16,48 @@ class CatalogStore {
 
   // Fails if too few members are reachable, and may then be called again.
   Task<Status> load_blocks(TimePoint deadline);
-  // False if both copies of a block are bad. Nothing may be stored then, because the lost part is unknown.
+  // False if the content of a block is unknown. Nothing may be stored then.
   bool is_complete() const { return is_complete_; }
 
-  // Both store the current content atomically and in call order, and return false if the scope stops.
-  Task<bool> store_volume_entry(size_t index);
-  Task<bool> store_extent_owner(uint32_t extent);
+  // These include the changes that are not committed yet.
+  uint32_t get_last_volume_id() const { return header_.last_volume_id; }
+  std::vector<VolumeEntry> list_volumes() const;
+  ExtentOwner get_extent_owner(uint32_t extent) const {
+    return extent_map_[extent / kExtentEntriesPerBlock][extent % kExtentEntriesPerBlock];
+  }
+  // Whether the table can hold `entry`, in place of the one with the same id.
+  bool can_store_volume(const VolumeEntry& entry) const { return choose_table_block(entry).has_value(); }
+
+  // These commit in the order in which they start, and return false if the scope stops. A volume changes atomically.
+  Task<bool> store_volume(VolumeEntry entry);
+  Task<bool> erase_volume(uint32_t volume_id);
+  // `extents` are sorted.
+  Task<bool> store_extent_owners(std::vector<uint32_t> extents, ExtentOwner owner);
   // Stores the block at `address`, which is in either copy.
   Task<bool> store_block(uint64_t address) { return store_blocks({address % get_second_copy_address()}); }
-
-  uint32_t last_volume_id = 0;
-  std::vector<VolumeEntry> volume_entries;
-  std::vector<ExtentOwner> extent_owners;
 
  private:
   uint64_t get_second_copy_address() const {
     return layout_.get_catalog_extent_count() * layout_.get_extent_block_count();
   }
-  void decode_block(uint64_t address, const Block& block);
-  Block encode_block(uint64_t address) const;
-  Task<bool> store_blocks(std::vector<uint64_t> addresses);
+  std::optional<size_t> choose_table_block(const VolumeEntry& entry) const;
+  // Returns the block indexes that have changed.
+  std::vector<uint64_t> remove_from_table(uint32_t volume_id);
+  void decode_block(uint64_t index, const Block& block);
+  Block encode_block(uint64_t index);
+  Task<bool> store_blocks(std::vector<uint64_t> indexes);
 
   Context& context_;
   const Layout& layout_;
   Lane& lane_;
   WriteStream stream_;
   bool is_complete_ = true;
+  uint64_t generation_ = 0;  // The highest of any block.
+  CatalogHeader header_;
+  std::vector<VolumeTableBlock> table_;
+  std::vector<size_t> remaining_sizes_;       // By table block.
+  std::map<uint32_t, size_t> table_indexes_;  // By volume id.
+  std::vector<ExtentMapBlock> extent_map_;
 };
 
 }  // namespace ecvol

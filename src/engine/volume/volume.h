@@ -1,6 +1,8 @@
 // A tenant's view of one volume.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,12 +12,22 @@
 
 namespace ecvol {
 
+// Durable settings that the engine stores for its users. Their encoding has at most 3 KiB.
+using VolumeAttributes = std::map<std::string, std::string>;
+// A volume that has this attribute cannot be deleted.
+inline constexpr char kProtectedAttribute[] = "protected";
+
 struct VolumeInfo {
   std::string name;
   uint64_t size_bytes = 0;
   uint64_t allocated_bytes = 0;
   uint32_t open_count = 0;
+  std::string identity;  // "<set UUID>:<volume id>". No other volume ever has it, and a rename keeps it.
+  VolumeAttributes attributes;
 };
+
+// Changes the `attributes` of its argument, or returns the reason to leave them.
+using AttributeEditor = std::function<Status(VolumeInfo&)>;
 
 struct AllocationRun {
   uint64_t length = 0;
@@ -35,6 +47,7 @@ struct AllocationRun {
 class Volume {
  public:
   virtual ~Volume() = default;
+  virtual const std::string& get_identity() const = 0;
   virtual uint64_t get_size() const = 0;
   virtual Executor& get_executor() const = 0;
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;

@@ -36,6 +36,7 @@ class VirtualTimeExecutor final : public Executor {
 // Records the offset of each request as it starts.
 class RecordingVolume final : public Volume {
  public:
+  const std::string& get_identity() const override { return identity; }
   uint64_t get_size() const override { return kGiB; }
   Executor& get_executor() const override { return Executor::get_current(); }
   Task<Status> read_bytes(uint64_t offset, MutableBytes) override { return write_zeroes(offset, 0); }
@@ -48,6 +49,7 @@ class RecordingVolume final : public Volume {
     co_return std::vector<AllocationRun>();
   }
 
+  std::string identity;
   std::vector<uint64_t> offsets;
 };
 

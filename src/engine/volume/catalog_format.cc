@@ -1,0 +1,167 @@
+#include "engine/volume/catalog_format.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/archive.h"
+
+namespace ecvol {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'E', 'V', 'O', 'L', 'C', 'T', 'L', 'G'};
+// An extent index has 24 bits, so a sealed block omits the last byte of each entry.
+constexpr size_t kSealedOwnerSize = 7;
+static_assert(sizeof(ExtentOwner) == sizeof(uint64_t));
+static_assert(kSealedOwnerSize * kExtentEntriesPerBlock <= kCatalogBodySize);
+// The longest encoding of a table block's entry count.
+constexpr size_t kMaxEntryCountSize = 2;
+
+struct [[gnu::packed]] Seal {
+  std::array<char, 8> magic;
+  uint64_t checksum;
+  uint64_t generation;
+  uint32_t index;
+};
+static_assert(sizeof(Seal) + kCatalogBodySize == kBlockSize);
+
+// A CRC is linear, like the erasure code, so a block decoded from stale inputs could have a valid one. The product is
+// not linear over GF(2).
+uint64_t compute_checksum(const Block& block) {
+  return compute_crc32c(block.get_bytes().subspan(offsetof(Seal, generation))) * 0x9e37'79b9'7f4a'7c15;
+}
+
+struct StoredAttribute {
+  std::string key;
+  std::string value;
+  static void visit_fields(auto& self, auto& archive) { archive(self.key, self.value); }
+};
+
+struct StoredEntry {
+  uint32_t id = 0;
+  uint64_t size = 0;
+  std::string name;
+  std::vector<StoredAttribute> attributes;
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.id, self.size, self.name);
+    if (archive.has_version(2)) archive(self.attributes);
+  }
+};
+
+std::vector<StoredAttribute> to_stored(const VolumeAttributes& attributes) {
+  std::vector<StoredAttribute> stored;
+  for (const auto& [key, value] : attributes) stored.push_back({key, value});
+  return stored;
+}
+
+StoredEntry to_stored(const VolumeEntry& entry) {
+  return {entry.id, entry.size, entry.name, to_stored(entry.attributes)};
+}
+
+std::vector<uint8_t> encode_body(const CatalogHeader& header) {
+  return encode_value(header);
+}
+
+std::vector<uint8_t> encode_body(const VolumeTableBlock& entries) {
+  std::vector<StoredEntry> stored;
+  for (const VolumeEntry& entry : entries) stored.push_back(to_stored(entry));
+  return encode_value(stored);
+}
+
+std::vector<uint8_t> encode_body(const ExtentMapBlock& owners) {
+  std::vector<uint8_t> body(owners.size() * kSealedOwnerSize);
+  for (size_t index = 0; index < owners.size(); ++index)
+    std::memcpy(&body[index * kSealedOwnerSize], &owners[index], kSealedOwnerSize);
+  return body;
+}
+
+// `decode_value` ignores trailing bytes, and the format fills them with zeros.
+template <typename T>
+bool decode_padded_value(Bytes bytes, T& value, uint32_t format_version) {
+  if (!decode_value(bytes, value, format_version)) return false;
+  const size_t size = std::min(bytes.size(), encode_value(value).size());
+  return std::ranges::all_of(bytes.subspan(size), [](uint8_t byte) { return byte == 0; });
+}
+
+std::optional<CatalogBlock> decode_header(Bytes body, bool is_sealed) {
+  CatalogHeader header;
+  if (!(is_sealed ? decode_padded_value(body, header, 2) : decode_padded_value(body, header.last_volume_id, 1)))
+    return std::nullopt;
+  return header;
+}
+
+std::optional<CatalogBlock> decode_volume_table(Bytes body, bool is_sealed, const Layout& layout) {
+  std::vector<StoredEntry> stored;
+  if (is_sealed && !decode_padded_value(body, stored, 2)) return std::nullopt;
+  for (size_t offset = 0; !is_sealed && offset < kBlockSize; offset += kVolumeEntrySize) {
+    if (!decode_padded_value(body.subspan(offset, kVolumeEntrySize), stored.emplace_back(), 1)) return std::nullopt;
+    if (stored.back().id == 0 && stored.back().size == 0 && stored.back().name.empty()) stored.pop_back();
+  }
+  VolumeTableBlock entries;
+  for (StoredEntry& entry : stored) {
+    if (entry.id == 0 || entry.id == ExtentOwner::kTrimmed || entry.size == 0 || entry.size % kBlockSize != 0 ||
+        entry.size > layout.get_capacity() || entry.name.empty() || entry.name.size() > kMaxVolumeNameLength) {
+      return std::nullopt;
+    }
+    entries.push_back({entry.id, entry.size, std::move(entry.name), {}});
+    for (StoredAttribute& attribute : entry.attributes)
+      entries.back().attributes[std::move(attribute.key)] = std::move(attribute.value);
+  }
+  return entries;
+}
+
+std::optional<CatalogBlock> decode_extent_map(Bytes body, bool is_sealed, const Layout& layout) {
+  const size_t owner_size = is_sealed ? kSealedOwnerSize : sizeof(ExtentOwner);
+  ExtentMapBlock owners(kExtentEntriesPerBlock);
+  for (size_t index = 0; index < owners.size(); ++index) {
+    ExtentOwner& owner = owners[index];
+    std::memcpy(static_cast<void*>(&owner), &body[index * owner_size], owner_size);
+    if (owner.volume_extent >= (owner.volume_id == ExtentOwner::kFree ? 1 : layout.extent_count)) return std::nullopt;
+  }
+  return owners;
+}
+
+}  // namespace
+
+size_t get_encoded_size(const VolumeAttributes& attributes) {
+  return encode_value(to_stored(attributes)).size();
+}
+
+size_t get_encoded_size(const VolumeEntry& entry) {
+  return encode_value(to_stored(entry)).size();
+}
+
+size_t get_remaining_size(const VolumeTableBlock& entries) {
+  size_t size = kMaxEntryCountSize;
+  for (const VolumeEntry& entry : entries) size += get_encoded_size(entry);
+  return kCatalogBodySize - std::min(size, kCatalogBodySize);
+}
+
+Block encode_catalog_block(uint64_t index, uint64_t generation, const CatalogBlock& content) {
+  const std::vector<uint8_t> body = std::visit([](const auto& value) { return encode_body(value); }, content);
+  ECVOL_CHECK(body.size() <= kCatalogBodySize);
+  Block block = Block::copy_from(Block::get_zero_block().data());
+  std::ranges::copy(body, block.data() + sizeof(Seal));
+  Seal seal{kMagic, 0, generation, static_cast<uint32_t>(index)};
+  std::memcpy(block.data(), &seal, sizeof(seal));
+  seal.checksum = compute_checksum(block);
+  std::memcpy(block.data(), &seal, sizeof(seal));
+  return block;
+}
+
+std::optional<uint64_t> get_sealed_generation(uint64_t index, const Block& block) {
+  Seal seal;
+  std::memcpy(&seal, block.data(), sizeof(seal));
+  if (seal.magic != kMagic || seal.index != index || seal.checksum != compute_checksum(block)) return std::nullopt;
+  return uint64_t{seal.generation};
+}
+
+std::optional<CatalogBlock> decode_catalog_block(uint64_t index, const Block& block, const Layout& layout) {
+  const bool is_sealed = get_sealed_generation(index, block).has_value();
+  const Bytes body = block.get_bytes().subspan(is_sealed ? sizeof(Seal) : 0);
+  if (index == 0) return decode_header(body, is_sealed);
+  if (index < layout.get_extent_map_block()) return decode_volume_table(body, is_sealed, layout);
+  return decode_extent_map(body, is_sealed, layout);
+}
+
+}  // namespace ecvol

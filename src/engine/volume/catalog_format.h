@@ -1,0 +1,56 @@
+// The content of the catalog's blocks. docs/format.md specifies the bytes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "engine/format/layout.h"
+#include "engine/volume/volume.h"
+
+namespace ecvol {
+
+inline constexpr size_t kMaxVolumeNameLength = 128;
+inline constexpr size_t kMaxVolumeAttributesSize = 3 * kKiB;
+// What remains of a block after its seal: a magic, a checksum, a generation and the block's index.
+inline constexpr size_t kCatalogBodySize = kBlockSize - 28;
+
+struct CatalogHeader {
+  uint32_t last_volume_id = 0;
+  bool are_all_blocks_sealed = false;  // No block of format version 1 is left.
+  static void visit_fields(auto& self, auto& archive) { archive(self.last_volume_id, self.are_all_blocks_sealed); }
+};
+
+struct VolumeEntry {
+  uint32_t id = 0;  // Positive, and never reused.
+  uint64_t size = 0;
+  std::string name;
+  VolumeAttributes attributes;
+};
+
+// An extent whose volume does not exist is being freed (V2).
+struct ExtentOwner {
+  static constexpr uint32_t kFree = 0;
+  static constexpr uint32_t kTrimmed = UINT32_MAX;  // No volume gets this id.
+  uint32_t volume_id = kFree;
+  uint32_t volume_extent = 0;
+};
+
+using VolumeTableBlock = std::vector<VolumeEntry>;
+using ExtentMapBlock = std::vector<ExtentOwner>;  // kExtentEntriesPerBlock entries.
+using CatalogBlock = std::variant<CatalogHeader, VolumeTableBlock, ExtentMapBlock>;
+
+size_t get_encoded_size(const VolumeAttributes& attributes);
+size_t get_encoded_size(const VolumeEntry& entry);
+// The bytes that are left for further entries.
+size_t get_remaining_size(const VolumeTableBlock& entries);
+
+// `index` counts from the start of a copy.
+Block encode_catalog_block(uint64_t index, uint64_t generation, const CatalogBlock& content);
+// Nothing unless `block` has an intact seal for `index`.
+std::optional<uint64_t> get_sealed_generation(uint64_t index, const Block& block);
+// A block without an intact seal is read as format version 1, in which zeros are empty. Nothing if it is malformed.
+std::optional<CatalogBlock> decode_catalog_block(uint64_t index, const Block& block, const Layout& layout);
+
+}  // namespace ecvol
