@@ -5,8 +5,8 @@
 
 namespace ecvol {
 
-void abort_on_failed_check(const char* condition, std::source_location location) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", location.file_name(), location.line(), condition);
+void abort_on_failed_check(const char* condition, const std::string& operands, std::source_location location) {
+  fmt::print(stderr, "{}:{}: check failed: {}{}\n", location.file_name(), location.line(), condition, operands);
   std::abort();
 }
 

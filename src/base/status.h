@@ -33,14 +33,25 @@ inline std::string get_message(const Status& status) {
   return std::string(status.message());
 }
 
-[[noreturn]] void abort_on_failed_check(const char* condition,
+[[noreturn]] void abort_on_failed_check(const char* condition, const std::string& operands = {},
                                         std::source_location location = std::source_location::current());
+
+// For example "; slot, count = 3, 12".
+template <typename... Values>
+[[gnu::cold]] std::string format_operands(const char* names, const Values&... values) {
+  std::string text;
+  ((text += fmt::format("{}{}", text.empty() ? "" : ", ", values)), ...);
+  return fmt::format("; {} = {}", names, text);
+}
 
 }  // namespace ecvol
 
-// Aborts when an internal invariant is violated. Enabled in every build.
-#define ECVOL_CHECK(condition) \
-  (__builtin_expect(!!(condition), 1) ? void() : ::ecvol::abort_on_failed_check(#condition))
+// Aborts when an internal invariant is violated. Enabled in every build. Further arguments are evaluated and printed
+// only on failure: ECVOL_CHECK(row < row_count, row, row_count).
+#define ECVOL_CHECK(condition, ...)   \
+  (__builtin_expect(!!(condition), 1) \
+       ? void()                       \
+       : ::ecvol::abort_on_failed_check(#condition __VA_OPT__(, ::ecvol::format_operands(#__VA_ARGS__, __VA_ARGS__))))
 
 #define ECVOL_RETURN_IF_ERROR(...)                                                             \
   do {                                                                                         \
