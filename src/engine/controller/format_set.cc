@@ -3,7 +3,7 @@
 
 #include "base/task_group.h"
 #include "engine/controller/offline.h"
-#include "engine/membership/disk_handle.h"
+#include "engine/membership/disk_usage.h"
 
 namespace ecvol {
 namespace {
@@ -30,19 +30,8 @@ Task<Result<std::vector<DiskHandle>>> open_disks(DiskConnector& connector, const
   co_return disks;
 }
 
-// Fails if a controller writes checkpoints to the disk.
-Task<Status> check_unused(DiskHandle& disk) {
-  const Result<Superblock> before = co_await disk.read_superblock();
-  if (!before.ok() || !before->has_checkpoint() || before->checkpoint.is_stopped) co_return Status{};
-  co_await sleep_for(std::min(Duration(before->checkpoint.lease_nanoseconds), kOfflineConnectTimeout));
-  const Result<Superblock> after = co_await disk.read_superblock();
-  if (!after.ok() || after->write_count == before->write_count) co_return Status{};
-  co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use by a running controller of set {}",
-                       disk.get_address(), after->set_uuid.to_string());
-}
-
-Task<Status> check_formattable(DiskHandle& disk, bool force) {
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_unused(disk));
+Task<Status> check_formattable(DiskConnector& connector, DiskHandle& disk, bool force) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(connector, disk, EngineOptions().lease_duration));
   co_return force ? Status{} : co_await disk.check_blank({});
 }
 
@@ -96,8 +85,8 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   const DiskHandle& smallest = *std::ranges::min_element(*disks, {}, &DiskHandle::get_size);
   const Result<Layout> layout = compute_layout(options, smallest.get_size());
   if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());
-  ECVOL_CO_RETURN_IF_ERROR(
-      co_await run_on_each_disk(*disks, [&](DiskHandle& disk) { return check_formattable(disk, options.force); }));
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
+      *disks, [&](DiskHandle& disk) { return check_formattable(connector, disk, options.force); }));
   disks = co_await open_disks(connector, addresses, true);
   if (!disks.ok()) co_return disks.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(*disks, check_still_reserved));

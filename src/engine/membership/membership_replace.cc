@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "engine/membership/disk_usage.h"
 #include "engine/membership/membership.h"
 
 namespace ecvol {
@@ -66,8 +67,15 @@ Task<Result<Uuid>> Membership::claim_new_disk(std::string address, bool force, s
   Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, context_.options.absence_timeout);
   if (!disk.ok()) co_return disk.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(*disk, force, expendable_uuid));
+  const Result<Superblock> checked = co_await disk->read_superblock();
+  if (force && !(checked.ok() && checked->disk_uuid == expendable_uuid))
+    ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(connector_, *disk, context_.options.lease_duration));
   disk = co_await DiskHandle::reserve(connector_, address, context_.options.absence_timeout);
   if (!disk.ok()) co_return disk.status();
+  const Result<Superblock> reserved = co_await disk->read_superblock();
+  if (force && reserved.ok() &&
+      !(checked.ok() && checked->disk_uuid == reserved->disk_uuid && checked->write_count == reserved->write_count))
+    co_return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being checked", address);
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(*disk, force, expendable_uuid));
   // The caller's failure budget must not count on a member that died a moment ago.
   const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNow);
