@@ -68,20 +68,23 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     ECVOL_RETURN_IF_ERROR(set_cut_processes(std::span(words).subspan(1)));
   } else if (is_command("latency", 1)) {
     ECVOL_RETURN_IF_ERROR(set_latency(words[1]));
-  } else if (is_command("media-error", 2)) {
-    ECVOL_RETURN_IF_ERROR(add_media_error(words[1], words[2]));
+  } else if (is_command("media-error", 2) || is_command("garbage", 2) || is_command("flip-bits", 2) ||
+             is_command("lose-writes", 3) || is_command("misdirect-writes", 3)) {
+    ECVOL_RETURN_IF_ERROR(add_range_fault(words));
   } else if (is_command("no-space", 1) && (words[1] == "on" || words[1] == "off")) {
     device_.faults.is_full.store(words[1] == "on");
   } else if (is_command("clear", 0)) {
     device_.faults.extra_latency.store(0ns);
     device_.faults.is_full.store(false);
     device_.faults.media_errors.remove_range(0, device_.file->get_size());
+    device_.faults.write_faults.remove_faults();
     cut_process_ids_.clear();
     set_cut(false);
   } else {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid command '{}': expected status, cut, heal, latency DURATION, media-error OFFSET LENGTH, "
-                      "no-space on|off, cut-processes [PID...] or clear",
+                      "garbage OFFSET LENGTH, flip-bits OFFSET LENGTH, lose-writes OFFSET LENGTH COUNT, "
+                      "misdirect-writes OFFSET LENGTH COUNT, no-space on|off, cut-processes [PID...] or clear",
                       absl::CHexEscape(absl::StrJoin(words, " ")));
   }
   return "";
@@ -116,7 +119,30 @@ Status DiskControlServer::set_latency(const std::string& text) {
   return {};
 }
 
-Status DiskControlServer::add_media_error(const std::string& offset_text, const std::string& length_text) {
+Status DiskControlServer::add_range_fault(const std::vector<std::string>& words) {
+  const Result<DiskRange> range = parse_range(words[1], words[2]);
+  if (!range.ok()) return range.status();
+  if (words[0] == "media-error") {
+    device_.faults.media_errors.add_range(range->offset, range->length);
+    return {};
+  }
+  if (words[0] == "garbage" || words[0] == "flip-bits") {
+    if (device_.volatile_cache != nullptr) {
+      ECVOL_RETURN_IF_ERROR(device_.volatile_cache->write_back_range(range->offset, range->length));
+    }
+    return (words[0] == "garbage" ? write_garbage : flip_bits)(*device_.file, *range);
+  }
+  uint64_t write_count = 0;
+  if (!absl::SimpleAtoi(words[3], &write_count) || write_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid write count '{}': expected a positive integer",
+                      absl::CHexEscape(words[3]));
+  }
+  device_.faults.write_faults.add_fault(words[0] == "lose-writes" ? WriteFault::kLost : WriteFault::kMisdirected,
+                                        *range, write_count);
+  return {};
+}
+
+Result<DiskRange> DiskControlServer::parse_range(const std::string& offset_text, const std::string& length_text) const {
   const Result<uint64_t> offset = parse_size(offset_text);
   if (!offset.ok()) return offset.status();
   const Result<uint64_t> length = parse_size(length_text);
@@ -126,15 +152,17 @@ Status DiskControlServer::add_media_error(const std::string& offset_text, const 
     return make_error(ErrorCode::kOutOfRange, "offset={} length={} is empty or exceeds the disk's size {}", *offset,
                       *length, size);
   }
-  device_.faults.media_errors.add_range(*offset, *length);
-  return {};
+  return DiskRange{*offset, *length};
 }
 
 std::string DiskControlServer::format_status() const {
-  return fmt::format("size={} reservation_key={} connections={} cut={} latency_us={} no_space={} media_error_bytes={}",
-                     device_.file->get_size(), device_.reservation->get_key(), nbd_server_.list_connections().size(),
-                     is_cut_, device_.faults.extra_latency.load() / 1us, device_.faults.is_full.load(),
-                     device_.faults.media_errors.count_bytes());
+  return fmt::format(
+      "size={} reservation_key={} connections={} cut={} latency_us={} no_space={} media_error_bytes={} "
+      "lost_writes={} misdirected_writes={}",
+      device_.file->get_size(), device_.reservation->get_key(), nbd_server_.list_connections().size(), is_cut_,
+      device_.faults.extra_latency.load() / 1us, device_.faults.is_full.load(),
+      device_.faults.media_errors.count_bytes(), device_.faults.write_faults.count_writes(WriteFault::kLost),
+      device_.faults.write_faults.count_writes(WriteFault::kMisdirected));
 }
 
 }  // namespace ecvol

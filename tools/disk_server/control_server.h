@@ -1,5 +1,5 @@
 // The control socket, which injects faults. A connection carries one command line and one reply line, which is "ok",
-// "ok TEXT" or "error MESSAGE". control_client.h lists the commands.
+// "ok TEXT" or "error MESSAGE". docs/disk-server.md lists the commands.
 #pragma once
 
 #include <thread>
@@ -24,7 +24,9 @@ class DiskControlServer {
   void set_cut(bool is_cut);
   Status set_cut_processes(std::span<const std::string> words);
   Status set_latency(const std::string& text);
-  Status add_media_error(const std::string& offset_text, const std::string& length_text);
+  // `words` are a command's name, OFFSET, LENGTH and any further arguments.
+  Status add_range_fault(const std::vector<std::string>& words);
+  Result<DiskRange> parse_range(const std::string& offset_text, const std::string& length_text) const;
   std::string format_status() const;
 
   Listener listener_;

@@ -66,6 +66,12 @@ Status DiskExport::check_writable() const {
   return device_.faults.is_full.load() ? Status(ErrorCode::kResourceExhausted, "injected lack of space") : Status();
 }
 
+bool DiskExport::redirect_write(uint64_t& offset, uint64_t length) {
+  const std::optional<uint64_t> new_offset = device_.faults.write_faults.redirect_write({offset, length}, get_size());
+  offset = new_offset.value_or(offset);
+  return new_offset.has_value();
+}
+
 Task<Status> DiskExport::read_bytes(uint64_t offset, MutableBytes buffer) {
   const TimePoint completion_time = start_request(DiskOperation::kRead, buffer.size());
   Status status = check_readable(offset, buffer.size());
@@ -95,8 +101,9 @@ Task<Status> DiskExport::prepare_direct_read(uint64_t offset, uint64_t length) {
 
 Task<Status> DiskExport::write_bytes(uint64_t offset, Bytes data, bool force_unit_access) {
   const TimePoint completion_time = start_request(DiskOperation::kWrite, data.size());
-  const uint64_t end = offset + data.size();
   Status status = check_writable();
+  if (status.ok() && !redirect_write(offset, data.size())) co_return co_await finish_request({}, completion_time);
+  const uint64_t end = offset + data.size();
   for (uint64_t position = offset; status.ok() && position < end;) {
     if (data.size() > kYieldInterval && position % kYieldInterval == 0) co_await yield_execution();
     const Bytes chunk = data.subspan(position - offset, get_chunk_length(position, end));
@@ -117,8 +124,9 @@ Status DiskExport::write_chunk(uint64_t offset, Bytes data, bool force_unit_acce
 // It overwrites only the blocks that are not zero, so it neither allocates nor frees pages, and skips holes at once.
 Task<Status> DiskExport::write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) {
   const TimePoint completion_time = start_request(DiskOperation::kWriteZeroes, length);
-  const uint64_t end = offset + length;
   Status status = check_writable();
+  if (status.ok() && !redirect_write(offset, length)) co_return co_await finish_request({}, completion_time);
+  const uint64_t end = offset + length;
   // Afterwards the file shows which blocks are not zero.
   if (status.ok() && device_.volatile_cache != nullptr)
     status = device_.volatile_cache->write_back_range(offset, length);

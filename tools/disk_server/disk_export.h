@@ -47,6 +47,8 @@ class DiskExport final : public NbdExport {
   Status check_access() const;
   Status check_readable(uint64_t offset, uint64_t length) const;
   Status check_writable() const;
+  // Changes `offset` if the write is misdirected. Returns false if it is lost.
+  bool redirect_write(uint64_t& offset, uint64_t length);
   Status write_chunk(uint64_t offset, Bytes data, bool force_unit_access);
   Status zero_chunk(uint64_t offset, size_t length, bool force_unit_access);
 

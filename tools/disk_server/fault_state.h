@@ -8,6 +8,7 @@
 
 #include "base/executor.h"
 #include "base/status.h"
+#include "tools/disk_server/silent_corruption.h"
 
 namespace ecvol {
 
@@ -31,6 +32,7 @@ struct FaultState {
   std::atomic<Duration> extra_latency{};
   std::atomic<bool> is_full = false;  // Writes fail with ENOSPC.
   MediaErrors media_errors;
+  WriteFaults write_faults;
 };
 
 }  // namespace ecvol

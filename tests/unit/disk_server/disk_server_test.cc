@@ -270,6 +270,48 @@ TEST_F(DiskServerTest, WriteHealsOnlyTheMediaErrorsThatItCovers) {
   EXPECT_EQ(read_bytes(connection, 3 * kBlockSize), zero_block);
 }
 
+TEST_F(DiskServerTest, CorruptsOnlyTheGivenRangeAndReportsNoError) {
+  options.has_volatile_cache = true;
+  start_server();
+  DiskConnection& connection = connect_disk(kReserve);
+  ASSERT_EQ(write_bytes(connection, 0, block + block + block + block), ErrorCode::kOk);
+  ASSERT_TRUE(control.send_command("flip-bits 4KiB 4KiB").ok() && control.send_command("garbage 8KiB 4KiB").ok());
+  const auto count_changed_bits = [&](uint64_t offset) {
+    int bit_count = 0;
+    for (const char byte : read_bytes(connection, offset)) bit_count += std::popcount(static_cast<uint8_t>(byte ^ 'b'));
+    return bit_count;
+  };
+  EXPECT_EQ(count_changed_bits(0), 0);
+  EXPECT_EQ(count_changed_bits(kBlockSize), 1);
+  EXPECT_GT(count_changed_bits(2 * kBlockSize), 10'000);
+  EXPECT_EQ(count_changed_bits(3 * kBlockSize), 0);
+}
+
+TEST_F(DiskServerTest, LosesTheNextWritesToARange) {
+  start_server();
+  DiskConnection& connection = connect_disk(kReserve);
+  ASSERT_TRUE(control.send_command("lose-writes 4KiB 4KiB 1").ok());
+  ASSERT_EQ(write_bytes(connection, 0, block), ErrorCode::kOk);
+  ASSERT_EQ(write_bytes(connection, kBlockSize, block), ErrorCode::kOk);
+  EXPECT_EQ(read_bytes(connection, 0, 2 * kBlockSize), block + zero_block);
+  ASSERT_EQ(write_bytes(connection, kBlockSize, block), ErrorCode::kOk);
+  ASSERT_TRUE(control.send_command("lose-writes 0 8KiB 9").ok());
+  ASSERT_EQ(write_zeroes(connection, 0, 2 * kBlockSize), ErrorCode::kOk);
+  ASSERT_TRUE(control.clear_faults().ok());
+  ASSERT_EQ(write_zeroes(connection, 0, kBlockSize), ErrorCode::kOk);
+  EXPECT_EQ(read_bytes(connection, 0, 2 * kBlockSize), zero_block + block);
+  EXPECT_THAT(control.send_command("status").value(), HasSubstr("lost_writes=2 misdirected_writes=0"));
+  EXPECT_THAT(get_message(control.send_command("lose-writes 0 4KiB 0").status()), HasSubstr("write count '0'"));
+}
+
+TEST_F(DiskServerTest, MisdirectsAWriteWithinTheRange) {
+  start_server();
+  DiskConnection& connection = connect_disk(kReserve);
+  ASSERT_TRUE(control.send_command("misdirect-writes 4KiB 4KiB 1").ok());
+  ASSERT_EQ(write_bytes(connection, 0, block + block), ErrorCode::kOk);
+  EXPECT_EQ(read_bytes(connection, 0, 4 * kBlockSize), zero_block + block + block + zero_block);
+}
+
 TEST_F(DiskServerTest, InjectsAndClearsLatencyAndLackOfSpace) {
   start_server();
   DiskConnection& connection = connect_disk(kReserve);
