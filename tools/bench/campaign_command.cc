@@ -61,6 +61,8 @@ void add_campaign_command(CLI::App& app) {
   add_duration_option(command, "--spare-timeout", options.spare_timeout,
                       "Register a hot spare in each episode, with this engine.spare_timeout")
       ->excludes(rebuild_option);
+  command.add_flag("--corruption,!--no-corruption", options.has_silent_corruption,
+                   "Inject bit rot, lost writes and misdirected writes");
   command.add_option("--data", options.data_count, "Data disks")->capture_default_str();
   command.add_option("--parity", options.parity_count, "Parity disks")->capture_default_str();
   add_size_option(command, "--disk-size", options.disk_size, "Size of each disk");

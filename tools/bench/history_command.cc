@@ -116,6 +116,8 @@ void add_check_command(CLI::App& parent) {
   command.add_flag("--json", arguments->is_json, "Print the report as JSON");
   command.add_flag("--proxy", arguments->options.has_proxy,
                    "A proxy or the network may have ended connections that the controller still served");
+  command.add_flag("--within-parity", arguments->options.limits.is_within_parity,
+                   "The faults never exceeded p members, so every error is a violation");
   add_duration_option(command, "--reply-timeout", arguments->options.limits.reply_timeout, "Limit for each reply");
   add_duration_option(command, "--resume-timeout", arguments->options.limits.resume_timeout,
                       "Limit for service to resume after an outage");
@@ -129,6 +131,8 @@ void add_history_workload_options(CLI::App& command, history::WorkloadOptions& o
   add_size_option(command, "--max-request-size", options.max_request_size, "Largest request");
   add_duration_option(command, "--large-write-interval", options.large_write_interval,
                       "Mean time between a volume's large writes");
+  add_duration_option(command, "--stall-interval", options.stall_interval,
+                      "Mean time between a volume's connections that stall with a write and are closed; 0 for never");
 }
 
 void add_history_command(CLI::App& app) {

@@ -106,7 +106,7 @@ void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::
 Status run_random_faults(Testbed& testbed, history::Recorder& recorder, const history::ClientOptions& client_options,
                          const CampaignOptions& options) {
   const std::jthread churn(churn_volumes, std::cref(testbed), client_options);
-  FaultInjector injector(testbed, recorder, options.seed, options.spare_timeout);
+  FaultInjector injector(testbed, recorder, options);
   while (count_faults(testbed.get_fault_counts()) < options.fault_count) {
     ECVOL_RETURN_IF_ERROR(injector.run_episode());
     ECVOL_RETURN_IF_ERROR(testbed.get_writer().flush_file());
@@ -192,7 +192,9 @@ Result<CampaignReport> run_campaign(const CampaignOptions& options) {
   const fs::path history_path = options.directory / "history";
   const auto writer = history::HistoryWriter::create_file(history_path);
   if (!writer.ok()) return writer.status();
-  Testbed testbed(*std::move(cluster), **writer);
+  const Result<Layout> layout = read_layout(*cluster);
+  if (!layout.ok()) return layout.status();
+  Testbed testbed(*std::move(cluster), *layout, **writer);
   // The nodes' logs use the wall clock.
   testbed.log_message(fmt::format("seed {}, at {}", options.seed,
                                   absl::FormatTime("%H:%M:%E3S UTC", absl::Now(), absl::UTCTimeZone())));

@@ -1,10 +1,13 @@
 #include "tools/campaign/fault_injector.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <numeric>
 
+#include "tools/campaign/corruption.h"
 #include "tools/campaign/recovery.h"
 
 namespace ecvol::campaign {
@@ -40,8 +43,8 @@ Status exchange_files(const fs::path& first, const fs::path& second) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed, Duration spare_timeout)
-    : testbed_(testbed), recorder_(recorder), random_(seed), spare_timeout_(spare_timeout) {}
+FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, const CampaignOptions& options)
+    : testbed_(testbed), recorder_(recorder), random_(options.seed), options_(options) {}
 
 uint64_t FaultInjector::draw_integer(uint64_t min_value, uint64_t max_value) {
   return std::uniform_int_distribution<uint64_t>(min_value, max_value)(random_);
@@ -89,10 +92,11 @@ Status FaultInjector::run_episode() {
   has_paused_controller_ = false;
   has_scrub_ = false;
   has_media_errors_ = false;
+  has_corruption_ = false;
   testbed_.log_message(may_exceed_parity_ ? "episode with any number of lost members" : "episode within p");
   if (draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
   sleep_randomly(1s);
-  if (spare_timeout_ > Duration::zero()) ECVOL_RETURN_IF_ERROR(add_spare());
+  if (options_.spare_timeout > Duration::zero()) ECVOL_RETURN_IF_ERROR(add_spare());
   for (uint64_t count = draw_integer(4, 16); count > 0; --count) {
     detect_spare_activation();
     ECVOL_RETURN_IF_ERROR(run_step());
@@ -123,7 +127,7 @@ Status FaultInjector::add_spare() {
 }
 
 Status FaultInjector::wait_for_spare_activation() {
-  const Duration timeout = spare_timeout_ + kSpareActivationTimeout;
+  const Duration timeout = options_.spare_timeout + kSpareActivationTimeout;
   const history::Timestamp deadline = testbed_.get_writer().get_time() + timeout;
   while (testbed_.has_spare()) {
     if (testbed_.get_writer().get_time() > deadline) {
@@ -163,6 +167,7 @@ Status FaultInjector::run_step() {
       {4, 3, &FaultInjector::slow_disk},
       {2, 2, &FaultInjector::fill_disk},
       {5, 0, &FaultInjector::add_media_errors},
+      {20, 0, &FaultInjector::corrupt_disk},
       {8, 6, &FaultInjector::reset_random_disk},
       {2, 5, &FaultInjector::start_older_clone},
       {3, 3, &FaultInjector::swap_disks},
@@ -193,23 +198,33 @@ Status FaultInjector::restore_random_node() {
   return nodes.empty() ? Status{} : restore_node(nodes[draw_integer(0, nodes.size() - 1)]);
 }
 
+Status FaultInjector::clear_disk_faults() {
+  for (const ClusterNode& disk : testbed_.get_cluster().get_disks()) {
+    ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, "clear").status());
+  }
+  return Status{};
+}
+
 Status FaultInjector::finish_episode() {
   while (!testbed_.list_faulty_nodes().empty()) {
     ECVOL_RETURN_IF_ERROR(restore_random_node());
     sleep_randomly(500ms);
   }
-  const Result<SetStatus> status = wait_for_healthy_set(testbed_);
+  // A disk that goes on losing writes may never be in sync.
+  if (has_corruption_) ECVOL_RETURN_IF_ERROR(clear_disk_faults());
+  const Result<SetStatus> status = has_corruption_ ? scrub_set(testbed_) : wait_for_healthy_set(testbed_);
   if (!status.ok()) return status.status();
   ECVOL_RETURN_IF_ERROR(remove_spare());
-  if (has_scrub_ &&
-      (status->scrub.corrupt_row_count > 0 || (status->scrub.repaired_block_count > 0 && !has_media_errors_))) {
+  if (has_corruption_) {
+    // A copy would bring the corruption back in an episode that does not count it.
+    copied_members_.clear();
+  } else if (has_scrub_ &&
+             (status->scrub.corrupt_row_count > 0 || (status->scrub.repaired_block_count > 0 && !has_media_errors_))) {
     return make_error(ErrorCode::kDataLoss, "the scrub found inconsistent parity: {}", format_json(status->scrub));
   }
-  for (const ClusterNode& disk : testbed_.get_cluster().get_disks()) {
-    ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, "clear").status());
-  }
+  ECVOL_RETURN_IF_ERROR(clear_disk_faults());
   // A later rebuild or scrub would overwrite the evidence of wrong parity.
-  if (!draw_chance(25)) return Status{};
+  if (!has_corruption_ && !draw_chance(25)) return Status{};
   ECVOL_RETURN_IF_ERROR(check_parity(testbed_));
   ECVOL_RETURN_IF_ERROR(start_controllers(testbed_));
   return wait_for_healthy_set(testbed_).status();
@@ -222,8 +237,7 @@ Status FaultInjector::disconnect_disk(size_t member_index) {
   NodeFault fault = NodeFault::kKilled;
   if (previous_fault == NodeFault::kNone && draw_chance(55))
     fault = draw_chance(50) ? NodeFault::kPaused : NodeFault::kCut;
-  Member& member = testbed_.get_members()[member_index];
-  member.is_suspect = true;
+  testbed_.mark_member_faulty(member_index);
   testbed_.log_fault(fmt::format("disk_{}", get_fault_name(fault)),
                      fmt::format("{} (member {})", disk.name, member_index));
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(disk, fault));
@@ -267,7 +281,7 @@ Status FaultInjector::slow_disk() {
   const ClusterNode& disk = draw_disk(member_index);
   if (testbed_.get_node_fault(disk) != NodeFault::kNone) return Status{};
   const Duration latency = draw_chance(60) ? draw_integer(1, 50) * 1ms : draw_integer(50, 1500) * 1ms;
-  testbed_.get_members()[member_index].is_suspect = true;
+  testbed_.mark_member_faulty(member_index);
   testbed_.log_fault("disk_latency", fmt::format("{} (member {}) {} ms", disk.name, member_index, latency / 1ms));
   return testbed_.set_node_fault(disk, NodeFault::kSlow, latency);
 }
@@ -276,7 +290,7 @@ Status FaultInjector::fill_disk() {
   const size_t member_index = draw_member();
   const ClusterNode& disk = draw_disk(member_index);
   if (testbed_.get_node_fault(disk) != NodeFault::kNone) return Status{};
-  testbed_.get_members()[member_index].is_suspect = true;
+  testbed_.mark_member_faulty(member_index);
   testbed_.log_fault("disk_no_space", fmt::format("{} (member {})", disk.name, member_index));
   return testbed_.set_node_fault(disk, NodeFault::kFull);
 }
@@ -286,7 +300,7 @@ Status FaultInjector::add_media_errors() {
   const size_t member_index = draw_member();
   const ClusterNode& disk = get_newest_disk(member_index);
   if (testbed_.get_node_fault(disk) != NodeFault::kNone || !can_destroy_member(member_index)) return Status{};
-  testbed_.get_members()[member_index].is_suspect = true;
+  testbed_.mark_member_faulty(member_index);
   has_media_errors_ = true;
   std::string ranges;
   const uint64_t disk_block_count = testbed_.get_cluster().get_options().disk_size / kBlockSize;
@@ -299,6 +313,23 @@ Status FaultInjector::add_media_errors() {
   }
   testbed_.log_fault("media_errors", fmt::format("{} (member {}){}", disk.name, member_index, ranges));
   return draw_chance(40) ? start_scrub() : Status{};
+}
+
+Status FaultInjector::corrupt_disk() {
+  if (!options_.has_silent_corruption) return Status{};
+  const size_t member_index = draw_member();
+  const ClusterNode& disk = get_newest_disk(member_index);
+  if (testbed_.get_node_fault(disk) != NodeFault::kNone || !can_destroy_member(member_index)) return Status{};
+  const Corruption corruption = draw_corruption(testbed_.get_layout(), random_);
+  testbed_.mark_member_faulty(member_index);
+  if (corruption.may_damage_superblock) testbed_.mark_member_reset(member_index);
+  has_corruption_ = true;
+  testbed_.log_fault(corruption.fault_name, fmt::format("{} (member {}) in {}: {}", disk.name, member_index,
+                                                        corruption.region_name, fmt::join(corruption.commands, ", ")));
+  for (const std::string& command : corruption.commands) {
+    ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, command).status());
+  }
+  return Status{};
 }
 
 // Leaves the member's disk killed, and either empty or as an older copy.
@@ -340,12 +371,12 @@ Status FaultInjector::start_older_clone() {
 Status FaultInjector::swap_disks() {
   std::vector<Member>& members = testbed_.get_members();
   const size_t first_index = draw_member();
-  members[first_index].is_suspect = true;
+  testbed_.mark_member_faulty(first_index);
   const size_t second_index = draw_member();
   const ClusterNode& first = get_newest_disk(first_index);
   const ClusterNode& second = get_newest_disk(second_index);
   if (first_index == second_index) return Status{};
-  members[second_index].is_suspect = true;
+  testbed_.mark_member_faulty(second_index);
   testbed_.log_fault("disk_swap", fmt::format("{} (member {}) and {} (member {})", first.name, first_index, second.name,
                                               second_index));
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(first, NodeFault::kKilled));
@@ -363,7 +394,7 @@ Status FaultInjector::replace_dead_disk() {
   const size_t member_index = draw_member();
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (!controller.ok() || !can_destroy_member(member_index)) return Status{};
-  testbed_.get_members()[member_index].is_suspect = true;
+  testbed_.mark_member_faulty(member_index);
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(get_newest_disk(member_index), NodeFault::kKilled));
   sleep_randomly(500ms);
   return start_replacement("replace_dead_disk", *controller, member_index);
@@ -392,7 +423,7 @@ Status FaultInjector::set_disk_offline() {
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (!controller.ok() || controller->status.state == SetState::kUnavailable) return Status{};
   const bool is_offline = controller->status.members[member_index].is_offline;
-  testbed_.get_members()[member_index].is_suspect = true;
+  testbed_.mark_member_faulty(member_index);
   const Status status =
       controller->client.send_request(is_offline ? "disk/online" : "disk/offline", {{"index", member_index}}).status();
   testbed_.log_fault(is_offline ? "disk_online" : "disk_offline",
@@ -465,7 +496,7 @@ Status FaultInjector::cut_power() {
   for (uint64_t count = draw_integer(0, testbed_.get_parity_count() + 1); count > 0; --count) {
     const size_t index = draw_member();
     if (!can_destroy_member(index)) continue;
-    testbed_.get_members()[index].is_suspect = true;
+    testbed_.mark_member_faulty(index);
     lost_members.push_back(index);
   }
   recorder_.request_large_write(random_());

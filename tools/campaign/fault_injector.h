@@ -2,12 +2,14 @@
 // some nodes, restores the rest in random order, and waits until the set is healthy again.
 //
 // A fault that destroys data is injected only while at most p members, its target included, are suspect. Faults that
-// only make a disk unreachable exceed p in some episodes.
+// only make a disk unreachable exceed p in some episodes. A silently corrupt member stays suspect until the scrub that
+// ends its episode.
 #pragma once
 
 #include <random>
 #include <set>
 
+#include "tools/campaign/options.h"
 #include "tools/campaign/testbed.h"
 #include "tools/checker/recorder.h"
 
@@ -15,8 +17,7 @@ namespace ecvol::campaign {
 
 class FaultInjector {
  public:
-  // A `spare_timeout` of zero uses no spares, and draws no random number for them.
-  FaultInjector(Testbed& testbed, history::Recorder& recorder, uint64_t seed, Duration spare_timeout);
+  FaultInjector(Testbed& testbed, history::Recorder& recorder, const CampaignOptions& options);
 
   Status run_episode();
 
@@ -38,6 +39,7 @@ class FaultInjector {
   Status run_step();
   Status restore_node(const ClusterNode& node);
   Status restore_random_node();
+  Status clear_disk_faults();
   Status finish_episode();
 
   // Each of these does nothing if the fault does not apply in the current state.
@@ -48,6 +50,7 @@ class FaultInjector {
   Status slow_disk();
   Status fill_disk();
   Status add_media_errors();
+  Status corrupt_disk();
   Status reset_disk(size_t member_index);
   Status reset_random_disk();
   Status start_older_clone();
@@ -66,13 +69,14 @@ class FaultInjector {
   Testbed& testbed_;
   history::Recorder& recorder_;
   std::mt19937_64 random_;
-  const Duration spare_timeout_;
+  const CampaignOptions& options_;
   std::set<size_t> copied_members_;  // An older copy of their current disk exists.
   // Of the current episode.
   bool may_exceed_parity_ = false;
   bool has_paused_controller_ = false;
   bool has_scrub_ = false;
   bool has_media_errors_ = false;
+  bool has_corruption_ = false;
 };
 
 }  // namespace ecvol::campaign

@@ -54,7 +54,7 @@ class LongRebuild {
     const Result<ActiveController> controller = testbed_.wait_for_active_controller(kActivationTimeout);
     if (!controller.ok()) return controller.status();
     testbed_.log_fault("replace_dead_disk", testbed_.get_disk(member_index_).name);
-    testbed_.get_members()[member_index_].is_suspect = true;
+    testbed_.mark_member_faulty(member_index_);
     ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(testbed_.get_disk(member_index_), NodeFault::kKilled));
     std::this_thread::sleep_for(1s);
     ECVOL_RETURN_IF_ERROR(replace_member(testbed_, *controller, member_index_));

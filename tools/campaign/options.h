@@ -20,6 +20,7 @@ struct CampaignOptions {
   Duration rebuild_duration{};
   // If not zero, each episode has a hot spare, and this is the controllers' `engine.spare_timeout`.
   Duration spare_timeout{};
+  bool has_silent_corruption = false;
   bool should_keep_files = false;  // They are always kept after a failure.
   std::vector<std::string> controller_arguments;
   history::WorkloadOptions workload;

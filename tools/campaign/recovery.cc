@@ -81,6 +81,20 @@ Result<SetStatus> wait_for_healthy_set(Testbed& testbed) {
   }
 }
 
+Result<SetStatus> scrub_set(Testbed& testbed) {
+  Result<SetStatus> status = wait_for_healthy_set(testbed);
+  if (!status.ok()) return status;
+  const uint64_t completed_count = status->scrub.completed_count;
+  const Result<ActiveController> controller = testbed.wait_for_active_controller(kActivationTimeout);
+  if (!controller.ok()) return controller.status();
+  ECVOL_RETURN_IF_ERROR(controller->client.send_request("scrub/start").status());
+  status = wait_for_healthy_set(testbed);
+  if (!status.ok()) return status;
+  testbed.log_message("scrub: " + format_json(status->scrub));
+  if (status->scrub.completed_count > completed_count) return status;
+  return make_error(ErrorCode::kInternal, "the scrub ended, but completed_count is still {}", completed_count);
+}
+
 Status check_parity(Testbed& testbed) {
   testbed.log_message("clean stop and ecvol check");
   ECVOL_RETURN_IF_ERROR(testbed.stop_controllers());

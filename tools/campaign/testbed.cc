@@ -1,9 +1,11 @@
 #include "tools/campaign/testbed.h"
 
 #include <algorithm>
+#include <fstream>
 #include <future>
 #include <thread>
 
+#include "engine/format/superblock.h"
 #include "tools/checker/availability_checker.h"
 
 namespace ecvol::campaign {
@@ -16,7 +18,18 @@ constexpr Duration kOperationTimeout = 15s;
 
 }  // namespace
 
-Testbed::Testbed(LocalCluster cluster, history::HistoryWriter& writer) : cluster_(std::move(cluster)), writer_(writer) {
+Result<Layout> read_layout(const LocalCluster& cluster) {
+  const std::filesystem::path& path = cluster.get_disks().front().file_path;
+  std::vector<uint8_t> slots(kStateLogOffset);
+  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(slots.data()), std::ssize(slots));
+  const Result<Superblock> superblock = decode_superblock_slots(slots);
+  if (!superblock.ok())
+    return make_error(ErrorCode::kDataLoss, "{}: {}", path.string(), get_message(superblock.status()));
+  return superblock->layout;
+}
+
+Testbed::Testbed(LocalCluster cluster, const Layout& layout, history::HistoryWriter& writer)
+    : cluster_(std::move(cluster)), layout_(layout), writer_(writer) {
   for (size_t index = 0; index < cluster_.get_options().data_count + get_parity_count(); ++index) {
     members_.push_back({.disk_indexes = {index}});
   }
@@ -54,13 +67,14 @@ Status Testbed::set_node_fault(const ClusterNode& node, NodeFault fault, Duratio
   ECVOL_RETURN_IF_ERROR(check_processes());
   const NodeFault previous_fault = std::exchange(node_faults_[node.name], fault);
   record_conditions(true);
-  if (fault == NodeFault::kPaused) pause_times_[node.name] = writer_.get_time();
+  if (fault == NodeFault::kPaused) record_pause(node, true);
   // A controller that was paused before it had to detect the unreachable disks gets that time again when it resumes.
   if (node.kind == NodeKind::kController && previous_fault == NodeFault::kPaused && fault == NodeFault::kNone &&
       pause_times_[node.name] < excess_unreachable_time_ + history::AvailabilityLimits{}.refusal_delay) {
     record_condition(Condition::kExcessUnreachable, false);
   }
   ECVOL_RETURN_IF_ERROR(apply_node_fault(node, previous_fault, fault, latency));
+  if (previous_fault == NodeFault::kPaused) record_pause(node, false);
   record_conditions(false);
   return Status{};
 }
@@ -87,7 +101,7 @@ Status Testbed::apply_node_fault(const ClusterNode& node, NodeFault previous_fau
 
 Status Testbed::kill_all_nodes() {
   Status status = check_processes();
-  for (Member& member : members_) member.is_suspect = true;
+  for (size_t index = 0; index < members_.size(); ++index) mark_member_faulty(index);
   for (const ClusterNode& node : list_nodes()) node_faults_[node.name] = NodeFault::kKilled;
   record_conditions(true);
   std::vector<std::future<Status>> kills;
@@ -95,6 +109,7 @@ Status Testbed::kill_all_nodes() {
     kills.push_back(std::async(std::launch::async, &LocalCluster::kill_node, &cluster_, node));
   }
   for (std::future<Status>& kill : kills) status.Update(kill.get());
+  for (const ClusterNode& node : cluster_.get_controllers()) record_pause(node, false);
   record_conditions(false);
   return status;
 }
@@ -163,8 +178,14 @@ bool Testbed::can_lose_member(size_t member_index) const {
   return count_suspects() + (members_[member_index].is_suspect ? 0 : 1) <= get_parity_count();
 }
 
-void Testbed::mark_member_reset(size_t member_index) {
+void Testbed::mark_member_faulty(size_t member_index) {
+  members_[member_index].has_fault = true;
   members_[member_index].is_suspect = true;
+  record_conditions(true);
+}
+
+void Testbed::mark_member_reset(size_t member_index) {
+  mark_member_faulty(member_index);
   members_[member_index].is_reset = true;
   writer_.append_event(history::DiskResetEvent{static_cast<uint32_t>(member_index)});
 }
@@ -241,12 +262,10 @@ Testbed::Conditions Testbed::compute_conditions() const {
   }
   // The spare may already hold one of the unreachable members.
   if (has_spare() && unreachable_count > 0) --unreachable_count;
-  const bool has_paused_controller =
-      std::any_of(cluster_.get_controllers().begin(), cluster_.get_controllers().end(),
-                  [&](const ClusterNode& node) { return get_node_fault(node) == NodeFault::kPaused; });
+  const size_t lost_count = std::ranges::count_if(members_, &Member::has_fault);
   // In the order of history::Condition.
-  return {count_suspects() > get_parity_count() && has_faulty_member, unreachable_count > get_parity_count(),
-          !has_working_controller(), has_paused_controller};
+  return {lost_count > get_parity_count() && has_faulty_member, unreachable_count > get_parity_count(),
+          !has_working_controller()};
 }
 
 // The recorded period of a condition that excuses failures contains the real one. That of kExcessUnreachable, which
@@ -258,6 +277,14 @@ void Testbed::record_conditions(bool is_before_change) {
     const bool relaxes_check = conditions[index] == (condition != Condition::kExcessUnreachable);
     if (relaxes_check || !is_before_change) record_condition(condition, conditions[index]);
   }
+}
+
+void Testbed::record_pause(const ClusterNode& node, bool is_paused) {
+  if (node.kind != NodeKind::kController) return;
+  const std::vector<ClusterNode>& controllers = cluster_.get_controllers();
+  const auto index = std::ranges::find(controllers, node.name, &ClusterNode::name) - controllers.begin();
+  writer_.append_event(history::PauseEvent{static_cast<uint32_t>(index), is_paused});
+  if (is_paused) pause_times_[node.name] = writer_.get_time();
 }
 
 void Testbed::record_condition(Condition condition, bool is_present) {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "admin/client.h"
+#include "engine/format/layout.h"
 #include "tools/checker/history_writer.h"
 #include "tools/cluster/local_cluster.h"
 
@@ -18,8 +19,10 @@ enum class NodeFault : uint8_t { kNone, kKilled, kPaused, kCut, kSlow, kFull };
 struct Member {
   // Indexes of the disks that may hold this member. The last one is the newest replacement.
   std::vector<size_t> disk_indexes;
-  bool is_suspect = false;  // It may be unreachable, stale or damaged until the set is next seen healthy.
-  bool is_reset = false;    // Its disk was emptied or rolled back, so it may need `disk replace`.
+  // These last until the set is next seen healthy.
+  bool has_fault = false;   // An injected fault may have left it unreachable, stale or damaged.
+  bool is_suspect = false;  // It has a fault, or the controller reported it as lost. That excuses no error.
+  bool is_reset = false;    // Its superblocks were emptied, rolled back or corrupted, so it may need `disk replace`.
 };
 
 struct ActiveController {
@@ -28,11 +31,15 @@ struct ActiveController {
   SetStatus status;
 };
 
+// The layout in the superblock of a cluster's first disk.
+Result<Layout> read_layout(const LocalCluster& cluster);
+
 class Testbed {
  public:
-  Testbed(LocalCluster cluster, history::HistoryWriter& writer);
+  Testbed(LocalCluster cluster, const Layout& layout, history::HistoryWriter& writer);
 
   const LocalCluster& get_cluster() const { return cluster_; }
+  const Layout& get_layout() const { return layout_; }
   const ClusterNode& get_disk(size_t disk_index) const { return cluster_.get_disks()[disk_index]; }
   history::HistoryWriter& get_writer() const { return writer_; }
   uint32_t get_parity_count() const { return cluster_.get_options().parity_count; }
@@ -65,6 +72,7 @@ class Testbed {
   void add_suspects(const SetStatus& status);
   // Whether at most p members are lost if the member is lost too.
   bool can_lose_member(size_t member_index) const;
+  void mark_member_faulty(size_t member_index);
   void mark_member_reset(size_t member_index);
   // Takes the members' disks from the status of a healthy set, and clears every suspicion.
   Status adopt_healthy_status(const SetStatus& status);
@@ -81,14 +89,16 @@ class Testbed {
   void detect_spare_activation(const SetStatus& status);
 
  private:
-  using Conditions = std::array<bool, 4>;
+  using Conditions = std::array<bool, 3>;
 
   Status apply_node_fault(const ClusterNode& node, NodeFault previous_fault, NodeFault fault, Duration latency) const;
   Conditions compute_conditions() const;
   void record_conditions(bool is_before_change);
+  void record_pause(const ClusterNode& node, bool is_paused);
   void record_condition(history::Condition condition, bool is_present);
 
   LocalCluster cluster_;
+  Layout layout_;
   history::HistoryWriter& writer_;
   std::vector<Member> members_;
   std::optional<size_t> spare_disk_index_;

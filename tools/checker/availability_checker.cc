@@ -31,9 +31,13 @@ void AvailabilityChecker::add_condition(Timestamp time, const ConditionEvent& ev
   update_periods(conditions_[static_cast<size_t>(event.condition)], time, event.is_present);
 }
 
+void AvailabilityChecker::add_pause(Timestamp time, const PauseEvent& event) {
+  update_periods(pauses_[event.address_index], time, event.is_paused);
+}
+
 void AvailabilityChecker::add_status(Timestamp time, const StatusEvent& event) {
   has_status_ = true;
-  update_periods(reported_excess_loss_, time, event.has_excess_loss);
+  update_periods(reported_excess_loss_, time, event.has_excess_loss && !limits_.is_within_parity);
 }
 
 void AvailabilityChecker::add_load(Timestamp time, const LoadEvent& event) {
@@ -51,7 +55,7 @@ void AvailabilityChecker::add_reply(Timestamp submit_time, Timestamp time, const
   if (outcome == Outcome::kSuccess && request.type != RequestType::kRead) {
     add_successful_write(submit_time, time, request);
   }
-  if (overlaps_any(get_periods(Condition::kControllerPaused), period, Duration::zero())) return;
+  if (overlaps_any(pauses_[request.address_index], period, Duration::zero())) return;
   if (outcome == Outcome::kError) errors_.push_back({period, describe_request(request)});
   // Without condition events, a request that has no reply may have been sent to a paused or unreachable controller.
   const bool has_reply = outcome == Outcome::kSuccess || outcome == Outcome::kError;
@@ -101,7 +105,7 @@ Duration AvailabilityChecker::get_longest_unexcused_time(Period period) const {
 
 void AvailabilityChecker::finish_history(Timestamp end_time) {
   report_.statistics["max_reply_milliseconds"] = max_reply_time_ / 1ms;
-  if (!has_conditions_ && !has_status_) return;
+  if (!has_conditions_ && !has_status_ && !limits_.is_within_parity) return;
   const Periods& excess_loss = has_conditions_ ? get_periods(Condition::kExcessLoss) : reported_excess_loss_;
   for (const SuspectPeriod& error : errors_) {
     // A status sample may arrive after the error that it explains.

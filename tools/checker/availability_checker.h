@@ -1,4 +1,4 @@
-// Checks when requests may fail and how long they may take (P4).
+// Checks when requests may fail and how long they may take (P4 and P7).
 #pragma once
 
 #include <array>
@@ -11,19 +11,23 @@
 namespace ecvol::history {
 
 struct AvailabilityLimits {
-  Duration reply_timeout = 5s;  // For every reply, unless a controller is paused.
+  Duration reply_timeout = 5s;  // For every reply, unless its controller is paused.
   // After a fault that excuses errors has ended, errors stop and writes succeed within this time.
   Duration resume_timeout = 10s;
   Duration refusal_delay = 2s;  // Writes are refused this long after more than p members became unreachable.
+  // For a history without condition events: the faults never exceeded p members, so the status excuses no error.
+  bool is_within_parity = false;
 };
 
 // The periods with more than p lost members come from condition events. A history without any takes them from the
-// status samples, and is not checked for the resumption of service. With neither, only reply times are checked.
+// status samples, and is not checked for the resumption of service. With neither, and without
+// `is_within_parity`, only reply times are checked.
 class AvailabilityChecker {
  public:
   AvailabilityChecker(AvailabilityLimits limits, HistoryReport& report) : limits_(limits), report_(report) {}
 
   void add_condition(Timestamp time, const ConditionEvent& event);
+  void add_pause(Timestamp time, const PauseEvent& event);
   void add_status(Timestamp time, const StatusEvent& event);
   void add_load(Timestamp time, const LoadEvent& event);
   void add_reply(Timestamp submit_time, Timestamp time, const RequestEvent& request, Outcome outcome);
@@ -52,7 +56,8 @@ class AvailabilityChecker {
   HistoryReport& report_;
   bool has_conditions_ = false;
   bool has_status_ = false;
-  std::array<Periods, 4> conditions_;
+  std::array<Periods, 3> conditions_;
+  std::map<uint32_t, Periods> pauses_;  // By address index.
   Periods reported_excess_loss_;
   std::map<uint32_t, Timestamp> last_write_times_;  // Of the volumes under load.
   std::vector<SuspectPeriod> errors_;

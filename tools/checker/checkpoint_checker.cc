@@ -5,6 +5,7 @@ namespace ecvol::history {
 void CheckpointChecker::add_status(Timestamp time, const StatusEvent& event) {
   // A deposed controller reports its last state until it notices the takeover.
   if (event.term < highest_term_) return;
+  report_.statistics["failovers"] += highest_term_ != 0 && event.term > highest_term_ ? 1 : 0;
   highest_term_ = event.term;
   std::erase_if(rebuilds_,
                 [&](const auto& entry) { return entry.first < 32 && (event.in_sync_mask >> entry.first) & 1; });

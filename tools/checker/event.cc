@@ -14,8 +14,7 @@ namespace {
 
 constexpr std::array<std::string_view, 4> kRequestNames = {"read", "write", "zero", "trim"};
 constexpr std::array<std::string_view, 4> kOutcomeNames = {"ok", "error", "disconnected", "abandoned"};
-constexpr std::array<std::string_view, 4> kConditionNames = {"excess_loss", "excess_unreachable", "controller_down",
-                                                             "controller_paused"};
+constexpr std::array<std::string_view, 3> kConditionNames = {"excess_loss", "excess_unreachable", "controller_down"};
 
 template <typename Enum>
 std::optional<Enum> find_enum(std::span<const std::string_view> names, std::string_view name) {
@@ -30,6 +29,12 @@ struct EventFormatter {
   }
   std::string operator()(const LoadEvent& event) const {
     return fmt::format("load {} {:d}", event.volume_index, event.is_running);
+  }
+  std::string operator()(const ConnectEvent& event) const {
+    return fmt::format("connect {} {}", event.volume_index, event.connection_id);
+  }
+  std::string operator()(const PauseEvent& event) const {
+    return fmt::format("paused {} {:d}", event.address_index, event.is_paused);
   }
   std::string operator()(const RequestEvent& event) const {
     return fmt::format("{} {} {} {} {} {} {}", kRequestNames[static_cast<size_t>(event.type)], event.request_id,
@@ -131,6 +136,8 @@ std::optional<EventBody> parse_body(FieldReader& fields) {
     return VolumeEvent{fields.read_integer<uint32_t>(), fields.read_integer<uint64_t>(), fields.read_remainder()};
   }
   if (name == "load") return LoadEvent{fields.read_integer<uint32_t>(), fields.read_flag()};
+  if (name == "connect") return ConnectEvent{fields.read_integer<uint32_t>(), fields.read_integer<uint64_t>()};
+  if (name == "paused") return PauseEvent{fields.read_integer<uint32_t>(), fields.read_flag()};
   if (name == "read_back") return ReadBackEvent{fields.read_integer<uint32_t>(), fields.read_integer<uint64_t>()};
   if (name == "disk_reset") return DiskResetEvent{fields.read_integer<uint32_t>()};
   if (name == "status") return parse_status(fields);

@@ -41,7 +41,7 @@ enum class Outcome : uint8_t {
   kSuccess,
   kError,         // The server replied with an error.
   kDisconnected,  // The server closed the connection or died.
-  kAbandoned,     // The client closed the connection, so the server may execute the request at any later time.
+  kAbandoned,     // The client closed the connection, so the request may still arrive at the server.
 };
 
 // Injected faults that change what the promises require.
@@ -49,7 +49,6 @@ enum class Condition : uint8_t {
   kExcessLoss,         // More than p members are unreachable, rebuilding or catching up.
   kExcessUnreachable,  // More than p members are unreachable.
   kControllerDown,     // No controller can serve: each is dead or paused.
-  kControllerPaused,   // Some controller is paused.
 };
 
 // Declares a volume whose first `size` bytes are zero.
@@ -63,6 +62,12 @@ struct VolumeEvent {
 struct LoadEvent {
   uint32_t volume_index = 0;
   bool is_running = false;
+};
+
+// Recorded before the connection is opened. A volume's connection IDs increase.
+struct ConnectEvent {
+  uint32_t volume_index = 0;
+  uint64_t connection_id = 0;
 };
 
 // Recorded before the request is sent. IDs are positive and increase.
@@ -94,6 +99,12 @@ struct ConditionEvent {
   bool is_present = false;
 };
 
+// The recorded period contains the real pause of the controller at this address.
+struct PauseEvent {
+  uint32_t address_index = 0;
+  bool is_paused = false;
+};
+
 // A member's disk was emptied, rolled back or replaced, so its rebuild may start from zero once.
 struct DiskResetEvent {
   uint32_t member_index = 0;
@@ -118,8 +129,8 @@ struct NoteEvent {
   std::string text;
 };
 
-using EventBody = std::variant<VolumeEvent, LoadEvent, RequestEvent, ReplyEvent, ReadBackEvent, ConditionEvent,
-                               DiskResetEvent, StatusEvent, NoteEvent>;
+using EventBody = std::variant<VolumeEvent, LoadEvent, ConnectEvent, RequestEvent, ReplyEvent, ReadBackEvent,
+                               ConditionEvent, PauseEvent, DiskResetEvent, StatusEvent, NoteEvent>;
 
 struct HistoryEvent {
   Timestamp time{};

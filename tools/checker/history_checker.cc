@@ -55,6 +55,14 @@ class HistoryChecker {
     return Status{};
   }
 
+  Status add_event(const ConnectEvent& event) {
+    if (event.volume_index >= volumes_.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "volume_index={} is not declared", event.volume_index);
+    }
+    volumes_[event.volume_index].add_connection(event.connection_id);
+    return Status{};
+  }
+
   Status add_event(const RequestEvent& event) {
     const uint64_t size = event.volume_index < volumes_.size() ? volumes_[event.volume_index].get_size() : 0;
     if (event.length == 0 || event.length > kMaxRequestLength || event.offset > size ||
@@ -111,6 +119,12 @@ class HistoryChecker {
   Status add_event(const ConditionEvent& event) {
     if (event.is_present) last_fault_time_ = time_;
     availability_.add_condition(time_, event);
+    return Status{};
+  }
+
+  Status add_event(const PauseEvent& event) {
+    if (event.is_paused) last_fault_time_ = time_;
+    availability_.add_pause(time_, event);
     return Status{};
   }
 

@@ -11,8 +11,8 @@ namespace ecvol::history {
 
 struct CheckOptions {
   AvailabilityLimits limits;
-  // A proxy or the network may end a connection while the controller still executes its requests, so a lost connection
-  // sets no deadline for its writes.
+  // A proxy or the network may end a connection while its requests are still on their way to the controller, so every
+  // lost connection is treated like one that the client closed.
   bool has_proxy = false;
 };
 

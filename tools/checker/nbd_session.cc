@@ -3,6 +3,7 @@
 #include <libnbd.h>
 
 #include <cerrno>
+#include <cmath>
 
 namespace ecvol::history {
 namespace {
@@ -54,6 +55,20 @@ bool NbdSession::is_ready() const {
 
 uint64_t NbdSession::get_export_size() const {
   return nbd_get_size(handle_.get());
+}
+
+void NbdSession::stall_after_next_request(Duration delay) {
+  // TCP paces a packet by the length of the one before it.
+  constexpr double kRequestHeaderSize = 28;
+  const auto bytes_per_second = static_cast<uint32_t>(std::ceil(kRequestHeaderSize / to_seconds(delay)));
+  ECVOL_CHECK(setsockopt(nbd_aio_get_fd(handle_.get()), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_second,
+                         sizeof(bytes_per_second)) == 0);
+}
+
+void NbdSession::delay_end_of_stream() {
+  if (!handle_ || (nbd_aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_WRITE) != 0) return;
+  // The first bytes of a request's magic number. MSG_EOR ends a packet, so the FIN travels with the last byte.
+  for (const uint8_t byte : {0x25, 0x60}) send(nbd_aio_get_fd(handle_.get()), &byte, 1, MSG_EOR | MSG_NOSIGNAL);
 }
 
 void NbdSession::submit_command(Command command) {

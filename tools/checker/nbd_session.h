@@ -36,6 +36,12 @@ class NbdSession {
   // Outstanding commands by cookie; the first is the oldest.
   const std::map<int64_t, Command>& get_commands() const { return commands_; }
 
+  // The kernel sends the next request at once and holds those after it for about `delay`, even after the socket is
+  // closed, as a stalled network would.
+  void stall_after_next_request(Duration delay);
+  // Sends the start of a further request, so that a stalled request arrives without the end of the stream. Only
+  // close_connection() may follow.
+  void delay_end_of_stream();
   void submit_command(Command command);
   pollfd get_poll_entry() const;
   void handle_poll_events(short events);

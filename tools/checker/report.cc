@@ -7,9 +7,9 @@ namespace ecvol::history {
 
 std::string_view get_violation_name(ViolationKind kind) {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"P1 lost_write", "P1 unreadable_data", "P2 torn_write", "P2 mixed_writes", "P2 changed_outcome",
+      {"P1 lost_write", "P1 unreadable_data", "P2 torn_write", "P2 mixed_writes", "P2 changed_outcome", "P2 late_write",
        "P2 unexpected_zeros", "P2 foreign_data", "P2 corrupt_data", "P3 stale_read", "P4 late_reply",
-       "P4 unexpected_error", "P4 write_without_quorum", "P4 service_not_resumed", "P5 checkpoint_regression"});
+       "P7 unexpected_error", "P4 write_without_quorum", "P4 service_not_resumed", "P5 checkpoint_regression"});
   return kNames.at(static_cast<size_t>(kind));
 }
 

@@ -16,12 +16,13 @@ enum class ViolationKind : uint8_t {
   kTornWrite,             // P2: only a part of a write took effect.
   kMixedWrites,           // P2: no order of concurrent writes explains the reads.
   kChangedOutcome,        // P2: a failed write was read as old, and later as new.
+  kLateWrite,             // P2: a write of a lost connection took effect after a request of a later connection.
   kUnexpectedZeros,       // P2
   kForeignData,           // P2
   kCorruptData,           // P2
   kStaleRead,             // P3: a read missed a write that was acknowledged or read before it began.
   kLateReply,             // P4
-  kUnexpectedError,       // P4: an error while at most p members were lost.
+  kUnexpectedError,       // P7: an error while at most p members were lost.
   kWriteWithoutQuorum,    // P4: a write succeeded while more than p members were unreachable.
   kServiceNotResumed,     // P4
   kCheckpointRegression,  // P5

@@ -9,8 +9,10 @@ constexpr Duration kConnectRetryDelay = 150ms;
 constexpr Duration kHandshakeTimeout = 8s;
 constexpr Duration kProbeInterval = 400ms;
 constexpr size_t kMaxProbeCount = 64;
-constexpr double kMeanConnectionSeconds = 20;
+constexpr Duration kMeanConnectionDuration = 20s;
 constexpr double kAbandonProbability = 0.1;  // That a planned reconnect leaves its requests in flight.
+constexpr Duration kMaxStallDelay = 1s;
+constexpr uint64_t kMaxStalledWriteSize = 32 * kKiB;  // It must fit the socket's send buffer.
 
 // Sends nothing, so that run_source() only connects.
 class ConnectionWait : public RequestSource {
@@ -28,12 +30,6 @@ class ConnectionWait : public RequestSource {
   TimePoint deadline_;
   std::stop_token stop_token_;
 };
-
-// An abandoned zeroing request would excuse zeros in its range for the rest of the history.
-bool has_zeroing_request(const NbdSession& session) {
-  return std::any_of(session.get_commands().begin(), session.get_commands().end(),
-                     [](const auto& entry) { return is_zeroing_type(entry.second.request.type); });
-}
 
 }  // namespace
 
@@ -72,7 +68,12 @@ void VolumeClient::run_workload(std::stop_token stop_token) {
   MixedWorkload workload(options_.workload, size_, random_(), is_large_write_due_, std::move(stop_token));
   stale_read_probe_ = PlannedRequest{RequestType::kRead, 0, kBlockSize};
   writer_.append_event(LoadEvent{*volume_index_, true});
+  if (options_.workload.stall_interval > Duration::zero()) {
+    stall_time_ = std::chrono::steady_clock::now() + draw_interval(options_.workload.stall_interval);
+  }
   run_source(workload);
+  stall_time_ = TimePoint::max();
+  delayed_reads_.clear();
   writer_.append_event(LoadEvent{*volume_index_, false});
   stale_read_probe_.reset();
 }
@@ -96,6 +97,7 @@ void VolumeClient::run_source(RequestSource& source) {
     if (source.is_finished(now)) {
       if (outstanding_count_ == 0) break;
     } else {
+      plan_stall(now);
       submit_due_requests(source, now);
     }
     poll_connections();
@@ -110,11 +112,14 @@ void VolumeClient::run_source(RequestSource& source) {
 void VolumeClient::maintain_connection(Connection& connection, TimePoint now) {
   if (!connection.session) {
     if (now < connection.connect_time) return;
-    const double seconds = std::exponential_distribution<>(1 / kMeanConnectionSeconds)(random_);
-    connection.session = std::make_unique<NbdSession>(options_.addresses[connection.address_index], name_);
     connection.id = ++last_connection_id_;
+    if (volume_index_ && options_.workload.stall_interval > Duration::zero())
+      writer_.append_event(ConnectEvent{*volume_index_, connection.id});
+    connection.session = std::make_unique<NbdSession>(options_.addresses[connection.address_index], name_);
+    connection.should_stall = false;
+    connection.stall_delay.reset();
     connection.connect_time = now;
-    connection.reconnect_time = now + 1s + Duration(static_cast<int64_t>(seconds * 1e9));
+    connection.reconnect_time = now + 1s + draw_interval(kMeanConnectionDuration);
     return;
   }
   NbdSession& session = *connection.session;
@@ -125,8 +130,56 @@ void VolumeClient::maintain_connection(Connection& connection, TimePoint now) {
   if (size_ == 0) size_ = std::min(session.get_export_size(), options_.max_span) / kBlockSize * kBlockSize;
   const auto& commands = session.get_commands();
   const bool has_timed_out = !commands.empty() && now > commands.begin()->second.submit_time + options_.timeout;
-  if (has_timed_out || (commands.empty() && now > connection.reconnect_time)) {
+  if (has_timed_out) {
     session.close_connection(Outcome::kAbandoned);
+  } else if (commands.empty() && now > connection.reconnect_time) {
+    end_connection(connection, now);
+  } else if (const std::optional<PlannedRequest> request = std::exchange(connection.first_request, std::nullopt)) {
+    submit_request(connection, *request, now);
+  }
+}
+
+Duration VolumeClient::draw_interval(Duration mean_interval) {
+  return std::chrono::duration_cast<Duration>(mean_interval * std::exponential_distribution<>()(random_));
+}
+
+void VolumeClient::plan_stall(TimePoint now) {
+  if (now < stall_time_) return;
+  Connection& connection = connections_[random_() % connections_.size()];
+  if (!connection.session || !connection.session->is_ready()) return;
+  connection.should_stall = true;
+  connection.reconnect_time = now;
+  stall_time_ = now + draw_interval(options_.workload.stall_interval);
+}
+
+// The connection has no request in flight. A reply that reached a closed socket would reset the connection and discard
+// the stalled write, so the read that starts the stall is awaited.
+void VolumeClient::end_connection(Connection& connection, TimePoint now) {
+  if (!connection.should_stall) {
+    connection.session->close_connection(Outcome::kAbandoned);
+  } else if (!connection.stall_delay) {
+    connection.stall_delay = kMaxStallDelay / (1 + random_() % 20);
+    connection.session->stall_after_next_request(*connection.stall_delay);
+    submit_request(connection, {RequestType::kRead, 0, kBlockSize}, now);
+  } else {
+    const uint64_t length = std::min(size_, kBlockSize * (1 + random_() % (kMaxStalledWriteSize / kBlockSize)));
+    const uint64_t offset = random_() % (size_ - length + kBlockSize) / kBlockSize * kBlockSize;
+    const PlannedRequest request{random_() % 4 == 0 ? RequestType::kWriteZeroes : RequestType::kWrite, offset, length};
+    submit_request(connection, request, now);
+    connection.session->delay_end_of_stream();
+    abandon_connection(connection, request, now);
+  }
+}
+
+void VolumeClient::abandon_connection(Connection& connection, const PlannedRequest& last_request, TimePoint now) {
+  connection.session->close_connection(Outcome::kAbandoned);
+  if (last_request.type == RequestType::kRead) return;
+  const RequestType type = random_() % 2 == 0 ? RequestType::kRead : RequestType::kWrite;
+  connection.first_request = PlannedRequest{type, last_request.offset, last_request.length};
+  const Duration delay = connection.stall_delay.value_or(Duration::zero());
+  for (const Duration read_delay : {delay + 50ms, 2 * delay + 500ms}) {
+    delayed_reads_.emplace(now + read_delay,
+                           PlannedRequest{RequestType::kRead, last_request.offset, last_request.length});
   }
 }
 
@@ -137,20 +190,22 @@ void VolumeClient::submit_due_requests(RequestSource& source, TimePoint now) {
     const size_t command_count = connection.session->get_commands().size();
     if (command_count < options_.queue_depth && now <= connection.reconnect_time) {
       candidates.push_back(&connection);
-    } else if (stale_read_probe_ && command_count > 0 && command_count < kMaxProbeCount &&
+    } else if (stale_read_probe_ && !connection.stall_delay && command_count > 0 && command_count < kMaxProbeCount &&
                now > connection.last_submit_time + kProbeInterval) {
       submit_request(connection, *stale_read_probe_, now);
     }
   }
   while (!candidates.empty()) {
-    const std::optional<PlannedRequest> request = source.take_request(now);
+    const bool is_read_due = !delayed_reads_.empty() && delayed_reads_.begin()->first <= now;
+    const std::optional<PlannedRequest> request =
+        is_read_due ? delayed_reads_.extract(delayed_reads_.begin()).mapped() : source.take_request(now);
     if (!request) return;
     Connection* connection = candidates[random_() % candidates.size()];
     NbdSession& session = *connection->session;
     submit_request(*connection, *request, now);
-    if (stale_read_probe_ && now + 10ms > connection->reconnect_time && !has_zeroing_request(session) &&
+    if (stale_read_probe_ && now + 10ms > connection->reconnect_time &&
         std::bernoulli_distribution(kAbandonProbability)(random_)) {
-      session.close_connection(Outcome::kAbandoned);
+      abandon_connection(*connection, *request, now);
     }
     if (!session.is_ready() || session.get_commands().size() >= options_.queue_depth)
       std::erase(candidates, connection);

@@ -2,6 +2,9 @@
 //
 // The client keeps connections to every controller address. A connection that stops answering stays open and keeps
 // receiving reads of the last acknowledged write, so that a deposed controller has every chance to give a stale answer.
+//
+// Some connections are closed with requests in flight, and some stall first, so that their last write arrives late. The
+// next connection then reads or overwrites that write's range, and it is read again when the write may have arrived.
 #pragma once
 
 #include "tools/checker/history_writer.h"
@@ -48,11 +51,18 @@ class VolumeClient {
     TimePoint connect_time;    // Of the current attempt, or of the next one without a session.
     TimePoint reconnect_time;  // From then on the connection drains, and is closed.
     TimePoint last_submit_time;
+    bool should_stall = false;                    // When it has drained.
+    std::optional<Duration> stall_delay;          // Set once it stalls.
+    std::optional<PlannedRequest> first_request;  // For the next session.
   };
 
   Status run_pass(SequentialPass& pass);
   void run_source(RequestSource& source);
   void maintain_connection(Connection& connection, TimePoint now);
+  void plan_stall(TimePoint now);
+  void end_connection(Connection& connection, TimePoint now);
+  void abandon_connection(Connection& connection, const PlannedRequest& last_request, TimePoint now);
+  Duration draw_interval(Duration mean_interval);
   void submit_due_requests(RequestSource& source, TimePoint now);
   void submit_request(Connection& connection, const PlannedRequest& planned_request, TimePoint now);
   void poll_connections();
@@ -69,6 +79,8 @@ class VolumeClient {
   uint64_t last_connection_id_ = 0;
   size_t outstanding_count_ = 0;
   std::optional<PlannedRequest> stale_read_probe_;  // Set during the workload.
+  TimePoint stall_time_ = TimePoint::max();
+  std::multimap<TimePoint, PlannedRequest> delayed_reads_;  // By due time.
   std::string last_error_ = "no reply";
   std::atomic<bool> is_large_write_due_ = false;
 };

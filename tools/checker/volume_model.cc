@@ -1,7 +1,5 @@
 #include "tools/checker/volume_model.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <array>
 
@@ -15,6 +13,12 @@ VolumeModel::VolumeModel(VolumeEvent volume, HistoryReport& report)
                                                      .deadline = Timestamp(-1),
                                                      .outcome = Outcome::kSuccess,
                                                      .is_zeroing = true})) {}
+
+void VolumeModel::add_connection(uint64_t connection_id) {
+  for (const WritePointer& write : std::exchange(recently_abandoned_writes_, {})) {
+    write->first_later_connection_id = connection_id;
+  }
+}
 
 void VolumeModel::add_request(Timestamp time, const RequestEvent& request) {
   if (request.type == RequestType::kRead) {
@@ -35,12 +39,12 @@ void VolumeModel::add_request(Timestamp time, const RequestEvent& request) {
 void VolumeModel::add_reply(Timestamp time, const RequestEvent& request, const ReplyEvent& reply,
                             Timestamp last_fault_time) {
   if (request.type != RequestType::kRead) {
-    complete_write(time, request.request_id, reply.outcome);
+    complete_write(time, request, reply.outcome);
     return;
   }
   const Timestamp submit_time = outstanding_reads_.extract(request.request_id).mapped();
   if (reply.outcome == Outcome::kSuccess) {
-    check_read({request.request_id, submit_time, time, last_fault_time}, request, reply.runs);
+    check_read({request.request_id, request.connection_id, submit_time, time, last_fault_time}, request, reply.runs);
   }
 }
 
@@ -52,6 +56,14 @@ std::string VolumeModel::describe_write(const Write& write) {
                      write.first_sector * kHistorySectorSize,
                      (write.end_sector - write.first_sector) * kHistorySectorSize, format_timestamp(write.submit_time),
                      write.deadline == Timestamp::max() ? "no time" : format_timestamp(write.deadline));
+}
+
+// Returns false if `successor` was known.
+bool VolumeModel::add_successor(Write& write, const WritePointer& successor) {
+  const bool is_known = std::ranges::any_of(
+      write.successors, [&](const std::weak_ptr<Write>& other) { return other.lock() == successor; });
+  if (!is_known) write.successors.push_back(successor);
+  return !is_known;
 }
 
 // Whether `first` must precede `second`, by their times and by the successors that have taken effect.
@@ -101,13 +113,32 @@ VolumeModel::BlockWrites& VolumeModel::get_block_writes(uint64_t block_index) {
   return position->second;
 }
 
-void VolumeModel::complete_write(Timestamp time, int64_t request_id, Outcome outcome) {
-  const WritePointer write = outstanding_writes_.extract(request_id).mapped();
+void VolumeModel::complete_write(Timestamp time, const RequestEvent& request, Outcome outcome) {
+  const WritePointer write = outstanding_writes_.extract(request.request_id).mapped();
   write->outcome = outcome;
-  if (outcome != Outcome::kAbandoned) write->deadline = std::min(write->deadline, time);
+  if (outcome == Outcome::kAbandoned) {
+    recently_abandoned_writes_.push_back(write);
+    abandoned_write_ids_.insert(write->id);
+  } else {
+    write->deadline = std::min(write->deadline, time);
+  }
   const Timestamp horizon = outstanding_reads_.empty() ? time : outstanding_reads_.begin()->second;
   for (uint64_t index = write->first_sector / kSectorsPerBlock; index * kSectorsPerBlock < write->end_sector; ++index) {
+    if (outcome == Outcome::kSuccess) order_abandoned_writes(index, request.connection_id, write);
     remove_superseded_writes(index, horizon);
+  }
+}
+
+// `later_write` has succeeded on the connection `connection_id`.
+void VolumeModel::order_abandoned_writes(uint64_t block_index, uint64_t connection_id,
+                                         const WritePointer& later_write) {
+  for (const WritePointer& write : get_block_writes(block_index)) {
+    if (connection_id < write->first_later_connection_id || write->deadline < later_write->submit_time ||
+        write->end_sector <= later_write->first_sector || later_write->end_sector <= write->first_sector) {
+      continue;
+    }
+    write->deadline = std::min(write->deadline, later_write->deadline);
+    add_successor(*write, later_write);
   }
 }
 
@@ -142,6 +173,10 @@ void VolumeModel::check_read(const Read& read, const RequestEvent& request, cons
     index += count;
   }
   if (!first_contradiction) return;
+  if (first_contradiction->kind != ViolationKind::kTornWrite &&
+      abandoned_write_ids_.contains(values[first_contradiction->sector_index - request.offset / kHistorySectorSize])) {
+    first_contradiction->kind = ViolationKind::kLateWrite;
+  }
   report_.add_violation(
       {first_contradiction->kind, read.reply_time,
        fmt::format("read {} (sent at {} to address {}) of volume {} has {} wrong blocks; at offset={}: {}", read.id,
@@ -159,8 +194,11 @@ std::optional<VolumeModel::Contradiction> VolumeModel::check_block(const Read& r
     if (auto contradiction = mark_as_read(read, sector_index, *sources[index])) return contradiction;
   }
   for (const WritePointer& write : get_block_writes(first_sector / kSectorsPerBlock)) {
-    const bool precedes_read =
-        write->deadline < read.submit_time || std::find(sources.begin(), sources.end(), write) != sources.end();
+    const bool is_fenced = read.connection_id >= write->first_later_connection_id &&
+                           write->first_sector < first_sector + values.size() && first_sector < write->end_sector;
+    if (is_fenced) write->deadline = std::min(write->deadline, read.reply_time);
+    const bool precedes_read = is_fenced || write->deadline < read.submit_time ||
+                               std::find(sources.begin(), sources.end(), write) != sources.end();
     for (uint64_t index = 0; precedes_read && index < values.size(); ++index) {
       if (!sources[index] || sources[index] == write || !write->covers_sector(first_sector + index)) continue;
       if (auto contradiction = order_before_source(read, first_sector + index, *write, sources[index])) {
@@ -214,11 +252,7 @@ std::optional<VolumeModel::Contradiction> VolumeModel::order_before_source(const
                                                                            Write& write, const WritePointer& source) {
   if (write.deadline < source->submit_time || write.excluding_read_id != 0) return std::nullopt;
   if (!is_ordered_before(*source, write)) {
-    const bool is_known = std::any_of(write.successors.begin(), write.successors.end(),
-                                      [&](const auto& successor) { return successor.lock() == source; });
-    if (is_known) return std::nullopt;
-    write.successors.push_back(source);
-    ++report_.statistics["concurrent_write_pairs_ordered"];
+    if (add_successor(write, source)) ++report_.statistics["concurrent_write_pairs_ordered"];
     return std::nullopt;
   }
   if (!write.has_taken_effect()) {

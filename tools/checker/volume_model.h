@@ -1,8 +1,9 @@
 // Checks the reads of one volume against its writes (P1, P2 and P3).
 //
 // Model: a write takes effect on its whole range at one instant between its submission and its reply. A write that
-// failed does so or never takes effect; one that the client abandoned has no deadline. A read observes each 4 KiB block
-// at one instant between its submission and its reply.
+// failed does so or never takes effect. One that the client abandoned takes effect before every overlapping request of
+// a connection that was opened afterwards, or never. A read observes each 4 KiB block at one instant between its
+// submission and its reply.
 //
 // When a read finds write W in a sector, every other write X to that sector that had taken effect must precede W.
 // That is impossible if W ended before X began, or if earlier reads already ordered W before X. If X failed and no read
@@ -13,6 +14,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -27,6 +29,7 @@ class VolumeModel {
  public:
   VolumeModel(VolumeEvent volume, HistoryReport& report);
 
+  void add_connection(uint64_t connection_id);
   void add_request(Timestamp time, const RequestEvent& request);
   // `last_fault_time` only selects between the names "lost write" and "stale read".
   void add_reply(Timestamp time, const RequestEvent& request, const ReplyEvent& reply, Timestamp last_fault_time);
@@ -48,6 +51,7 @@ class VolumeModel {
     Timestamp submit_time{};
     Timestamp deadline = Timestamp::max();  // If the write takes effect, it has done so by this time.
     std::optional<Outcome> outcome;
+    uint64_t first_later_connection_id = UINT64_MAX;  // The first that was opened after the write was abandoned.
     bool is_zeroing = false;
     bool was_read = false;
     int64_t excluding_read_id = 0;                 // The read that proved that this failed write did not take effect.
@@ -58,6 +62,7 @@ class VolumeModel {
 
   struct Read {
     int64_t id = 0;
+    uint64_t connection_id = 0;
     Timestamp submit_time{};
     Timestamp reply_time{};
     Timestamp last_fault_time{};
@@ -69,13 +74,15 @@ class VolumeModel {
   };
 
   static std::string describe_write(const Write& write);
+  static bool add_successor(Write& write, const WritePointer& successor);
   static bool is_ordered_before(const Write& first, const Write& second);
   static const Write* find_latest_write(const BlockWrites& writes, uint64_t sector_index, Timestamp before_time);
   static Contradiction describe_missing_write(const Read& read, uint64_t sector_index, SectorValue value,
                                               const Write& missing_write);
 
   BlockWrites& get_block_writes(uint64_t block_index);
-  void complete_write(Timestamp time, int64_t request_id, Outcome outcome);
+  void complete_write(Timestamp time, const RequestEvent& request, Outcome outcome);
+  void order_abandoned_writes(uint64_t block_index, uint64_t connection_id, const WritePointer& later_write);
   void remove_superseded_writes(uint64_t block_index, Timestamp horizon);
   void check_read(const Read& read, const RequestEvent& request, const std::vector<SectorRun>& runs);
   std::optional<Contradiction> check_block(const Read& read, uint64_t first_sector,
@@ -92,7 +99,9 @@ class VolumeModel {
   WritePointer initial_content_;
   absl::flat_hash_map<uint64_t, BlockWrites> blocks_;
   absl::flat_hash_map<int64_t, WritePointer> outstanding_writes_;
-  std::map<int64_t, Timestamp> outstanding_reads_;  // Submission times; the first is the oldest.
+  std::vector<WritePointer> recently_abandoned_writes_;  // Since the last new connection.
+  absl::flat_hash_set<int64_t> abandoned_write_ids_;     // Only selects the name "late write".
+  std::map<int64_t, Timestamp> outstanding_reads_;       // Submission times; the first is the oldest.
 };
 
 }  // namespace ecvol::history

@@ -24,7 +24,8 @@ class HistoryCheckerTest : public testing::Test {
   void advance_time(Duration duration) { time_ += duration; }
 
   int64_t send_request(RequestType type, uint64_t first_sector, uint64_t sector_count) {
-    add_event(RequestEvent{++last_id_, type, 0, first_sector * kHistorySectorSize, sector_count * kHistorySectorSize});
+    add_event(RequestEvent{++last_id_, type, 0, first_sector * kHistorySectorSize, sector_count * kHistorySectorSize,
+                           address_index_, connection_id_});
     return last_id_;
   }
   int64_t send_write(uint64_t first_sector, uint64_t sector_count) {
@@ -58,7 +59,12 @@ class HistoryCheckerTest : public testing::Test {
     return kinds;
   }
 
+  void open_connection() { add_event(ConnectEvent{0, ++connection_id_}); }
+
   std::string text_;
+  // Of the next request.
+  uint32_t address_index_ = 0;
+  uint64_t connection_id_ = 0;
 
  private:
   Timestamp time_{};
@@ -185,7 +191,37 @@ TEST_F(HistoryCheckerTest, CatchesFailedWriteThatOverwritesLaterWrite) {
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead));
 }
 
-TEST_F(HistoryCheckerTest, AcceptsLateWriteOnlyBehindProxy) {
+TEST_F(HistoryCheckerTest, CatchesAbandonedWriteThatOverwritesWriteOfLaterConnection) {
+  for (const Outcome outcome : {Outcome::kAbandoned, Outcome::kDisconnected}) {
+    const int64_t late_write = add_write(0, 8, outcome);
+    open_connection();
+    add_write(0, 8);
+    add_read(0, {{8, late_write}});
+  }
+  EXPECT_THAT(get_violations({.has_proxy = true}), ElementsAre(ViolationKind::kLateWrite, ViolationKind::kLateWrite));
+}
+
+TEST_F(HistoryCheckerTest, CatchesAbandonedWriteThatAppearsAfterReadOfLaterConnection) {
+  const int64_t old_write = add_write(0, 16);
+  const int64_t late_write = add_write(0, 16, Outcome::kAbandoned);
+  open_connection();
+  add_read(0, {{8, old_write}});
+  add_read(8, {{8, late_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kLateWrite));
+}
+
+TEST_F(HistoryCheckerTest, AcceptsAbandonedWriteBeforeTheFirstOverlappingRequestOfLaterConnection) {
+  const int64_t old_write = add_write(0, 16);
+  const int64_t abandoned_write = add_write(0, 12, Outcome::kAbandoned);
+  add_read(0, {{16, old_write}});
+  open_connection();
+  add_read(12, {{4, old_write}});
+  const int64_t new_write = add_write(0, 8);
+  add_read(0, {{8, new_write}, {4, abandoned_write}, {4, old_write}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+}
+
+TEST_F(HistoryCheckerTest, AcceptsWriteOfLostConnectionAfterWriteOfOlderConnectionOnlyBehindProxy) {
   const int64_t late_write = add_write(0, 8, Outcome::kDisconnected);
   add_read(0, {{8, add_write(0, 8)}});
   add_read(0, {{8, late_write}});
@@ -219,9 +255,10 @@ TEST_F(HistoryCheckerTest, CatchesIncompleteReadBack) {
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnreadableData));
 }
 
-TEST_F(HistoryCheckerTest, CatchesLateReplyUnlessControllerIsPaused) {
-  for (const bool is_paused : {true, false}) {
-    add_event(ConditionEvent{Condition::kControllerPaused, is_paused});
+TEST_F(HistoryCheckerTest, CatchesLateReplyUnlessItsControllerIsPaused) {
+  add_event(PauseEvent{0, true});
+  for (const uint32_t address_index : {0, 1}) {
+    address_index_ = address_index;
     const int64_t write = send_write(0, 8);
     advance_time(6s);
     add_reply(write);
@@ -254,6 +291,13 @@ TEST_F(HistoryCheckerTest, JudgesErrorsByStatusWithoutConditions) {
   add_event(StatusEvent{.term = 1, .has_excess_loss = true});
   add_write(0, 8, Outcome::kError);
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnexpectedError));
+  EXPECT_THAT(get_violations({.limits = {.is_within_parity = true}}),
+              ElementsAre(ViolationKind::kUnexpectedError, ViolationKind::kUnexpectedError));
+}
+
+TEST_F(HistoryCheckerTest, CountsEachRiseOfTheTermAsOneFailover) {
+  for (const uint64_t term : {3, 3, 5, 3, 5, 6}) add_event(StatusEvent{.term = term});
+  EXPECT_EQ(check_text()->statistics.at("failovers"), 2);
 }
 
 TEST_F(HistoryCheckerTest, CatchesWriteAcceptedWithoutQuorum) {

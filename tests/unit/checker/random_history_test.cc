@@ -9,7 +9,13 @@
 namespace ecvol::history {
 namespace {
 
-enum class Defect : uint8_t { kNone, kDropsWrite, kTearsFailedWrite, kAppliesFailedWriteLate };
+enum class Defect : uint8_t {
+  kNone,
+  kDropsWrite,
+  kTearsFailedWrite,
+  kAppliesFailedWriteLate,
+  kAppliesAbandonedWriteLate
+};
 
 class ReferenceVolume {
  public:
@@ -37,6 +43,7 @@ class ReferenceVolume {
     ReplyEvent reply;
     bool is_executed = false;
     bool is_answered = false;
+    uint64_t first_later_connection_id = UINT64_MAX;
   };
 
   void add_event(const EventBody& body) { text_ += fmt::format("{} {}\n", ++time_, format_event_body(body)); }
@@ -45,8 +52,13 @@ class ReferenceVolume {
     const uint64_t sector_count = 1 + random_() % 24;
     const uint64_t draw = random_() % 10;
     const RequestType type = draw < 6 ? RequestType::kRead : draw < 9 ? RequestType::kWrite : RequestType::kWriteZeroes;
-    const RequestEvent request{++last_id_, type, 0, random_() % (kSectorCount - sector_count + 1) * kHistorySectorSize,
-                               sector_count * kHistorySectorSize};
+    const RequestEvent request{++last_id_,
+                               type,
+                               0,
+                               random_() % (kSectorCount - sector_count + 1) * kHistorySectorSize,
+                               sector_count * kHistorySectorSize,
+                               0,
+                               last_connection_id_ - random_() % 2};
     const bool fails = type != RequestType::kRead && random_() % 4 == 0;
     const Outcome outcome = fails ? static_cast<Outcome>(1 + random_() % 3) : Outcome::kSuccess;
     operations_.push_back({request, {last_id_, outcome}});
@@ -61,7 +73,11 @@ class ReferenceVolume {
     if (!operation.is_answered && (operation.is_executed || is_late)) {
       add_event(operation.reply);
       operation.is_answered = true;
-    } else if (!is_late || random_() % 4 == 0) {
+      if (outcome == Outcome::kAbandoned) {
+        add_event(ConnectEvent{0, ++last_connection_id_});
+        operation.first_later_connection_id = last_connection_id_;
+      }
+    } else if (!operation.is_executed && (!is_late || random_() % 4 == 0)) {
       execute_operation(operation);
       operation.is_executed = true;
     }
@@ -72,6 +88,11 @@ class ReferenceVolume {
     const RequestEvent& request = operation.request;
     std::span<SectorValue> sectors =
         std::span(sectors_).subspan(request.offset / kHistorySectorSize, request.length / kHistorySectorSize);
+    // A request of a later connection discards the abandoned writes that have not arrived.
+    for (Operation& other : operations_) {
+      other.is_executed |=
+          request.connection_id >= other.first_later_connection_id && defect_ != Defect::kAppliesAbandonedWriteLate;
+    }
     if (request.type == RequestType::kRead) {
       for (const SectorValue value : sectors) operation.reply.runs.push_back({1, value});
       return;
@@ -87,6 +108,7 @@ class ReferenceVolume {
   std::array<SectorValue, kSectorCount> sectors_{};
   std::vector<Operation> operations_;
   int64_t last_id_ = 0;
+  uint64_t last_connection_id_ = 1;
   int64_t time_ = 0;
   std::string text_;
 };
@@ -104,7 +126,8 @@ TEST(RandomHistoryTest, AcceptsEveryHistoryOfCorrectVolume) {
 }
 
 TEST(RandomHistoryTest, RejectsEveryHistoryOfDefectiveVolume) {
-  for (const Defect defect : {Defect::kDropsWrite, Defect::kTearsFailedWrite, Defect::kAppliesFailedWriteLate}) {
+  for (const Defect defect : {Defect::kDropsWrite, Defect::kTearsFailedWrite, Defect::kAppliesFailedWriteLate,
+                              Defect::kAppliesAbandonedWriteLate}) {
     for (uint64_t seed = 0; seed < 20; ++seed) {
       EXPECT_FALSE(check_reference_volume(seed, defect).is_clean())
           << "seed=" << seed << " defect=" << static_cast<int>(defect);

@@ -1,0 +1,21 @@
+// Draws silent corruption for one region of a member, as commands for ecvol-disk's control socket.
+#pragma once
+
+#include <random>
+#include <string>
+#include <vector>
+
+#include "engine/format/layout.h"
+
+namespace ecvol::campaign {
+
+struct Corruption {
+  std::string fault_name;  // "bit_rot", "lost_writes" or "misdirected_writes".
+  std::string region_name;
+  std::vector<std::string> commands;
+  bool may_damage_superblock = false;
+};
+
+Corruption draw_corruption(const Layout& layout, std::mt19937_64& random);
+
+}  // namespace ecvol::campaign
