@@ -1,77 +1,16 @@
 #include "drivers/block_device/block_device_connection.h"
 
-#include <liburing.h>
-#include <linux/falloc.h>
+#include <cstring>
+#include <list>
 
-#include "io/event_loop.h"
+#include "drivers/block_device/device_queue.h"
+#include "drivers/block_device/zero_sizer.h"
 
 namespace ecvol {
 namespace {
 
-// Submits the entry that `Prepare` fills in, and resumes with its result.
-template <typename Prepare>
-class RingAwaiter final : public RingOperation, public std::suspend_always {
- public:
-  explicit RingAwaiter(Prepare prepare) : prepare_(prepare) {}
-  void await_suspend(std::coroutine_handle<> handle) {
-    handle_ = handle;
-    prepare_(EventLoop::get_current().prepare_operation(*this));
-  }
-  int await_resume() const { return result_; }
-
- private:
-  void complete_operation(int result) override {
-    result_ = result;
-    handle_.resume();
-  }
-
-  Prepare prepare_;
-  std::coroutine_handle<> handle_;
-  int result_ = 0;
-};
-
-// The following three functions return zero or a negative errno.
-
-Task<int> transfer_blocks(int descriptor, const DiskRequest& request) {
-  const int result = co_await RingAwaiter([&](io_uring_sqe* entry) {
-    if (request.operation == DiskOperation::kRead) {
-      io_uring_prep_readv(entry, descriptor, request.buffers.data(), request.buffers.size(), request.offset);
-    } else {
-      // With O_DIRECT, RWF_DSYNC becomes the device's FUA bit, or a write and a flush on a device without one.
-      io_uring_prep_writev2(entry, descriptor, request.buffers.data(), request.buffers.size(), request.offset,
-                            request.force_unit_access ? RWF_DSYNC : 0);
-    }
-  });
-  if (result < 0) co_return result;
-  // io_uring continues partial transfers on block devices itself, so a short one means that the device has shrunk.
-  co_return static_cast<uint64_t>(result) == request.length ? 0 : -ENXIO;
-}
-
-Task<int> flush_device(int descriptor) {
-  co_return co_await RingAwaiter(
-      [&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC); });
-}
-
-// On a block device, FALLOC_FL_PUNCH_HOLE is not a discard: it is the device's write-zeroes command with deallocation
-// allowed, and fails on a device without that command. FALLOC_FL_ZERO_RANGE then makes the kernel write zero pages.
-// io_uring runs both on a kernel worker.
-Task<int> write_zeroes(int descriptor, const DiskRequest& request) {
-  int result = 0;
-  for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
-    result = co_await RingAwaiter([&](io_uring_sqe* entry) {
-      io_uring_prep_fallocate(entry, descriptor, mode | FALLOC_FL_KEEP_SIZE, request.offset, request.length);
-    });
-    if (result != -EOPNOTSUPP) break;
-  }
-  if (result == 0 && request.force_unit_access) result = co_await flush_device(descriptor);
-  co_return result;
-}
-
-Task<int> execute_request(int descriptor, const DiskRequest& request) {
-  if (request.operation == DiskOperation::kFlush) return flush_device(descriptor);
-  if (request.operation == DiskOperation::kWriteZeroes) return write_zeroes(descriptor, request);
-  return transfer_blocks(descriptor, request);
-}
+using Slot = DeviceQueue::Slot;
+using SlotKind = DeviceQueue::SlotKind;
 
 // The block layer reports a medium error as ENODATA and a failed integrity check as EILSEQ. A removed or dead device
 // returns EIO, which therefore must not make blocks bad.
@@ -82,55 +21,296 @@ ErrorCode classify_error(int error_number, DiskOperation operation) {
   return error_number == ENOSPC ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable;
 }
 
-Status make_closed_error() {
-  return make_error(ErrorCode::kUnavailable, "the block device connection is closed");
+// A position in a request's buffers.
+struct BufferCursor {
+  // Advances by `length` bytes, and calls `function` with each contiguous part and its distance from the old position.
+  template <typename Function>
+  void advance(uint64_t length, Function function) {
+    for (uint64_t done = 0; done < length;) {
+      const uint64_t size = std::min(length - done, buffer->iov_len - offset);
+      function(MutableBytes(static_cast<uint8_t*>(buffer->iov_base) + offset, size), done);
+      done += size;
+      offset += size;
+      if (offset == buffer->iov_len) *this = {buffer + 1, 0};
+    }
+  }
+
+  const iovec* buffer = nullptr;
+  uint64_t offset = 0;
+};
+
+class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::Listener {
+ public:
+  BlockDeviceConnection(const OpenDevice& device, const DiskConnectOptions& options)
+      : size_(device.get_size()),
+        identity_(device.get_identity()),
+        is_writable_(options.access != DiskAccess::kReadOnly),
+        zero_sizer_(options.timeout) {}
+  ~BlockDeviceConnection() override { close(); }
+
+  void set_queue(DeviceQueue::Pointer queue) {
+    queue_ = std::move(queue);
+    commands_.resize(queue_->get_slot_count());
+  }
+
+  uint64_t get_size() const override { return size_; }
+  DriveIdentity get_drive_identity() const override { return identity_; }
+  bool can_stream_reads() const override { return true; }
+  bool can_scatter() const override { return true; }
+  bool is_lost() const override { return is_lost_; }
+  void submit(DiskRequest& request) override;
+  void close() override {
+    is_lost_ = true;
+    if (queue_) fail_connection(make_error(ErrorCode::kUnavailable, "the block device connection is closed"));
+  }
+
+ private:
+  // An outstanding request.
+  struct Job {
+    bool is_started() const { return remaining_length == 0 && next_ranges.empty(); }
+
+    DiskRequest* request = nullptr;
+    std::list<Job>::iterator position;
+    uint64_t offset = 0;  // The part of the current range for which no command has started.
+    uint64_t remaining_length = 0;
+    std::span<const ByteRange> next_ranges;
+    BufferCursor cursor;
+    size_t slot_count = 0;
+    Slot* first_slot = nullptr;  // For a streamed read: its slots in order, linked through Command::next_slot.
+    Slot* last_slot = nullptr;
+    Status status;
+  };
+  // The use of a slot.
+  struct Command {
+    Job* job = nullptr;
+    BufferCursor cursor;
+    Slot* next_slot = nullptr;
+    bool is_finished = false;
+  };
+
+  Status validate_request(const DiskRequest& request) const;
+  void start_commands(std::deque<Job*>& jobs);
+  SlotKind choose_slot_kind(const Job& job) const;
+  void start_command(Job& job, Slot& slot, SlotKind kind);
+  void finish_command(Slot& slot, int error_number) override;
+  void stream_finished_commands(Job& job);
+  void release_slot(Job& job, Slot& slot);
+  DiskRequest& remove_job(Job& job);
+  void handle_helper_exit() override;
+  void fail_connection(Status status);
+  void post_completion(DiskRequest& request, Status status);
+  std::deque<Job*>& get_waiting_jobs(DiskOperation operation);
+
+  Executor& executor_ = Executor::get_current();
+  const uint64_t size_;
+  const DriveIdentity identity_;
+  const bool is_writable_;
+  DeviceQueue::Pointer queue_;  // Null once the connection has failed with `failure_`.
+  Status failure_;
+  bool is_lost_ = false;
+  std::vector<Command> commands_;  // By slot index.
+  std::list<Job> jobs_;
+  std::list<Job> spare_jobs_;
+  // The jobs that wait for a slot. No kind waits for another.
+  std::deque<Job*> waiting_transfers_;
+  std::deque<Job*> waiting_flushes_;
+  std::deque<Job*> waiting_zeroings_;
+  ZeroSizer zero_sizer_;
+  TimePoint zeroing_start_time_;
+};
+
+// A short run of zeros is written as data, because a drive executes many writes at once but one zeroing at a time.
+DiskOperation get_command_operation(const DiskRequest& request) {
+  const bool is_short = request.length <= DeviceQueue::kMaxTransferSize;
+  return request.operation == DiskOperation::kWriteZeroes && is_short ? DiskOperation::kWrite : request.operation;
+}
+
+void BlockDeviceConnection::submit(DiskRequest& request) {
+  if (Status rejection = validate_request(request); !rejection.ok())
+    return post_completion(request, std::move(rejection));
+  if (spare_jobs_.empty()) spare_jobs_.emplace_back();
+  Job& job = spare_jobs_.front();
+  job = {.request = &request, .position = spare_jobs_.begin(), .cursor = {request.buffers.data()}};
+  if (request.operation != DiskOperation::kFlush) {
+    job.offset = request.offset;
+    job.remaining_length = request.ranges.empty() ? request.length : 0;
+    job.next_ranges = request.ranges;
+  }
+  jobs_.splice(jobs_.end(), spare_jobs_, job.position);
+  std::deque<Job*>& waiting_jobs = get_waiting_jobs(get_command_operation(request));
+  waiting_jobs.push_back(&job);
+  start_commands(waiting_jobs);
+}
+
+Status BlockDeviceConnection::validate_request(const DiskRequest& request) const {
+  if (!queue_) return failure_;
+  if (!is_writable_ && request.operation != DiskOperation::kRead) {
+    return make_error(ErrorCode::kPermissionDenied, "the connection is read-only");
+  }
+  if (request.operation == DiskOperation::kFlush) return {};
+  const auto check_range = [&](uint64_t offset, uint64_t length) {
+    if (length != 0 && offset <= size_ && length <= size_ - offset) return Status();
+    return make_error(ErrorCode::kOutOfRange, "offset={} length={} is empty or exceeds device_size={}", offset, length,
+                      size_);
+  };
+  for (const ByteRange& range : request.ranges) ECVOL_RETURN_IF_ERROR(check_range(range.offset, range.length));
+  return request.ranges.empty() ? check_range(request.offset, request.length) : Status();
+}
+
+std::deque<BlockDeviceConnection::Job*>& BlockDeviceConnection::get_waiting_jobs(DiskOperation operation) {
+  if (operation == DiskOperation::kFlush) return waiting_flushes_;
+  return operation == DiskOperation::kWriteZeroes ? waiting_zeroings_ : waiting_transfers_;
+}
+
+void BlockDeviceConnection::start_commands(std::deque<Job*>& jobs) {
+  while (!jobs.empty()) {
+    Job& job = *jobs.front();
+    if (job.remaining_length == 0 && !job.next_ranges.empty()) {
+      job.offset = job.next_ranges.front().offset;
+      job.remaining_length = job.next_ranges.front().length;
+      job.next_ranges = job.next_ranges.subspan(1);
+    }
+    const SlotKind kind = choose_slot_kind(job);
+    if (!queue_->has_free_slot(kind)) return;
+    if (Slot* const slot = queue_->acquire_slot(kind)) {
+      start_command(job, *slot, kind);
+    } else {
+      job.status.Update(make_error(ErrorCode::kPermissionDenied, "the connection does not hold the reservation"));
+      job.remaining_length = 0;
+      job.next_ranges = {};
+    }
+    if (!job.is_started()) continue;
+    jobs.pop_front();
+    if (job.slot_count == 0) post_completion(remove_job(job), job.status);
+  }
+}
+
+SlotKind BlockDeviceConnection::choose_slot_kind(const Job& job) const {
+  const DiskOperation operation = get_command_operation(*job.request);
+  if (operation == DiskOperation::kFlush) return SlotKind::kFlush;
+  if (operation == DiskOperation::kWriteZeroes) return SlotKind::kZeroing;
+  return job.remaining_length == kBlockSize ? SlotKind::kOneBlock : SlotKind::kTransfer;
+}
+
+void BlockDeviceConnection::start_command(Job& job, Slot& slot, SlotKind kind) {
+  const DiskRequest& request = *job.request;
+  const bool is_zeroing = kind == SlotKind::kZeroing;
+  const uint64_t length =
+      std::min(job.remaining_length, is_zeroing ? zero_sizer_.get_length() : DeviceQueue::kMaxTransferSize);
+  slot.command.operation = get_command_operation(request);
+  slot.command.offset = job.offset;
+  slot.command.length = length;
+  job.offset += length;
+  job.remaining_length -= length;
+  // The commands of a zeroing run in sequence, and the flush after the last one covers them all.
+  slot.command.force_unit_access =
+      request.force_unit_access && request.operation != DiskOperation::kRead && (!is_zeroing || job.is_started());
+  commands_[slot.command.slot_index] = {.job = &job, .cursor = job.cursor};
+  ++job.slot_count;
+
+  if (is_zeroing) {
+    zeroing_start_time_ = executor_.get_time();
+  } else if (request.operation == DiskOperation::kWriteZeroes) {
+    std::memset(slot.buffer, 0, length);
+  } else if (request.operation == DiskOperation::kWrite) {
+    job.cursor.advance(length,
+                       [&](Bytes part, uint64_t start) { std::memcpy(slot.buffer + start, part.data(), part.size()); });
+  } else if (request.consumer != nullptr) {
+    (job.first_slot == nullptr ? job.first_slot : commands_[job.last_slot->command.slot_index].next_slot) = &slot;
+    job.last_slot = &slot;
+  } else {
+    job.cursor.advance(length, [](Bytes, uint64_t) {});
+  }
+  queue_->start_command(slot);
+}
+
+void BlockDeviceConnection::finish_command(Slot& slot, int error_number) {
+  Command& command = commands_[slot.command.slot_index];
+  Job& job = *command.job;
+  const DiskOperation operation = slot.command.operation;
+  if (operation == DiskOperation::kWriteZeroes) {
+    zero_sizer_.add_sample(slot.command.length, executor_.get_time() - zeroing_start_time_);
+  }
+  // At the device's end, fallocate() truncates its range and succeeds, and a write fails with ENOSPC.
+  const bool needs_size_check = operation == DiskOperation::kWriteZeroes || error_number == ENOSPC;
+  if (needs_size_check && queue_->get_device().has_shrunk()) error_number = ENXIO;
+  if (error_number != 0) {
+    Status error = make_system_error(
+        classify_error(error_number, operation), error_number,
+        fmt::format("block device request at offset={} length={}", slot.command.offset, slot.command.length));
+    if (absl::IsUnavailable(error)) return fail_connection(std::move(error));
+    job.status.Update(std::move(error));
+  }
+
+  command.is_finished = true;
+  if (job.first_slot != nullptr) {
+    stream_finished_commands(job);
+  } else {
+    if (operation == DiskOperation::kRead && error_number == 0) {
+      command.cursor.advance(slot.command.length, [&](MutableBytes part, uint64_t start) {
+        std::memcpy(part.data(), slot.buffer + start, part.size());
+      });
+    }
+    release_slot(job, slot);
+  }
+  if (!job.is_started() || job.slot_count != 0) {
+    job.request->record_progress();
+    return start_commands(get_waiting_jobs(operation));
+  }
+  Status status = std::exchange(job.status, {});
+  DiskRequest& request = remove_job(job);
+  start_commands(get_waiting_jobs(operation));
+  request.complete(std::move(status));  // It may destroy this connection.
+}
+
+void BlockDeviceConnection::stream_finished_commands(Job& job) {
+  while (job.first_slot != nullptr && commands_[job.first_slot->command.slot_index].is_finished) {
+    Slot& slot = *std::exchange(job.first_slot, commands_[job.first_slot->command.slot_index].next_slot);
+    if (job.status.ok()) {
+      (*job.request->consumer)(slot.command.offset - job.request->offset, {slot.buffer, slot.command.length});
+    }
+    release_slot(job, slot);
+  }
+}
+
+void BlockDeviceConnection::release_slot(Job& job, Slot& slot) {
+  --job.slot_count;
+  queue_->release_slot(slot);
+}
+
+DiskRequest& BlockDeviceConnection::remove_job(Job& job) {
+  spare_jobs_.splice(spare_jobs_.begin(), jobs_, job.position);
+  return *job.request;
+}
+
+void BlockDeviceConnection::handle_helper_exit() {
+  is_lost_ = true;
+  fail_connection(make_error(ErrorCode::kUnavailable, "the drive's helper process has ended"));
+}
+
+void BlockDeviceConnection::fail_connection(Status status) {
+  failure_ = std::move(status);
+  queue_.reset();
+  for (const Job& job : std::exchange(jobs_, {})) post_completion(*job.request, failure_);
+  for (std::deque<Job*>* const jobs : {&waiting_transfers_, &waiting_flushes_, &waiting_zeroings_}) jobs->clear();
+}
+
+void BlockDeviceConnection::post_completion(DiskRequest& request, Status status) {
+  executor_.post([&request, status = std::move(status)] { request.complete(status); });
 }
 
 }  // namespace
 
-BlockDeviceConnection::BlockDeviceConnection(std::shared_ptr<OpenDevice> device, uint64_t generation, bool is_writable)
-    : size_(device->get_size()),
-      identity_(device->get_identity()),
-      state_(std::make_shared<State>(State{std::move(device), generation, is_writable})) {}
-
-void BlockDeviceConnection::submit(DiskRequest& request) {
-  run_request(state_, &request);
-}
-
-Status BlockDeviceConnection::admit_request(const State& state, const DiskRequest& request) {
-  if (!state.device) return make_closed_error();
-  const uint64_t size = state.device->get_size();
-  if (request.operation != DiskOperation::kFlush && (request.offset > size || request.length > size - request.offset)) {
-    return make_error(ErrorCode::kOutOfRange, "offset={} length={} exceeds device_size={}", request.offset,
-                      request.length, size);
-  }
-  const bool is_allowed = state.is_writable || request.operation == DiskOperation::kRead;
-  if (is_allowed && state.device->begin_request(state.generation)) return {};
-  return make_error(ErrorCode::kPermissionDenied, "the connection does not hold the reservation");
-}
-
-DetachedTask BlockDeviceConnection::run_request(std::shared_ptr<State> state, DiskRequest* request) {
-  if (Status rejection = admit_request(*state, *request); !rejection.ok()) {
-    co_await yield_execution();
-    co_return request->complete(std::move(rejection));
-  }
-  std::shared_ptr<OpenDevice> device = state->device;
-  int result = 0;
-  do {
-    result = co_await execute_request(device->get_descriptor(), *request);
-  } while ((result == -EAGAIN || result == -EINTR) && state->device);
-  // At the device's end, fallocate() truncates its range and succeeds, and a write fails with ENOSPC.
-  const bool needs_size_check = request->operation == DiskOperation::kWriteZeroes || result == -ENOSPC;
-  if (needs_size_check && device->has_shrunk()) result = -ENXIO;
-  device->end_request(state->generation);
-  device.reset();
-
-  if (!state->device) co_return request->complete(make_closed_error());
-  if (result == 0) co_return request->complete({});
-  const ErrorCode code = classify_error(-result, request->operation);
-  if (code == ErrorCode::kUnavailable) state->device.reset();
-  request->complete(make_system_error(
-      code, -result, fmt::format("block device request at offset={} length={}", request->offset, request->length)));
+Result<std::unique_ptr<DiskConnection>> create_block_device_connection(std::shared_ptr<Drive> drive,
+                                                                       std::shared_ptr<OpenDevice> device,
+                                                                       uint64_t generation,
+                                                                       const DiskConnectOptions& options) {
+  auto connection = std::make_unique<BlockDeviceConnection>(*device, options);
+  Result<DeviceQueue::Pointer> queue =
+      DeviceQueue::create(std::move(drive), std::move(device), generation, *connection);
+  if (!queue.ok()) return queue.status();
+  connection->set_queue(*std::move(queue));
+  return connection;
 }
 
 }  // namespace ecvol

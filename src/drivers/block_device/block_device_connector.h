@@ -1,23 +1,34 @@
 // Connects to local block devices.
 #pragma once
 
+#include <sys/types.h>
+
+#include <map>
 #include <memory>
+#include <mutex>
 
 #include "engine/disk/disk.h"
 
 namespace ecvol {
 
-// An address is a device's path. The reservation is one O_EXCL descriptor, which the connections of a key share and
-// which is closed when the last of them is closed and has no outstanding request. The kernel refuses any other
-// process or connector meanwhile. connect_disk() must be awaited on an EventLoop.
+class Drive;
+class HelperLauncher;
+
+// An address is a device's path. The reservation is one O_EXCL descriptor, which the connections of a key share. The
+// kernel refuses any other process or connector until the last of them is closed and the drive has completed their
+// requests, even if this process has ended by then. connect_disk() must be awaited on an EventLoop.
 class BlockDeviceConnector final : public DiskConnector {
  public:
   BlockDeviceConnector();
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
 
  private:
-  class DeviceRegistry;
-  std::shared_ptr<DeviceRegistry> registry_;
+  Task<Result<std::unique_ptr<DiskConnection>>> open_connection(std::string path, DiskConnectOptions options);
+  std::shared_ptr<Drive> get_drive(dev_t number);
+
+  const std::shared_ptr<HelperLauncher> launcher_;
+  std::mutex mutex_;
+  std::map<dev_t, std::shared_ptr<Drive>> drives_;
 };
 
 }  // namespace ecvol

@@ -1,11 +1,8 @@
 #include "drivers/block_device/drive_identity.h"
 
-#include <absl/strings/ascii.h>
-#include <sys/sysmacros.h>
-
-#include <fstream>
-#include <sstream>
 #include <vector>
+
+#include "drivers/block_device/sysfs.h"
 
 namespace ecvol {
 namespace {
@@ -15,15 +12,6 @@ namespace fs = std::filesystem;
 // SCSI's Unit Serial Number page has a header before the text.
 constexpr size_t kVpdHeaderSize = 4;
 constexpr std::string_view kEnclosureLinkPrefix = "enclosure_device:";
-
-// Returns the printable characters from `offset` on, without padding. Empty if the attribute does not exist.
-std::string read_attribute(const fs::path& path, size_t offset = 0) {
-  std::ostringstream content;
-  content << std::ifstream(path).rdbuf();
-  std::string text = content.str().erase(0, offset);
-  std::erase_if(text, [](char character) { return !absl::ascii_isprint(character); });
-  return std::string(absl::StripAsciiWhitespace(text));
-}
 
 std::vector<fs::path> list_directory(const fs::path& directory) {
   std::vector<fs::path> paths;
@@ -52,7 +40,7 @@ std::string find_slot(const fs::path& device_directory, const fs::path& sysfs_di
 }  // namespace
 
 DriveIdentity read_drive_identity(dev_t device_number, const fs::path& sysfs_directory) {
-  fs::path disk = sysfs_directory / fmt::format("dev/block/{}:{}", major(device_number), minor(device_number));
+  fs::path disk = get_device_directory(device_number, sysfs_directory);
   if (!read_attribute(disk / "partition").empty()) disk /= "..";
   const fs::path device = disk / "device";
   // NVMe has the first attribute, and SCSI and SATA have the second.

@@ -1,6 +1,5 @@
 #include "drivers/block_device/open_device.h"
 
-#include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -9,18 +8,17 @@
 #include "drivers/block_device/drive_identity.h"
 
 namespace ecvol {
-namespace {
 
 Status make_open_error(int error_number) {
   if (error_number == EBUSY) {
-    return make_error(ErrorCode::kPermissionDenied, "the device is mounted or another process holds it exclusively");
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the device is mounted, another process holds it exclusively, or it hangs with a request of a "
+                      "process that has ended");
   }
   const bool is_forbidden = error_number == EACCES || error_number == EPERM || error_number == EROFS;
   return make_system_error(is_forbidden ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable, error_number,
                            "cannot open the device");
 }
-
-}  // namespace
 
 Result<dev_t> get_device_number(const std::string& path) {
   struct stat attributes{};
@@ -29,10 +27,8 @@ Result<dev_t> get_device_number(const std::string& path) {
   return make_error(ErrorCode::kInvalidArgument, "not a block device; serve a regular file with ecvol-disk");
 }
 
-Result<std::shared_ptr<OpenDevice>> OpenDevice::open_device(const std::string& path, dev_t device_number,
-                                                            bool is_writable) {
-  FileDescriptor descriptor(open(path.c_str(), O_DIRECT | O_CLOEXEC | (is_writable ? O_RDWR | O_EXCL : O_RDONLY)));
-  if (!descriptor) return make_open_error(errno);
+Result<std::shared_ptr<OpenDevice>> OpenDevice::create(FileDescriptor descriptor, dev_t device_number,
+                                                       bool is_writable) {
   struct stat attributes{};
   uint64_t size = 0;
   int sector_size = 0;
@@ -66,9 +62,9 @@ Task<Result<uint64_t>> OpenDevice::replace_reservation(uint64_t key, TimePoint d
     generation = ++generation_;
   }
   drain_notifier_.notify_all();
-  // No connection has `generation` yet, so every counted request belongs to an older one.
+  // No connection has `generation` yet, so every counted access belongs to an older one.
   const bool has_drained =
-      co_await drain_notifier_.wait_until([&] { return request_count_ == 0 || generation_ != generation; }, deadline);
+      co_await drain_notifier_.wait_until([&] { return access_count_ == 0 || generation_ != generation; }, deadline);
   const std::lock_guard lock(mutex_);
   if (generation_ != generation) co_return make_error(ErrorCode::kUnavailable, "a later reservation took precedence");
   if (!has_drained) {
@@ -84,16 +80,16 @@ Result<uint64_t> OpenDevice::join_reservation(uint64_t key) {
   return make_error(ErrorCode::kPermissionDenied, "reservation_key={:#x} does not hold the reservation", key);
 }
 
-bool OpenDevice::begin_request(uint64_t generation) {
-  // Counted before the test: a concurrent replace_reservation() either waits for the request or makes it fail.
-  ++request_count_;
+bool OpenDevice::begin_access(uint64_t generation) {
+  // Counted before the test: a concurrent replace_reservation() either waits for the access or makes it fail.
+  ++access_count_;
   if (generation_ == generation) return true;
-  end_request(generation);
+  end_access(generation);
   return false;
 }
 
-void OpenDevice::end_request(uint64_t generation) {
-  if (--request_count_ == 0 && generation_ != generation) drain_notifier_.notify_all();
+void OpenDevice::end_access(uint64_t generation) {
+  if (--access_count_ == 0 && generation_ != generation) drain_notifier_.notify_all();
 }
 
 }  // namespace ecvol

@@ -13,6 +13,8 @@
 
 namespace ecvol {
 
+Status make_open_error(int error_number);
+
 // The same for every name of one device. Fails with kUnavailable if `path` does not exist, and with kInvalidArgument if
 // it is not a block device.
 Result<dev_t> get_device_number(const std::string& path);
@@ -21,9 +23,8 @@ Result<dev_t> get_device_number(const std::string& path);
 // requests of the current generation reach the device. Thread-safe.
 class OpenDevice {
  public:
-  // Blocks. A writable device is opened with O_EXCL, and fails with kPermissionDenied while something else holds it.
-  static Result<std::shared_ptr<OpenDevice>> open_device(const std::string& path, dev_t device_number,
-                                                         bool is_writable);
+  // Checks that `descriptor` is a usable device with `device_number`.
+  static Result<std::shared_ptr<OpenDevice>> create(FileDescriptor descriptor, dev_t device_number, bool is_writable);
   OpenDevice(FileDescriptor descriptor, uint64_t size, DriveIdentity identity)
       : descriptor_(std::move(descriptor)), size_(size), identity_(std::move(identity)) {}
 
@@ -38,9 +39,11 @@ class OpenDevice {
   // Returns the current generation if `key` holds the reservation.
   Result<uint64_t> join_reservation(uint64_t key);
 
-  // Returns false if `generation` was replaced. Otherwise the caller must call end_request().
-  bool begin_request(uint64_t generation);
-  void end_request(uint64_t generation);
+  bool is_current(uint64_t generation) const { return generation_ == generation; }
+  // Returns false if `generation` was replaced. Otherwise the caller may pass requests to the kernel, and must call
+  // end_access() when the kernel has returned all of them.
+  bool begin_access(uint64_t generation);
+  void end_access(uint64_t generation);
 
  private:
   const FileDescriptor descriptor_;
@@ -49,7 +52,7 @@ class OpenDevice {
   std::mutex mutex_;  // Guards `key_`, and changes of `generation_`.
   uint64_t key_ = 0;  // Zero until the older generations have drained, so that nothing joins before then.
   std::atomic<uint64_t> generation_ = 0;
-  std::atomic<uint64_t> request_count_ = 0;
+  std::atomic<uint64_t> access_count_ = 0;
   Notifier drain_notifier_;
 };
 

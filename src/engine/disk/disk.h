@@ -36,7 +36,7 @@ struct DiskRequest {
   //   kPermissionDenied   the connection does not hold the reservation
   //   kUnavailable        the connection is lost; a write may still execute, until the next reservation
   virtual void complete(Status status) = 0;
-  // Called when one of `ranges` is answered and others are not. It must not use the connection.
+  // Called when the disk has completed a part of the request and others remain. It must not use the connection.
   virtual void record_progress() {}
 
   DiskOperation operation = DiskOperation::kRead;
@@ -73,7 +73,8 @@ class DiskConnection {
   virtual bool is_lost() const { return false; }
   // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.
   virtual void submit(DiskRequest& request) = 0;
-  // Completes outstanding and later requests with kUnavailable, without waiting for a remote disk.
+  // Completes outstanding and later requests with kUnavailable, without waiting for the disk. The disk may hold them
+  // for ever, but no longer accesses their buffers: a late write stores the data that was submitted, or a part of it.
   virtual void close() = 0;
 };
 
@@ -104,7 +105,8 @@ class DiskConnector {
   virtual ~DiskConnector() = default;
   // Fails with kInvalidArgument for a malformed address, with kPermissionDenied for a local device that another process
   // holds, and with kUnavailable for an unreachable disk, at the latest after options.timeout. A kReserve attempt that
-  // failed may still take effect later.
+  // failed may still take effect later. A local drive that holds requests of a closed connection is unreachable, and if
+  // they are from another process, that process holds it, even after its exit.
   virtual Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address,
                                                                      DiskConnectOptions options) = 0;
 };

@@ -1,1 +1,1 @@
-ecvol_add_test(block_device ecvol_block_device)
+ecvol_add_test(block_device ecvol_block_device ecvol_cluster)

@@ -1,237 +1,296 @@
+// What block devices promise beyond tests/unit/disk_contract.
+#include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
-#include <sys/mman.h>
+#include <linux/loop.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <deque>
-#include <filesystem>
 #include <fstream>
 
 #include "drivers/block_device/block_device_connector.h"
-#include "drivers/block_device/open_device.h"
-#include "io/event_loop.h"
-#include "unit/block_device/loop_device.h"
+#include "drivers/block_device/sysfs.h"
+#include "drivers/block_device/zero_sizer.h"
+#include "tools/cluster/loop_disk.h"
+#include "unit/disk_contract/test_request.h"
+#include "unit/io/test_support.h"
 
 namespace ecvol {
 namespace {
 
-using testing::Each;
+using enum DiskAccess;
+using enum DiskOperation;
+using enum ErrorCode;
 using testing::HasSubstr;
 using Connection = std::unique_ptr<DiskConnection>;
 
 constexpr uint64_t kDeviceSize = 16 * kMiB;
+constexpr Duration kHoldDuration = 200ms;
 
-// A request whose every 4 KiB block is a separate buffer.
-struct TestRequest final : DiskRequest {
-  TestRequest(DiskOperation request_operation, uint64_t request_offset, uint64_t size, uint8_t value = 0xee)
-      : buffer(std::max(size, kBlockSize)) {
-    std::ranges::fill(buffer.get_bytes(), value);
-    for (uint64_t start = 0; start < size; start += kBlockSize) vectors.push_back({buffer.data() + start, kBlockSize});
-    operation = request_operation;
-    offset = request_offset;
-    length = size;
-    buffers = vectors;
+// Submits more writes than a loop device has tags, and zeroings and flushes, which block a thread.
+std::deque<TestRequest> submit_mixed_requests(DiskConnection& connection) {
+  std::deque<TestRequest> requests;
+  for (uint64_t index = 0; index < 300; ++index) {
+    connection.submit(requests.emplace_back(kWrite, index * kBlockSize, kBlockSize, 1));
+    connection.submit(requests.emplace_back(kWriteZeroes, 2 * kMiB + index * kBlockSize, kBlockSize));
+    connection.submit(requests.emplace_back(kFlush, 0, 0));
   }
-  void complete(Status status) override { promise.set_value(std::move(status)); }
+  for (uint64_t offset = 4 * kMiB; offset < kDeviceSize; offset += 256 * kKiB) {
+    connection.submit(requests.emplace_back(kWriteZeroes, offset, 256 * kKiB));
+  }
+  return requests;
+}
 
-  AlignedBuffer buffer;
-  std::vector<iovec> vectors;
-  std::promise<Status> promise;
-  std::future<Status> result = promise.get_future();
-};
+std::vector<pid_t> list_children(const std::filesystem::path& process_directory) {
+  std::vector<pid_t> children;
+  for (const auto& task : std::filesystem::directory_iterator(process_directory / "task")) {
+    std::ifstream list(task.path() / "children");
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
 
 // The parameter is the sector size.
 class BlockDeviceTest : public testing::TestWithParam<uint32_t> {
- protected:
-  void SetUp() override {
-    FileDescriptor file(memfd_create("loop", MFD_CLOEXEC));
-    ASSERT_EQ(ftruncate(file.get(), kDeviceSize + 512), 0);
-    loop_device = LoopDevice::attach_file(std::move(file), GetParam());
-    if (!loop_device) GTEST_SKIP() << "loop devices are unavailable";
-    path = loop_device->path;
+ public:
+  std::unique_ptr<LoopDisk> create_disk(const std::string& name) const {
+    auto new_disk =
+        LoopDisk::create({directory.get_path(name), directory.get_path(name + ".img"), kDeviceSize + 512, GetParam()})
+            .value();
+    EXPECT_EQ(new_disk->plug_device(), Status());
+    return new_disk;
   }
-
-  template <typename T>
-  T run_task(Task<T> task) {
-    return start_with_future(thread->get_loop(), std::move(task)).get();
+  Task<Connection> connect_disk(DiskAccess access, uint64_t key = 1) {
+    co_return (co_await connector.connect_disk(path, {access, key, {}, kTestTimeout})).value();
   }
-  Result<Connection> connect_disk(DiskAccess access, uint64_t key = 1) {
-    return run_task(connector.connect_disk(path, {.access = access, .reservation_key = key, .timeout = 30s}));
-  }
-  ErrorCode reserve_from_other_connector() {
+  // Repeats the attempt until it has the expected result, because the kernel releases a device asynchronously.
+  Task<ErrorCode> reserve_from_other_connector(ErrorCode expected_code) const {
     BlockDeviceConnector other_connector;
-    const DiskConnectOptions options{.access = DiskAccess::kReserve, .reservation_key = 9, .timeout = 30s};
-    return run_task(other_connector.connect_disk(path, options)).status().code();
+    const TimePoint deadline = get_time() + (expected_code == kOk ? kTestTimeout : 0s);
+    while (true) {
+      const ErrorCode code =
+          (co_await other_connector.connect_disk(path, {kReserve, 9, {}, kTestTimeout})).status().code();
+      if (code == expected_code || get_time() >= deadline) co_return code;
+    }
   }
-  ErrorCode execute_request(const Connection& connection, TestRequest& request) {
-    thread->get_loop().post([&] { connection->submit(request); });
-    return request.result.get().code();
-  }
-  ErrorCode write_value(const Connection& connection, uint64_t offset, uint64_t size, uint8_t value) {
-    TestRequest request(DiskOperation::kWrite, offset, size, value);
-    return execute_request(connection, request);
-  }
-  std::vector<uint8_t> read_backing_file(uint64_t offset, uint64_t size) {
-    std::vector<uint8_t> bytes(size);
-    EXPECT_EQ(pread(loop_device->backing_file.get(), bytes.data(), size, offset), static_cast<ssize_t>(size));
-    return bytes;
-  }
-  // Reads the device's count of completed flushes.
-  uint64_t get_flush_count() {
-    std::ifstream statistics(fmt::format("/sys/block/{}/stat", std::filesystem::path(path).filename().string()));
+  uint64_t get_flush_count() const {
+    std::ifstream statistics("/sys/block" / std::filesystem::read_symlink(path).filename() / "stat");
     uint64_t value = 0;
     for (int field_index = 0; field_index < 16; ++field_index) statistics >> value;
     return value;
   }
 
-  std::optional<LoopDevice> loop_device;
-  std::string path;
+  TemporaryDirectory directory{"/dev/shm"};
+  std::string path = directory.get_path("device");
+  std::unique_ptr<LoopDisk> disk;
   BlockDeviceConnector connector;
-  std::unique_ptr<EventLoopThread> thread = *EventLoopThread::start();
+
+ protected:
+  void SetUp() override {
+    if (!LoopDisk::is_supported()) GTEST_SKIP() << "loop devices and mounts are unavailable";
+    disk = create_disk("device");
+  }
+  static void run_body(Task<> body) { TestLoop().run_task(std::move(body)); }
 };
 
 INSTANTIATE_TEST_SUITE_P(SectorSize, BlockDeviceTest, testing::Values(512, 4096), testing::PrintToStringParamName());
 
-TEST_P(BlockDeviceTest, TransfersTheLargestRequestAtTheEndOfTheDevice) {
-  const Connection connection = *connect_disk(DiskAccess::kReserve);
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, WritesAtTheEndOfTheDeviceReachItsFile) {
+  const Connection connection = co_await test.connect_disk(kReserve);
   EXPECT_EQ(connection->get_size(), kDeviceSize);
-  const uint64_t offset = kDeviceSize - kMaxDiskTransferSize;
-  TestRequest write(DiskOperation::kWrite, offset, kMaxDiskTransferSize);
-  for (size_t index = 0; index < write.length; ++index) write.buffer.data()[index] = index % 251;
-  ASSERT_EQ(execute_request(connection, write), ErrorCode::kOk);
-  EXPECT_TRUE(std::ranges::equal(read_backing_file(offset, write.length), write.buffer.get_bytes()));
-  TestRequest read(DiskOperation::kRead, offset, kMaxDiskTransferSize);
-  ASSERT_EQ(execute_request(connection, read), ErrorCode::kOk);
-  EXPECT_TRUE(std::ranges::equal(read.buffer.get_bytes(), write.buffer.get_bytes()));
-  EXPECT_EQ(write_value(connection, kDeviceSize, kBlockSize, 1), ErrorCode::kOutOfRange);
+  const std::string content = make_random_bytes(kMaxDiskTransferSize, 1);
+  TestRequest write(kWrite, kDeviceSize - content.size(), content.size());
+  std::ranges::copy(content, write.buffer.data());
+  EXPECT_EQ(co_await write.execute_on(*connection), kOk);
+  std::string stored_content(content.size(), '?');
+  std::ifstream(test.disk->get_file_path()).seekg(write.offset).read(stored_content.data(), stored_content.size());
+  EXPECT_TRUE(stored_content == content);
+  EXPECT_EQ(co_await write_value(*connection, kDeviceSize, kBlockSize, 1), kOutOfRange);
+}
+
+// udev reads every drive through the page cache. A write with RWF_NOWAIT then fails for as long as the pages stay.
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, WritesBlocksThatAreInThePageCache) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  std::string cached_content(kMiB, '?');
+  std::ifstream(test.path).read(cached_content.data(), cached_content.size());
+  EXPECT_EQ(co_await write_value(*connection, 0, kMiB, 5), kOk);
+  EXPECT_EQ(co_await read_value(*connection, 0, kMiB), 5);
 }
 
 // A loop device has no FUA bit, so the kernel follows a FUA write with a flush.
-TEST_P(BlockDeviceTest, FlushAndForceUnitAccessReachTheDevice) {
-  const Connection connection = *connect_disk(DiskAccess::kReserve);
-  for (const DiskOperation operation : {DiskOperation::kWrite, DiskOperation::kWriteZeroes, DiskOperation::kFlush}) {
-    const uint64_t initial_count = get_flush_count();
-    TestRequest request(operation, 0, operation == DiskOperation::kFlush ? 0 : kBlockSize);
-    request.force_unit_access = operation != DiskOperation::kFlush;
-    ASSERT_EQ(execute_request(connection, request), ErrorCode::kOk);
-    EXPECT_GT(get_flush_count(), initial_count);
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, FlushAndForceUnitAccessReachTheDevice) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  for (const auto& [operation, length] :
+       {std::pair{kWrite, kBlockSize}, {kWriteZeroes, kBlockSize}, {kWriteZeroes, 8 * kMiB}, {kFlush, 0}}) {
+    const uint64_t initial_count = test.get_flush_count();
+    TestRequest request(operation, 0, length);
+    request.force_unit_access = operation != kFlush;
+    EXPECT_EQ(co_await request.execute_on(*connection), kOk);
+    EXPECT_GT(test.get_flush_count(), initial_count) << "length=" << length;
   }
 }
 
-TEST_P(BlockDeviceTest, WriteZeroesClearsAndDeallocatesExactlyItsRange) {
-  const Connection connection = *connect_disk(DiskAccess::kReserve);
-  ASSERT_EQ(write_value(connection, 0, kMiB + 2 * kBlockSize, 7), ErrorCode::kOk);
-  TestRequest request(DiskOperation::kWriteZeroes, kBlockSize, kMiB);
-  ASSERT_EQ(execute_request(connection, request), ErrorCode::kOk);
-  EXPECT_THAT(read_backing_file(0, kBlockSize), Each(7));
-  EXPECT_TRUE(is_all_zero(read_backing_file(kBlockSize, kMiB)));
-  EXPECT_THAT(read_backing_file(kBlockSize + kMiB, kBlockSize), Each(7));
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, LongZeroingDeallocatesAndReportsProgress) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(co_await write_value(*connection, 0, 4 * kMiB, 7), kOk);
+  TestRequest request(kWriteZeroes, 0, kDeviceSize);
+  EXPECT_EQ(co_await request.execute_on(*connection), kOk);
+  EXPECT_GT(request.progress_count, 0);
   struct stat attributes{};
-  ASSERT_EQ(fstat(loop_device->backing_file.get(), &attributes), 0);
+  EXPECT_EQ(stat(test.disk->get_file_path().c_str(), &attributes), 0);
   EXPECT_LT(attributes.st_blocks * 512U, kMiB);
 }
 
-TEST_P(BlockDeviceTest, ReservationIsSharedByKeyAndReplacedByReserving) {
-  EXPECT_EQ(connect_disk(DiskAccess::kJoin, 1).status().code(), ErrorCode::kPermissionDenied);
-  const Connection first = *connect_disk(DiskAccess::kReserve, 1);
-  const Connection joined = *connect_disk(DiskAccess::kJoin, 1);
-  const Connection reader = *connect_disk(DiskAccess::kReadOnly);
-  EXPECT_EQ(connect_disk(DiskAccess::kJoin, 2).status().code(), ErrorCode::kPermissionDenied);
-  EXPECT_EQ(write_value(joined, 0, kBlockSize, 1), ErrorCode::kOk);
-  EXPECT_EQ(write_value(reader, 0, kBlockSize, 2), ErrorCode::kPermissionDenied);
-
-  const Connection second = *connect_disk(DiskAccess::kReserve, 1);
-  EXPECT_EQ(write_value(second, 0, kBlockSize, 3), ErrorCode::kOk);
-  EXPECT_EQ(write_value(first, 0, kBlockSize, 4), ErrorCode::kPermissionDenied);
-  EXPECT_EQ(write_value(joined, 0, kBlockSize, 5), ErrorCode::kPermissionDenied);
-  TestRequest read(DiskOperation::kRead, 0, kBlockSize);
-  ASSERT_EQ(execute_request(reader, read), ErrorCode::kOk);
-  EXPECT_THAT(read.buffer.get_bytes(), Each(3));
-}
-
-TEST_P(BlockDeviceTest, DeviceIsExclusiveUntilTheLastConnectionCloses) {
-  Connection first = *connect_disk(DiskAccess::kReserve);
-  const Connection joined = *connect_disk(DiskAccess::kJoin);
-  const Connection reader = *connect_disk(DiskAccess::kReadOnly);
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, DeviceIsExclusiveUntilTheLastConnectionCloses) {
+  Connection first = co_await test.connect_disk(kReserve);
+  const Connection joined = co_await test.connect_disk(kJoin);
+  const Connection reader = co_await test.connect_disk(kReadOnly);
+  EXPECT_EQ(co_await write_value(*reader, 0, kBlockSize, 2), kPermissionDenied);
   first.reset();
-  EXPECT_EQ(reserve_from_other_connector(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(co_await test.reserve_from_other_connector(kPermissionDenied), kPermissionDenied);
   joined->close();
-  EXPECT_EQ(reserve_from_other_connector(), ErrorCode::kOk);
-  EXPECT_EQ(write_value(joined, 0, kBlockSize, 1), ErrorCode::kUnavailable);
+  EXPECT_EQ(co_await test.reserve_from_other_connector(kOk), kOk);
 }
 
-TEST_P(BlockDeviceTest, SecondNameOfADeviceSharesItsReservation) {
-  const Connection first = *connect_disk(DiskAccess::kReserve);
-  path = fmt::format("/proc/self/fd/{}", loop_device->device.get());
-  EXPECT_TRUE(connect_disk(DiskAccess::kJoin).ok());
-  EXPECT_TRUE(connect_disk(DiskAccess::kReserve, 2).ok());
-  EXPECT_EQ(write_value(first, 0, kBlockSize, 1), ErrorCode::kPermissionDenied);
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, SecondNameOfADeviceSharesItsReservation) {
+  const Connection first = co_await test.connect_disk(kReserve);
+  test.path = std::filesystem::read_symlink(test.path);
+  const Connection joined = co_await test.connect_disk(kJoin);
+  const Connection second = co_await test.connect_disk(kReserve, 2);
+  EXPECT_EQ(co_await write_value(*first, 0, kBlockSize, 1), kPermissionDenied);
 }
 
-TEST_P(BlockDeviceTest, WritesOfADestroyedConnectionEndBeforeTheNextReservation) {
-  Connection connection = *connect_disk(DiskAccess::kReserve);
-  std::deque<TestRequest> requests;
-  for (uint64_t index = 0; index < 600; ++index) requests.emplace_back(DiskOperation::kWrite, 0, 64 * kKiB, 1);
-  std::future<Result<Connection>> next_connection;
-  run_task(call_on(thread->get_loop(), [&] {
-    for (TestRequest& request : requests) connection->submit(request);
-    connection.reset();
-    EXPECT_EQ(requests.front().result.wait_for(0s), std::future_status::timeout);
-    const DiskConnectOptions options{.access = DiskAccess::kReserve, .reservation_key = 2, .timeout = 30s};
-    next_connection = start_with_future(thread->get_loop(), connector.connect_disk(path, options));
-  }));
-  EXPECT_TRUE(next_connection.get().ok());
-  for (TestRequest& request : requests) {
-    EXPECT_EQ(request.result.wait_for(0s), std::future_status::ready);
-    EXPECT_EQ(request.result.get().code(), ErrorCode::kUnavailable);
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, RemovedDeviceIsUnavailableAndNotAMediaError) {
+  std::vector<Connection> connections;
+  for (const DiskAccess access : {kReserve, kJoin, kJoin}) connections.push_back(co_await test.connect_disk(access));
+  EXPECT_EQ(test.disk->unplug_device(), Status());
+  for (const DiskOperation operation : {kRead, kWrite, kWriteZeroes}) {
+    TestRequest request(operation, kMiB, kMiB);
+    EXPECT_EQ(co_await request.execute_on(*connections[static_cast<size_t>(operation)]), kUnavailable);
   }
+  EXPECT_EQ((co_await test.connector.connect_disk(test.path, {})).status().code(), kUnavailable);
 }
 
-TEST_P(BlockDeviceTest, ReservationFailsWhileAnOlderRequestIsOutstanding) {
-  const std::shared_ptr<OpenDevice> device = *OpenDevice::open_device(path, *get_device_number(path), true);
-  const uint64_t generation = *run_task(device->replace_reservation(1, kNoDeadline));
-  ASSERT_TRUE(device->begin_request(generation));
-  const TimePoint deadline = std::chrono::steady_clock::now() + 20ms;
-  EXPECT_EQ(run_task(device->replace_reservation(2, deadline)).status().code(), ErrorCode::kUnavailable);
-  EXPECT_FALSE(device->join_reservation(2).ok());
-  auto reservation = start_with_future(thread->get_loop(), device->replace_reservation(3, kNoDeadline));
-  EXPECT_EQ(reservation.wait_for(20ms), std::future_status::timeout);
-  device->end_request(generation);
-  EXPECT_TRUE(reservation.get().ok());
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, InputOutputErrorEndsTheConnection) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(test.disk->set_failing(true), Status());
+  EXPECT_EQ(co_await write_value(*connection, 0, kBlockSize, 1), kUnavailable);
+  EXPECT_EQ(test.disk->set_failing(false), Status());
+  EXPECT_EQ(co_await write_value(*connection, 0, kBlockSize, 1), kUnavailable);
+  EXPECT_EQ(co_await write_value(*co_await test.connect_disk(kReserve), 0, kBlockSize, 1), kOk);
 }
 
-TEST_P(BlockDeviceTest, LostDeviceIsUnavailableAndNotAMediaError) {
-  const Connection connection = *connect_disk(DiskAccess::kReserve);
-  ASSERT_EQ(ftruncate(loop_device->backing_file.get(), 0), 0);
-  ASSERT_EQ(ioctl(loop_device->device.get(), LOOP_SET_CAPACITY), 0);
-  TestRequest read(DiskOperation::kRead, kMiB, kBlockSize);
-  EXPECT_EQ(execute_request(connection, read), ErrorCode::kUnavailable);
-  EXPECT_EQ(connect_disk(DiskAccess::kReadOnly).status().code(), ErrorCode::kUnavailable);
-}
-
-TEST_P(BlockDeviceTest, RequestsBeyondTheEndOfAShrunkDeviceAreUnavailable) {
-  const Connection reservation = *connect_disk(DiskAccess::kReserve);
-  ASSERT_EQ(ftruncate(loop_device->backing_file.get(), kMiB), 0);
-  ASSERT_EQ(ioctl(loop_device->device.get(), LOOP_SET_CAPACITY), 0);
-  for (const DiskOperation operation : {DiskOperation::kRead, DiskOperation::kWrite, DiskOperation::kWriteZeroes}) {
-    for (const uint64_t offset : {kMiB - kBlockSize, kMiB}) {
-      const Connection connection = *connect_disk(DiskAccess::kJoin);
-      TestRequest request(operation, offset, 2 * kBlockSize);
-      EXPECT_EQ(execute_request(connection, request), ErrorCode::kUnavailable)
-          << "operation=" << static_cast<int>(operation) << " offset=" << offset;
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, RequestsBeyondTheEndOfAShrunkDeviceAreUnavailable) {
+  const Connection reservation = co_await test.connect_disk(kReserve);
+  std::filesystem::resize_file(test.disk->get_file_path(), kMiB);
+  EXPECT_EQ(ioctl(FileDescriptor(open(test.path.c_str(), O_RDWR | O_CLOEXEC)).get(), LOOP_SET_CAPACITY), 0);
+  for (const DiskOperation operation : {kRead, kWrite, kWriteZeroes}) {
+    for (const auto& [offset, length] :
+         {std::pair{kMiB - kBlockSize, 2 * kBlockSize}, {kMiB - kBlockSize, kMiB}, {kMiB, kBlockSize}}) {
+      TestRequest request(operation, offset, length);
+      EXPECT_EQ(co_await request.execute_on(*co_await test.connect_disk(kJoin)), kUnavailable)
+          << "operation=" << static_cast<int>(operation) << " offset=" << offset << " length=" << length;
     }
   }
 }
 
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, HungDriveDelaysNoRequestOfAnotherDrive) {
+  const Connection hung_connection = co_await test.connect_disk(kReserve);
+  const std::unique_ptr<LoopDisk> other_disk = test.create_disk("other");
+  test.path = test.directory.get_path("other");
+  const Connection other_connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(test.disk->set_hung(true), Status());
+  std::deque<TestRequest> held_requests = submit_mixed_requests(*hung_connection);
+  EXPECT_EQ(co_await held_requests.front().wait_for_code(kHoldDuration), kDeadlineExceeded);
+
+  std::deque<TestRequest> requests = submit_mixed_requests(*other_connection);
+  const TimePoint deadline = get_time() + kTestTimeout;
+  size_t success_count = 0;
+  for (TestRequest& request : requests)
+    success_count += co_await request.wait_for_code(deadline - get_time()) == kOk ? 1 : 0;
+  EXPECT_EQ(success_count, requests.size());
+  EXPECT_EQ(test.disk->set_hung(false), Status());
+  for (TestRequest& request : held_requests) EXPECT_EQ(co_await request.wait_for_code(), kOk);
+  for (TestRequest& request : requests) co_await request.wait_for_code();
+}
+
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, ReconnectsAfterItsHelperProcessesAreKilled) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  for (const pid_t launcher : list_children("/proc/self")) {
+    if (read_attribute(fmt::format("/proc/{}/comm", launcher)) != "ecvol-drive") continue;
+    for (const pid_t helper : list_children(fmt::format("/proc/{}", launcher))) kill(helper, SIGKILL);
+    kill(launcher, SIGKILL);
+    waitid(P_PID, launcher, nullptr, WEXITED | WNOWAIT);
+  }
+  TestRequest flush(kFlush, 0, 0);
+  EXPECT_EQ(co_await flush.execute_on(*connection), kUnavailable);
+  EXPECT_TRUE(connection->is_lost());
+  TestRequest second_flush(kFlush, 0, 0);
+  EXPECT_EQ(co_await second_flush.execute_on(*co_await test.connect_disk(kReserve)), kOk);
+}
+
+Task<> exit_with_held_requests(BlockDeviceTest& test) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  std::deque<TestRequest> requests = submit_mixed_requests(*connection);
+  _exit(co_await requests.front().wait_for_code(kHoldDuration) == kDeadlineExceeded ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, ProbesDoNotPileUpOnAHungDrive) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(test.disk->set_hung(true), Status());
+  TestRequest write(kWrite, 0, kBlockSize);
+  connection->submit(write);
+  EXPECT_EQ(co_await write.wait_for_code(kHoldDuration), kDeadlineExceeded);
+  connection->close();
+  const Status status = (co_await test.connector.connect_disk(test.path, {.timeout = kHoldDuration})).status();
+  EXPECT_THAT(get_message(status), HasSubstr("the drive hangs"));
+  EXPECT_EQ(test.disk->set_hung(false), Status());
+  EXPECT_EQ(co_await read_value(*co_await test.connect_disk(kReadOnly), kMiB), 0);
+}
+
+TEST_P(BlockDeviceTest, ProcessExitsWhileADriveHangsAndTheDriveStaysReserved) {
+  ASSERT_EQ(disk->set_hung(true), Status());
+  const pid_t child = fork();
+  if (child == 0) {
+    const std::unique_ptr<EventLoop> loop = EventLoop::create().value();
+    const auto future = start_with_future(*loop, exit_with_held_requests(*this));
+    loop->run();
+  }
+  int wait_status = -1;
+  EXPECT_TRUE(wait_until([&] { return waitpid(child, &wait_status, WNOHANG) == child; }));
+  EXPECT_EQ(wait_status, 0);
+  TestLoop loop;
+  EXPECT_EQ(loop.run_task(reserve_from_other_connector(kPermissionDenied)), kPermissionDenied);
+  ASSERT_EQ(disk->set_hung(false), Status());
+  EXPECT_EQ(loop.run_task(reserve_from_other_connector(kOk)), kOk);
+}
+
+TEST(ZeroSizerTest, FollowsTheSpeedOfTheDrive) {
+  ZeroSizer sizer(1s);
+  const auto run_commands = [&](uint64_t bytes_per_second) {
+    Duration duration{};
+    for (int count = 0; count < 20; ++count) {
+      duration = Duration(1s) * sizer.get_length() / bytes_per_second;
+      sizer.add_sample(sizer.get_length(), duration);
+    }
+    return duration;
+  };
+  run_commands(1000 * kGiB);
+  EXPECT_EQ(sizer.get_length(), 64 * kMiB);
+  EXPECT_LE(run_commands(20 * kMiB), 100ms);
+}
+
 TEST(BlockDeviceAddressTest, RejectsPathsThatAreNotBlockDevices) {
   BlockDeviceConnector connector;
-  const std::unique_ptr<EventLoopThread> thread = *EventLoopThread::start();
+  TestLoop loop;
   const auto get_error = [&](const std::string& path) {
-    return start_with_future(thread->get_loop(), connector.connect_disk(path, {})).get().status();
+    return loop.run_task(connector.connect_disk(path, {})).status();
   };
-  EXPECT_EQ(get_error("/dev/null").code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error("/dev/null").code(), kInvalidArgument);
   EXPECT_THAT(get_message(get_error("/dev/null")), HasSubstr("/dev/null: not a block device"));
-  EXPECT_EQ(get_error("/nonexistent/disk").code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error("/nonexistent/disk").code(), kUnavailable);
 }
 
 }  // namespace

@@ -1,0 +1,159 @@
+#include "drivers/block_device/device_queue.h"
+
+#include <liburing.h>
+#include <sanitizer/lsan_interface.h>
+#include <sys/socket.h>
+
+namespace ecvol {
+namespace {
+
+struct SlotGroup {
+  size_t slot_count;
+  uint64_t buffer_size;
+};
+
+// By SlotKind. The kernel zeroes one range of a device at a time.
+constexpr std::array<SlotGroup, 4> kSlotGroups{
+    {{256, kBlockSize}, {32, DeviceQueue::kMaxTransferSize}, {8, 0}, {1, 0}}};
+
+constexpr uint64_t get_memory_size() {
+  uint64_t size = 0;
+  for (const SlotGroup& group : kSlotGroups) size += group.slot_count * group.buffer_size;
+  return size;
+}
+
+}  // namespace
+
+Result<DeviceQueue::Pointer> DeviceQueue::create(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device,
+                                                 uint64_t generation, Listener& listener) {
+  const Result<FileDescriptor> memory_file = SharedMemory::create_file(get_memory_size());
+  if (!memory_file.ok()) return memory_file.status();
+  Result<SharedMemory> memory = SharedMemory::map_file(*memory_file);
+  if (!memory.ok()) return memory.status();
+  Result<FileDescriptor> socket = drive->add_channel(*memory_file, *device);
+  if (!socket.ok()) return socket.status();
+  Pointer queue(
+      new DeviceQueue(std::move(drive), std::move(device), generation, *std::move(socket), *std::move(memory)));
+  ECVOL_RETURN_IF_ERROR(queue->loop_.watch_descriptor(queue->socket_.get(), *queue));
+  queue->listener_ = &listener;
+  return queue;
+}
+
+DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
+                         FileDescriptor socket, SharedMemory memory)
+    : drive_(std::move(drive)),
+      socket_(std::move(socket)),
+      device_(std::move(device)),
+      generation_(generation),
+      memory_(std::move(memory)) {
+  uint64_t buffer_offset = 0;
+  for (size_t kind = 0; kind < kSlotGroups.size(); ++kind) {
+    for (size_t count = 0; count < kSlotGroups[kind].slot_count; ++count) {
+      Slot& slot = slots_.emplace_back();
+      slot.command = {.slot_index = static_cast<uint32_t>(slots_.size() - 1), .buffer_offset = buffer_offset};
+      slot.buffer = memory_.data() + buffer_offset;
+      slot.queue_ = this;
+      slot.kind_ = static_cast<SlotKind>(kind);
+      buffer_offset += kSlotGroups[kind].buffer_size;
+    }
+  }
+  for (Slot& slot : slots_) release_slot(slot);
+}
+
+DeviceQueue::~DeviceQueue() {
+  loop_.unwatch_descriptor(socket_.get());
+  if (is_draining_) drive_->remove_draining_connection();
+}
+
+void DeviceQueue::close() {
+  listener_ = nullptr;
+  if (command_count_ != 0) {
+    is_draining_ = true;
+    drive_->add_draining_connection();
+#if __has_feature(address_sanitizer)
+    __lsan_ignore_object(this);  // The queue is never deleted if the event loop ends first.
+#endif
+    if (helper_command_count_ != 0) shutdown(socket_.get(), SHUT_WR);
+  }
+  delete_if_drained();
+}
+
+void DeviceQueue::delete_if_drained() {
+  if (listener_ == nullptr && command_count_ == 0 && !is_handling_events_) delete this;
+}
+
+DeviceQueue::Slot* DeviceQueue::acquire_slot(SlotKind kind) {
+  if (!(command_count_ == 0 ? device_->begin_access(generation_) : device_->is_current(generation_))) return nullptr;
+  ++command_count_;
+  std::vector<Slot*>& free_slots = free_slots_[static_cast<size_t>(kind)];
+  Slot* const slot = free_slots.back();
+  free_slots.pop_back();
+  return slot;
+}
+
+void DeviceQueue::start_command(Slot& slot) {
+  const HelperCommand& command = slot.command;
+  if (command.operation != DiskOperation::kRead && command.operation != DiskOperation::kWrite) {
+    return send_to_helper(slot);
+  }
+  io_uring_sqe* const entry = loop_.prepare_operation(slot);
+  io_uring_prep_rw(command.operation == DiskOperation::kRead ? IORING_OP_READ : IORING_OP_WRITE, entry,
+                   device_->get_descriptor(), slot.buffer, command.length, command.offset);
+  // With O_DIRECT, RWF_DSYNC becomes the device's FUA bit, or a write and a flush on a device without one.
+  entry->rw_flags = RWF_NOWAIT | (command.force_unit_access ? RWF_DSYNC : 0);
+}
+
+void DeviceQueue::finish_ring_command(Slot& slot, int result) {
+  // The drive's queue is full or stopped, the command needs splitting, the page cache has its blocks, or the driver
+  // does not support RWF_NOWAIT.
+  const bool must_wait = result == -EAGAIN || result == -EOPNOTSUPP || result == -EINTR ||
+                         (result >= 0 && static_cast<uint64_t>(result) != slot.command.length);
+  if (listener_ != nullptr && must_wait) return send_to_helper(slot);
+  end_commands(1);
+  if (listener_ == nullptr) return delete_if_drained();
+  listener_->finish_command(slot, std::max(-result, 0));
+}
+
+void DeviceQueue::end_commands(size_t command_count) {
+  ECVOL_CHECK(command_count <= command_count_);
+  command_count_ -= command_count;
+  if (command_count != 0 && command_count_ == 0) device_->end_access(generation_);
+}
+
+void DeviceQueue::send_to_helper(Slot& slot) {
+  ++helper_command_count_;
+  unsent_slots_.push_back(&slot);
+  if (unsent_slots_.size() == 1) send_commands();
+}
+
+void DeviceQueue::send_commands() {
+  for (; !unsent_slots_.empty(); unsent_slots_.pop_front()) {
+    const int error_number = send_message(socket_.get(), unsent_slots_.front()->command, MSG_DONTWAIT);
+    if (error_number == 0) continue;
+    // The helper then closes its end, which handle_events() reports.
+    if (error_number != EAGAIN) shutdown(socket_.get(), SHUT_WR);
+    return;
+  }
+}
+
+void DeviceQueue::handle_events(uint32_t /*events*/) {
+  is_handling_events_ = true;
+  if (listener_ != nullptr) send_commands();
+  HelperReply reply;
+  int error_number = 0;
+  while ((error_number = receive_message(socket_.get(), reply, MSG_DONTWAIT)) == 0) {
+    --helper_command_count_;
+    end_commands(1);
+    if (listener_ != nullptr) listener_->finish_command(slots_[reply.slot_index], reply.error_number);
+  }
+  if (error_number == ECONNRESET) {
+    // Even a killed helper keeps its socket open until the kernel has returned all of its commands.
+    end_commands(std::exchange(helper_command_count_, 0));
+    loop_.unwatch_descriptor(socket_.get());
+    if (listener_ != nullptr) listener_->handle_helper_exit();
+  }
+  is_handling_events_ = false;
+  delete_if_drained();
+}
+
+}  // namespace ecvol

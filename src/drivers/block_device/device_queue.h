@@ -1,0 +1,95 @@
+// One connection's commands in the kernel, and the buffers that they use.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "drivers/block_device/drive.h"
+#include "io/event_loop.h"
+
+namespace ecvol {
+
+// The kernel cannot abort a command that a drive has accepted, and may access its buffer at any later time. The buffers
+// therefore belong to the queue, which outlives its connection until the kernel has returned every command.
+//
+// Reads and writes go to the event loop's io_uring with RWF_NOWAIT, so that no thread of this process waits for the
+// drive. Those that would have to wait, and all other commands, go to the drive's helper.
+class DeviceQueue final : private DescriptorWatcher {
+ public:
+  // Few drives have a lower transfer limit, and the kernel cannot split a command without waiting.
+  static constexpr uint64_t kMaxTransferSize = 128 * kKiB;
+
+  enum class SlotKind : uint8_t { kOneBlock, kTransfer, kFlush, kZeroing };
+
+  class Slot final : public RingOperation {
+   public:
+    HelperCommand command;
+    uint8_t* buffer = nullptr;
+
+   private:
+    friend class DeviceQueue;
+    void complete_operation(int result) override { queue_->finish_ring_command(*this, result); }
+    DeviceQueue* queue_ = nullptr;
+    SlotKind kind_ = SlotKind::kOneBlock;
+  };
+
+  // Each function may close the queue.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void finish_command(Slot& slot, int error_number) = 0;
+    // The commands in the helper will not finish.
+    virtual void handle_helper_exit() = 0;
+  };
+
+  struct Closer {
+    void operator()(DeviceQueue* queue) const { queue->close(); }
+  };
+  // Its destruction abandons the outstanding commands, and the listener is not called again.
+  using Pointer = std::unique_ptr<DeviceQueue, Closer>;
+
+  static Result<Pointer> create(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
+                                Listener& listener);
+
+  const OpenDevice& get_device() const { return *device_; }
+  size_t get_slot_count() const { return slots_.size(); }
+  bool has_free_slot(SlotKind kind) const { return !free_slots_[static_cast<size_t>(kind)].empty(); }
+  // Needs a free slot. Returns null if the reservation was replaced; otherwise the caller must call start_command().
+  Slot* acquire_slot(SlotKind kind);
+  void start_command(Slot& slot);
+  // The slot's command must have finished.
+  void release_slot(Slot& slot) { free_slots_[static_cast<size_t>(slot.kind_)].push_back(&slot); }
+
+ private:
+  DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
+              FileDescriptor socket, SharedMemory memory);
+  ~DeviceQueue() override;
+
+  void close();
+  void delete_if_drained();
+  void finish_ring_command(Slot& slot, int result);
+  void end_commands(size_t command_count);
+  void send_to_helper(Slot& slot);
+  void send_commands();
+  void handle_events(uint32_t events) override;
+
+  EventLoop& loop_ = EventLoop::get_current();
+  const std::shared_ptr<Drive> drive_;
+  // Closed after `device_`, so that the last close() of the device, which may block, is the helper's.
+  const FileDescriptor socket_;
+  const std::shared_ptr<OpenDevice> device_;
+  const uint64_t generation_;
+  const SharedMemory memory_;
+  Listener* listener_ = nullptr;  // Null once the queue is closed.
+  std::vector<Slot> slots_;
+  std::array<std::vector<Slot*>, 4> free_slots_;  // By SlotKind, the most recently used one last.
+  std::deque<Slot*> unsent_slots_;                // They wait for space in the socket.
+  size_t command_count_ = 0;
+  size_t helper_command_count_ = 0;  // Included in `command_count_`, and including `unsent_slots_`.
+  bool is_handling_events_ = false;
+  bool is_draining_ = false;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,67 @@
+#include "drivers/block_device/device_zeroer.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <linux/nvme_ioctl.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include "base/buffer.h"
+#include "drivers/block_device/sysfs.h"
+
+namespace ecvol {
+namespace {
+
+// From the NVM Command Set Specification, "Write Zeroes command".
+constexpr uint8_t kWriteZeroesOpcode = 0x08;
+constexpr uint32_t kDeallocateBit = 1U << 25;
+constexpr uint64_t kMaxSectorCount = 1U << 16;
+
+}  // namespace
+
+// Linux before 6.2 never sets the deallocate bit, and a drive may then write the zeros to its flash. With the bit, a
+// drive deallocates only if deallocated blocks read as zeros, so it is safe on every drive.
+DeviceZeroer::DeviceZeroer(int descriptor) : descriptor_(descriptor) {
+  struct stat attributes{};
+  if (fstat(descriptor, &attributes) != 0) return;
+  // A partition has none of these attributes. The limit is zero for a drive whose command the kernel does not trust.
+  const std::filesystem::path directory = get_device_directory(attributes.st_rdev);
+  if (!absl::SimpleAtoi(read_attribute(directory / "nsid"), &namespace_id_) ||
+      !absl::SimpleAtoi(read_attribute(directory / "queue/logical_block_size"), &sector_size_) ||
+      !absl::SimpleAtoi(read_attribute(directory / "queue/write_zeroes_max_bytes"), &max_command_size_)) {
+    return;
+  }
+  max_command_size_ = std::min(max_command_size_, kMaxSectorCount * sector_size_) / kBlockSize * kBlockSize;
+  // Only the kernel's own command generates protection information.
+  const std::string integrity_format = read_attribute(directory / "integrity/format");
+  is_parallel_ = max_command_size_ != 0 && (integrity_format.empty() || integrity_format == "none");
+}
+
+int DeviceZeroer::zero_range(uint64_t offset, uint64_t length) {
+  if (is_parallel_ && send_nvme_commands(offset, length)) return 0;
+  // Passthrough needs CAP_SYS_ADMIN. If it failed for another reason, the kernel's command reports the errno.
+  is_parallel_ = false;
+  // On a block device, FALLOC_FL_PUNCH_HOLE is not a discard: it is the write-zeroes command, and fails on a device
+  // without one. FALLOC_FL_ZERO_RANGE then makes the kernel write zero pages.
+  for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
+    if (fallocate(descriptor_, mode | FALLOC_FL_KEEP_SIZE, offset, length) == 0) return 0;
+    if (errno != EOPNOTSUPP) break;
+  }
+  return errno;
+}
+
+bool DeviceZeroer::send_nvme_commands(uint64_t offset, uint64_t length) const {
+  for (const uint64_t end = offset + length; offset < end; offset += max_command_size_) {
+    const uint64_t first_sector = offset / sector_size_;
+    const uint64_t sector_count = std::min(max_command_size_, end - offset) / sector_size_;
+    nvme_passthru_cmd command{.opcode = kWriteZeroesOpcode,
+                              .nsid = namespace_id_,
+                              .cdw10 = static_cast<uint32_t>(first_sector),
+                              .cdw11 = static_cast<uint32_t>(first_sector >> 32),
+                              .cdw12 = static_cast<uint32_t>(sector_count - 1) | kDeallocateBit};
+    if (ioctl(descriptor_, NVME_IOCTL_IO_CMD, &command) != 0) return false;
+  }
+  return true;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,27 @@
+// Attributes of block devices in sysfs.
+#pragma once
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+#include <sys/sysmacros.h>
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+namespace ecvol {
+
+inline std::filesystem::path get_device_directory(dev_t number, const std::filesystem::path& sysfs_directory = "/sys") {
+  return sysfs_directory / fmt::format("dev/block/{}:{}", major(number), minor(number));
+}
+
+// Returns the printable characters from `offset` on, without padding. Empty if the attribute does not exist.
+inline std::string read_attribute(const std::filesystem::path& path, size_t offset = 0) {
+  std::ostringstream content;
+  content << std::ifstream(path).rdbuf();
+  std::string text = content.str().erase(0, offset);
+  std::erase_if(text, [](char character) { return !absl::ascii_isprint(character); });
+  return std::string(absl::StripAsciiWhitespace(text));
+}
+
+}  // namespace ecvol
