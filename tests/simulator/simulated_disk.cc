@@ -149,6 +149,7 @@ Result<std::shared_ptr<SimulatedDisk::Session>> SimulatedDisk::open_session(Host
                                                                             const DiskConnectOptions& options,
                                                                             Executor& executor) {
   if (!is_powered_) return make_error(ErrorCode::kUnavailable, "{} refused the connection", name_);
+  ECVOL_RETURN_IF_ERROR(check_held_requests(host, options.access));
   if (options.access == DiskAccess::kReserve) {
     scheduler_.trace("{} is reserved by host {}", name_, host);
     replace_reservation(options.reservation_key);
@@ -164,6 +165,35 @@ Result<std::shared_ptr<SimulatedDisk::Session>> SimulatedDisk::open_session(Host
                                                                   .reservation_serial = reservation_serial_,
                                                                   .power_cycle_count = power_cycle_count_,
                                                                   .can_stream_reads = !random_.draw_one_in(4)}));
+}
+
+bool SimulatedDisk::is_preempted(const Session& session) const {
+  return session.options.access != DiskAccess::kReadOnly && session.reservation_serial != reservation_serial_;
+}
+
+Status SimulatedDisk::check_held_requests(HostId host, DiskAccess access) const {
+  if (access == DiskAccess::kJoin) return {};
+  for (const OperationPointer& operation : held_operations_) {
+    const Session& session = *operation->session;
+    const bool blocks_reservation = access == DiskAccess::kReserve && session.options.access != DiskAccess::kReadOnly;
+    if (session.host == host && (session.is_closed || blocks_reservation)) {
+      return make_error(ErrorCode::kUnavailable, "{} holds a request of an earlier connection", name_);
+    }
+    if (blocks_reservation)
+      return make_error(ErrorCode::kPermissionDenied, "{} is held by host {}", name_, session.host);
+  }
+  return {};
+}
+
+void SimulatedDisk::release_held_requests() {
+  hold_one_in_ = 0;
+  std::vector<OperationPointer> operations = std::exchange(held_operations_, {});
+  random_.shuffle_elements(operations);
+  for (const OperationPointer& operation : operations) {
+    operation->is_late = operation->session->is_closed;
+    // An observer may cut the power.
+    if (operation->session->power_cycle_count == power_cycle_count_) answer_operation(operation);
+  }
 }
 
 void SimulatedDisk::replace_reservation(uint64_t key) {
@@ -258,11 +288,20 @@ void SimulatedDisk::mark_write_outstanding(const OperationPointer& operation) {
 void SimulatedDisk::receive_operation(const OperationPointer& operation) {
   const Session& session = *operation->session;
   if (session.power_cycle_count != power_cycle_count_) return;
+  if (hold_one_in_ != 0 && !is_preempted(session) && random_.draw_one_in(hold_one_in_)) {
+    ++scheduler_.get_counters()["disk.held_requests"];
+    return held_operations_.push_back(operation);
+  }
   if (session.is_closed && !std::exchange(operation->is_late, true)) {
     if (!operation->is_write() || random_.draw_one_in(3)) return;
     const Duration delay = random_.draw_one_in(2) ? random_.draw_duration({}, kMaxLateWriteDelay) : Duration();
     return send_message(session.host, Direction::kRequest, delay, [this, operation] { receive_operation(operation); });
   }
+  answer_operation(operation);
+}
+
+void SimulatedDisk::answer_operation(const OperationPointer& operation) {
+  const Session& session = *operation->session;
   Status status = execute_operation(*operation);
   scheduler_.trace("  {} host={} class={} {}{} block={}+{}{} {}", name_, session.host,
                    static_cast<int>(operation->traffic_class), get_operation_name(operation->operation),
@@ -279,9 +318,7 @@ void SimulatedDisk::receive_operation(const OperationPointer& operation) {
 
 Status SimulatedDisk::execute_operation(Operation& operation) {
   const Session& session = *operation.session;
-  if (session.options.access != DiskAccess::kReadOnly && session.reservation_serial != reservation_serial_) {
-    return {ErrorCode::kPermissionDenied, "reservation conflict"};
-  }
+  if (is_preempted(session)) return {ErrorCode::kPermissionDenied, "reservation conflict"};
   if (operation.is_write()) return execute_write(operation);
   if (operation.operation == DiskOperation::kRead) return execute_read(operation);
   execute_flush(operation);
@@ -415,6 +452,7 @@ void SimulatedDisk::break_session(const std::shared_ptr<Session>& session) {
 
 void SimulatedDisk::power_off() {
   abort_pending_writes();
+  held_operations_.clear();
   media_.lose_power();
   is_powered_ = false;
   ++power_cycle_count_;

@@ -73,6 +73,12 @@ class SimulatedDisk {
   // Connection attempts that are in transit no longer reach the disk.
   void change_address() { ++address_serial_; }
   void set_paused(bool is_paused);
+  // Hangs like a local drive: it accepts connections, and holds each request with probability 1 / `one_in` until
+  // release_held_requests(), also past close(). While it holds a request of a closed connection, that host cannot
+  // connect anew, and nobody can reserve while it holds one of a reserving connection.
+  void hold_requests(uint64_t one_in = 1) { hold_one_in_ = one_in; }
+  // The held requests execute in random order, the writes of closed connections too.
+  void release_held_requests();
   void set_link_state(HostId host, LinkState state);
   // While the disk is full, writes to unallocated blocks fail with kResourceExhausted. With `tears_writes` they store
   // some of their blocks, so that a repeated write succeeds in the end.
@@ -110,6 +116,9 @@ class SimulatedDisk {
   void validate_request(const Session& session, const DiskRequest& request);
   void mark_write_outstanding(const OperationPointer& operation);
   void receive_operation(const OperationPointer& operation);
+  void answer_operation(const OperationPointer& operation);
+  bool is_preempted(const Session& session) const;
+  Status check_held_requests(HostId host, DiskAccess access) const;
   Status execute_operation(Operation& operation);
   Status execute_read(Operation& operation);
   Status execute_write(Operation& operation);
@@ -131,6 +140,8 @@ class SimulatedDisk {
   DiskMedia media_;
   bool is_powered_ = true;
   bool is_paused_ = false;
+  uint64_t hold_one_in_ = 0;  // Zero holds nothing.
+  std::vector<OperationPointer> held_operations_;
   ErrorCode write_error_code_ = ErrorCode::kResourceExhausted;
   bool is_full_ = false;
   bool tears_refused_writes_ = true;

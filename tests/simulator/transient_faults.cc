@@ -5,7 +5,7 @@ namespace ecvol::simulator {
 
 Task<> FaultInjector::interrupt_disk(SimulatedDisk& disk, Duration delay, Duration duration) {
   if (delay > 0ns) co_await sleep_for(delay);
-  const uint64_t method = random_.draw_below(5);
+  const uint64_t method = random_.draw_below(7);
   const std::vector<Node*> nodes = cluster_.get_running_nodes();
   if (method < 2) {
     scheduler_.trace("{} loses power", disk.get_name());
@@ -21,6 +21,15 @@ Task<> FaultInjector::interrupt_disk(SimulatedDisk& disk, Duration delay, Durati
     if (random_.draw_one_in(4)) disk.power_off();
     disk.power_on();
     disk.set_paused(false);
+  } else if (method >= 5) {
+    scheduler_.trace("{} hangs", disk.get_name());
+    ++scheduler_.get_counters()["disk.hangs"];
+    disk.hold_requests(method == 5 ? 1 : random_.draw_choice<uint64_t>({2, 20}));
+    co_await sleep_for(duration);
+    // The driver may reset the drive instead.
+    if (random_.draw_one_in(4)) disk.power_off();
+    disk.power_on();
+    disk.release_held_requests();
   } else {
     scheduler_.trace("{} is cut off", disk.get_name());
     ++scheduler_.get_counters()[method == 3 ? "disk.cut_offs" : "disk.one_way_cut_offs"];
