@@ -71,13 +71,13 @@ void add_rebuild_set_command(CLI::App& group, CommandContext& context) {
                           [](const Json& response) { return format_pacer_options(response.get<PacerOptions>()); });
   add_size_option(
       command, "--floor", [=](uint64_t rate) { (*arguments)["min_bytes_per_second"] = rate; },
-      "Bytes per second that the rebuild keeps under any load");
+      "Bytes per second that the rebuild keeps under any load, if the hardware delivers them");
   add_size_option(
       command, "--cap", [=](uint64_t rate) { (*arguments)["max_bytes_per_second"] = rate; },
       "Maximum bytes per second, which overrides the floor; 0 is unlimited");
   add_duration_option(
       command, "--latency-goal", [=](Duration goal) { (*arguments)["latency_goal_seconds"] = to_seconds(goal); },
-      "The tenants' write p99 above which the rebuild slows down");
+      "The rebuild does not slow down for tenants whose p99 is below this");
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include "admin/health.h"
 #include "base/units.h"
 #include "cli/text.h"
-#include "engine/format/pacer_floor.h"
 
 namespace ecvol {
 namespace {
@@ -18,12 +17,12 @@ void append_field(std::string& text, std::string_view label, std::string_view va
 }
 
 std::string describe_pacer_limit(const SetStatus& status) {
-  const uint64_t floor = get_effective_floor(status.pacer, status.tolerated_failure_count != 0);
   const std::map<std::string, std::string> descriptions = {
-      {"disks", "limited by the disks"},
-      {"latency", fmt::format("limited by the latency goal of {}", format_duration(status.pacer.latency_goal))},
+      {"disks", "limited by the disks, their link or the CPUs"},
+      {"latency", "limited by the tenants' latency"},
       {"backlog", "limited by the destage backlog"},
-      {"floor", fmt::format("held at the floor of {}", format_rate(floor))},
+      {"floor", fmt::format("held at the floor of {}", format_rate(status.pacer.min_bytes_per_second))},
+      {"share", "held at its guaranteed share beside the tenants"},
       {"cap", fmt::format("limited by the cap of {}", format_rate(status.pacer.max_bytes_per_second))}};
   const auto entry = descriptions.find(status.pacer_limit);
   return entry != descriptions.end() ? entry->second : status.pacer_limit;

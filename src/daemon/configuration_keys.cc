@@ -41,8 +41,6 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
   const auto delay = make_duration_codec(0s, 10s);
   const auto thread_count = make_count_codec(1, 64);
   const auto payload_limit = make_size_codec(kNbdMaxPayloadSize);
-  const auto policy = make_choice_codec<SchedulingPolicy>(
-      {{"normal", SchedulingPolicy::kNormal}, {"batch", SchedulingPolicy::kBatch}, {"idle", SchedulingPolicy::kIdle}});
   return {
       bind_list_setting("disks", configuration.disks),
       bind_setting("listen", configuration.listen_address, make_address_codec(/*is_empty_allowed=*/false)),
@@ -62,18 +60,13 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.destage_batch_row_count", engine.destage_batch_row_count, make_count_codec(1, 8192)),
       bind_setting("engine.max_dirty_bytes", engine.max_dirty_bytes, make_size_codec(kMiB)),
       bind_setting("engine.max_journal_bytes", engine.max_journal_bytes, make_size_codec(kMiB)),
-      bind_setting("engine.rebuild_window_size", engine.rebuild_window_size,
-                   make_size_codec(kBlockSize, 64 * kMiB, kBlockSize)),
 
       bind_setting("resources.foreground_thread_count", resources.foreground_thread_count, thread_count),
       bind_setting("resources.destage_thread_count", resources.destage_thread_count, thread_count),
       bind_setting("resources.rebuild_thread_count", resources.rebuild_thread_count, thread_count),
       bind_setting("resources.pin_threads", resources.pins_threads, make_boolean_codec()),
-      bind_setting("resources.foreground_cpu_count", resources.foreground_cpu_count, make_count_codec(0, 4096)),
       bind_setting("resources.foreground_poll_duration", resources.foreground_poll_duration, delay),
       bind_setting("resources.background_poll_duration", resources.background_poll_duration, delay),
-      bind_setting("resources.destage_policy", resources.destage_policy, policy),
-      bind_setting("resources.rebuild_policy", resources.rebuild_policy, policy),
       bind_setting("resources.reserved_pool_bytes", resources.reserved_pool_bytes, make_size_codec(0, 16 * kGiB)),
 
       bind_setting("nbd.max_connection_count", nbd.max_connection_count, make_count_codec(1, 1'000'000)),

@@ -22,8 +22,6 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
       .pins_threads = has_many_cpus,
       .foreground_poll_duration = has_many_cpus ? 200us : 0us,
       .background_poll_duration = has_many_cpus ? 200us : 0us,
-      .destage_policy = SchedulingPolicy::kNormal,
-      .rebuild_policy = SchedulingPolicy::kNormal,
       .reserved_pool_bytes = std::min({cpu_count * 32 * kMiB, kGiB, free_memory_bytes / 32}),
   };
 }
@@ -35,9 +33,7 @@ ResourceOptions choose_resources_for_machine() {
 Status DaemonThreads::start_threads(const ResourceOptions& options) {
   const std::vector<int> cpus = get_allowed_cpus();
   const size_t destage_end = options.foreground_thread_count + options.destage_thread_count;
-  const bool is_pinned = options.pins_threads && options.foreground_cpu_count == 0 &&
-                         destage_end + options.rebuild_thread_count <= cpus.size();
-  const auto split = cpus.begin() + std::min<size_t>(options.foreground_cpu_count, cpus.size() - 1);
+  const bool is_pinned = options.pins_threads && destage_end + options.rebuild_thread_count <= cpus.size();
   // Everything else runs beside the destage, where a preemption delays no tenant.
   if (is_pinned)
     ECVOL_RETURN_IF_ERROR(
@@ -58,15 +54,12 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
     return Status();
   };
   const Duration poll_duration = options.background_poll_duration;
+  ECVOL_RETURN_IF_ERROR(add_role(options.foreground_thread_count,
+                                 {.name = "foreground", .loop = {options.foreground_poll_duration}},
+                                 executors_.foreground));
   ECVOL_RETURN_IF_ERROR(
-      add_role(options.foreground_thread_count,
-               {"foreground", {cpus.begin(), split}, SchedulingPolicy::kNormal, {options.foreground_poll_duration}},
-               executors_.foreground));
-  ECVOL_RETURN_IF_ERROR(add_role(options.destage_thread_count,
-                                 {"destage", {split, cpus.end()}, options.destage_policy, {poll_duration}},
-                                 executors_.destage));
-  return add_role(options.rebuild_thread_count,
-                  {"rebuild", {split, cpus.end()}, options.rebuild_policy, {poll_duration, is_pinned}},
+      add_role(options.destage_thread_count, {.name = "destage", .loop = {poll_duration}}, executors_.destage));
+  return add_role(options.rebuild_thread_count, {.name = "rebuild", .loop = {poll_duration, is_pinned}},
                   executors_.rebuild);
 }
 

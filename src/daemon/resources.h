@@ -14,16 +14,10 @@ struct ResourceOptions {
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
   // Gives each thread one CPU, in the order of the roles above, and makes the rebuild threads cooperative. It needs as
-  // many CPUs as threads, and a foreground_cpu_count of zero (journal/cpu-placement.md).
+  // many CPUs as threads (journal/cpu-placement.md).
   bool pins_threads = false;
-  // Separate CPUs, like SCHED_IDLE for background threads, keep bulk work from delaying tenants where cores are to
-  // spare.
-  // Both are off, because on a saturated machine they starve one side (journal/write-path-cpu.md).
-  uint32_t foreground_cpu_count = 0;  // The first CPUs of the mask, which background threads stay off. Zero shares all.
   Duration foreground_poll_duration{};
   Duration background_poll_duration{};
-  SchedulingPolicy destage_policy = SchedulingPolicy::kNormal;
-  SchedulingPolicy rebuild_policy = SchedulingPolicy::kNormal;
   uint64_t reserved_pool_bytes = 0;
 };
 

@@ -64,13 +64,8 @@ Codec<uint64_t> make_count_codec(uint64_t minimum, uint64_t maximum) {
   return limit_range<uint64_t>({parse_text, [](uint64_t value) { return std::to_string(value); }}, minimum, maximum);
 }
 
-Codec<uint64_t> make_size_codec(uint64_t minimum, uint64_t maximum, uint64_t multiple) {
-  const auto parse_text = [=](const std::string& text) -> Result<uint64_t> {
-    Result<uint64_t> size = parse_size(text);
-    if (!size.ok() || *size % multiple == 0) return size;
-    return make_error(ErrorCode::kInvalidArgument, "size '{}' is not a multiple of {} bytes", text, multiple);
-  };
-  return limit_range<uint64_t>({parse_text, format_exact_size}, minimum, maximum);
+Codec<uint64_t> make_size_codec(uint64_t minimum, uint64_t maximum) {
+  return limit_range<uint64_t>({parse_size, format_exact_size}, minimum, maximum);
 }
 
 Codec<Duration> make_duration_codec(Duration minimum, Duration maximum) {

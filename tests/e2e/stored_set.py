@@ -27,8 +27,7 @@ VOLUME_SIZES = {"first": 6 * MIB, "second": 3 * MIB + BLOCK_SIZE, "blank": MIB}
 PHASE_COUNT = 5
 # Checkpoints are 400 ms apart, so that a crash soon after a destage finds its intents untrimmed.
 CLUSTER_ARGUMENTS = [f"--controller-argument=--set={setting}" for setting in (
-    "engine.lease_duration=2s", "engine.checkpoint_interval=1s", "engine.rebuild_window_size=256KiB",
-    "pacer.max_bytes_per_second=1MiB")]
+    "engine.lease_duration=2s", "engine.checkpoint_interval=1s", "pacer.max_bytes_per_second=1MiB")]
 
 
 def list_writes(phase):

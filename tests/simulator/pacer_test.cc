@@ -1,4 +1,5 @@
-// The rebuild's rate under tenant load. The times are virtual, so the limits do not depend on the machine.
+// The rebuild on slow links and disks, and under tenant load. The times are virtual, so the limits do not depend on the
+// machine.
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
@@ -6,99 +7,257 @@
 namespace ecvol::simulator {
 namespace {
 
-constexpr uint64_t kCap = 16'000'000;
-constexpr uint64_t kLargeRequestSize = 68 * kKiB;
+constexpr uint32_t kDataCount = 4;
+constexpr uint32_t kMemberCount = 6;
 
-struct PacerScenario {
-  PacerOptions options{.max_bytes_per_second = kCap};
-  uint32_t parity_count = 2;
-  RequestType request_type = RequestType::kWrite;
-  uint64_t request_size = kBlockSize;
-  uint32_t burst_request_count = 4;
-  Duration burst_interval = 25ms;
-  Duration tenant_delay = 3ms;  // Of each disk operation in the foreground class.
-  std::function<void(TestSet&, VolumeModel&)> prepare_set = [](TestSet&, VolumeModel&) {};
+enum class Bottleneck : uint8_t { kSharedLink, kEachDisk };
+
+struct SlowSetOptions {
+  Bottleneck bottleneck = Bottleneck::kSharedLink;
+  double bytes_per_second = 0;  // Of the link or of one disk.
+  Duration latency{};           // Of each operation, besides its transfer.
+  PacerOptions pacer{};
 };
 
-// Returns the rebuild's rate as a fraction of kCap, while a tenant sends bursts of requests.
-double measure_rebuild_rate(const PacerScenario& scenario) {
-  ClusterOptions options = make_cluster_options(3, scenario.parity_count);
-  options.stripe_area_size = 16 * kMiB;
-  options.format.extent_stripe_count = 16;
-  options.engine.pacer = scenario.options;
-  TestSet set(options);
-  VolumeModel& volume = set.create_full_volume();
-  scenario.prepare_set(set, volume);
-  set.remove_member(0);
-  set.replace_member(0);
-  set.set_delay_function([&](const OperationInfo& operation) {
-    return operation.traffic_class == TrafficClass::kForeground ? scenario.tenant_delay : Duration();
-  });
-  uint64_t offset = volume.size;
-  const auto run_load = [&](Duration duration) {
-    for (Duration elapsed{}; elapsed < duration; elapsed += scenario.burst_interval) {
-      for (uint32_t index = 0; index < scenario.burst_request_count; ++index) {
-        offset -= scenario.request_size;
-        set.start_request(volume, {scenario.request_type, offset, scenario.request_size});
-      }
-      set.run_for(scenario.burst_interval);
+std::ostream& operator<<(std::ostream& stream, const SlowSetOptions& options) {
+  if (options.bottleneck == Bottleneck::kEachDisk) return stream << "SlowDisks";
+  return stream << (options.latency == Duration() ? "SlowLink" : "SlowLongLink");
+}
+
+// A 4+2 set with the default timeouts and window size, in which transfers wait in first-in, first-out queues.
+class SlowSet : public TestSet {
+ public:
+  struct Measurement {
+    double rebuild_rate = 0;  // Bytes per second of one member.
+    double requests_per_second = 0;
+    Duration p99{};
+    std::map<std::string, int> limit_counts;  // Samples of SetStatus::pacer_limit.
+
+    std::string get_usual_limit() const {
+      return std::ranges::max_element(limit_counts, {}, [](const auto& entry) { return entry.second; })->first;
     }
-    return set.get_status().members[0].rebuild.value().cursor_bytes;
   };
-  const uint64_t first_cursor = run_load(500ms);
-  constexpr Duration kMeasuredDuration = 400ms;
-  const uint64_t byte_count = run_load(kMeasuredDuration) - first_cursor;
-  set.set_delay_function(nullptr);
-  set.verify_set();
-  return static_cast<double>(byte_count) / to_seconds(kMeasuredDuration) / kCap;
-}
 
-// Completes enough small writes, each taking at least `delay`, for the pacer to measure their p99.
-void run_delayed_writes(TestSet& set, VolumeModel& volume, Duration delay) {
-  set.set_delay_function(
-      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? delay : Duration(); });
-  for (uint64_t block = 0; block < 2200; ++block) {
-    set.start_request(volume, {RequestType::kWrite, block * kBlockSize, kBlockSize});
-    set.run_for(delay / 2);
+  explicit SlowSet(const SlowSetOptions& options)
+      : TestSet(make_options(options.pacer)), options_(options), volume_(create_full_volume()) {
+    for (uint32_t index = 0; index < kMemberCount; ++index) add_queue(get_disk(index), index);
   }
+  ~SlowSet() {
+    stop_clients();
+    set_delay_function(nullptr);
+  }
+
+  void start_rebuild() {
+    remove_member(0);
+    add_queue(replace_member(0), 0);
+    max_queueing_delay_ = {};
+  }
+  void set_bytes_per_second(double bytes_per_second) { options_.bytes_per_second = bytes_per_second; }
+  // The rate of a rebuild that has the bottleneck to itself, and reads at most k + 1 members.
+  double get_full_rate() const {
+    return options_.bytes_per_second / (options_.bottleneck == Bottleneck::kSharedLink ? kDataCount + 2 : 1);
+  }
+  // The time for which the smallest window occupies the bottleneck.
+  double get_row_seconds() const { return kBlockSize / get_full_rate(); }
+  // Each client sends 4 KiB requests, with a random delay of `mean_interval` on average after each reply.
+  void start_clients(uint32_t client_count, Duration mean_interval, RequestType type) {
+    are_clients_running_ = true;
+    for (uint32_t index = 0; index < client_count; ++index)
+      clients_.spawn_on(get_scheduler().get_main_executor(), run_client(mean_interval, type));
+  }
+  void stop_clients() {
+    are_clients_running_ = false;
+    get_scheduler().run_task(clients_.join());
+  }
+
+  Measurement measure(Duration duration) {
+    constexpr int kStepCount = 50;
+    Measurement measurement;
+    const uint64_t first_cursor = get_cursor();
+    latencies_ = {};
+    for (int step = 0; step < kStepCount; ++step) {
+      run_for(duration / kStepCount);
+      ++measurement.limit_counts[get_status().pacer_limit];
+    }
+    measurement.rebuild_rate = static_cast<double>(get_cursor() - first_cursor) / to_seconds(duration);
+    measurement.requests_per_second = static_cast<double>(latencies_.get_count()) / to_seconds(duration);
+    measurement.p99 = latencies_.get_quantile(0.99);
+    return measurement;
+  }
+
+  // The lease is renewed five times in its duration, so a shorter queue cannot make it lapse.
+  void expect_short_queues() {
+    EXPECT_LT(to_seconds(max_queueing_delay_), to_seconds(EngineOptions{}.lease_duration / 5));
+    const SetStatus status = get_status();
+    EXPECT_EQ(status.state, SetState::kRebuilding);
+    for (uint32_t index = 1; index < kMemberCount; ++index) EXPECT_EQ(status.members[index].disconnect_count, 0);
+  }
+
+ private:
+  static ClusterOptions make_options(const PacerOptions& pacer) {
+    ClusterOptions options = make_cluster_options(kDataCount, kMemberCount - kDataCount);
+    options.stripe_area_size = 16 * kMiB;
+    options.format.extent_stripe_count = 64;
+    options.format.segment_size = 128 * kKiB;
+    options.engine = {.pacer = pacer};
+    return options;
+  }
+
+  void add_queue(SimulatedDisk& disk, uint32_t index) {
+    disk.set_delay_function([this, index](const OperationInfo& operation) {
+      if (operation.operation != DiskOperation::kRead && operation.operation != DiskOperation::kWrite)
+        return options_.latency;
+      const TimePoint now = get_scheduler().get_time();
+      TimePoint& end_time = queue_end_times_[options_.bottleneck == Bottleneck::kSharedLink ? 0 : index];
+      max_queueing_delay_ = std::max(max_queueing_delay_, end_time - now);
+      const double seconds = static_cast<double>(operation.block_count * kBlockSize) / options_.bytes_per_second;
+      end_time = std::max(end_time, now) + Duration(std::llround(seconds * 1e9));
+      return end_time - now + options_.latency;
+    });
+  }
+
+  uint64_t get_cursor() {
+    const std::optional<RebuildStatus> rebuild = get_status().members[0].rebuild;
+    return rebuild ? rebuild->cursor_bytes : 0;
+  }
+
+  Task<> run_client(Duration mean_interval, RequestType type) {
+    Random& random = get_scheduler().get_random();
+    while (are_clients_running_) {
+      co_await sleep_for(random.draw_duration({}, 2 * mean_interval));
+      const uint64_t offset = random.draw_between(0, volume_.size / kBlockSize - 1) * kBlockSize;
+      const TimePoint start_time = get_time();
+      require_ok(co_await get_tenant().send_request(get_node(), volume_, {type, offset, kBlockSize}));
+      latencies_.record_latency(get_time() - start_time);
+    }
+  }
+
+  SlowSetOptions options_;
+  VolumeModel& volume_;
+  std::array<TimePoint, kMemberCount> queue_end_times_{};
+  Duration max_queueing_delay_{};
+  LatencyHistogram latencies_;
+  TaskGroup clients_;
+  bool are_clients_running_ = false;
+};
+
+// Bottlenecks on which the test's rebuild lasts for several seconds.
+class SlowHardwareTest : public testing::TestWithParam<SlowSetOptions> {};
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, SlowHardwareTest,
+                         testing::Values(SlowSetOptions{Bottleneck::kSharedLink, 12.5e6},
+                                         SlowSetOptions{Bottleneck::kSharedLink, 12.5e6, 5ms},
+                                         SlowSetOptions{Bottleneck::kEachDisk, 3e6}));
+
+TEST_P(SlowHardwareTest, IdleRebuildFillsTheBottleneckWithShortQueues) {
+  SlowSet set(GetParam());
+  set.start_rebuild();
   set.run_for(500ms);
-  set.set_delay_function(nullptr);
-  set.wait_until_destaged();
+  const auto measurement = set.measure(2s);
+  EXPECT_GT(measurement.rebuild_rate, 0.75 * set.get_full_rate());
+  EXPECT_EQ(measurement.get_usual_limit(), "disks");
+  set.expect_short_queues();
 }
 
-TEST(PacerTest, BacksOffToAnEighthOfACapBelowTheFloor) {
-  EXPECT_NEAR(measure_rebuild_rate({}), 0.125, 0.03);
+TEST_P(SlowHardwareTest, UnreachableFloorKeepsShortQueuesAndIsNotReportedAsTheLimit) {
+  SlowSetOptions options = GetParam();
+  options.pacer.min_bytes_per_second = 800'000'000;
+  SlowSet set(options);
+  set.start_clients(2, 20ms, RequestType::kWrite);
+  set.start_rebuild();
+  set.run_for(500ms);
+  const auto measurement = set.measure(2s);
+  EXPECT_GT(measurement.rebuild_rate, 0.3 * set.get_full_rate());
+  EXPECT_EQ(measurement.get_usual_limit(), "disks");
+  set.expect_short_queues();
 }
 
-TEST(PacerTest, KeepsHalfOfACapBelowTheFloorWithoutRedundancy) {
-  EXPECT_NEAR(measure_rebuild_rate({.parity_count = 1, .tenant_delay = 10ms}), 0.5, 0.05);
+TEST_P(SlowHardwareTest, LightLoadKeepsTwiceItsLatencyAndLeavesMostOfTheBottleneck) {
+  SlowSet set(GetParam());
+  set.start_clients(4, 20ms, RequestType::kRead);
+  set.remove_member(0);
+  const auto baseline = set.measure(2s);
+  set.start_rebuild();
+  set.run_for(500ms);
+  const auto measurement = set.measure(3s);
+  EXPECT_LT(to_seconds(measurement.p99), 2 * to_seconds(baseline.p99) + set.get_row_seconds());
+  EXPECT_GT(measurement.rebuild_rate, 0.3 * set.get_full_rate());
+  set.expect_short_queues();
 }
 
-TEST(PacerTest, LatenciesWithoutARebuildRaiseTheGoalUnlessTheyAreOverdue) {
-  for (const auto& [delay, expected_rate] : {std::pair{10ms, 1.0}, {50ms, 0.125}}) {
-    const auto prepare_set = [&](TestSet& set, VolumeModel& volume) { run_delayed_writes(set, volume, delay); };
-    EXPECT_NEAR(measure_rebuild_rate({.prepare_set = prepare_set}), expected_rate, 0.1) << "delay=" << delay.count();
+TEST_P(SlowHardwareTest, SaturatingLoadAndRebuildShareTheBottleneck) {
+  SlowSet set(GetParam());
+  set.start_clients(32, 0s, RequestType::kRead);
+  set.remove_member(0);
+  const auto baseline = set.measure(1s);
+  set.start_rebuild();
+  set.run_for(1s);
+  const auto measurement = set.measure(2s);
+  EXPECT_GT(measurement.rebuild_rate, 0.2 * set.get_full_rate());
+  EXPECT_GT(measurement.requests_per_second, 0.5 * baseline.requests_per_second);
+  set.expect_short_queues();
+}
+
+TEST(PacerTest, QueuesShrinkWhenTheLinkSlowsDown) {
+  SlowSet set({.bytes_per_second = 40e6});
+  set.start_rebuild();
+  for (const double bytes_per_second : {40e6, 15e6, 6e6}) {
+    set.set_bytes_per_second(bytes_per_second);
+    EXPECT_GT(set.measure(1s).rebuild_rate, 0.7 * set.get_full_rate());
   }
+  set.expect_short_queues();
 }
 
-TEST(PacerTest, LatenciesOfAnEarlierTermDoNotRaiseTheGoal) {
-  const auto prepare_set = [](TestSet& set, VolumeModel& volume) {
-    run_delayed_writes(set, volume, 10ms);
-    const uint64_t first_term = set.get_status().term;
-    const auto set_links = [&](LinkState state) {
-      for (uint32_t index = 0; index < set.get_member_addresses().size(); ++index)
-        set.get_disk(index).set_link_state(set.get_node().host, state);
-    };
-    Node& standby = set.get_cluster().start_controller();
-    set_links(LinkState::kCutOff);
-    set.run_for(1s);
-    set.get_cluster().crash_controller(standby);
-    set_links(LinkState::kOpen);
-    set.wait_until(
-        [&](const SetStatus& status) { return status.term > first_term && status.state == SetState::kHealthy; });
-    set.run_for(500ms);
-  };
-  EXPECT_NEAR(measure_rebuild_rate({.prepare_set = prepare_set}), 0.125, 0.03);
+// The load starts after the rebuild, so the latency target is that of a light load until the next baseline.
+TEST(PacerTest, RebuildKeepsItsShareWhenTheLatencyTargetIsOutOfReach) {
+  SlowSet set({.bytes_per_second = 25e6});
+  set.start_clients(1, 1ms, RequestType::kRead);
+  set.run_for(1s);
+  set.start_rebuild();
+  set.start_clients(32, 0s, RequestType::kRead);
+  set.run_for(500ms);
+  const auto measurement = set.measure(1s);
+  EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
+  EXPECT_EQ(measurement.get_usual_limit(), "share");
+}
+
+TEST(PacerTest, LatencyTargetFollowsALoadThatBecomesLighter) {
+  SlowSet set({.bytes_per_second = 12.5e6});
+  set.remove_member(0);
+  set.start_clients(4, 10ms, RequestType::kRead);
+  const auto baseline = set.measure(1s);
+  set.start_clients(32, 0s, RequestType::kRead);
+  set.run_for(1s);
+  set.start_rebuild();
+  set.stop_clients();
+  set.start_clients(4, 10ms, RequestType::kRead);
+  set.run_for(6s);
+  const auto measurement = set.measure(1s);
+  EXPECT_LT(to_seconds(measurement.p99), 4 * to_seconds(baseline.p99) + set.get_row_seconds());
+  EXPECT_EQ(measurement.get_usual_limit(), "latency");
+}
+
+TEST(PacerTest, FloorOverridesTheTenantsLatency) {
+  constexpr uint64_t kFloor = 3'000'000;
+  SlowSet set({.bytes_per_second = 25e6, .pacer = {.min_bytes_per_second = kFloor}});
+  set.start_clients(16, 0s, RequestType::kRead);
+  set.run_for(1s);
+  set.start_rebuild();
+  set.run_for(500ms);
+  const auto measurement = set.measure(2s);
+  EXPECT_NEAR(measurement.rebuild_rate / kFloor, 1, 0.1);
+  EXPECT_EQ(measurement.get_usual_limit(), "floor");
+}
+
+TEST(PacerTest, CapOverridesTheFloorAndTheShare) {
+  constexpr uint64_t kCap = 500'000;
+  SlowSet set({.bytes_per_second = 25e6, .pacer = {.min_bytes_per_second = 4 * kCap, .max_bytes_per_second = kCap}});
+  set.start_clients(16, 0s, RequestType::kRead);
+  set.start_rebuild();
+  set.run_for(500ms);
+  const auto measurement = set.measure(2s);
+  EXPECT_NEAR(measurement.rebuild_rate / kCap, 1, 0.1);
+  EXPECT_EQ(measurement.get_usual_limit(), "cap");
 }
 
 TEST(PacerTest, ConcurrentRebuildsTakeTurns) {
@@ -114,24 +273,6 @@ TEST(PacerTest, ConcurrentRebuildsTakeTurns) {
     EXPECT_NEAR(static_cast<double>(rebuild.cursor_bytes) / rebuild.total_bytes, 0.5, 0.15) << "index=" << index;
   }
   set.verify_set();
-}
-
-TEST(PacerTest, FloorEqualToTheCapFixesTheRate) {
-  EXPECT_NEAR(measure_rebuild_rate({.options = {.min_bytes_per_second = kCap, .max_bytes_per_second = kCap}}), 1, 0.1);
-}
-
-TEST(PacerTest, BacksOffWhenReadsOrLargeWritesTakeATenthOfTheTimeout) {
-  for (const RequestType type : {RequestType::kRead, RequestType::kWrite}) {
-    SCOPED_TRACE(type == RequestType::kRead ? "read" : "write");
-    PacerScenario scenario{.options = {.min_bytes_per_second = kCap / 4, .max_bytes_per_second = kCap},
-                           .request_type = type,
-                           .request_size = kLargeRequestSize,
-                           .burst_request_count = 1,
-                           .burst_interval = 100ms};
-    EXPECT_NEAR(measure_rebuild_rate(scenario), 1, 0.1);
-    scenario.tenant_delay = 50ms;
-    EXPECT_NEAR(measure_rebuild_rate(scenario), 0.25, 0.05);
-  }
 }
 
 }  // namespace

@@ -261,15 +261,15 @@ uint64_t ActiveSet::count_requests() const {
 
 PacerInputs ActiveSet::read_pacer_inputs() const {
   PacerInputs inputs;
-  LatencyHistogram all_latencies;
   for (const LatencyRecorders& latencies : resources_.latencies) {
-    latencies.small_writes.add_to(inputs.write_latencies);
-    latencies.large_writes.add_to(all_latencies);
-    latencies.reads.add_to(all_latencies);
+    latencies.reads.add_to(inputs.latencies[0]);
+    latencies.small_writes.add_to(inputs.latencies[1]);
+    latencies.large_writes.add_to(inputs.latencies[2]);
   }
-  all_latencies += inputs.write_latencies;
-  inputs.request_count = all_latencies.get_count();
-  inputs.overdue_count = inputs.request_count - all_latencies.count_at_most(context_.options.io_timeout / 10);
+  for (const Channels& channels : channels_) {
+    if (std::ranges::count(bulk_channels_, &channels) == 0)
+      inputs.tenant_disk_bytes += channels.get_transferred_bytes();
+  }
   inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes / 3;
   inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
   return inputs;

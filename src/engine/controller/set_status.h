@@ -86,7 +86,8 @@ struct SetStatus {
   ScrubStatus scrub;
   bool is_rebuild_paused = false;
   PacerOptions pacer;
-  std::string pacer_limit;  // What limits the rebuild rate: "disks", "latency", "backlog", "floor", "cap" or "paused".
+  // What limits the rebuild rate: "disks", "latency", "backlog", "share", "floor", "cap" or "paused".
+  std::string pacer_limit;
   // Monotonic counters by name, such as "hedged_reads". Every name is always present.
   std::map<std::string, uint64_t> counters;
 };

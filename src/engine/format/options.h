@@ -24,9 +24,9 @@ struct FormatOptions {
 
 // May be changed while the controller runs.
 struct PacerOptions {
-  uint64_t min_bytes_per_second = 800'000'000;
+  uint64_t min_bytes_per_second = 0;  // Kept unless its queues would delay the checkpoints.
   uint64_t max_bytes_per_second = 0;  // Zero is unlimited. A cap below the floor wins.
-  Duration latency_goal = 1ms;        // For the tenants' write p99.
+  Duration latency_goal = 1ms;        // A p99 of the tenants below this never slows the rebuild down.
 };
 
 struct EngineOptions {
@@ -43,7 +43,7 @@ struct EngineOptions {
   uint32_t destage_batch_row_count = 96;
   uint64_t max_dirty_bytes = 384 * kMiB;      // Acknowledged data that destage has not started on.
   uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
-  uint64_t rebuild_window_size = 512 * kKiB;  // Bytes of one member.
+  uint64_t rebuild_window_size = 512 * kKiB;  // The most bytes of one member in a window.
   PacerOptions pacer;
 };
 

@@ -1,34 +1,54 @@
 #include "engine/rebuild/pacer.h"
 
 #include <algorithm>
-
-#include "engine/format/pacer_floor.h"
+#include <bit>
+#include <cmath>
 
 namespace ecvol {
 namespace {
 
-constexpr Duration kActiveInterval = 10ms;
+constexpr Duration kPollInterval = 2ms;
+constexpr Duration kMinInterval = 10ms;
+// An interval lasts until this many tenant requests have completed, or for kMaxSampleWait.
+constexpr uint64_t kMinRequestCount = 100;
+constexpr Duration kMaxSampleWait = 50ms;
 constexpr Duration kIdleInterval = 250ms;
-// Windows may start this much earlier than their turn, which makes up for late timers.
-constexpr Duration kMaxCredit = 1ms;
-// Without tenants, one window is on the disks while the other is decoded.
-constexpr size_t kQuietWindowsPerWorker = 2;
-constexpr double kInitialRate = 1e9;
-constexpr double kMinRate = 1e6;
-constexpr double kMaxRate = 1e11;
-constexpr double kSlowShare = 0.01;
-constexpr double kMinSampleCount = 50;
-constexpr uint64_t kIdleSampleCount = 2000;
-// Below this, the foreground threads have time for windows.
-constexpr double kMaxQuietRequestsPerSecond = 10'000;
-// Windows wait for the end of a burst while they are ahead of the floor, but at most this long.
-constexpr Duration kMaxLead = 250ms;
-// Windows that are left on the foreground threads would delay the next burst.
-constexpr Duration kMinQuietDurationAfterBurst = 1s;
+// Tenants count as present for this long after a request.
+constexpr Duration kTenantTimeout = 1s;
+// The time from one measurement of the baselines to the next, in multiples of the measurement's duration.
+constexpr int kBaselinePeriodFactor = 60;
+// Windows may start this much earlier than their turn under the cap, which makes up for late timers.
+constexpr Duration kMaxCapCredit = 1ms;
 
-Duration get_transfer_duration(uint64_t byte_count, double bytes_per_second) {
-  return Duration(static_cast<int64_t>(1e9 * static_cast<double>(byte_count) / bytes_per_second));
-}
+// One window is on the disks while the other is decoded.
+constexpr size_t kWindowsPerWorker = 2;
+// The walker sizes a write of zeros by its duration, so their number bounds their queue.
+constexpr size_t kMaxZeroWindowCount = 4;
+// The limit is split into two windows, so that reads overlap writes, and above this window size into four or more.
+// Smaller windows cost more in packets than in bytes.
+constexpr uint64_t kEfficientWindowSize = 64 * kKiB;
+
+// The windows' queueing delay is at most the lease divided by this, and a quarter of that unless a guaranteed rate
+// needs more. The lease is renewed five times in its duration.
+constexpr int kMaxDelayDivisor = 10;
+// The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants'.
+constexpr double kShareRatio = 0.5;
+// The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
+// leave a third of the scarce resource to the rebuild.
+constexpr double kBaselineFactor = 1.5;
+constexpr double kMaxShareAboveBaseline = 1 - LatencyMonitor::kBaselineQuantile;
+constexpr double kMaxShareAboveGoal = 0.01;
+constexpr int kToleranceWithoutRedundancy = 4;
+constexpr double kFullWeightRequestCount = 30;
+
+constexpr double kMinFactor = 0.5;
+constexpr double kDecreaseFactor = 0.94;
+constexpr double kIncreaseFactor = 1.04;
+constexpr double kFastIncreaseFactor = 1.25;
+constexpr double kMaxFactor = 2;
+// The limit rises fast while the latency is below this fraction of its target.
+constexpr double kFastIncreaseScale = 0.75;
+constexpr double kRecentWeight = 0.75;
 
 }  // namespace
 
@@ -36,157 +56,232 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
              std::function<PacerInputs()> read_inputs, std::function<uint64_t()> count_requests)
     : context_(context),
       settings_(settings),
-      worker_count_(worker_count),
+      max_window_size_(context.options.rebuild_window_size),
+      max_window_count_(worker_count * kWindowsPerWorker),
       read_inputs_(std::move(read_inputs)),
-      count_requests_(std::move(count_requests)),
-      rate_(kInitialRate) {
-  context.scope.watch(finished_);
+      count_requests_(std::move(count_requests)) {
+  ECVOL_CHECK(max_window_size_ >= kBlockSize && max_window_size_ <= kMaxDiskTransferSize);
+  context.scope.watch(changed_);
   context.scope.watch(started_);
+  restart_search();
 }
 
-double Pacer::get_floor() const {
-  return std::max(kMinRate, static_cast<double>(get_effective_floor(settings_.get_options(), has_redundancy_)));
+uint64_t Pacer::get_window_row_count() const {
+  const auto limit = static_cast<uint64_t>(in_flight_limit_);
+  const uint64_t size = std::max({kBlockSize, std::min(limit / 2, kEfficientWindowSize), limit / 4});
+  return std::min(std::bit_floor(size), max_window_size_) / kBlockSize;
 }
 
-double Pacer::get_rate() const {
-  const PacerOptions options = settings_.get_options();
-  const double rate = std::max(rate_, static_cast<double>(get_effective_floor(options, has_redundancy_)));
-  return options.max_bytes_per_second != 0 ? std::min(rate, static_cast<double>(options.max_bytes_per_second)) : rate;
+bool Pacer::has_tenants() const {
+  return get_time() < request_time_ + kTenantTimeout;
 }
 
-bool Pacer::has_spare_time(ThreadRole role) const {
+bool Pacer::can_accept_window(ThreadRole role) const {
   // A rebuild thread may share its CPU with a disk, which is the bottleneck of a rebuild without load.
-  if (role == ThreadRole::kRebuild) return !is_quiet_ || is_destage_behind_;
-  return !is_destage_behind_ && (role == ThreadRole::kDestage || is_quiet_);
+  if (role == ThreadRole::kRebuild) return has_tenants() || is_destage_behind_;
+  return !is_destage_behind_ && (role == ThreadRole::kDestage || !has_tenants());
 }
 
-bool Pacer::should_wait_for_burst(TimePoint now) {
-  burst_detector_.add_sample(now, count_requests_());
-  if (!burst_detector_.is_in_burst()) return false;
-  if (has_redundancy_ && now < floor_time_) {
-    burst_time_ = now;
-    is_quiet_ = false;
-    return true;
-  }
-  // The rate was found under a lighter load, so the search starts again.
-  burst_detector_.accept_burst();
-  if (has_redundancy_) rate_ = std::min(rate_, get_floor());
-  return false;
+bool Pacer::has_capacity(uint64_t byte_count) const {
+  if (byte_count == 0) return zero_window_count_ < kMaxZeroWindowCount;
+  return in_flight_bytes_ == 0 ||
+         (window_count_ < max_window_count_ &&
+          static_cast<double>(in_flight_bytes_) + static_cast<double>(byte_count) / 2 < in_flight_limit_);
 }
 
-Task<bool> Pacer::start_window(uint64_t byte_count, std::function<bool()> is_cancelled) {
+Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, std::function<bool()> is_cancelled) {
   if (!has_windows()) started_.notify_all();
   const uint64_t call_index = call_count_++;
   co_await served_.wait_until([&] { return served_count_ == call_index; });
-  bool is_started = false;
-  while (!is_started && !context_.scope.is_stopped() && !is_cancelled()) {
-    const uint64_t ticket = finished_.get_ticket();
+  std::optional<Permit> permit;
+  while (!permit && !context_.scope.is_stopped() && !is_cancelled()) {
+    const uint64_t ticket = changed_.get_ticket();
     const TimePoint now = get_time();
-    if (should_wait_for_burst(now)) {
-      co_await sleep_for(BurstDetector::kSampleInterval);
-      continue;
-    }
-    const TimePoint turn = start_time_ + get_transfer_duration(window_byte_count_, get_rate());
-    if (window_count_ >= worker_count_ * (is_quiet_ ? kQuietWindowsPerWorker : 1)) {
-      co_await finished_.wait(ticket, now + kActiveInterval);
-    } else if (now < turn) {
-      was_delayed_ = true;
-      co_await sleep_until(std::min(turn, now + kActiveInterval));
+    const uint64_t cap = settings_.get_options().max_bytes_per_second;
+    const TimePoint turn_time = cap_turn_time_ + Duration(cap == 0 ? 0 : cap_byte_count_ * 1'000'000'000 / cap);
+    if (now < turn_time) {
+      interval_.was_capped = true;
+      co_await sleep_until(std::min(turn_time, now + kMinInterval));
+    } else if (!has_capacity(byte_count)) {
+      interval_.was_limited |= byte_count != 0;
+      co_await changed_.wait(ticket, now + kMinInterval);
     } else {
-      const TimePoint previous_start_time = std::exchange(start_time_, std::max(turn, now - kMaxCredit));
-      floor_time_ =
-          std::min(std::max(floor_time_, previous_start_time) + get_transfer_duration(window_byte_count_, get_floor()),
-                   now + kMaxLead);
+      cap_turn_time_ = std::max(turn_time, now - kMaxCapCredit);
+      cap_byte_count_ = byte_count;
       ++window_count_;
-      window_byte_count_ = byte_count;
-      interval_byte_count_ += byte_count;
-      is_started = true;
+      zero_window_count_ += byte_count == 0 ? 1 : 0;
+      in_flight_bytes_ += byte_count;
+      interval_.max_in_flight_bytes = std::max(interval_.max_in_flight_bytes, in_flight_bytes_);
+      permit = {byte_count, now};
     }
   }
   ++served_count_;
   served_.notify_all();
-  co_return is_started;
+  co_return permit;
 }
 
-void Pacer::finish_window() {
+void Pacer::finish_window(const Permit& permit, bool has_transferred) {
+  ECVOL_CHECK(window_count_ != 0 && in_flight_bytes_ >= permit.byte_count);
   --window_count_;
-  finished_.notify_all();
+  zero_window_count_ -= permit.byte_count == 0 ? 1 : 0;
+  in_flight_bytes_ -= permit.byte_count;
+  changed_.notify_all();
+  if (!has_transferred || permit.byte_count == 0) return;
+  interval_.completed_bytes += permit.byte_count;
+  // The walker may have sized the window under an earlier limit.
+  if (permit.start_time < interval_.start_time || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
+  ++interval_.sample_count;
+  interval_.duration_sum += get_time() - permit.start_time;
+}
+
+void Pacer::set_in_flight_limit(double byte_count) {
+  in_flight_limit_ = std::clamp<double>(byte_count, kBlockSize, max_window_count_ * max_window_size_);
+  changed_.notify_all();
+}
+
+// The disks, their link and the load may all have changed since the last window.
+void Pacer::restart_search() {
+  set_in_flight_limit(kBlockSize);
+  is_slow_start_ = true;
+  base_duration_.reset();
+  recent_seconds_ = recent_window_bytes_ = recent_tenant_bytes_ = 0;
+  limit_ = "disks";
 }
 
 Task<> Pacer::run() {
-  const auto is_active = [this] { return has_windows() || interval_byte_count_ != 0; };
-  // The inputs include the controller's earlier terms, whose latencies are no measure of an idle set.
-  const PacerInputs first_inputs = read_inputs_();
-  previous_latencies_ = first_inputs.write_latencies;
-  previous_request_count_ = first_inputs.request_count;
-  previous_overdue_count_ = first_inputs.overdue_count;
+  // The inputs include the controller's earlier terms, whose latencies are no baseline.
+  end_interval();
+  request_time_ = TimePoint::min();
   while (!context_.scope.is_stopped()) {
-    const TimePoint start_time = get_time();
-    const bool was_active = is_active();
-    if (was_active) {
-      interval_byte_count_ = 0;
-      co_await sleep_for(kActiveInterval);
-    } else {
-      co_await context_.scope.wait_until(started_, is_active, start_time + kIdleInterval);
+    if (!has_windows()) {
+      const bool is_started =
+          co_await context_.scope.wait_until(started_, [this] { return has_windows(); }, get_time() + kIdleInterval);
+      if (end_interval().completed_bytes == 0) monitor_.add_to_baseline();
+      if (!is_started) restart_search();
+      baseline_due_time_ = std::max(baseline_due_time_, get_time() + kIdleInterval);
+      continue;
     }
-    PacerInputs inputs = read_inputs_();
-    const uint64_t request_count = inputs.request_count - std::exchange(previous_request_count_, inputs.request_count);
-    is_destage_behind_ = inputs.is_destage_behind;
-    is_quiet_ =
-        static_cast<double>(request_count) <= kMaxQuietRequestsPerSecond * to_seconds(get_time() - start_time) &&
-        get_time() > burst_time_ + kMinQuietDurationAfterBurst;
-    burst_detector_.add_sample(get_time(), count_requests_());
-    const LatencyHistogram total = inputs.write_latencies;
-    inputs.write_latencies -= std::exchange(previous_latencies_, total);
-    inputs.overdue_count -= std::exchange(previous_overdue_count_, inputs.overdue_count);
-    if (was_active) {
-      adapt_rate(inputs, get_time() - start_time);
-    } else if (inputs.overdue_count == 0) {  // Writes that waited for the end of an outage must not raise the goal.
-      idle_latencies_ += inputs.write_latencies;
-      if (idle_latencies_.get_count() >= kIdleSampleCount) {
-        idle_p99_ = std::exchange(idle_latencies_, {}).get_quantile(0.99);
-      }
-    }
+    co_await wait_for_samples(is_slow_start_ ? kPollInterval : kMinInterval);
+    const Interval interval = end_interval();
+    adapt_limit(interval);
+    // At the smallest limit, whatever still misses its target is not delayed by the rebuild.
+    const bool is_smallest = in_flight_limit_ == kBlockSize && !is_slow_start_;
+    const bool is_due = has_tenants() && interval.was_limited && get_time() >= baseline_due_time_;
+    if (is_smallest || is_due) co_await measure_baselines();
   }
 }
 
-void Pacer::adapt_rate(const PacerInputs& inputs, Duration elapsed) {
-  const PacerOptions options = settings_.get_options();
-  // If tenants miss the goal without any rebuild, slowing the rebuild down cannot restore it.
-  Duration goal = std::max(options.latency_goal, idle_p99_ * 3 / 2);
-  if (!inputs.has_redundancy) goal *= 4;
-  // A saturated link endangers the timeout of large requests, which are too rare for a quantile. One of them is enough.
-  if (inputs.overdue_count != 0) backoff_end_time_ = get_time() + context_.options.io_timeout;
+// Each decision waits for the effect of the previous one: for a window that started after it, and for enough requests.
+Task<> Pacer::wait_for_samples(Duration min_duration) {
+  co_await sleep_for(min_duration);
+  while (has_windows() && !context_.scope.is_stopped()) {
+    const Duration elapsed = get_time() - interval_.start_time;
+    const bool has_requests =
+        !has_tenants() || elapsed >= kMaxSampleWait || count_requests_() >= request_count_ + kMinRequestCount;
+    if (has_requests && (interval_.sample_count != 0 || in_flight_bytes_ == 0)) co_return;
+    if (elapsed >= context_.options.absence_timeout) limit_ = "disks";
+    co_await sleep_for(std::clamp(elapsed / 8, kPollInterval, kMinInterval));
+  }
+}
+
+Pacer::Interval Pacer::end_interval() {
+  const TimePoint now = get_time();
+  const PacerInputs inputs = read_inputs_();
+  monitor_.end_interval(inputs.latencies);
+  request_count_ += monitor_.get_request_count();
+  if (monitor_.get_request_count() != 0) request_time_ = now;
+  is_destage_behind_ = inputs.is_destage_behind;
   has_redundancy_ = inputs.has_redundancy;
-  // Latencies without any window say nothing about the rate.
-  if (interval_byte_count_ == 0 && burst_time_ >= get_time() - elapsed) {
-    limit_ = "latency";
+  interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
+  return std::exchange(interval_, {.start_time = now});
+}
+
+// Runs one row at a time for an interval. That shows the latencies of the tenants and of a window without the rebuild's
+// queues, under the present load.
+Task<> Pacer::measure_baselines() {
+  const TimePoint start_time = get_time();
+  const double previous_limit = in_flight_limit_;
+  set_in_flight_limit(kBlockSize);
+  co_await context_.scope.wait_until(changed_, [this] { return in_flight_bytes_ <= kBlockSize; });
+  end_interval();
+  co_await wait_for_samples(kMinInterval);
+  const Interval interval = end_interval();
+  monitor_.add_to_baseline();
+  if (interval.sample_count != 0) base_duration_ = interval.duration_sum / interval.sample_count;
+  baseline_due_time_ = get_time() + kBaselinePeriodFactor * (get_time() - start_time);
+  is_slow_start_ |= previous_limit == kBlockSize;
+  set_in_flight_limit(previous_limit);
+}
+
+std::pair<double, const char*> Pacer::get_tenant_factor() const {
+  // A saturated link endangers the timeout of large requests, whatever their baseline is.
+  if (monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal) return {kMinFactor, "latency"};
+  const int tolerance = has_redundancy_ ? 1 : kToleranceWithoutRedundancy;
+  const Duration goal = settings_.get_options().latency_goal * tolerance;
+  // By how much the share of slow requests exceeds what the targets, multiplied by `scale`, allow.
+  const auto get_excess_share = [&](double scale) {
+    return std::min(monitor_.get_share_above(std::chrono::duration_cast<Duration>(goal * scale)) - kMaxShareAboveGoal,
+                    monitor_.get_share_above_baseline(kBaselineFactor * tolerance * scale) - kMaxShareAboveBaseline);
+  };
+  // A few requests say little about a quantile, so they change the limit by little.
+  const double weight = std::min(1.0, static_cast<double>(monitor_.get_request_count()) / kFullWeightRequestCount);
+  if (const double excess_share = get_excess_share(1); excess_share > 0)
+    return {std::pow(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor), weight), "latency"};
+  if (is_destage_behind_ && has_redundancy_) return {kDecreaseFactor, "backlog"};
+  if (is_slow_start_ || !has_tenants()) return {kMaxFactor, nullptr};
+  return {std::pow(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor, weight), nullptr};
+}
+
+void Pacer::adapt_limit(const Interval& interval) {
+  recent_seconds_ = recent_seconds_ * kRecentWeight + to_seconds(get_time() - interval.start_time);
+  recent_window_bytes_ = recent_window_bytes_ * kRecentWeight + static_cast<double>(interval.completed_bytes);
+  recent_tenant_bytes_ = recent_tenant_bytes_ * kRecentWeight + static_cast<double>(interval.tenant_bytes);
+  if (interval.sample_count == 0) {
+    if (interval.was_capped) limit_ = "cap";
     return;
   }
-  const uint64_t count = inputs.write_latencies.get_count();
-  sample_count_ = sample_count_ * 0.75 + static_cast<double>(count);
-  slow_count_ = slow_count_ * 0.75 + static_cast<double>(count - inputs.write_latencies.count_at_most(goal));
-  const bool misses_goal = slow_count_ > kSlowShare * std::max(sample_count_, kMinSampleCount);
-  const bool is_slow = (misses_goal && count != 0) || get_time() < backoff_end_time_;
+  auto [factor, limit] = get_tenant_factor();
 
-  const double achieved_rate = static_cast<double>(interval_byte_count_) / to_seconds(elapsed);
-  const bool is_backing_off = is_slow || (inputs.is_destage_behind && inputs.has_redundancy);
-  if (is_backing_off) {
-    rate_ = (was_delayed_ ? get_rate() : std::min(rate_, std::max(achieved_rate, rate_ / 2))) * 0.9;
-  } else if (was_delayed_ && is_cap_below_floor(options)) {
-    // At such rates windows are many intervals apart. Growth in each interval would reach the cap before any feedback.
-    if (interval_byte_count_ != 0 && !misses_goal) rate_ = get_rate() * 1.1;
-  } else if (was_delayed_) {
-    rate_ = get_rate() * (count == 0 || sample_count_ < kMinSampleCount ? 2 : 1.1);
+  // Any queue of the windows delays a checkpoint by no more than it delays a window (R4).
+  const Duration duration = std::max(interval.duration_sum / static_cast<int64_t>(interval.sample_count), 1ns);
+  const Duration previous_base = base_duration_.value_or(duration);
+  const Duration base = previous_base - std::max(previous_base - duration, 0ns) / 8;
+  base_duration_ = base;
+  const auto get_delay_factor = [&](Duration delay) {
+    return std::max(kMinFactor, to_seconds(base + delay) / to_seconds(duration));
+  };
+  const Duration max_delay = context_.options.lease_duration / kMaxDelayDivisor;
+  const double delay_factor = get_delay_factor(std::clamp(base / 2, max_delay / 4, max_delay));
+  if (delay_factor < factor) {
+    factor = delay_factor;
+    limit = "disks";
   }
-  rate_ = std::clamp(rate_, kMinRate, kMaxRate);
 
-  if (!std::exchange(was_delayed_, false)) {
+  // The rate is about proportional to the limit. A window transfers its size on k + 1 disks.
+  const double floor_bytes = static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
+  const double share_bytes =
+      recent_tenant_bytes_ * kShareRatio * (has_redundancy_ ? 1 : 2) / (context_.layout.data_count + 1);
+  const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
+  const double safe_factor = get_delay_factor(max_delay);
+  if (const double guaranteed_factor = std::min({required_factor, safe_factor, kFastIncreaseFactor});
+      guaranteed_factor > factor) {
+    factor = guaranteed_factor;
+    const bool is_reachable = required_factor <= std::min(safe_factor, kFastIncreaseFactor);
+    limit = !is_reachable ? "disks" : floor_bytes > share_bytes ? "floor" : "share";
+  }
+
+  if (factor < 1) is_slow_start_ = false;
+  const double previous_limit = in_flight_limit_;
+  // A limit far above what was in flight has not been shown to be safe.
+  const bool was_tested =
+      interval.was_limited || static_cast<double>(4 * interval.max_in_flight_bytes) > previous_limit;
+  if (factor < 1 || was_tested) set_in_flight_limit(previous_limit * factor);
+  if (interval.was_capped && (limit == nullptr || !interval.was_limited)) {
+    limit_ = "cap";
+  } else if (factor > 1 && in_flight_limit_ == previous_limit) {
     limit_ = "disks";
-  } else if (get_rate() != rate_) {
-    limit_ = get_rate() == static_cast<double>(options.max_bytes_per_second) ? "cap" : "floor";
-  } else {
-    limit_ = inputs.is_destage_behind && !is_slow ? "backlog" : "latency";
+  } else if (limit != nullptr) {
+    limit_ = limit;
   }
 }
 

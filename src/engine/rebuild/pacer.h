@@ -1,12 +1,19 @@
-// Gives rebuild, catch-up and scrub the disk time that tenants leave.
+// Limits the bytes that rebuild, catch-up and scrub have in flight on each disk.
+//
+// A limit on bytes in flight needs no knowledge of the hardware: the rate follows from how fast the disks, their link
+// and the CPUs complete the windows, and falls at once when tenants take more of them. In order of priority:
+//   1. The windows' queueing delay stays far below the lease, so no checkpoint waits for long behind them (R4).
+//   2. The rate stays below the operator's cap.
+//   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5).
+//   4. The tenants' latency stays within its target, and the destage keeps up.
+// journal/pacer.md has the measurements.
 #pragma once
 
 #include <atomic>
 #include <functional>
 #include <mutex>
 
-#include "base/latency_histogram.h"
-#include "engine/rebuild/burst_detector.h"
+#include "engine/rebuild/latency_monitor.h"
 #include "engine/rebuild/window_worker.h"
 #include "engine/session/context.h"
 
@@ -30,10 +37,10 @@ class PacerSettings {
   PacerOptions options_;
 };
 
+// The counts are totals since any fixed time.
 struct PacerInputs {
-  LatencyHistogram write_latencies;  // Of small writes, since the controller started.
-  uint64_t request_count = 0;        // Of all reads and writes, since then.
-  uint64_t overdue_count = 0;        // Of those that took over a tenth of io_timeout.
+  TenantLatencies latencies;
+  uint64_t tenant_disk_bytes = 0;  // Read from and written to the disks by everything except windows.
   bool is_destage_behind = false;
   bool has_redundancy = true;
 };
@@ -41,58 +48,90 @@ struct PacerInputs {
 // Belongs to the control thread, except for get_limit().
 class Pacer {
  public:
-  // `count_requests` returns PacerInputs::request_count, cheaply enough to be called for every window.
+  // The permission to run one window.
+  struct Permit {
+    uint64_t byte_count = 0;
+    TimePoint start_time;
+  };
+
+  // `count_requests` returns the number of samples in PacerInputs::latencies, at a small fraction of the cost.
   Pacer(Context& context, const PacerSettings& settings, size_t worker_count, std::function<PacerInputs()> read_inputs,
         std::function<uint64_t()> count_requests);
-  // Adapts the rate until the scope stops.
+  // Adapts the limit until the scope stops.
   Task<> run();
 
-  // Waits until a window may read `byte_count` bytes from each member. Returns false, and uses no turn, if the scope
-  // stops or `is_cancelled` holds. Callers are served in order, so that no rebuild, catch-up or scrub starves another.
-  Task<bool> start_window(uint64_t byte_count, std::function<bool()> is_cancelled);
-  void finish_window();
+  // The most rows that the next window should read.
+  uint64_t get_window_row_count() const;
+  // Waits until a window may read `byte_count` bytes from each member; zero is for a window that only writes zeros.
+  // Returns nothing, and uses no turn, if the scope stops or `is_cancelled` holds. Callers are served in order, so that
+  // no rebuild, catch-up or scrub starves another.
+  Task<std::optional<Permit>> start_window(uint64_t byte_count, std::function<bool()> is_cancelled);
+  // The duration of a window that did not transfer its bytes is no measure of the queues.
+  void finish_window(const Permit& permit, bool has_transferred);
   // Whether threads of this role should get windows now.
-  bool has_spare_time(ThreadRole role) const;
+  bool can_accept_window(ThreadRole role) const;
+  // What limits the rate, as in SetStatus::pacer_limit.
   const char* get_limit() const { return limit_.load(); }
 
  private:
-  void adapt_rate(const PacerInputs& inputs, Duration elapsed);
+  // What the windows did between two decisions.
+  struct Interval {
+    TimePoint start_time;
+    uint64_t completed_bytes = 0;
+    uint64_t tenant_bytes = 0;
+    uint64_t max_in_flight_bytes = 0;
+    uint64_t sample_count = 0;  // Windows that started and completed in the interval.
+    Duration duration_sum{};    // Of those.
+    bool was_limited = false;   // A window waited for the in-flight limit.
+    bool was_capped = false;
+  };
+
   bool has_windows() const { return window_count_ != 0 || call_count_ != served_count_; }
-  double get_floor() const;
-  double get_rate() const;
-  bool should_wait_for_burst(TimePoint now);
+  bool has_capacity(uint64_t byte_count) const;
+  bool has_tenants() const;
+  void set_in_flight_limit(double byte_count);
+  void restart_search();
+  Task<> wait_for_samples(Duration min_duration);
+  // Reads the inputs, and starts the next interval.
+  Interval end_interval();
+  Task<> measure_baselines();
+  void adapt_limit(const Interval& interval);
+  // The factor for the in-flight limit that the tenants call for, and the name of the limit if it is below one.
+  std::pair<double, const char*> get_tenant_factor() const;
 
   Context& context_;
   const PacerSettings& settings_;
-  const size_t worker_count_;
+  const uint64_t max_window_size_;
+  const size_t max_window_count_;
   const std::function<PacerInputs()> read_inputs_;
   const std::function<uint64_t()> count_requests_;
 
+  uint64_t call_count_ = 0;    // Of start_window().
+  uint64_t served_count_ = 0;  // The calls that have returned.
   size_t window_count_ = 0;
-  uint64_t call_count_ = 0;         // Of start_window().
-  uint64_t served_count_ = 0;       // The calls that have returned.
-  double rate_;                     // Bytes per second, before the floor and the cap.
-  TimePoint start_time_;            // Of the last window.
-  uint64_t window_byte_count_ = 0;  // Of the last window.
-  uint64_t interval_byte_count_ = 0;
-  uint64_t previous_request_count_ = 0;
-  uint64_t previous_overdue_count_ = 0;
-  TimePoint backoff_end_time_;               // The rate keeps falling for io_timeout after an overdue request.
-  TimePoint floor_time_;                     // When a rebuild at the floor would have come as far. The lead ends then.
-  TimePoint burst_time_ = TimePoint::min();  // When a window last waited for a burst.
-  BurstDetector burst_detector_;
+  size_t zero_window_count_ = 0;
+  uint64_t in_flight_bytes_ = 0;  // Like the limit, of one member.
+  double in_flight_limit_ = 0;
+  TimePoint cap_turn_time_;      // The start of the last window on the cap's schedule.
+  uint64_t cap_byte_count_ = 0;  // Of that window.
+
+  Interval interval_;
+  bool is_slow_start_ = true;              // The limit doubles until its first decrease.
+  std::optional<Duration> base_duration_;  // Of a window that waits behind no other.
+  TimePoint baseline_due_time_;
+  LatencyMonitor monitor_;
+  uint64_t request_count_ = 0;
+  TimePoint request_time_ = TimePoint::min();  // The end of the last interval with a tenant's request.
+  uint64_t tenant_disk_bytes_ = 0;
+  // Sums over the recent intervals, which decay together.
+  double recent_seconds_ = 0;
+  double recent_window_bytes_ = 0;
+  double recent_tenant_bytes_ = 0;
   bool has_redundancy_ = true;
-  bool is_quiet_ = true;
   bool is_destage_behind_ = false;
-  bool was_delayed_ = false;
-  LatencyHistogram previous_latencies_;
-  LatencyHistogram idle_latencies_;  // Collected while no window runs.
-  Duration idle_p99_{};
-  double slow_count_ = 0;  // Both decay.
-  double sample_count_ = 0;
   std::atomic<const char*> limit_ = "disks";
   Notifier served_;
-  Notifier finished_;
+  Notifier changed_;  // A window has finished, or the limit has changed.
   Notifier started_;
 };
 

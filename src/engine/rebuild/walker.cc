@@ -48,8 +48,6 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
       validity_(array.validity),
       membership_(membership),
       pacer_(pacer),
-      window_row_count_(std::clamp(context_.options.rebuild_window_size, kBlockSize, kMaxDiskTransferSize) /
-                        kBlockSize),
       progress_(context_.layout.get_slot_count()),
       progress_generations_(progress_.size()) {
   workers_ = std::move(workers);
@@ -101,8 +99,8 @@ uint64_t Walker::find_allocated_row(uint64_t first_row, uint64_t max_count) cons
 }
 
 RowRange Walker::get_window_range(uint64_t first_row) const {
-  return {first_row,
-          std::min(context_.layout.get_row_count(), (first_row / window_row_count_ + 1) * window_row_count_)};
+  const uint64_t row_count = pacer_.get_window_row_count();
+  return {first_row, std::min(context_.layout.get_row_count(), (first_row / row_count + 1) * row_count)};
 }
 
 Task<bool> Walker::advance_cursor(uint32_t slot) {
@@ -111,7 +109,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
   const uint64_t first_row = validity_.get_cursor(slot);
   RebuildProgress& progress = progress_[slot];
   if (std::exchange(progress_generations_[slot], generation) != generation) progress.decoded_bytes = 0;
-  ZeroRangeSizer zero_sizer(window_row_count_, context_.options.absence_timeout / 16);
+  ZeroRangeSizer zero_sizer(context_.options.rebuild_window_size / kBlockSize, context_.options.absence_timeout / 16);
   TimePoint rate_time = get_time();
   uint64_t rate_row = first_row;
   WindowPipeline pipeline(array_, pacer_, workers_, get_target(slot), [&](const WindowPipeline::Window& window) {
@@ -160,7 +158,7 @@ bool Walker::has_marked_rows(uint32_t slot) const {
 std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row) const {
   const RowRange range{first_row, validity_.get_cursor(slot)};
   if (range.begin >= range.end) return {};
-  const size_t max_count = divide_rounding_up(window_row_count_, 2);
+  const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(), 2);
   std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kBad, range, max_count);
   if (!membership_.is_rebuild_paused()) {
     std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));

@@ -44,7 +44,6 @@ class Walker {
   Validity& validity_;
   Membership& membership_;
   Pacer& pacer_;
-  const uint64_t window_row_count_;
   std::vector<std::unique_ptr<WindowWorker>> workers_;
   std::vector<RebuildProgress> progress_;
   std::vector<std::optional<uint64_t>> progress_generations_;

@@ -23,29 +23,32 @@ Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
   const auto is_cancelled = [this] {
     return is_ended_ || (target_ && array_.sessions.get_session_id(target_->slot) != target_->session_id);
   };
-  co_return !is_cancelled() && co_await pacer_.start_window(byte_count, is_cancelled);
+  if (!is_cancelled()) permit_ = co_await pacer_.start_window(byte_count, is_cancelled);
+  co_return permit_.has_value();
 }
 
 void WindowPipeline::add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last) {
-  tasks_.spawn(process_window(windows_.emplace_back(std::move(fence), std::move(rows), is_last)));
+  ECVOL_CHECK(permit_.has_value());
+  const Pacer::Permit permit = *permit_;
+  permit_.reset();
+  tasks_.spawn(process_window(windows_.emplace_back(std::move(fence), std::move(rows), is_last), permit));
 }
 
 WindowWorker& WindowPipeline::choose_worker() const {
   return **std::ranges::min_element(workers_, {}, [this](const std::unique_ptr<WindowWorker>& worker) {
-    return std::pair(!pacer_.has_spare_time(worker->role), worker->window_count);
+    return std::pair(!pacer_.can_accept_window(worker->role), worker->window_count);
   });
 }
 
-Task<> WindowPipeline::process_window(Window& window) {
+Task<> WindowPipeline::process_window(Window& window, Pacer::Permit permit) {
   WindowWorker& worker = choose_worker();
   ++worker.window_count;
-  const TimePoint start_time = get_time();
   window.result = co_await run_on(worker.get_executor(),
                                   window.rows.empty() ? worker.zero_range(*window.fence, *target_)
                                                       : worker.process_rows(*window.fence, window.rows, target_));
-  window.duration = get_time() - start_time;
+  window.duration = get_time() - permit.start_time;
   --worker.window_count;
-  pacer_.finish_window();
+  pacer_.finish_window(permit, window.result.decoded_row_count != 0);
   if (target_ && window.result.is_successful) {
     window.settle_sequence =
         array_.checkpointer.request_checkpoint(windows_.back().is_last ? Urgency::kNow : Urgency::kNextInterval);

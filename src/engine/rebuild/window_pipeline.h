@@ -36,7 +36,7 @@ class WindowPipeline {
 
  private:
   WindowWorker& choose_worker() const;
-  Task<> process_window(Window& window);
+  Task<> process_window(Window& window, Pacer::Permit permit);
   Task<> complete_windows();
 
   Array& array_;
@@ -44,6 +44,7 @@ class WindowPipeline {
   const std::span<const std::unique_ptr<WindowWorker>> workers_;
   const std::optional<WindowTarget> target_;
   const CompletionHandler completion_handler_;
+  std::optional<Pacer::Permit> permit_;  // From wait_for_turn() to add_window().
   std::deque<Window> windows_;
   bool is_ended_ = false;
   bool is_closed_ = false;

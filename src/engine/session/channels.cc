@@ -165,6 +165,8 @@ void Channels::finish_request(Request& request, const Status& status) {
     mean_latency_ += (std::min(latency, hedge_delay) - mean_latency_) / 64;
     if (operation == DiskOperation::kRead) channel.read_bytes += request.io.length;
     if (operation == DiskOperation::kWrite) channel.written_bytes += request.io.length;
+    if (operation == DiskOperation::kRead || operation == DiskOperation::kWrite)
+      transferred_bytes_.store(get_transferred_bytes() + request.io.length, std::memory_order_relaxed);
     if (channel.read_bytes + channel.written_bytes >= kMaxUnreportedBytes) report_bytes(request.slot);
   } else if (operation == DiskOperation::kRead && absl::IsDataLoss(status)) {
     ++statistics.media_error_count;

@@ -63,6 +63,8 @@ class Channels {
 
   // Connected members that have not recently taken longer than `late_latency`.
   BitMask get_responsive_members(TimePoint now, Duration late_latency) const;
+  // Any thread. The bytes that completed requests have read or written.
+  uint64_t get_transferred_bytes() const { return transferred_bytes_.load(std::memory_order_relaxed); }
   // The time after which a request counts as late.
   Duration get_hedge_delay() const { return std::max(context_.options.min_hedge_delay, 4 * mean_latency_); }
 
@@ -109,6 +111,7 @@ class Channels {
   std::list<Request> spare_requests_;
   SpareBuffers spare_buffers_;
   Duration mean_latency_{};
+  std::atomic<uint64_t> transferred_bytes_ = 0;
   // Keeps the scope from ending while a request is outstanding.
   SharedEntry scope_entry_{context_.scope.get_tasks()};
 };

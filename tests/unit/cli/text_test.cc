@@ -32,7 +32,7 @@ TEST(StatusTextTest, ShowsRebuildProgressAndItsLimit) {
   EXPECT_THAT(text, HasSubstr("tolerates 1 more disk failure\n"));
   EXPECT_THAT(text, HasSubstr("member 3 [#######-----------------------] 25.0%"));
   EXPECT_THAT(text, HasSubstr("1.00 GiB of 4.00 GiB, checkpoint at 1000.00 MiB"));
-  EXPECT_THAT(text, HasSubstr("2.20 GB/s, 1m15s remaining, limited by the latency goal of 1ms"));
+  EXPECT_THAT(text, HasSubstr("2.20 GB/s, 1m15s remaining, limited by the tenants' latency"));
 }
 
 TEST(StatusTextTest, ShowsWhyAMemberIsDownAndTheNextCommand) {

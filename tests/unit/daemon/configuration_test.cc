@@ -74,7 +74,6 @@ TEST(ConfigurationTest, ErrorsNameTheLineKeyAndValue) {
   EXPECT_THAT(get_load_error("[volume.a]\nreadonly = true"), HasSubstr("expected one of: read_only, "));
   EXPECT_THAT(get_load_error("engine.io_timeout = 'soon'"), HasSubstr(":1: engine.io_timeout: duration 'soon'"));
   EXPECT_THAT(get_load_error("engine.io_timeout = 4500"), HasSubstr("above the maximum of \"1h\""));
-  EXPECT_THAT(get_load_error("engine.rebuild_window_size = 5000"), HasSubstr("not a multiple of 4096"));
   EXPECT_THAT(get_load_error("listen = ['a:1']"), HasSubstr("listen: the value is a list"));
   EXPECT_THAT(get_load_error("[[volume]]\nmax_iops = 1"), HasSubstr("volume: expected a string"));
   EXPECT_THAT(get_load_error("a = \n"), HasSubstr(":1: invalid TOML"));

@@ -1,0 +1,56 @@
+#include "engine/rebuild/latency_monitor.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+constexpr uint64_t kMinBaselineSampleCount = 16;
+
+}  // namespace
+
+void LatencyMonitor::end_interval(const TenantLatencies& totals) {
+  interval_ = totals;
+  for (size_t kind = 0; kind < totals.size(); ++kind) interval_[kind] -= totals_[kind];
+  totals_ = totals;
+}
+
+uint64_t LatencyMonitor::get_request_count() const {
+  uint64_t count = 0;
+  for (const LatencyHistogram& histogram : interval_) count += histogram.get_count();
+  return count;
+}
+
+template <typename GetLimit>
+double LatencyMonitor::get_share_above_limits(GetLimit get_limit) const {
+  const uint64_t request_count = get_request_count();
+  uint64_t slow_count = request_count;
+  for (size_t kind = 0; kind < interval_.size(); ++kind) slow_count -= interval_[kind].count_at_most(get_limit(kind));
+  return static_cast<double>(slow_count) / static_cast<double>(std::max<uint64_t>(request_count, 1));
+}
+
+double LatencyMonitor::get_share_above(Duration latency) const {
+  return get_share_above_limits([&](size_t) { return latency; });
+}
+
+double LatencyMonitor::get_share_above_baseline(double factor) const {
+  return get_share_above_limits(
+      [&](size_t kind) { return std::chrono::duration_cast<Duration>(baselines_[kind].latency * factor); });
+}
+
+void LatencyMonitor::add_to_baseline() {
+  for (size_t kind = 0; kind < interval_.size(); ++kind) {
+    Baseline& baseline = baselines_[kind];
+    baseline.pending += interval_[kind];
+    if (baseline.pending.get_count() < kMinBaselineSampleCount) continue;
+    const Duration latency = std::exchange(baseline.pending, {}).get_quantile(kBaselineQuantile);
+    const std::array<Duration, 3> previous = baseline.quantiles.value_or(std::array{latency, latency, latency});
+    baseline.quantiles = {previous[1], previous[2], latency};
+    baseline.latency = std::clamp(latency, std::min(previous[1], previous[2]), std::max(previous[1], previous[2]));
+    // The load has become much lighter.
+    if (latency < baseline.latency / 4)
+      baseline = {.quantiles = std::array{latency, latency, latency}, .latency = latency};
+  }
+}
+
+}  // namespace ecvol
