@@ -67,7 +67,7 @@ Task<> FaultInjector::pause_controller() {
   Node* const node = monitor_.get_active_node();
   if (node == nullptr || node->is_paused || latent_damage_count_ > 0) co_return;
   record_fault("pause_controller");
-  monitor_.begin_controller_fault();
+  monitor_.begin_controller_fault(/*separates_disks=*/true);
   cluster_.set_controller_paused(*node, true);
   if (cluster_.get_running_nodes().size() < 2 && !random_.draw_one_in(4)) start_controller();
   co_await sleep_for(random_.draw_duration({}, 6 * options_.lease_duration));
@@ -79,7 +79,7 @@ Task<> FaultInjector::cut_controller_off() {
   Node* const node = monitor_.get_active_node();
   if (node == nullptr || node->is_cut_off || latent_damage_count_ > 0) co_return;
   record_fault("cut_controller_off");
-  monitor_.begin_controller_fault();
+  monitor_.begin_controller_fault(/*separates_disks=*/true);
   Disks disks = monitor_.get_set_disks();
   random_.shuffle_elements(disks);
   if (random_.draw_one_in(2)) disks.resize(random_.draw_between(parity_count_ + 1, disks.size()));

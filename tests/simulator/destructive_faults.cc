@@ -35,8 +35,30 @@ Task<> FaultInjector::kill_disk_with_spare() {
   if (disks.empty()) co_return;
   record_fault("kill_disk_with_spare", disks);
   disks[0]->power_off();
-  replacement_times_[disks[0]] = get_time() + 3 * options_.spare_timeout;
   co_await crash_controller_sometimes();
+  co_await wait_for_spare(*disks[0], cluster_.get_disk(address));
+  replacement_times_[disks[0]] = get_time();
+}
+
+// Fails the run if the spare stays unused although the set has had no outage. Returns early if other faults keep
+// causing one.
+Task<> FaultInjector::wait_for_spare(SimulatedDisk& dead_disk, SimulatedDisk& spare) {
+  const Duration timeout = options_.spare_timeout + 4 * options_.absence_timeout;
+  const TimePoint start_time = get_time();
+  for (; get_time() < start_time + 3 * timeout; co_await sleep_for(5ms)) {
+    if (const Result<Superblock> superblock = read_superblock(spare); superblock.ok() && superblock->has_checkpoint()) {
+      ++scheduler_.get_counters()["monitor.used_spares"];
+      co_return;
+    }
+    // A member that another disk has replaced, or that is being copied to one, needs no spare.
+    const std::optional<uint32_t> index = find_member_index(dead_disk);
+    if (!index || !monitor_.get_status().members[*index].incoming_address.empty()) co_return;
+    if (get_time() > start_time + timeout && !monitor_.was_outage_since(get_time() - timeout)) {
+      scheduler_.fail("P5: spare {} is unused {} s after {} died; status: {}", spare.get_name(),
+                      to_seconds(get_time() - start_time), dead_disk.get_name(),
+                      describe_status(monitor_.get_status()));
+    }
+  }
 }
 
 Task<> FaultInjector::blank_disks() {

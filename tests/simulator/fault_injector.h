@@ -77,6 +77,7 @@ class FaultInjector {
   Task<> crash_controller_sometimes();
   Task<> kill_disks();
   Task<> kill_disk_with_spare();
+  Task<> wait_for_spare(SimulatedDisk& dead_disk, SimulatedDisk& spare);
   Task<> blank_disks();
   Task<> roll_disk_back();
   Task<> replace_working_disk();

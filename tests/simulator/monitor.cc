@@ -27,7 +27,7 @@ Task<> Monitor::run() {
 }
 
 void Monitor::poll_status() {
-  was_outage_since({});
+  update_outage_time();
   const Node* const previous_node = std::exchange(active_node_, nullptr);
   const uint64_t previous_term = status_.term;
   claiming_nodes_.clear();
@@ -79,8 +79,9 @@ void Monitor::check_failover_cause(const Node& node, uint64_t term) {
   }
   ++scheduler_.get_counters()["monitor.promise_failovers"];
   resumption_deadline_ = poll_time_ + cluster_.get_reply_bound();
+  outage_end_time_ = std::max(outage_end_time_, resumption_deadline_);
   for (auto& [name, state] : disk_states_) {
-    state.is_in_failover = true;
+    state.is_in_failover = state.may_be_behind = true;
     state.in_sync_time = kNoDeadline;
   }
 }
@@ -126,7 +127,8 @@ void Monitor::update_disk_states(bool is_status_current) {
     }
     state.in_sync_time = std::min(state.in_sync_time, get_time());
     if (get_time() - state.in_sync_time >= kSettleTime) {
-      state.is_lost = state.is_reported_lost = state.is_in_failover = state.has_lost_content = false;
+      state.is_lost = state.may_be_behind = state.is_reported_lost = state.is_in_failover = state.has_lost_content =
+          false;
     }
   }
 }
@@ -153,23 +155,27 @@ std::vector<SimulatedDisk*> Monitor::get_set_disks() const {
 void Monitor::begin_fault(const SimulatedDisk& disk) {
   DiskState& state = disk_states_[disk.get_name()];
   ++state.fault_count;
-  state.is_lost = true;
+  state.is_lost = state.may_be_behind = true;
   state.in_sync_time = kNoDeadline;
+  update_outage_time();
 }
 
 void Monitor::end_fault(const SimulatedDisk& disk) {
+  update_outage_time();
   --disk_states_[disk.get_name()].fault_count;
 }
 
-void Monitor::begin_controller_fault() {
+void Monitor::begin_controller_fault(bool separates_disks) {
   ++controller_fault_count_;
   for (auto& [name, state] : disk_states_) {
     state.is_lost = true;
+    state.may_be_behind |= separates_disks;
     state.in_sync_time = kNoDeadline;
   }
 }
 
 void Monitor::end_controller_fault() {
+  update_outage_time();
   --controller_fault_count_;
 }
 
@@ -197,11 +203,19 @@ uint32_t Monitor::count_lost_members(const std::vector<SimulatedDisk*>& addition
   });
 }
 
-bool Monitor::was_outage_since(TimePoint start_time) {
+void Monitor::update_outage_time() {
+  const uint32_t faulty_count =
+      count_members([](const SimulatedDisk&, const DiskState& state) { return state.fault_count > 0; });
   const uint32_t lost_count =
-      count_members([](const SimulatedDisk&, const DiskState& state) { return state.is_lost || state.is_in_failover; });
-  if (lost_count > status_.parity_count) last_outage_time_ = get_time();
-  return last_outage_time_ >= start_time;
+      count_members([](const SimulatedDisk&, const DiskState& state) { return state.may_be_behind; });
+  if (controller_fault_count_ > 0 || (faulty_count > 0 && lost_count > status_.parity_count)) {
+    outage_end_time_ = scheduler_.get_time() + cluster_.get_reply_bound();
+  }
+}
+
+bool Monitor::was_outage_since(TimePoint start_time) {
+  update_outage_time();
+  return outage_end_time_ >= start_time;
 }
 
 }  // namespace ecvol::simulator

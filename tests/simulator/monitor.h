@@ -28,15 +28,16 @@ class Monitor {
   // A disk counts as lost from the start of a fault until it has been reported in sync for some time after the end.
   void begin_fault(const SimulatedDisk& disk);
   void end_fault(const SimulatedDisk& disk);
-  // A controller fault makes every member count as lost, because any of them may be recorded as absent.
-  void begin_controller_fault();
+  // During a controller fault, no disk may be destroyed, because any member may be recorded as absent. Only a fault
+  // that `separates_disks` from a live controller excuses errors for that reason.
+  void begin_controller_fault(bool separates_disks = false);
   void end_controller_fault();
   bool has_fault(const SimulatedDisk& disk) const;
   // Also counts `additional_disks`, and the members that the status shows as out of sync.
   uint32_t count_lost_members(const std::vector<SimulatedDisk*>& additional_disks = {}) const;
-  // Whether injected faults, or a failover that M4 required, have made more than p members count as lost at any time
-  // since `start_time`. The status alone excuses no error, because a defective controller could report healthy members
-  // as lost.
+  // Whether P4 or P7 permitted an error at any time since `start_time`: during a controller fault, during a disk fault
+  // that left more than p members faulty or behind, or within the reply bound after either. The injected faults decide.
+  // The status can only shorten an outage, by showing that a member has caught up.
   bool was_outage_since(TimePoint start_time);
   // Permits the disk's rebuild to start again, because the disk has lost content.
   void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
@@ -48,7 +49,8 @@ class Monitor {
  private:
   struct DiskState {
     uint32_t fault_count = 0;
-    bool is_lost = true;            // Because of an injected fault.
+    bool is_lost = true;            // Because of an injected fault of the disk or of a controller.
+    bool may_be_behind = true;      // Because of an injected fault that kept it from a live controller.
     bool is_reported_lost = false;  // According to the controller's status.
     bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
@@ -65,6 +67,7 @@ class Monitor {
   void update_disk_states(bool is_status_current);
   void check_failover_cause(const Node& node, uint64_t term);
   void check_status();
+  void update_outage_time();
   uint32_t count_members(const std::function<bool(SimulatedDisk&, const DiskState&)>& predicate) const;
 
   Cluster& cluster_;
@@ -75,7 +78,7 @@ class Monitor {
   std::map<std::string, DiskState> disk_states_;  // By disk name.
   std::string traced_status_;
   uint32_t controller_fault_count_ = 0;
-  TimePoint last_outage_time_;
+  TimePoint outage_end_time_;  // Includes the time in which service must resume.
   TimePoint poll_time_;
   PromiseRead failed_promise_read_;  // The last read of a promise that a failed takeover has left.
   TimePoint resumption_deadline_ = kNoDeadline;

@@ -5,6 +5,14 @@
 namespace ecvol::simulator {
 namespace {
 
+constexpr uint64_t kLargeRunInterval = 16;
+
+// Gives the set up to 8,192 rows. A capped rebuild keeps its duration.
+void enlarge_disks(ClusterOptions& options, uint64_t factor) {
+  options.stripe_area_size *= factor;
+  options.engine.pacer.max_bytes_per_second *= factor;
+}
+
 ClusterOptions draw_options(uint64_t seed) {
   Random random(~seed);
   const auto [data_count, parity_count] = random.draw_choice<std::pair<uint32_t, uint32_t>>(
@@ -34,6 +42,7 @@ ClusterOptions draw_options(uint64_t seed) {
   engine.rebuild_window_size = random.draw_choice<uint64_t>({16, 32, 128}) * kKiB;
   engine.pacer.max_bytes_per_second = random.draw_choice<uint64_t>({0, 2'000'000, 8'000'000});
   if (engine.pacer.max_bytes_per_second != 0) engine.pacer.min_bytes_per_second = engine.pacer.max_bytes_per_second;
+  if (random.draw_one_in(kLargeRunInterval)) enlarge_disks(options, random.draw_choice<uint64_t>({8, 16, 32}));
   return options;
 }
 
@@ -54,6 +63,7 @@ class RandomRun {
       co_await injector_.inject_faults(2);
     }
     scheduler_.trace("the faults have ended");
+    scheduler_.get_counters()["requests.successful_during_faults"] = workload_.get_successful_request_count();
     co_await wait_until_healthy();
     while (workload_.get_successful_request_count() < kMinRequestCount) co_await sleep_for(10ms);
     workload_.stop();
@@ -125,6 +135,7 @@ RunReport run_seed(uint64_t seed, bool is_tracing) {
   const TimePoint start_time = scheduler.get_time();
   RandomRun run(cluster);
   scheduler.run_task(run.run(), 200s);
+  if (options.stripe_area_size > kMiB) ++scheduler.get_counters()["geometry.more_than_256_rows"];
   ++scheduler.get_counters()["geometry." + geometry];
   scheduler.get_counters()["simulated_milliseconds"] = (scheduler.get_time() - start_time) / 1ms;
   return {scheduler.get_counters(), scheduler.get_event_hash()};

@@ -10,10 +10,13 @@ constexpr uint64_t kSeedsPerTest = 8;
 // The parameter is the first seed.
 class RandomRunTest : public testing::TestWithParam<uint64_t> {};
 
+// A violation aborts the run. The expectation guards against runs in which the faults meet no load.
 TEST_P(RandomRunTest, KeepsEveryPromise) {
+  uint64_t request_count = 0;
   for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    EXPECT_GE(run_seed(seed).counters["requests.successful"], kMinRequestCount) << "seed " << seed;
+    request_count += run_seed(seed).counters["requests.successful_during_faults"];
   }
+  EXPECT_GE(request_count, kSeedsPerTest * kMinRequestCount / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(FixedSeeds, RandomRunTest, testing::Range<uint64_t>(0, 4 * kSeedsPerTest, kSeedsPerTest));

@@ -42,8 +42,7 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
   // A floor at the cap keeps the rebuild's duration independent of the load.
   const uint64_t cap = get_rebuild_rate_cap(options);
   cluster.controller_arguments.push_back(fmt::format("--set=pacer.max_bytes_per_second={}", cap));
-  cluster.controller_arguments.push_back(
-      fmt::format("--set=pacer.min_bytes_per_second={}", std::min(cap, PacerOptions{}.min_bytes_per_second)));
+  cluster.controller_arguments.push_back(fmt::format("--set=pacer.min_bytes_per_second={}", cap));
   if (options.spare_timeout > Duration::zero()) {
     ++cluster.extra_disk_count;
     cluster.controller_arguments.push_back(fmt::format("--set=engine.spare_timeout={}us", options.spare_timeout / 1us));
