@@ -135,14 +135,13 @@ uint64_t Tenant::count_parts(Request request) const {
   return divide_rounding_up(request.length, cluster_.get_options().format.max_request_size);
 }
 
-// An overloaded volume fails no write: a write's timeout ends no earlier than half a timeout after the volume's last
+// An overloaded set fails no write: a write's timeout ends no earlier than half a timeout after the controller's last
 // commit (J4). The parts of a long zeroing commit at any time until it ends.
 void Tenant::check_write_duration(const OutstandingWrite& write, TimePoint start_time, bool is_acknowledged) {
   const TimePoint now = cluster_.get_running_time(*write.node);
-  TimePoint& commit_time = commit_times_[{write.node, write.volume}];
+  TimePoint& commit_time = commit_times_[write.node];
   for (const OutstandingWrite& other : outstanding_writes_) {
-    if (&other != &write && other.node == write.node && other.volume == write.volume && count_parts(other.request) > 1)
-      commit_time = now;
+    if (&other != &write && other.node == write.node && count_parts(other.request) > 1) commit_time = now;
   }
   start_time = std::max(start_time, commit_time - cluster_.get_options().engine.io_timeout / 2);
   const uint64_t part_count = count_parts(write.request);

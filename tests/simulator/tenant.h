@@ -58,7 +58,7 @@ class Tenant {
   Scheduler& scheduler_;
   std::deque<VolumeModel> volumes_;
   std::list<OutstandingWrite> outstanding_writes_;
-  std::map<std::pair<const Node*, const VolumeModel*>, TimePoint> commit_times_;
+  std::map<const Node*, TimePoint> commit_times_;
 };
 
 }  // namespace ecvol::simulator

@@ -63,6 +63,9 @@ Request Workload::draw_request(const VolumeModel& volume) {
     block_count = random_.draw_one_in(4) ? max_block_count : random_.draw_between(1, max_block_count);
     if (type == RequestType::kWriteZeroes && random_.draw_one_in(2)) block_count *= 3;
   }
+  // Trims of a few extents release them, so that volumes exchange extents under every kind of fault.
+  if (type == RequestType::kWriteZeroes && random_.draw_one_in(3))
+    block_count = random_.draw_between(1, 3 * monitor_.get_status().extent_bytes / kBlockSize + 1);
   block_count = std::min(block_count, volume_block_count - first_block);
   uint64_t first_cell = 0;
   uint64_t end_cell = kCellBoundaries.size() - 1;

@@ -330,14 +330,13 @@ SetStatus ActiveSet::get_status() const {
     rebuild.cursor_bytes = std::max(rebuild.checkpoint_bytes, validity_.get_cursor(slot) * kBlockSize);
     rebuild.decoded_bytes = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).decoded_bytes.load() : 0;
     rebuild.bytes_per_second = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).bytes_per_second.load() : 0;
-    if (rebuild.bytes_per_second != 0) {
-      rebuild.eta_seconds = divide_rounding_up(rebuild.total_bytes - rebuild.cursor_bytes, rebuild.bytes_per_second);
-    }
+    if (rebuild.bytes_per_second != 0) rebuild.eta_seconds = walker_.get_progress(slot).eta_seconds;
   }
   status.destage_backlog_bytes = budget_.dirty_bytes + budget_.unsettled_bytes;
   status.bad_block_count = validity_.count_bad_blocks();
   status.pacer_limit = status.is_rebuild_paused ? "paused" : pacer_.get_limit();
   if (is_serving()) {
+    status.is_catalog_damaged = catalog_->get_totals().is_damaged;
     status.free_bytes = catalog_->get_totals().free_bytes;
     status.freeing_bytes = catalog_->get_totals().freeing_bytes;
     status.volume_count = catalog_->get_totals().volume_count;

@@ -259,6 +259,12 @@ Task<Status> Controller::resize_volume(std::string name, uint64_t size) {
   });
 }
 
+Task<Status> Controller::restore_catalog() {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [](const ActivePointer& active) {
+    return active->get_catalog().restore_catalog();
+  });
+}
+
 Task<Status> Controller::delete_volume(std::string name) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
     return active->get_catalog().delete_volume(name);

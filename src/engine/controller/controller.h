@@ -59,6 +59,8 @@ class Controller {
   Task<Status> resize_volume(std::string name, uint64_t size);
   // Refuses while the volume is open or protected.
   Task<Status> delete_volume(std::string name);
+  // Gives up the damaged parts of the catalog. Extents whose volume's entry is lost become volumes "recovered-ID".
+  Task<Status> restore_catalog();
 
   struct ReplaceOptions {
     bool force = false;             // Overwrites a disk that is not blank. A current member is always refused.

@@ -81,6 +81,7 @@ struct SetStatus {
   uint64_t volume_count = 0;
   uint64_t destage_backlog_bytes = 0;
   uint64_t bad_block_count = 0;
+  bool is_catalog_damaged = false;  // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
   std::vector<MemberStatus> members;
   std::vector<std::string> spare_addresses;
   ScrubStatus scrub;

@@ -39,6 +39,9 @@ class Lane {
   void start();
 
   Task<BlockReads> read_blocks(std::span<const uint64_t> addresses, TimePoint deadline);
+  // A committed block that no destage has published yet, or null.
+  const Block* find_cached_block(uint64_t address) const { return cache_.find_block(address); }
+  Channels& get_channels() const { return channels_; }
   // The value of a bad block: as its member stores it, or as the other members decode it.
   Task<Result<Block>> read_bad_block(uint64_t address, bool is_stored, TimePoint deadline);
   // For requests that start on this executor.

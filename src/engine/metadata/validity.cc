@@ -56,6 +56,11 @@ bool Validity::has_mark(uint32_t slot, RowMark mark, uint64_t row) const {
   return slots_[slot].marks[to_index(mark)].contains(row);
 }
 
+uint64_t Validity::count_marks(uint32_t slot, RowMark mark, RowRange range) const {
+  const std::lock_guard lock(slots_[slot].mutex);
+  return slots_[slot].marks[to_index(mark)].count_range(range);
+}
+
 uint64_t Validity::count_bad_blocks() const {
   uint64_t count = 0;
   for (const uint32_t member : layout_.get_all_members()) count += count_marks(member, RowMark::kLost);
@@ -119,6 +124,13 @@ void Validity::complete_repair(uint32_t slot, uint64_t generation, std::span<con
     change_marks(slot, RowMark::kDirty, {row, row + 1}, false);
     change_marks(slot, RowMark::kBad, {row, row + 1}, false);
   }
+}
+
+void Validity::complete_repair(uint32_t slot, uint64_t generation, RowRange range) {
+  const std::lock_guard lock(slots_[slot].mutex);
+  if (slots_[slot].generation != generation) return;
+  change_marks(slot, RowMark::kDirty, range, false);
+  change_marks(slot, RowMark::kBad, range, false);
 }
 
 void Validity::set_connected(uint32_t slot, bool is_connected) {

@@ -28,6 +28,7 @@ class Validity {
   BitMask get_invalid_members(uint64_t row) const;
   bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const;
   uint64_t count_marks(uint32_t slot, RowMark mark) const { return slots_[slot].mark_counts[to_index(mark)].load(); }
+  uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
   uint64_t count_bad_blocks() const;
   std::vector<uint64_t> list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const;
   uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
@@ -48,6 +49,7 @@ class Validity {
   bool complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
                                std::span<const uint64_t> skipped_rows);
   void complete_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows);
+  void complete_repair(uint32_t slot, uint64_t generation, RowRange range);
 
   // For the membership.
   void set_connected(uint32_t slot, bool is_connected);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "engine/rebuild/rebuild_estimate.h"
+
 namespace ecvol {
 namespace {
 
@@ -112,6 +114,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
   ZeroRangeSizer zero_sizer(context_.options.rebuild_window_size / kBlockSize, context_.options.absence_timeout / 16);
   TimePoint rate_time = get_time();
   uint64_t rate_row = first_row;
+  RebuildEstimate estimate(array_);
   WindowPipeline pipeline(array_, pacer_, workers_, get_target(slot), [&](const WindowPipeline::Window& window) {
     const RowRange range = window.fence->get_range();
     const WindowResult& result = window.result;
@@ -127,6 +130,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
       progress.bytes_per_second =
           static_cast<uint64_t>(static_cast<double>((range.end - rate_row) * kBlockSize) / to_seconds(elapsed));
     }
+    progress.eta_seconds = estimate.add_window(range, result.decoded_row_count);
     if (elapsed >= kRateInterval) std::tie(rate_time, rate_row) = std::pair(get_time(), range.end);
     return true;
   });
@@ -170,10 +174,56 @@ std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row
   return rows;
 }
 
+RowRange Walker::find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const {
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
+  const uint64_t cursor = validity_.get_cursor(slot);
+  const auto is_dirty_and_free = [&](uint64_t row) {
+    return row + extent_row_count <= cursor &&
+           array_.get_extent_state(row / extent_row_count) != ExtentState::kAllocated &&
+           validity_.count_marks(slot, RowMark::kDirty, {row, row + extent_row_count}) == extent_row_count;
+  };
+  RowRange range{first_row, first_row};
+  while (range.begin < cursor && !is_dirty_and_free(range.begin)) range.begin += extent_row_count;
+  range.end = range.begin;
+  while (range.get_count() < max_count && is_dirty_and_free(range.end)) range.end += extent_row_count;
+  return range;
+}
+
+// A member that was absent while extents were freed has all of their rows dirty. They need no read and no payload.
+Task<bool> Walker::zero_dirty_free_rows(uint32_t slot) {
+  const uint64_t generation = validity_.get_generation(slot);
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
+  if (validity_.count_marks(slot, RowMark::kDirty) < extent_row_count) co_return false;
+  ZeroRangeSizer zero_sizer(context_.options.rebuild_window_size / kBlockSize, context_.options.absence_timeout / 16);
+  bool has_progressed = false;
+  WindowPipeline pipeline(array_, pacer_, workers_, get_target(slot), [&](const WindowPipeline::Window& window) {
+    if (!window.result.is_successful) return false;
+    const RowRange range = window.fence->get_range();
+    validity_.complete_repair(slot, generation, range);
+    array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
+    context_.counters.zeroed_rows.add(range.get_count());
+    zero_sizer.add_sample(range.get_count(), window.duration);
+    return has_progressed = true;
+  });
+  for (RowRange run; !membership_.is_rebuild_paused();) {
+    if (run.get_count() == 0) run = find_dirty_free_rows(slot, run.end, zero_sizer.get_row_count());
+    if (run.get_count() == 0 || !co_await pipeline.wait_for_turn(0)) break;
+    if (validity_.get_cursor(slot) == context_.layout.get_row_count()) membership_.record_window_start(slot);
+    // An extent that is still free now has no destage until the fence is lifted.
+    const RowRange range{run.begin,
+                         find_allocated_row(run.begin, std::min(run.get_count(), zero_sizer.get_row_count()))};
+    if (range.get_count() != 0) pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, range), {}, false);
+    run.begin = range.get_count() != 0 ? range.end : run.end;
+  }
+  co_await pipeline.finish();
+  co_return has_progressed;
+}
+
 Task<bool> Walker::repair_marked_rows(uint32_t slot) {
+  bool has_progressed = co_await zero_dirty_free_rows(slot);
+  if (!get_target(slot)) co_return has_progressed;
   const uint64_t generation = validity_.get_generation(slot);
   const std::optional<WindowTarget> target = get_target(slot);
-  bool has_progressed = false;
   WindowPipeline pipeline(array_, pacer_, workers_, target, [&](const WindowPipeline::Window& window) {
     if (window.result.is_successful) {
       std::vector<uint64_t> rows;

@@ -13,6 +13,7 @@ namespace ecvol {
 struct RebuildProgress {
   std::atomic<uint64_t> decoded_bytes = 0;
   std::atomic<uint64_t> bytes_per_second = 0;
+  std::atomic<uint64_t> eta_seconds = 0;  // For the allocated rows ahead of the cursor. Zero if it is unknown.
 };
 
 // Belongs to the control thread.
@@ -30,6 +31,9 @@ class Walker {
   // Calls `run_pass` whenever `has_work`. A pass returns whether it made progress.
   Task<> run_passes(std::function<bool()> has_work, std::function<Task<bool>()> run_pass);
   Task<bool> advance_cursor(uint32_t slot);
+  Task<bool> zero_dirty_free_rows(uint32_t slot);
+  // The first run of unallocated extents from `first_row` on whose rows are all dirty, or an empty range.
+  RowRange find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const;
   Task<bool> repair_marked_rows(uint32_t slot);
   Task<bool> advance_scrub();
   bool has_marked_rows(uint32_t slot) const;

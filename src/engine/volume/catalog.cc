@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "base/units.h"
+
 namespace ecvol {
 namespace {
 
@@ -95,20 +97,24 @@ Catalog::Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volum
       layout_(context_.layout),
       catalog_lane_(catalog_lane),
       volume_lanes_(std::move(volume_lanes)),
+      zeroing_queues_(volume_lanes_.size()),
       identity_prefix_(set_uuid.to_string() + ":"),
-      store_(context_, catalog_lane),
+      store_(array, catalog_lane),
       services_{context_, array.sessions, array.checkpointer, [this](uint32_t volume_id, uint32_t volume_extent) {
                   return run_on(catalog_lane_.get_executor(), allocate_extent(volume_id, volume_extent));
+                }, [this](uint32_t volume_id, std::vector<uint32_t> extents) {
+                  return run_on(catalog_lane_.get_executor(), release_extents(volume_id, std::move(extents)));
                 }} {
   context_.scope.watch(changed_);
 }
 
 void Catalog::add_entry(VolumeEntry volume) {
   // The lane count changes only while the journals are empty, so a volume's records are always in one journal.
-  const VolumeLane& lane = volume_lanes_[volume.id % volume_lanes_.size()];
+  const size_t lane_index = volume.id % volume_lanes_.size();
+  const VolumeLane& lane = volume_lanes_[lane_index];
   volume_ids_[volume.name] = volume.id;
   Entry& entry = entries_[volume.id];
-  entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, volume.id, volume.size);
+  entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, zeroing_queues_[lane_index], volume.id, volume.size);
   entry.volume = std::move(volume);
 }
 
@@ -125,9 +131,8 @@ Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
 }
 
 void Catalog::update_totals() {
-  const uint64_t usable_count = layout_.extent_count - layout_.get_first_volume_extent();
-  const uint64_t used_count = store_.is_complete() ? reserved_extent_count_ + freeing_extent_count_ : usable_count;
-  totals_.free_bytes = (usable_count - std::min(usable_count, used_count)) * layout_.get_extent_size();
+  const uint64_t unreserved_count = totals_.is_damaged ? 0 : count_unreserved_extents();
+  totals_.free_bytes = (unreserved_count - std::min(unreserved_count, freeing_extent_count_)) * layout_.get_extent_size();
   totals_.freeing_bytes = freeing_extent_count_ * layout_.get_extent_size();
   totals_.volume_count = volume_ids_.size();
   changed_.notify_all();
@@ -164,18 +169,20 @@ Result<VolumeInfo> Catalog::get_volume_info(const std::string& name) {
 }
 
 Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline) {
-  if (!store_.is_complete())
-    co_return absl::DataLossError("a part of the catalog is unreadable, so volumes cannot be changed");
-  const auto is_ready = [&] {
-    const uint64_t size = extent_count * layout_.get_extent_size();
-    return !is_changing_ && (size <= totals_.free_bytes || size > totals_.free_bytes + totals_.freeing_bytes);
+  if (totals_.is_damaged) co_return absl::DataLossError("the catalog is damaged, so volumes cannot be changed");
+  // A short zeroing ends here. After a long one has begun, first writes to the volume wait for it instead.
+  const auto needs_no_zeroing = [&] {
+    return extent_count <= totals_.free_bytes / layout_.get_extent_size() || extent_count > count_unreserved_extents();
   };
+  co_await context_.scope.wait_until(changed_, needs_no_zeroing, deadline - context_.options.io_timeout / 2);
+  co_return co_await wait_for_turn(deadline);
+}
+
+Task<Status> Catalog::wait_for_turn(TimePoint deadline) {
   const auto has_quorum = [this] { return array_.sessions.has_quorum(); };
   do {
-    if (!co_await context_.scope.wait_until(changed_, is_ready, deadline)) {
-      co_return context_.make_wait_error(is_changing_ ? "an earlier change of a volume"
-                                                      : "the space of a deleted volume");
-    }
+    if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }, deadline))
+      co_return context_.make_wait_error("an earlier change of a volume");
     if (services_.is_closed) co_return absl::AbortedError("the controller is stopping");
     if (has_quorum()) co_return Status{};
     // Disks that only lost their connections are back in a moment.
@@ -186,11 +193,17 @@ Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline)
                        array_.sessions.get_connected_members().get_count(), layout_.data_count);
 }
 
+uint64_t Catalog::count_unreserved_extents() const {
+  const uint64_t usable_count = layout_.extent_count - layout_.get_first_volume_extent();
+  return usable_count - std::min(usable_count, reserved_extent_count_);
+}
+
 Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {
-  if (extent_count <= totals_.free_bytes / layout_.get_extent_size()) return {};
-  return make_error(ErrorCode::kResourceExhausted,
-                    "no space for volume size {}: {} bytes are free, in extents of {} bytes", size,
-                    totals_.free_bytes.load(), layout_.get_extent_size());
+  if (extent_count <= count_unreserved_extents()) return {};
+  const uint64_t extent_size = layout_.get_extent_size();
+  return make_error(ErrorCode::kResourceExhausted, "no space for a volume of {}: {} are free, which is {} too little", format_size(size),
+                    format_size(count_unreserved_extents() * extent_size),
+                    format_size((extent_count - count_unreserved_extents()) * extent_size));
 }
 
 Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
@@ -216,7 +229,7 @@ Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttri
   if (volume_ids_.contains(name))
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_space(count_extents(size), size));
-  if (volume_ids_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kTrimmed) {
+  if (volume_ids_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kUnknown) {
     co_return make_error(ErrorCode::kResourceExhausted, "no room for volume {}: the set holds at most {} volumes",
                          quote_name(name), layout_.max_volume_count);
   }
@@ -291,8 +304,8 @@ Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
   VolumeEntry volume = (*entry)->volume;
   if (size < volume.size) {
     co_return make_error(ErrorCode::kInvalidArgument,
-                         "size {} is less than the size {} of volume {}; volumes only grow", size, volume.size,
-                         quote_name(name));
+                         "size {} ({} bytes) is less than the {} ({} bytes) of volume {}; volumes only grow", format_size(size), size, format_size(volume.size), volume.size,
+ quote_name(name));
   }
   ECVOL_CO_RETURN_IF_ERROR(check_space(count_added_extents(), size));
   volume.size = size;
@@ -324,7 +337,7 @@ Task<Status> Catalog::delete_volume(std::string name) {
 
 Task<> Catalog::commit_deletion(Entry entry) {
   const uint32_t volume_id = entry.volume.id;
-  co_await run_on(entry.state->get_executor(), entry.state->wait_until_idle());
+  co_await run_on(entry.state->get_executor(), entry.state->retire_volume());
   if (!co_await store_.erase_volume(volume_id)) co_return;
   std::vector<uint32_t> extents;
   for (uint32_t extent = 0; extent < layout_.extent_count; ++extent) {
@@ -365,7 +378,7 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const TimePoint zeroing_deadline = get_time() + context_.options.io_timeout / 4;
   const auto is_idle = [&] {
     const uint64_t zero_size = freeing_extent_count_ * layout_.get_extent_row_count() * kBlockSize;
-    return *idle_count == volume_count && !is_changing_ &&
+    return *idle_count == volume_count && !is_changing_ && !is_storing_outdated_rows_ &&
            (zero_size == 0 || (zero_size > kMaxDrainedZeroSize && get_time() >= zeroing_deadline));
   };
   if (!co_await context_.scope.wait_until(changed_, is_idle, deadline))
@@ -373,8 +386,7 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const bool was_zeroing = freeing_extent_count_ != 0;
   if (!co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
   if (freeing_extent_count_ != 0) {
-    co_return make_error(ErrorCode::kUnavailable, "{} bytes of deleted volumes are not zeroed yet",
-                         freeing_extent_count_ * layout_.get_extent_size());
+    co_return make_error(ErrorCode::kUnavailable, "{} of deleted volumes are not zeroed yet", format_size(freeing_extent_count_ * layout_.get_extent_size()));
   }
   // Zeroing that ended during the first wait has added catalog records, which that wait did not cover.
   if (was_zeroing && !co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
@@ -382,7 +394,7 @@ Task<Status> Catalog::drain(TimePoint deadline) {
 }
 
 Task<> Catalog::count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count) {
-  co_await run_on(volume->get_executor(), volume->wait_until_idle());
+  co_await run_on(volume->get_executor(), volume->retire_volume());
   ++*idle_count;
   changed_.notify_all();
 }

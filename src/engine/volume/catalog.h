@@ -21,6 +21,7 @@ struct CatalogTotals {
   std::atomic<uint64_t> free_bytes = 0;
   std::atomic<uint64_t> freeing_bytes = 0;
   std::atomic<uint64_t> volume_count = 0;
+  std::atomic<bool> is_damaged = false;
 };
 
 struct VolumeLocation {
@@ -53,6 +54,8 @@ class Catalog {
   Task<Status> resize_volume(std::string name, uint64_t size);
   Task<Status> delete_volume(std::string name);
   Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
+  // Gives up the damaged parts of the catalog: their ranges read as zeros afterwards, and their extents are freed.
+  Task<Status> restore_catalog();
   // An empty name is the catalog. Nothing is returned for an extent without a volume.
   std::optional<VolumeLocation> locate_address(uint64_t address) const;
 
@@ -74,8 +77,10 @@ class Catalog {
   Result<Entry*> find_entry(const std::string& name);
   uint64_t count_extents(uint64_t size) const { return divide_rounding_up(size, layout_.get_extent_size()); }
   void update_totals();
-  // Waits for the earlier change, and for freed extents if `extent_count` needs them.
+  // Waits for the earlier change, and briefly for freed extents if `extent_count` needs them.
   Task<Status> wait_for_change(uint64_t extent_count, TimePoint deadline);
+  Task<Status> wait_for_turn(TimePoint deadline);
+  uint64_t count_unreserved_extents() const;
   Status check_space(uint64_t extent_count, uint64_t size) const;
   // The change continues after a timeout, because a submitted record is never abandoned.
   Task<Status> apply_change(Task<> change, TimePoint deadline);
@@ -87,17 +92,26 @@ class Catalog {
   Task<> count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count);
 
   Task<Result<uint32_t>> allocate_extent(uint32_t volume_id, uint32_t volume_extent);
+  Task<> release_extents(uint32_t volume_id, std::vector<uint32_t> extents);
+  void load_volumes();
+  // Finds the free extents, and starts to free those of deleted volumes. The catalog is not damaged.
+  void load_unowned_extents();
+  bool is_system_extent(uint32_t extent) const;
+  Task<> commit_restoration();
+  Task<> store_outdated_rows();
   Task<> repair_bad_blocks();
+  Task<bool> repair_extent(uint32_t extent);
   Task<bool> wait_until_trimmed(TimePoint deadline);
   Task<> free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume);
   Task<> zero_extents();
-  Task<bool> commit_free_extents(std::span<const uint32_t> extents);
+  Task<bool> commit_free_extents(std::vector<uint32_t> extents);
 
   Array& array_;
   Context& context_;
   const Layout& layout_;
   Lane& catalog_lane_;
   const std::vector<VolumeLane> volume_lanes_;
+  std::vector<ZeroingQueue> zeroing_queues_;  // Each belongs to its volume lane.
   const std::string identity_prefix_;
   CatalogStore store_;
   VolumeServices services_;
@@ -110,6 +124,7 @@ class Catalog {
   uint64_t reserved_extent_count_ = 0;  // By volumes and system extents.
   uint64_t freeing_extent_count_ = 0;
   std::vector<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.
+  bool is_storing_outdated_rows_ = false;
   bool is_changing_ = false;
   Notifier changed_;
 };

@@ -1,4 +1,6 @@
 // Loads the extent map, and allocates and frees extents.
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -24,23 +26,51 @@ void append_zero_ranges(std::vector<RowRange>& ranges, RowRange rows) {
 
 Task<Status> Catalog::load(TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await store_.load_blocks(deadline));
+  for (const ExtentRun run : system_extents_) reserved_extent_count_ += run.count;
+  load_volumes();
+  totals_.is_damaged = !store_.get_damage().empty();
+  services_.is_map_complete = !totals_.is_damaged;
+  if (totals_.is_damaged) {
+    context_.emit_event(EventSeverity::kCritical, "catalog_damaged",
+                        "the catalog is damaged: {}; unmapped ranges return errors, and volumes cannot be changed",
+                        store_.get_damage());
+  } else {
+    load_unowned_extents();
+    context_.scope.get_tasks().spawn(store_outdated_rows());
+  }
+  context_.scope.get_tasks().spawn(repair_bad_blocks());
+  update_totals();
+  co_return Status{};
+}
+
+// Adds the volumes that have no entry yet, with their extents.
+void Catalog::load_volumes() {
+  absl::flat_hash_set<uint32_t> added_ids;
   for (VolumeEntry& volume : store_.list_volumes()) {
+    if (entries_.contains(volume.id)) continue;
+    added_ids.insert(volume.id);
     reserved_extent_count_ += count_extents(volume.size);
     add_entry(std::move(volume));
   }
-  for (const ExtentRun run : system_extents_) reserved_extent_count_ += run.count;
-  services_.is_map_complete = store_.is_complete();
+  for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
+    const ExtentOwner owner = store_.get_extent_owner(extent);
+    if (!added_ids.contains(owner.volume_id)) continue;
+    Entry& entry = entries_.at(owner.volume_id);
+    entry.state->load_mapping(owner.volume_extent, extent);
+    ++entry.allocated_extent_count;
+  }
+}
+
+bool Catalog::is_system_extent(uint32_t extent) const {
+  return std::ranges::any_of(system_extents_, [&](ExtentRun run) { return run.contains(extent); });
+}
+
+void Catalog::load_unowned_extents() {
   std::vector<uint32_t> freeing_extents;
   for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
-    if (std::ranges::any_of(system_extents_, [&](ExtentRun run) { return run.contains(extent); })) continue;
     const ExtentOwner owner = store_.get_extent_owner(extent);
-    const auto entry = entries_.find(owner.volume_id);
-    if (entry != entries_.end() && owner.volume_extent < count_extents(entry->second.state->get_size())) {
-      entry->second.state->load_mapping(owner.volume_extent, extent);
-      ++entry->second.allocated_extent_count;
-    } else if (!store_.is_complete() || entry != entries_.end()) {
-      // An extent whose mapping is unreadable counts as allocated.
-    } else if (owner.volume_id == 0) {
+    if (is_system_extent(extent) || entries_.contains(owner.volume_id)) continue;
+    if (owner.volume_id == ExtentOwner::kFree) {
       array_.set_extent_state(extent, ExtentState::kFree);
       free_extents_.insert(free_extents_.end(), extent);
     } else {
@@ -48,35 +78,16 @@ Task<Status> Catalog::load(TimePoint deadline) {
       freeing_extents.push_back(extent);
     }
   }
-  if (!store_.is_complete()) {
-    context_.emit_event(
-        EventSeverity::kCritical, "catalog_damaged",
-        "both copies of a catalog block are bad; unmapped ranges return errors, and volumes cannot be changed");
-  }
   if (!freeing_extents.empty()) context_.scope.get_tasks().spawn(free_extents(std::move(freeing_extents), nullptr));
-  if (store_.is_complete()) context_.scope.get_tasks().spawn(repair_bad_blocks());
-  update_totals();
-  co_return Status{};
-}
-
-// No tenant overwrites a bad block of the catalog, whose content is in memory.
-Task<> Catalog::repair_bad_blocks() {
-  const RowRange rows{0, layout_.get_first_volume_extent() * layout_.get_extent_row_count()};
-  while (co_await context_.scope.sleep_for(context_.options.absence_timeout / 2) && !services_.is_closed) {
-    for (const uint32_t member : layout_.get_all_members()) {
-      for (const uint64_t row : array_.validity.list_marks(member, RowMark::kLost, rows, rows.end)) {
-        if (services_.is_closed) co_return;
-        if (!co_await store_.store_block(layout_.get_address({row, layout_.get_position(row, member)})) ||
-            !co_await catalog_lane_.wait_until_trimmed(kNoDeadline)) {
-          co_return;
-        }
-      }
-    }
-  }
 }
 
 Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t volume_extent) {
-  // The volume's reservation guarantees a free extent.
+  // The volume's reservation guarantees an extent, which is free or being zeroed.
+  while (free_extents_.empty() && freeing_extent_count_ != 0) {
+    services_.is_waiting_for_zeroing = true;
+    const auto is_zeroed = [this] { return !free_extents_.empty() || freeing_extent_count_ == 0; };
+    if (!co_await context_.scope.wait_until(changed_, is_zeroed)) co_return context_.make_wait_error("a free extent");
+  }
   if (free_extents_.empty()) co_return absl::ResourceExhaustedError("no extent is free");
   const uint32_t extent = free_extents_.extract(free_extents_.begin()).value();
   array_.set_extent_state(extent, ExtentState::kAllocated);
@@ -85,6 +96,15 @@ Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t vol
   if (!co_await store) co_return context_.make_wait_error("the catalog");
   context_.counters.allocated_extents.add();
   co_return extent;
+}
+
+Task<> Catalog::release_extents(uint32_t volume_id, std::vector<uint32_t> extents) {
+  std::ranges::sort(extents);
+  for (const uint32_t extent : extents)
+    ECVOL_CHECK(store_.get_extent_owner(extent).volume_id == volume_id, extent, volume_id);
+  if (!co_await commit_free_extents(extents)) co_return;
+  entries_.at(volume_id).allocated_extent_count -= extents.size();
+  changed_.notify_all();
 }
 
 Result<std::vector<ExtentRun>> Catalog::take_system_extents(uint64_t extent_count, size_t max_run_count) {
@@ -172,19 +192,20 @@ Task<> Catalog::zero_extents() {
     if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok() || !co_await commit_free_extents(extents))
       co_return;
     for (const uint32_t extent : extents) unzeroed_extents_.erase(extent);
+    freeing_extent_count_ -= extents.size();
+    if (freeing_extent_count_ == 0) services_.is_waiting_for_zeroing = false;
+    update_totals();
   }
 }
 
 // `extents` are sorted and zeroed.
-Task<bool> Catalog::commit_free_extents(std::span<const uint32_t> extents) {
-  if (!co_await store_.store_extent_owners({extents.begin(), extents.end()}, {})) co_return false;
+Task<bool> Catalog::commit_free_extents(std::vector<uint32_t> extents) {
+  if (!co_await store_.store_extent_owners(extents, {})) co_return false;
   for (const uint32_t extent : extents) {
     array_.set_extent_state(extent, ExtentState::kFree);
     free_extents_.insert(extent);
   }
-  freeing_extent_count_ -= extents.size();
   context_.counters.freed_extents.add(extents.size());
-  update_totals();
   co_return true;
 }
 

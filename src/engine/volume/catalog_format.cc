@@ -99,7 +99,7 @@ std::optional<CatalogBlock> decode_volume_table(Bytes body, bool is_sealed, cons
   }
   VolumeTableBlock entries;
   for (StoredEntry& entry : stored) {
-    if (entry.id == 0 || entry.id == ExtentOwner::kTrimmed || entry.size == 0 || entry.size % kBlockSize != 0 ||
+    if (entry.id == 0 || entry.id == ExtentOwner::kUnknown || entry.size == 0 || entry.size % kBlockSize != 0 ||
         entry.size > layout.get_capacity() || entry.name.empty() || entry.name.size() > kMaxVolumeNameLength) {
       return std::nullopt;
     }

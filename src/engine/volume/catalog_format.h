@@ -19,7 +19,8 @@ inline constexpr size_t kCatalogBodySize = kBlockSize - 28;
 struct CatalogHeader {
   uint32_t last_volume_id = 0;
   bool are_all_blocks_sealed = false;  // No block of format version 1 is left.
-  static void visit_fields(auto& self, auto& archive) { archive(self.last_volume_id, self.are_all_blocks_sealed); }
+  bool is_being_restored = false;      // The catalog counts as damaged.
+  static void visit_fields(auto& self, auto& archive) { archive(self.last_volume_id, self.are_all_blocks_sealed, self.is_being_restored); }
 };
 
 struct VolumeEntry {
@@ -32,7 +33,7 @@ struct VolumeEntry {
 // An extent whose volume does not exist is being freed (V2).
 struct ExtentOwner {
   static constexpr uint32_t kFree = 0;
-  static constexpr uint32_t kTrimmed = UINT32_MAX;  // No volume gets this id.
+  static constexpr uint32_t kUnknown = UINT32_MAX;  // The owner was lost. No volume gets this id.
   uint32_t volume_id = kFree;
   uint32_t volume_extent = 0;
 };

@@ -1,57 +1,8 @@
 #include "engine/volume/catalog_store.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace ecvol {
-namespace {
-constexpr uint64_t kLoadBlockCount = 1024;
-}  // namespace
-
-Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
-  is_complete_ = true;
-  table_.assign(layout_.get_extent_map_block() - 1, {});
-  remaining_sizes_.assign(table_.size(), 0);
-  table_indexes_.clear();
-  extent_map_.assign(divide_rounding_up(layout_.extent_count, kExtentEntriesPerBlock),
-                     ExtentMapBlock(kExtentEntriesPerBlock));
-  for (uint64_t first = 0; first < layout_.get_catalog_block_count(); first += kLoadBlockCount) {
-    std::vector<uint64_t> addresses(std::min(kLoadBlockCount, layout_.get_catalog_block_count() - first));
-    std::iota(addresses.begin(), addresses.end(), first);
-    BlockReads reads = co_await lane_.read_blocks(addresses, deadline);
-    if (!reads.status.ok()) {
-      for (uint64_t& address : addresses) address += get_second_copy_address();
-      const BlockReads second = co_await lane_.read_blocks(addresses, context_.get_io_deadline());
-      for (size_t index = 0; index < addresses.size(); ++index) {
-        if (!reads.blocks[index]) reads.blocks[index] = second.blocks[index];
-        if (reads.blocks[index]) continue;
-        if (!absl::IsDataLoss(reads.status)) co_return reads.status;
-        if (!absl::IsDataLoss(second.status)) co_return second.status;
-        is_complete_ = false;
-      }
-    }
-    for (size_t index = 0; index < addresses.size(); ++index) {
-      if (reads.blocks[index]) decode_block(first + index, reads.blocks[index]);
-    }
-  }
-  co_return Status{};
-}
-
-void CatalogStore::decode_block(uint64_t index, const Block& block) {
-  std::optional<CatalogBlock> content = decode_catalog_block(index, block, layout_);
-  generation_ = std::max(generation_, get_sealed_generation(index, block).value_or(0));
-  if (!content) {
-    is_complete_ = false;
-  } else if (index == 0) {
-    header_ = std::get<CatalogHeader>(*content);
-  } else if (index < layout_.get_extent_map_block()) {
-    table_[index - 1] = std::get<VolumeTableBlock>(*std::move(content));
-    remaining_sizes_[index - 1] = get_remaining_size(table_[index - 1]);
-    for (const VolumeEntry& entry : table_[index - 1]) table_indexes_[entry.id] = index - 1;
-  } else {
-    extent_map_[index - layout_.get_extent_map_block()] = std::get<ExtentMapBlock>(*std::move(content));
-  }
-}
 
 Block CatalogStore::encode_block(uint64_t index) {
   if (index >= layout_.get_catalog_block_count()) return Block::get_zero_block();
@@ -110,15 +61,22 @@ Task<bool> CatalogStore::store_extent_owners(std::vector<uint32_t> extents, Exte
   std::vector<Task<bool>> stores;
   for (size_t index = 0; index < extents.size(); ++index) {
     const uint64_t map_index = extents[index] / kExtentEntriesPerBlock;
-    extent_map_[map_index][extents[index] % kExtentEntriesPerBlock] = owner;
+    get_mutable_owner(extents[index]) = owner;
     if (index == 0 || map_index != extents[index - 1] / kExtentEntriesPerBlock)
       stores.push_back(store_blocks({layout_.get_extent_map_block() + map_index}));
   }
   co_return std::ranges::count(co_await run_all(std::move(stores)), false) == 0;
 }
 
+Task<bool> CatalogStore::store_row(uint64_t row) {
+  std::vector<uint64_t> indexes;
+  for (const uint32_t position : layout_.get_data_positions())
+    indexes.push_back(layout_.get_address({row % get_second_copy_row(), position}));
+  return store_blocks(std::move(indexes));
+}
+
 Task<bool> CatalogStore::store_blocks(std::vector<uint64_t> indexes) {
-  ECVOL_CHECK(is_complete_);
+  ECVOL_CHECK(damage_.empty());
   std::vector<BlockWrite> writes;
   for (const uint64_t index : indexes) {
     const Block block = encode_block(index);

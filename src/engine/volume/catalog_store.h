@@ -2,22 +2,29 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "engine/lane/lane.h"
 #include "engine/volume/catalog_format.h"
+#include "engine/volume/catalog_rows.h"
 
 namespace ecvol {
 
 // Belongs to the executor of the catalog's lane. Blocks of zeros are an empty catalog.
 class CatalogStore {
  public:
-  CatalogStore(Context& context, Lane& lane) : context_(context), layout_(context.layout), lane_(lane) {}
+  CatalogStore(Array& array, Lane& lane) : array_(array), context_(array.context), layout_(context_.layout), lane_(lane) {}
 
   // Fails if too few members are reachable, and may then be called again.
   Task<Status> load_blocks(TimePoint deadline);
-  // False if the content of a block is unknown. Nothing may be stored then.
-  bool is_complete() const { return is_complete_; }
+  // Empty unless a block is lost or blocks contradict each other. What is in doubt has then been left out of the table
+  // and the map, and only restore_catalog() may store anything.
+  const std::string& get_damage() const { return damage_; }
+  // Rewrites the rows in which the load found a wrong block, or one of format version 1.
+  Task<bool> store_outdated_rows();
+  // Makes the omissions permanent. Extents whose volume's entry is lost get a new entry.
+  Task<bool> restore_catalog();
 
   // These include the changes that are not committed yet.
   uint32_t get_last_volume_id() const { return header_.last_volume_id; }
@@ -33,25 +40,39 @@ class CatalogStore {
   Task<bool> erase_volume(uint32_t volume_id);
   // `extents` are sorted.
   Task<bool> store_extent_owners(std::vector<uint32_t> extents, ExtentOwner owner);
-  // Stores the block at `address`, which is in either copy.
-  Task<bool> store_block(uint64_t address) { return store_blocks({address % get_second_copy_address()}); }
+  // Stores all blocks of `row`, which is in either copy. The destage of a full row reads nothing, so it also replaces a
+  // wrong parity.
+  Task<bool> store_row(uint64_t row);
 
  private:
-  uint64_t get_second_copy_address() const {
-    return layout_.get_catalog_extent_count() * layout_.get_extent_block_count();
+  uint64_t get_second_copy_row() const { return layout_.get_catalog_extent_count() * layout_.get_extent_row_count(); }
+  uint64_t get_second_copy_address() const { return get_second_copy_row() * layout_.data_count; }
+  ExtentOwner& get_mutable_owner(uint32_t extent) {
+    return extent_map_[extent / kExtentEntriesPerBlock][extent % kExtentEntriesPerBlock];
   }
+
+  Status load_row(const CatalogRow& first, const CatalogRow& second, const std::map<uint64_t, Block>& cached_blocks);
+  [[nodiscard]] bool decode_block(uint64_t index, const Block& block);
+  void record_damage(std::string description);
+  void record_lost_block(uint64_t index);
+  void check_volume_table();
+  void check_extent_map();
+
   std::optional<size_t> choose_table_block(const VolumeEntry& entry) const;
   // Returns the block indexes that have changed.
   std::vector<uint64_t> remove_from_table(uint32_t volume_id);
-  void decode_block(uint64_t index, const Block& block);
   Block encode_block(uint64_t index);
   Task<bool> store_blocks(std::vector<uint64_t> indexes);
 
+  Array& array_;
   Context& context_;
   const Layout& layout_;
   Lane& lane_;
   WriteStream stream_;
-  bool is_complete_ = true;
+  std::string damage_;
+  bool is_header_lost_ = false;
+  bool has_lost_volumes_ = false;
+  std::set<uint64_t> outdated_rows_;  // Of the first copy.
   uint64_t generation_ = 0;  // The highest of any block.
   CatalogHeader header_;
   std::vector<VolumeTableBlock> table_;

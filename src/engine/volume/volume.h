@@ -40,7 +40,7 @@ struct AllocationRun {
 // take effect in that order. Errors:
 //   kOutOfRange       the range ends after get_size()
 //   kInvalidArgument  a read or write is larger than the maximum request size
-//   kUnavailable      the I/O timeout expired. A write waits longer while the volume's earlier writes keep committing.
+//   kUnavailable      the I/O timeout expired. A write waits longer while other writes keep committing.
 //   kDataLoss         the range has a bad block
 //   kAborted          the controller is no longer active. The handle stays unusable, and a server closes the client's
 //                     connection without a reply, so that the client repeats the request on the active controller.
@@ -52,7 +52,7 @@ class Volume {
   virtual Executor& get_executor() const = 0;
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data) = 0;
-  // Serves TRIM too. `length` is unlimited.
+  // Serves TRIM too. `length` is unlimited. Extents that are zeroed whole become unallocated a moment later.
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length) = 0;
   // Runs that cover the range exactly.
   virtual Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) = 0;

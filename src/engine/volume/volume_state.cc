@@ -1,4 +1,4 @@
-// Reads and the extent map. volume_write.cc has the writes.
+// Reads, and the allocation of extents. volume_write.cc and volume_trim.cc have the writes.
 #include "engine/volume/volume_state.h"
 
 #include <algorithm>
@@ -13,34 +13,22 @@ constexpr size_t kConcurrentReadPartCount = 2;
 // After a tenth of the timeout: with a slow network or disk, the round trips would otherwise exceed it.
 constexpr size_t kLateConcurrentReadPartCount = 12;
 
-Status make_unreadable_map_error() {
-  return absl::DataLossError("a part of the extent map is unreadable, so an unmapped range may hold data");
-}
-
 }  // namespace
 
-VolumeState::VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, uint32_t id, uint64_t size)
+VolumeState::VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, ZeroingQueue& zeroing_queue, uint32_t id, uint64_t size)
     : services_(services),
       context_(services.context),
       lane_(lane),
       latencies_(latencies),
+      zeroing_queue_(zeroing_queue),
       id_(id),
-      extent_block_count_(context_.layout.get_extent_block_count()) {
+      extent_map_(context_.layout) {
   set_size(size);
 }
 
 void VolumeState::set_size(uint64_t size) {
-  extents_.resize(divide_rounding_up(size, extent_block_count_ * kBlockSize), kUnmapped);
+  extent_map_.resize(size / kBlockSize);
   size_ = size;
-}
-
-bool VolumeState::is_mapped(uint64_t block) const {
-  const uint32_t extent = extents_[block / extent_block_count_];
-  return extent != kUnmapped && extent != kAllocating;
-}
-
-uint64_t VolumeState::get_address(uint64_t block) const {
-  return extents_[block / extent_block_count_] * extent_block_count_ + block % extent_block_count_;
 }
 
 Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_payload) const {
@@ -55,10 +43,9 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
     return make_error(ErrorCode::kInvalidArgument, "length={} exceeds max_request_size={}", length, max_length);
   }
   if (services_.is_map_complete) return {};
-  for (uint64_t block = offset / kBlockSize; block * kBlockSize < offset + length; ++block) {
-    if (!is_mapped(block)) return make_unreadable_map_error();
-  }
-  return {};
+  const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
+  if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count()) return {};
+  return make_error(ErrorCode::kDataLoss, "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset, length);
 }
 
 Task<Status> VolumeState::confirm_authority(TimePoint deadline) {
@@ -119,17 +106,20 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
     std::memcpy(buffer.data() + (begin - offset), content.data() + begin % kBlockSize,
                 std::min(end, (block + 1) * kBlockSize) - begin);
   };
+  const uint64_t release_count = extent_map_.get_release_count();
   absl::InlinedVector<uint64_t, 4> blocks;
   absl::InlinedVector<uint64_t, 4> addresses;
   for (uint64_t block = offset / kBlockSize; !buffer.empty() && block * kBlockSize < end; ++block) {
-    if (is_mapped(block)) {
+    if (extent_map_.is_mapped(block)) {
       blocks.push_back(block);
-      addresses.push_back(get_address(block));
+      addresses.push_back(extent_map_.get_address(block));
     } else {
       copy_block(block, Block::get_zero_block());
     }
   }
   const BlockReads reads = co_await lane_.read_blocks(addresses, deadline);
+  if (!blocks.empty() && extent_map_.is_released_since({blocks.front(), blocks.back() + 1}, release_count))
+    co_return co_await read_part(offset, buffer, deadline);
   ECVOL_CO_RETURN_IF_ERROR(reads.status);
   for (size_t index = 0; index < blocks.size(); ++index) copy_block(blocks[index], reads.blocks[index]);
   co_return Status{};
@@ -137,10 +127,10 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
 
 Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t offset, uint64_t length) {
   if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
-  const uint64_t extent_size = extent_block_count_ * kBlockSize;
+  const uint64_t extent_size = context_.layout.get_extent_size();
   std::vector<AllocationRun> runs;
   for (const uint64_t end = offset + length; offset < end;) {
-    const bool is_allocated = is_mapped(offset / kBlockSize);
+    const bool is_allocated = extent_map_.is_mapped(offset / kBlockSize);
     if (runs.empty() || runs.back().is_allocated != is_allocated) runs.push_back({0, is_allocated});
     const uint64_t run_end = std::min(end, (offset / extent_size + 1) * extent_size);
     runs.back().length += run_end - std::exchange(offset, run_end);
@@ -149,33 +139,39 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t of
   co_return runs;
 }
 
-Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint deadline) {
-  const auto extents = [&] {
-    return std::span(extents_)
-        .first(divide_rounding_up(blocks.end, extent_block_count_))
-        .subspan(blocks.begin / extent_block_count_);
-  };
-  for (uint32_t& extent : extents()) {
-    if (extent == kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(&extent - extents_.data()));
+Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint& deadline) {
+  using State = ExtentMap::State;
+  // The caller's entry keeps further releases off these extents.
+  for (const State pending_state : {State::kReleasing, State::kAllocating}) {
+    const RowRange extents = extent_map_.get_extents(blocks);
+    for (uint64_t index = extents.begin; pending_state == State::kAllocating && index < extents.end; ++index) {
+      if (extent_map_.get_state(index) == State::kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(index));
+    }
+    const auto is_finished = [&] { return !extent_map_.has_state(blocks, pending_state); };
+    while (!co_await services_.sessions.wait_for_request(changed_, is_finished, deadline)) {
+      if (services_.is_waiting_for_zeroing && services_.sessions.has_quorum() && !services_.sessions.is_failing_fast()) {
+        deadline = context_.get_io_deadline();
+      } else if (!try_extend_deadline(deadline)) {
+        co_return context_.make_wait_error("the allocation of an extent");
+      }
+    }
   }
-  const auto is_allocated = [&] { return std::ranges::count(extents(), kAllocating) == 0; };
-  if (!co_await services_.sessions.wait_for_request(changed_, is_allocated, deadline) ||
-      std::ranges::count(extents(), kUnmapped) != 0) {
-    co_return context_.make_wait_error("the allocation of an extent");
-  }
+  if (extent_map_.has_state(blocks, State::kUnmapped)) co_return context_.make_wait_error("the allocation of an extent");
   co_return Status{};
 }
 
 Task<> VolumeState::allocate_extent(uint32_t volume_extent) {
-  extents_[volume_extent] = kAllocating;
-  ++allocation_count_;
-  extents_[volume_extent] = (co_await services_.allocate_extent(id_, volume_extent)).value_or(kUnmapped);
-  --allocation_count_;
+  extent_map_.start_allocation(volume_extent);
+  ++map_change_count_;
+  const Result<uint32_t> extent = co_await services_.allocate_extent(id_, volume_extent);
+  extent.ok() ? extent_map_.map_extent(volume_extent, *extent) : extent_map_.unmap_extent(volume_extent);
+  --map_change_count_;
   changed_.notify_all();
 }
 
-Task<> VolumeState::wait_until_idle() {
-  co_await changed_.wait_until([this] { return entries_.empty() && allocation_count_ == 0; });
+Task<> VolumeState::retire_volume() {
+  is_retired_ = true;
+  co_await changed_.wait_until([this] { return entries_.empty() && map_change_count_ == 0; });
 }
 
 }  // namespace ecvol

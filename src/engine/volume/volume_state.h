@@ -7,7 +7,10 @@
 
 #include "base/latency_histogram.h"
 #include "engine/lane/lane.h"
+#include "engine/volume/extent_map.h"
 #include "engine/volume/volume.h"
+#include "engine/volume/zeroed_extents.h"
+#include "engine/volume/zeroing_queue.h"
 
 namespace ecvol {
 
@@ -25,17 +28,20 @@ struct VolumeServices {
   Checkpointer& checkpointer;
   // Commits the mapping of one of a volume's extents (V1).
   std::function<Task<Result<uint32_t>>(uint32_t volume_id, uint32_t volume_extent)> allocate_extent;
+  // Commits that a volume's extents are free. They are zero on every member, and no record names them (V4).
+  std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
-  bool is_map_complete = true;
+  std::atomic<bool> is_map_complete = true;
   std::atomic<bool> is_closed = false;  // The controller answers no more requests.
+  std::atomic<bool> is_waiting_for_zeroing = false;  // Allocations are limited by the zeroing of deleted volumes.
+  alignas(64) std::atomic<uint64_t> dirty_zero_bytes = 0;  // Of the requests that have passed a zeroing queue.
+  alignas(64) std::atomic<TimePoint> commit_time = TimePoint::min();  // Of a recent write to any volume.
 };
 
 // Belongs to the lane's executor, except for the methods that say otherwise.
-class VolumeState {
+class VolumeState : public std::enable_shared_from_this<VolumeState> {
  public:
-  static constexpr uint32_t kUnmapped = 0;  // Extent 0 is the catalog's.
-
-  VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, uint32_t id, uint64_t size);
+  VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, ZeroingQueue& zeroing_queue, uint32_t id, uint64_t size);
   // Any thread.
   Executor& get_executor() const { return lane_.get_executor(); }
   uint64_t get_size() const { return size_.load(); }
@@ -43,34 +49,38 @@ class VolumeState {
   SharedEntry& get_scope_entry() const { return lane_.get_scope_entry(); }
   void set_size(uint64_t size);
   // Before the first request.
-  void load_mapping(uint32_t volume_extent, uint32_t extent) { extents_[volume_extent] = extent; }
+  void load_mapping(uint32_t volume_extent, uint32_t extent) { extent_map_.map_extent(volume_extent, extent); }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);
   Task<Status> write_bytes(uint64_t offset, Bytes data);
   Task<Status> write_zeroes(uint64_t offset, uint64_t length);
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length);
   Task<Status> resolve_bad_block(uint64_t offset, bool is_stored);
-  // Returns when no write or allocation is in progress, failed ones included.
-  Task<> wait_until_idle();
+  // Overwrites a block of the last extent with zeros, if it lies after the volume's end.
+  Task<Status> zero_padding_block(uint64_t block);
+  // Starts no further release of extents. Returns when no write or change of the map is in progress, failed writes
+  // included.
+  Task<> retire_volume();
 
  private:
-  static constexpr uint32_t kAllocating = UINT32_MAX;
-
+  enum class WriteKind : uint8_t { kData, kZeros, kRemainder };
   struct WriteSource {
     const uint8_t* data = nullptr;        // Null for zeros.
     std::optional<bool> is_stored_value;  // Set if the block is bad and gets one of its own values.
+    bool is_padding = false;
   };
   // A write from its arrival until it has committed or can no longer commit.
   struct WriteEntry {
     RowRange blocks;  // Of the volume.
+    WriteKind kind = WriteKind::kData;
+    std::optional<RowRange> zeroed_blocks;  // The whole blocks of a zero write that has committed.
+    bool is_overwritten = false;            // A data write overlapped it, and may have committed later.
     bool is_queued = false;
     bool is_failed = false;
   };
   using WriteEntries = std::list<WriteEntry>;
 
   Status check_range(uint64_t offset, uint64_t length, bool has_payload) const;
-  bool is_mapped(uint64_t block) const;
-  uint64_t get_address(uint64_t block) const;
   // Waits for the lease, without which another controller may have changed the volume (M4).
   Task<Status> confirm_authority(TimePoint deadline);
   // Returns `error`, unless it may rest on a size or a mapping that another controller has changed.
@@ -81,28 +91,40 @@ class VolumeState {
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
   Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint& deadline);
+  void extend_deadline(TimePoint& deadline) const;
   bool try_extend_deadline(TimePoint& deadline) const;
-  Task<Status> map_extents(RowRange blocks, TimePoint deadline);
+  Task<Status> map_extents(RowRange blocks, TimePoint& deadline);
   Task<> allocate_extent(uint32_t volume_extent);
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
                                                      TimePoint deadline);
   Task<> resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request);
   void remove_entry(WriteEntries::iterator entry);
 
+  Task<Status> wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint& deadline);
+  // Counts the request in `dirty_zero_bytes` until it is destaged.
+  Task<> charge_dirty_zeros(std::shared_ptr<VolumeState> self, std::shared_ptr<WriteRequest> request);
+  // Takes each write when it ends.
+  void track_zeroed_extents(const WriteEntry& entry);
+  Task<> release_zeroed_extents(std::shared_ptr<VolumeState> self);
+
   VolumeServices& services_;
   Context& context_;
   Lane& lane_;
   LatencyRecorders& latencies_;
+  ZeroingQueue& zeroing_queue_;
   const uint32_t id_;
-  const uint64_t extent_block_count_;
   std::atomic<uint64_t> size_ = 0;
-  std::vector<uint32_t> extents_;
+  ExtentMap extent_map_;
+  ZeroedExtents zeroed_extents_;
   WriteStream stream_;
   WriteEntries entries_;                      // In arrival order.
-  TimePoint commit_time_ = TimePoint::min();  // Of the last write.
+  uint64_t zeroing_round_ = 0;
   size_t unqueued_count_ = 0;
   size_t failed_count_ = 0;
-  size_t allocation_count_ = 0;
+  size_t zero_write_count_ = 0;
+  size_t map_change_count_ = 0;
+  bool is_releasing_ = false;
+  bool is_retired_ = false;
   Notifier changed_;
 };
 

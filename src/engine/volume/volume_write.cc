@@ -10,6 +10,10 @@ namespace {
 constexpr uint64_t kMaxSmallWriteSize = 64 * kKiB;
 // A large write lets other requests run after copying this many blocks.
 constexpr size_t kCopyBlockCount = 64;
+// A zero write of more mapped blocks waits in the lane's zeroing queue.
+constexpr uint64_t kMaxUnqueuedZeroBlockCount = 32;
+// All lanes share the commit time, so each one stores it at most this often.
+constexpr Duration kCommitTimeResolution = 1ms;
 
 Task<> copy_payload(std::span<BlockWrite> writes, const uint8_t* data) {
   for (size_t index = 0; index < writes.size(); ++index) {
@@ -24,48 +28,39 @@ Task<Status> VolumeState::write_bytes(uint64_t offset, Bytes data) {
   return write_range(offset, data.size(), {.data = data.data()}, entries_.end());
 }
 
-Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
-  if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
-  const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
-  if (length <= max_length) co_return co_await write_range(offset, length, {}, entries_.end());
-  // Later writes wait for this entry, so that no part overwrites them. The parts are listed before it.
-  const auto remainder = entries_.insert(
-      entries_.end(), {.blocks = {offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)}});
-  ++unqueued_count_;
-  const absl::Cleanup removal = [&] { remove_entry(remainder); };
-  while (length != 0) {
-    const uint64_t part_length = length <= max_length ? length : max_length - offset % kBlockSize;
-    ECVOL_CO_RETURN_IF_ERROR(co_await write_range(offset, part_length, {}, remainder));
-    offset += part_length;
-    length -= part_length;
-    remainder->blocks.begin = offset / kBlockSize;
-    changed_.notify_all();
-    co_await yield_execution();
-  }
-  co_return Status{};
-}
-
 Task<Status> VolumeState::resolve_bad_block(uint64_t offset, bool is_stored) {
   return write_range(offset / kBlockSize * kBlockSize, kBlockSize, {.is_stored_value = is_stored}, entries_.end());
 }
 
+Task<Status> VolumeState::zero_padding_block(uint64_t block) {
+  if (block * kBlockSize < get_size()) co_return Status{};
+  co_return co_await write_range(block * kBlockSize, kBlockSize, {.is_padding = true}, entries_.end());
+}
+
 Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSource source,
                                       WriteEntries::iterator position) {
-  if (const Status status = check_range(offset, length, true); !status.ok()) co_return co_await confirm_error(status);
+  if (const Status status = source.is_padding ? check_range(0, 0, false) : check_range(offset, length, true); !status.ok()) co_return co_await confirm_error(status);
   if (length == 0) co_return Status{};
   const TimePoint start_time = get_time();
   TimePoint deadline = start_time + context_.options.io_timeout;
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
-  const auto entry = entries_.insert(position, {.blocks = blocks});
+  const bool is_zeros = source.data == nullptr && !source.is_stored_value;
+  const auto entry = entries_.insert(position, {.blocks = blocks, .kind = is_zeros ? WriteKind::kZeros : WriteKind::kData});
+  if (is_zeros) ++zero_write_count_;
   ++unqueued_count_;
   absl::Cleanup removal = [&] { remove_entry(entry); };
 
   if (reads_old_data || unqueued_count_ > 1)
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, reads_old_data, deadline));
-  if (source.data != nullptr && (blocks.get_count() > 1 || !is_mapped(blocks.begin))) {
+  const uint64_t mapped_block_count = extent_map_.count_mapped_blocks(blocks);
+  if (source.data != nullptr && mapped_block_count != blocks.get_count())
     ECVOL_CO_RETURN_IF_ERROR(co_await map_extents(blocks, deadline));
-  }
+  std::optional<ZeroingQueue::Ticket> ticket;
+  if (is_zeros && mapped_block_count > kMaxUnqueuedZeroBlockCount)
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_zeroing_turn(ticket.emplace(zeroing_queue_, zeroing_round_), deadline));
+  // The waits above may have left no time for a read or for the lease.
+  if (reads_old_data || is_zeros) extend_deadline(deadline);
   Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
@@ -74,6 +69,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 
   const auto request = std::make_shared<WriteRequest>();
   request->writes = *std::move(writes);
+  if (ticket) context_.scope.get_tasks().spawn(charge_dirty_zeros(shared_from_this(), request));
   lane_.get_write_queue().enqueue_request(stream_, request);
   entry->is_queued = true;
   if (--unqueued_count_ != 0) changed_.notify_all();
@@ -83,9 +79,12 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     if (!request->is_finished() && !try_extend_deadline(deadline)) break;
   }
   if (request->state == WriteRequest::State::kCommitted) {
-    commit_time_ = get_time();
+    const TimePoint now = get_time();
+    if (now - kCommitTimeResolution > services_.commit_time.load(std::memory_order_relaxed))
+      services_.commit_time.store(now, std::memory_order_relaxed);
+    if (is_zeros) entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
     (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes)
-        .record_latency(commit_time_ - start_time);
+        .record_latency(now - start_time);
     co_return Status{};
   }
   if (!request->is_finished() && !lane_.get_write_queue().try_cancel_request(stream_, request)) {
@@ -95,10 +94,15 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   co_return context_.make_wait_error("the journal");
 }
 
-// An overload slows writes down and fails none (J4): the timeout applies only once the volume's writes stop committing.
-bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
+// An overload slows writes down and fails none (J4): the timeout applies only once the set's writes stop committing.
+void VolumeState::extend_deadline(TimePoint& deadline) const {
   // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
-  if (services_.sessions.has_quorum()) deadline = std::max(deadline, commit_time_ + context_.options.io_timeout / 2);
+  if (services_.sessions.has_quorum())
+    deadline = std::max(deadline, services_.commit_time.load() + context_.options.io_timeout / 2);
+}
+
+bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
+  extend_deadline(deadline);
   return !services_.sessions.is_refusing_waits() && !services_.sessions.try_expire_request(deadline, get_time());
 }
 
@@ -120,8 +124,8 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
                                                                 TimePoint deadline) {
   std::vector<BlockWrite> writes;
   if (source.is_stored_value) {
-    if (!is_mapped(offset / kBlockSize)) co_return absl::NotFoundError("the block is not bad");
-    const uint64_t address = get_address(offset / kBlockSize);
+    if (!extent_map_.is_mapped(offset / kBlockSize)) co_return absl::NotFoundError("the block is not bad");
+    const uint64_t address = extent_map_.get_address(offset / kBlockSize);
     Result<Block> block = co_await lane_.read_bad_block(address, *source.is_stored_value, deadline);
     if (!block.ok()) co_return block.status();
     writes.push_back({address, *std::move(block)});
@@ -131,9 +135,13 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
   const bool is_large = source.data != nullptr && length > kCopyBlockCount * kBlockSize;
   if (source.data != nullptr) writes.reserve(divide_rounding_up(end, kBlockSize) - offset / kBlockSize);
   for (uint64_t block = offset / kBlockSize; block * kBlockSize < end; ++block) {
-    // Only zeros go to an unmapped extent, which reads as zeros already.
-    if (!is_mapped(block)) continue;
-    const uint64_t address = get_address(block);
+    if (!extent_map_.is_mapped(block)) {
+      // Only zeros go to an unmapped extent, which reads as zeros already.
+      ECVOL_CHECK(source.data == nullptr, block);
+      block = extent_map_.get_blocks(extent_map_.get_extents({block, block}).begin).end - 1;
+      continue;
+    }
+    const uint64_t address = extent_map_.get_address(block);
     const uint64_t begin = std::max(offset, block * kBlockSize);
     const uint64_t byte_count = std::min(end, (block + 1) * kBlockSize) - begin;
     const uint8_t* const data =
@@ -171,6 +179,7 @@ Task<> VolumeState::resolve_failed_write(WriteEntries::iterator entry, std::shar
 
 void VolumeState::remove_entry(WriteEntries::iterator entry) {
   if (!entry->is_queued) --unqueued_count_;
+  track_zeroed_extents(*entry);
   entries_.erase(entry);
   changed_.notify_all();
 }

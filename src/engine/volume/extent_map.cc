@@ -1,0 +1,55 @@
+#include "engine/volume/extent_map.h"
+
+#include <algorithm>
+
+namespace ecvol {
+
+bool ExtentMap::has_state(RowRange blocks, State state) const {
+  const RowRange extents = get_extents(blocks);
+  return std::any_of(entries_.begin() + extents.begin, entries_.begin() + extents.end,
+                     [&](const Entry& entry) { return entry.state == state; });
+}
+
+uint64_t ExtentMap::count_mapped_blocks(RowRange blocks) const {
+  const RowRange extents = get_extents(blocks);
+  uint64_t block_count = 0;
+  for (uint64_t index = extents.begin; index < extents.end; ++index) {
+    if (get_state(index) != State::kMapped) continue;
+    block_count += std::min(blocks.end, get_blocks(index).end) - std::max(blocks.begin, get_blocks(index).begin);
+  }
+  return block_count;
+}
+
+void ExtentMap::start_allocation(uint64_t volume_extent) {
+  ECVOL_CHECK(get_state(volume_extent) == State::kUnmapped, volume_extent);
+  entries_[volume_extent].state = State::kAllocating;
+}
+
+void ExtentMap::map_extent(uint64_t volume_extent, uint32_t extent) {
+  ECVOL_CHECK(get_state(volume_extent) != State::kMapped, volume_extent, extent);
+  entries_[volume_extent] = {extent, State::kMapped};
+}
+
+uint32_t ExtentMap::start_release(uint64_t volume_extent) {
+  ECVOL_CHECK(get_state(volume_extent) == State::kMapped, volume_extent);
+  entries_[volume_extent].state = State::kReleasing;
+  if (release_numbers_.size() <= volume_extent) release_numbers_.resize(volume_extent + 1);
+  release_numbers_[volume_extent] = ++release_count_;
+  return entries_[volume_extent].extent;
+}
+
+void ExtentMap::unmap_extent(uint64_t volume_extent) {
+  ECVOL_CHECK(get_state(volume_extent) != State::kMapped, volume_extent);
+  entries_[volume_extent] = {};
+}
+
+bool ExtentMap::is_released_since(RowRange blocks, uint64_t release_count) const {
+  if (release_count == release_count_) return false;
+  const RowRange extents = get_extents(blocks);
+  for (uint64_t index = extents.begin; index < std::min<uint64_t>(extents.end, release_numbers_.size()); ++index) {
+    if (release_numbers_[index] > release_count) return true;
+  }
+  return false;
+}
+
+}  // namespace ecvol
