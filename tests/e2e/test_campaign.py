@@ -1,12 +1,18 @@
 """Short runs of `ecvol-bench campaign`. docs/fault-campaign.md describes the long ones."""
 
 import json
+import os
 
 import pytest
 
 from harness import BIN_DIRECTORY, check_logs, run_program
 
 BENCH = BIN_DIRECTORY / "ecvol-bench"
+
+
+def can_use_loop_devices():
+    can_mount = run_program("unshare", "--mount", "true", expected_status=None).returncode == 0
+    return can_mount and os.access("/dev/loop-control", os.W_OK)
 
 
 def run_campaign(directory, *arguments):
@@ -39,6 +45,24 @@ def test_capped_rebuild_resumes_after_crashes(memory_directory):
     report = run_campaign(memory_directory / "campaign", "--rebuild-duration", "20s")
     assert report["fault_counts"]["active_controller_kill"] > 0
     assert report["history"]["statistics"]["rebuilds_resumed_in_new_term"] > 0
+
+
+needs_loop_devices = pytest.mark.skipif(not can_use_loop_devices(), reason="loop devices and mounts are unavailable")
+
+
+@needs_loop_devices
+def test_random_faults_on_loop_devices_keep_every_promise(memory_directory):
+    report = run_campaign(memory_directory / "campaign", "--loop-devices", "--faults", 20)
+    assert report["fault_counts"].keys() & {"disk_hang", "disk_unplug", "disk_write_errors"}
+    assert report["history"]["statistics"]["trims"] > 0
+
+
+@needs_loop_devices
+def test_hung_drive_fails_no_request_while_it_is_replaced_and_the_controller_restarts(memory_directory):
+    report = run_campaign(memory_directory / "campaign", "--loop-devices", "--hang-duration", "20s")
+    statistics = report["history"]["statistics"]
+    assert "requests_with_error" not in statistics
+    assert statistics["writes"] > 0 and statistics["trims"] > 0 and statistics["failovers"] >= 3
 
 
 def test_directory_with_files_is_refused(work_directory):

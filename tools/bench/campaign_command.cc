@@ -61,6 +61,12 @@ void add_campaign_command(CLI::App& app) {
   add_duration_option(command, "--spare-timeout", options.spare_timeout,
                       "Register a hot spare in each episode, with this engine.spare_timeout")
       ->excludes(rebuild_option);
+  CLI::Option* loop_option = command.add_flag("--loop-devices", options.has_loop_devices,
+                                              "Use loop devices that hang, fail and disappear; needs root");
+  add_duration_option(command, "--hang-duration", options.hang_duration,
+                      "Let one drive hang for this time instead, while it is replaced and the controllers restart")
+      ->needs(loop_option)
+      ->excludes(fault_option, rebuild_option);
   command.add_flag("--corruption,!--no-corruption", options.has_silent_corruption,
                    "Inject bit rot, lost writes and misdirected writes");
   command.add_option("--data", options.data_count, "Data disks")->capture_default_str();

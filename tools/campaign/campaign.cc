@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "tools/campaign/fault_injector.h"
+#include "tools/campaign/hung_drive.h"
 #include "tools/campaign/long_rebuild.h"
 #include "tools/campaign/recovery.h"
 #include "tools/checker/history_checker.h"
@@ -35,6 +36,7 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
                          .extra_disk_count = 2 * options.parity_count + 3,
                          .has_standby = true,
                          .disk_size = options.disk_size,
+                         .disk_backend = options.has_loop_devices ? DiskBackend::kFreezableLoop : DiskBackend::kNbd,
                          .has_volatile_cache = true,
                          .controller_arguments = options.controller_arguments,
                          .is_bound_to_parent = true,
@@ -148,8 +150,13 @@ Status run_load_and_faults(Testbed& testbed, const CampaignOptions& options, Jso
   // In the random campaign one volume starts unallocated.
   ECVOL_RETURN_IF_ERROR(recorder.fill_volumes(options.volume_count - (is_long_rebuild(options) ? 0 : 1)));
   recorder.start_workload();
-  ECVOL_RETURN_IF_ERROR(is_long_rebuild(options) ? run_long_rebuild(testbed, options, measurements)
-                                                 : run_random_faults(testbed, recorder, client_options, options));
+  if (is_long_rebuild(options)) {
+    ECVOL_RETURN_IF_ERROR(run_long_rebuild(testbed, options, measurements));
+  } else if (options.hang_duration > Duration::zero()) {
+    ECVOL_RETURN_IF_ERROR(run_hung_drive(testbed, options, measurements));
+  } else {
+    ECVOL_RETURN_IF_ERROR(run_random_faults(testbed, recorder, client_options, options));
+  }
   recorder.stop_workload();
   return verify_set(testbed, recorder, options.seed);
 }

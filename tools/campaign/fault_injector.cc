@@ -94,7 +94,7 @@ Status FaultInjector::run_episode() {
   has_media_errors_ = false;
   has_corruption_ = false;
   testbed_.log_message(may_exceed_parity_ ? "episode with any number of lost members" : "episode within p");
-  if (draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
+  if (!options_.has_loop_devices && draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
   sleep_randomly(1s);
   if (options_.spare_timeout > Duration::zero()) ECVOL_RETURN_IF_ERROR(add_spare());
   for (uint64_t count = draw_integer(4, 16); count > 0; --count) {
@@ -158,32 +158,35 @@ Status FaultInjector::run_step() {
     uint32_t weight_within_parity;
     uint32_t weight_beyond_parity;
     Status (FaultInjector::*function)();
+    // It needs the control socket or the file of ecvol-disk, or a takeover from a controller that has not ended.
+    bool needs_nbd_disks = false;
   };
   static constexpr auto kActions = std::to_array<Action>({
       {22, 24, &FaultInjector::restore_random_node},
       {16, 20, &FaultInjector::disconnect_random_disk},
       {0, 8, &FaultInjector::disconnect_excess_disks},
       {0, 4, &FaultInjector::disconnect_disks_in_turn},
-      {4, 3, &FaultInjector::slow_disk},
+      {4, 3, &FaultInjector::slow_disk, true},
       {2, 2, &FaultInjector::fill_disk},
-      {5, 0, &FaultInjector::add_media_errors},
-      {20, 0, &FaultInjector::corrupt_disk},
+      {5, 0, &FaultInjector::add_media_errors, true},
+      {20, 0, &FaultInjector::corrupt_disk, true},
       {8, 6, &FaultInjector::reset_random_disk},
-      {2, 5, &FaultInjector::start_older_clone},
-      {3, 3, &FaultInjector::swap_disks},
+      {2, 5, &FaultInjector::start_older_clone, true},
+      {3, 3, &FaultInjector::swap_disks, true},
       {8, 8, &FaultInjector::replace_dead_disk},
       {4, 3, &FaultInjector::replace_working_disk},
       {3, 2, &FaultInjector::set_disk_offline},
       {2, 2, &FaultInjector::start_scrub},
       {20, 14, &FaultInjector::kill_controller},
-      {5, 4, &FaultInjector::pause_controller},
+      {5, 4, &FaultInjector::pause_controller, true},
       {5, 5, &FaultInjector::crash_during_recovery},
       {0, 10, &FaultInjector::cut_power},
   });
   std::vector<uint32_t> weights;
   weights.reserve(kActions.size());
   for (const Action& action : kActions) {
-    weights.push_back(may_exceed_parity_ ? action.weight_beyond_parity : action.weight_within_parity);
+    const uint32_t weight = may_exceed_parity_ ? action.weight_beyond_parity : action.weight_within_parity;
+    weights.push_back(action.needs_nbd_disks && options_.has_loop_devices ? 0 : weight);
   }
   return (this->*kActions[std::discrete_distribution<size_t>(weights.begin(), weights.end())(random_)].function)();
 }
@@ -199,6 +202,7 @@ Status FaultInjector::restore_random_node() {
 }
 
 Status FaultInjector::clear_disk_faults() {
+  if (options_.has_loop_devices) return Status{};
   for (const ClusterNode& disk : testbed_.get_cluster().get_disks()) {
     ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, "clear").status());
   }
@@ -236,11 +240,13 @@ Status FaultInjector::disconnect_disk(size_t member_index) {
   if (previous_fault == NodeFault::kKilled) return Status{};
   NodeFault fault = NodeFault::kKilled;
   if (previous_fault == NodeFault::kNone && draw_chance(55))
-    fault = draw_chance(50) ? NodeFault::kPaused : NodeFault::kCut;
+    fault = options_.has_loop_devices || draw_chance(50) ? NodeFault::kPaused : NodeFault::kCut;
   testbed_.mark_member_faulty(member_index);
-  testbed_.log_fault(fmt::format("disk_{}", get_fault_name(fault)),
+  const char* const loop_fault_name = fault == NodeFault::kKilled ? "unplug" : "hang";
+  testbed_.log_fault(fmt::format("disk_{}", options_.has_loop_devices ? loop_fault_name : get_fault_name(fault)),
                      fmt::format("{} (member {})", disk.name, member_index));
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(disk, fault));
+  if (options_.has_loop_devices) return Status{};
   if (fault != NodeFault::kKilled || &disk != &get_newest_disk(member_index) || !draw_chance(50)) return Status{};
   std::error_code error;
   fs::copy_file(disk.file_path, get_copy_path(member_index), fs::copy_options::overwrite_existing, error);
@@ -291,7 +297,8 @@ Status FaultInjector::fill_disk() {
   const ClusterNode& disk = draw_disk(member_index);
   if (testbed_.get_node_fault(disk) != NodeFault::kNone) return Status{};
   testbed_.mark_member_faulty(member_index);
-  testbed_.log_fault("disk_no_space", fmt::format("{} (member {})", disk.name, member_index));
+  testbed_.log_fault(options_.has_loop_devices ? "disk_write_errors" : "disk_no_space",
+                     fmt::format("{} (member {})", disk.name, member_index));
   return testbed_.set_node_fault(disk, NodeFault::kFull);
 }
 

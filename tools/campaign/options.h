@@ -20,6 +20,9 @@ struct CampaignOptions {
   Duration rebuild_duration{};
   // If not zero, each episode has a hot spare, and this is the controllers' `engine.spare_timeout`.
   Duration spare_timeout{};
+  // If not zero, the campaign is one loop device that hangs for this long, and `fault_count` is not used.
+  Duration hang_duration{};
+  bool has_loop_devices = false;  // The disks are local block devices that hang, fail and disappear.
   bool has_silent_corruption = false;
   bool should_keep_files = false;  // They are always kept after a failure.
   std::vector<std::string> controller_arguments;

@@ -94,6 +94,7 @@ Status Testbed::apply_node_fault(const ClusterNode& node, NodeFault previous_fau
     case NodeFault::kSlow:
       return cluster_.send_disk_command(node, fmt::format("latency {}us", latency / 1us)).status();
     case NodeFault::kFull:
+      if (LoopDisk* const disk = cluster_.find_loop_disk(node)) return disk->set_failing(!is_restoring);
       return cluster_.send_disk_command(node, is_restoring ? "no-space off" : "no-space on").status();
   }
   return Status{};

@@ -10,9 +10,9 @@
 namespace ecvol {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, data_count, parity_count, extra_disk_count, has_standby,
-                                                disk_size, disk_profile, has_volatile_cache, listen_address,
-                                                disk_arguments, format_arguments, controller_arguments, cpus, disk_cpus,
-                                                is_bound_to_parent, program_directory)
+                                                disk_size, disk_backend, disk_profile, has_volatile_cache,
+                                                listen_address, disk_arguments, format_arguments, controller_arguments,
+                                                cpus, disk_cpus, is_bound_to_parent, program_directory)
 
 namespace {
 
@@ -60,7 +60,9 @@ Result<LocalCluster> LocalCluster::create_cluster(const fs::path& directory, Clu
   cluster.host_ = choose_host();
   ECVOL_RETURN_IF_ERROR(cluster.assign_nodes());
   ECVOL_RETURN_IF_ERROR(create_empty_directory(cluster.directory_));
-  if (Status status = cluster.start_new_set(); !status.ok()) {
+  Status status = cluster.create_loop_disks();
+  if (status.ok()) status = cluster.start_new_set();
+  if (!status.ok()) {
     cluster.destroy_cluster().IgnoreError();
     return status;
   }
@@ -111,6 +113,26 @@ Status LocalCluster::assign_nodes() {
   if (socket_path.size() < sizeof(sockaddr_un::sun_path)) return {};
   return make_error(ErrorCode::kInvalidArgument, "the socket path '{}' exceeds {} bytes; choose a shorter directory",
                     socket_path, sizeof(sockaddr_un::sun_path) - 1);
+}
+
+Status LocalCluster::create_loop_disks() {
+  if (options_.disk_backend == DiskBackend::kNbd) return {};
+  if (!LoopDisk::is_supported()) {
+    return make_error(ErrorCode::kPermissionDenied, "this process may not create loop devices and mount file systems");
+  }
+  for (ClusterNode& node : disks_) {
+    node.device_path = get_node_path(node, ".device");
+    Result<std::unique_ptr<LoopDisk>> disk =
+        LoopDisk::create({.link_path = node.device_path,
+                          .image_path = node.file_path,
+                          .size = options_.disk_size,
+                          .sector_size = loop_disks_.size() % 2 == 0 ? 512U : 4096U,
+                          .has_file_system = options_.disk_backend == DiskBackend::kFreezableLoop});
+    if (!disk.ok()) return disk.status();
+    node.file_path = (*disk)->get_file_path();
+    loop_disks_[node.name] = *std::move(disk);
+  }
+  return {};
 }
 
 Status LocalCluster::save_configuration() const {

@@ -79,7 +79,16 @@ Result<ClusterNode> LocalCluster::find_node(std::string_view name) const {
                     disks_.size() - 1, options_.has_standby ? " and controller1" : "");
 }
 
+LoopDisk* LocalCluster::find_loop_disk(const ClusterNode& node) const {
+  const auto position = loop_disks_.find(node.name);
+  return position == loop_disks_.end() ? nullptr : position->second.get();
+}
+
 NodeStatus LocalCluster::get_node_status(const ClusterNode& node) const {
+  if (const LoopDisk* const disk = find_loop_disk(node)) {
+    if (!disk->is_plugged()) return {};
+    return {.state = disk->is_hung() ? NodeState::kPaused : NodeState::kRunning};
+  }
   const std::optional<Process> process = find_process(node);
   if (!process) return {};
   return {.state = process->is_paused() ? NodeState::kPaused : NodeState::kRunning,
@@ -133,6 +142,7 @@ std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) co
 }
 
 Status LocalCluster::launch_node(const ClusterNode& node) const {
+  if (LoopDisk* const disk = find_loop_disk(node)) return disk->plug_device();
   const fs::path lock_path = get_node_path(node, ".lock");
   const FileDescriptor lock(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
   if (!lock || TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) {
@@ -152,6 +162,7 @@ Status LocalCluster::launch_node(const ClusterNode& node) const {
 }
 
 Status LocalCluster::wait_until_ready(const ClusterNode& node) const {
+  if (find_loop_disk(node) != nullptr) return {};
   return retry_until_ok(kStartTimeout, [&]() -> Status {
     const NodeState state = get_node_status(node).state;
     if (state == NodeState::kPaused) return {};
@@ -174,6 +185,7 @@ Status LocalCluster::start_node(const ClusterNode& node) const {
 }
 
 Status LocalCluster::kill_node(const ClusterNode& node) const {
+  if (LoopDisk* const disk = find_loop_disk(node)) return disk->unplug_device();
   const std::optional<Process> process = find_process(node);
   if (!process) return {};
   ECVOL_RETURN_IF_ERROR(process->send_signal(SIGKILL));
@@ -182,6 +194,7 @@ Status LocalCluster::kill_node(const ClusterNode& node) const {
 }
 
 Status LocalCluster::stop_node(const ClusterNode& node) const {
+  if (find_loop_disk(node) != nullptr) return kill_node(node);
   const std::optional<Process> process = find_process(node);
   if (!process) return {};
   ECVOL_RETURN_IF_ERROR(process->send_signal(SIGTERM));
@@ -198,6 +211,7 @@ Status LocalCluster::restart_node(const ClusterNode& node) const {
 }
 
 Status LocalCluster::set_paused(const ClusterNode& node, bool is_paused) const {
+  if (LoopDisk* const disk = find_loop_disk(node)) return disk->set_hung(is_paused);
   const std::optional<Process> process = find_process(node);
   if (!process) return make_not_running_error(node);
   ECVOL_RETURN_IF_ERROR(process->send_signal(is_paused ? SIGSTOP : SIGCONT));
@@ -213,7 +227,7 @@ Status LocalCluster::pause_node(const ClusterNode& node) const {
 
 Status LocalCluster::resume_node(const ClusterNode& node) const {
   ECVOL_RETURN_IF_ERROR(set_paused(node, false));
-  return node.kind == NodeKind::kDisk ? send_controller_cuts(node) : Status();
+  return node.kind == NodeKind::kDisk && find_loop_disk(node) == nullptr ? send_controller_cuts(node) : Status();
 }
 
 // A controller is cut off at the disks, which learn its process id now, or when they start or resume.
@@ -249,7 +263,8 @@ Status LocalCluster::heal_node(const ClusterNode& node) const {
 Status LocalCluster::erase_disk(const ClusterNode& disk) const {
   if (disk.kind != NodeKind::kDisk) return make_error(ErrorCode::kInvalidArgument, "{} is not a disk", disk.name);
   ECVOL_RETURN_IF_ERROR(kill_node(disk));
-  return remove_file(disk.file_path);
+  LoopDisk* const loop_disk = find_loop_disk(disk);
+  return loop_disk != nullptr ? loop_disk->erase_content() : remove_file(disk.file_path);
 }
 
 Result<std::string> LocalCluster::send_disk_command(const ClusterNode& disk, std::string_view command) const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,9 +14,18 @@
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "base/status.h"
+#include "tools/cluster/loop_disk.h"
 #include "tools/cluster/process.h"
 
 namespace ecvol {
+
+// Loop devices need root, and exist only in the process that creates the cluster. Their sector size alternates between
+// 512 bytes and 4 KiB.
+enum class DiskBackend : uint8_t {
+  kNbd,
+  kLoop,           // Killing a disk unplugs it.
+  kFreezableLoop,  // Also, pausing a disk makes it hang.
+};
 
 struct ClusterOptions {
   uint32_t data_count = 10;
@@ -23,6 +33,7 @@ struct ClusterOptions {
   uint32_t extra_disk_count = 2;  // Blank disks for replacement. They run, but are not members.
   bool has_standby = false;
   uint64_t disk_size = kGiB;
+  DiskBackend disk_backend = DiskBackend::kNbd;
   std::string disk_profile = "none";
   bool has_volatile_cache = false;
   std::string listen_address;                     // HOST:PORT of controller0's NBD server. Empty selects a free port.
@@ -49,9 +60,10 @@ struct ClusterNode {
   std::filesystem::path socket_path;  // A controller's admin socket, or a disk's control socket.
   std::filesystem::path file_path;    // A disk's backing file.
   std::filesystem::path log_path;
+  std::filesystem::path device_path;  // The link to a loop device.
 
   // A disk's DISK argument, or the prefix of a controller's export URIs.
-  std::string get_uri() const { return "nbd://" + listen_address; }
+  std::string get_uri() const { return device_path.empty() ? "nbd://" + listen_address : device_path.string(); }
 };
 
 struct NodeStatus {
@@ -78,6 +90,8 @@ class LocalCluster {
   std::vector<ClusterNode> list_nodes() const;
   // Accepts a node's name, a disk's number or URI, or "controller" for the active (or else the first) controller.
   Result<ClusterNode> find_node(std::string_view name) const;
+  // Null unless `node` is a loop device.
+  LoopDisk* find_loop_disk(const ClusterNode& node) const;
   NodeStatus get_node_status(const ClusterNode& node) const;
   // The controller with the highest term that owns the set and has finished recovery.
   Result<ClusterNode> wait_for_active_controller(Duration timeout) const;
@@ -116,6 +130,7 @@ class LocalCluster {
  private:
   LocalCluster() = default;
   Status assign_nodes();
+  Status create_loop_disks();
   Status save_configuration() const;
   Status start_new_set() const;
   std::filesystem::path get_node_path(const ClusterNode& node, const char* extension) const;
@@ -134,6 +149,7 @@ class LocalCluster {
   ClusterOptions options_;
   std::vector<ClusterNode> disks_;
   std::vector<ClusterNode> controllers_;
+  std::map<std::string, std::shared_ptr<LoopDisk>> loop_disks_;  // By node name.
 };
 
 }  // namespace ecvol

@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLoopControlPath = "/dev/loop-control";
+constexpr uint64_t kMaxFileCount = 4;  // An erased file stays until its device is closed.
 constexpr uint64_t kFileSystemOverhead = 32 * kMiB;
 constexpr Duration kCleanupTimeout = 60s;
 
@@ -39,19 +40,17 @@ bool LoopDisk::is_supported() {
 Result<std::unique_ptr<LoopDisk>> LoopDisk::create(LoopDiskOptions options) {
   std::unique_ptr<LoopDisk> disk(new LoopDisk(std::move(options)));
   if (disk->options_.has_file_system) ECVOL_RETURN_IF_ERROR(disk->mount_file_system());
-  Result<FileDescriptor> file = create_file(disk->file_path_, disk->options_.size);
-  if (!file.ok()) return file.status();
-  disk->file_ = *std::move(file);
+  ECVOL_RETURN_IF_ERROR(disk->erase_content());
   return disk;
 }
 
 // The mount point is not beside the image, where the removal of a test's directory would block on it.
 Status LoopDisk::mount_file_system() {
   const std::string image = options_.image_path;
-  Result<FileDescriptor> file = create_file(image, options_.size + options_.size / 16 + kFileSystemOverhead);
+  Result<FileDescriptor> file = create_file(image, kMaxFileCount * options_.size + kFileSystemOverhead);
   if (!file.ok()) return file.status();
   ECVOL_RETURN_IF_ERROR(
-      run_command({"/sbin/mkfs.ext4", "-q", "-b4096", "-m0", "-N16", "-O^has_journal", image}).status());
+      run_command({"/sbin/mkfs.ext4", "-q", "-b4096", "-m0", "-N64", "-O^has_journal", image}).status());
   image_lock_ = *std::move(file);
   ECVOL_RETURN_IF_ERROR(check_result(flock(image_lock_.get(), LOCK_EX), "lock", image));
   std::string mount_point = fs::temp_directory_path() / "ecvol-loop-XXXXXX";
@@ -65,7 +64,7 @@ Status LoopDisk::mount_file_system() {
   if (!process.ok()) return process.status();
   cleanup_process_ = *std::move(process);
   file_path_ = fs::path(mount_point) / "disk";
-  return run_command({"/bin/mount", "-o", "loop,noatime", image, mount_point}).status();
+  return run_command({"/bin/mount", "-o", "loop,noatime,discard", image, mount_point}).status();
 }
 
 LoopDisk::~LoopDisk() {
@@ -110,8 +109,8 @@ Status LoopDisk::unplug_device() {
   ECVOL_RETURN_IF_ERROR(set_hung(false));
   ECVOL_RETURN_IF_ERROR(set_failing(false));
   unlink(options_.link_path.c_str());
-  // An offset at the end of the file makes the capacity zero, as the removal of a drive does.
-  const loop_info64 settings{.lo_offset = round_up(options_.size, kBlockSize), .lo_flags = LO_FLAGS_AUTOCLEAR};
+  // A limit below one sector makes the capacity zero, as the removal of a drive does.
+  const loop_info64 settings{.lo_sizelimit = 1, .lo_flags = LO_FLAGS_AUTOCLEAR};
   const FileDescriptor device = std::move(device_);
   return check_result(ioctl(device.get(), LOOP_SET_STATUS64, &settings), "shrink", options_.link_path);
 }
@@ -141,8 +140,11 @@ Status LoopDisk::set_failing(bool is_failing) {
 Status LoopDisk::erase_content() {
   const std::lock_guard lock(mutex_);
   ECVOL_CHECK(!device_);
-  ECVOL_RETURN_IF_ERROR(check_result(ftruncate(file_.get(), 0), "truncate", file_path_));
-  return check_result(ftruncate(file_.get(), options_.size), "extend", file_path_);
+  // A request that passed the capacity check before the unplugging may still reach the old file.
+  if (file_) ECVOL_RETURN_IF_ERROR(check_result(unlink(file_path_.c_str()), "remove", file_path_));
+  Result<FileDescriptor> file = create_file(file_path_, options_.size);
+  if (file.ok()) file_ = *std::move(file);
+  return file.status();
 }
 
 }  // namespace ecvol
