@@ -14,6 +14,7 @@ foreach(program ecvol ecvold ecvol-disk ecvol-bench)
   ecvol_install_output(${CMAKE_INSTALL_MANDIR}/man1 ${program}.1.gz ${Python3_EXECUTABLE}
                        ${CMAKE_CURRENT_SOURCE_DIR}/generate_man_page.py $<TARGET_FILE:${program}>)
 endforeach()
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ecvol.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ecvol-local.1.gz)
 ecvol_install_output(${CMAKE_INSTALL_DATADIR}/bash-completion/completions ecvol $<TARGET_FILE:ecvol> completion bash)
 
 install(FILES ecvold.toml haproxy.cfg DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)

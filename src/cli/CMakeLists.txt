@@ -1,2 +1,2 @@
-ecvol_add_library(cli ecvol_admin ecvol_cluster ecvol_controller ecvol_system_disks ecvol_io ecvol_workload ecvol_command_line)
+ecvol_add_library(cli ecvol_admin ecvol_controller ecvol_system_disks ecvol_io ecvol_command_line)
 ecvol_add_program(ecvol ecvol_cli)

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cli/application.h"
+
 namespace ecvol {
 namespace {
 
@@ -56,8 +58,7 @@ void add_completion_commands(CLI::App& app, CommandContext& context) {
     context.print_result({{"shell", *shell}, {"script", script}}, script);
     return Status();
   };
-  add_command(app, context, {"completion", "Print a shell completion script", "source <(ecvol completion bash)"},
-              print_script)
+  add_command(app, context, {"completion", kCompletionSummary, "source <(ecvol completion bash)"}, print_script)
       .add_option("SHELL", *shell, "The shell (default: bash)")
       ->check(CLI::IsMember({"bash", "zsh"}));
 }

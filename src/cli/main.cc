@@ -1,44 +1,32 @@
-// ecvol: the operator's command line.
-#include "cli/cluster_command.h"
-#include "cli/command.h"
-#include "cli/completion_command.h"
-#include "cli/demo_command.h"
-#include "cli/disk_command.h"
-#include "cli/fleet_command.h"
-#include "cli/offline_command.h"
-#include "cli/rebuild_command.h"
-#include "cli/status_command.h"
-#include "cli/volume_command.h"
+// ecvol: the operator's command line. It links no test tool, and executes ecvol-local for the commands that need one.
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "cli/application.h"
+
+namespace ecvol {
+namespace {
+
+[[noreturn]] void execute_local_program(char** arguments, const CommandContext& context) {
+  const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "ecvol-local";
+  execv(path.c_str(), arguments);
+  context.print_error(make_system_error(ErrorCode::kNotFound, errno, "cannot execute " + path.string()));
+  std::exit(kExitError);
+}
+
+}  // namespace
+}  // namespace ecvol
 
 int main(int argument_count, char** arguments) {
   using namespace ecvol;
-  CommandContext context;
-  CLI::App app("Manages erasure-coded sets of disks and their volumes.", "ecvol");
-  app.set_version_flag("--version", "ecvol " ECVOL_VERSION);
-  app.require_subcommand(1);
-  add_common_options(app, context);
-  add_socket_option(app, context)->envname("ECVOL_SOCKET");
-
-  // Each cli/<topic>_command.h declares one `void add_<topic>_commands(CLI::App&, CommandContext&)`.
-  add_status_commands(app, context);
-  add_volume_commands(app, context);
-  add_disk_commands(app, context);
-  add_rebuild_commands(app, context);
-  add_offline_commands(app, context);
-  add_fleet_commands(app, context);
-  add_cluster_commands(app, context);
-  add_demo_commands(app, context);
-  add_completion_commands(app, context);
-
-  try {
-    app.parse(argument_count, arguments);
-  } catch (const CLI::RequiredError& error) {
-    // A misspelled command or option is the cause, where CLI11 would only report what is missing.
-    const std::vector<std::string> unknown_words = app.remaining(/*recurse=*/true);
-    unknown_words.empty() ? app.exit(error) : app.exit(CLI::ExtrasError(unknown_words));
-    return kExitUsage;
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
-  }
-  return context.exit_code;
+  return run_application(argument_count, arguments, ECVOL_VERSION, [arguments](CLI::App& app, CommandContext& context) {
+    // The completion script lists the subcommands and options of the other two.
+    for (const auto& [name, summary] :
+         {std::pair{"cluster", kClusterSummary}, {"demo", kDemoSummary}, {"completion", kCompletionSummary}}) {
+      app.add_subcommand(name, summary)->preparse_callback([arguments, &context](size_t) {
+        execute_local_program(arguments, context);
+      });
+    }
+  });
 }

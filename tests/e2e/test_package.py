@@ -34,4 +34,5 @@ def test_package_runs_a_set_and_documents_every_command(package_root, work_direc
     completion = 'source "$0"; COMP_WORDS=(ecvol disk repl); COMP_CWORD=2; _ecvol; echo "${COMPREPLY[@]}"'
     script_path = package_root / "usr/share/bash-completion/completions/ecvol"
     assert run_program("bash", "-c", completion, script_path).stdout == "replace\n"
+    assert run_program("bash", "-c", completion.replace("disk repl", "cluster era"), script_path).stdout == "erase\n"
     assert (package_root / "usr/lib/systemd/system/ecvold@.service").is_file()

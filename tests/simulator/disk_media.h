@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
-#include "simulator/random.h"
+#include "tools/test_data/random.h"
 
 namespace ecvol::simulator {
 

@@ -10,7 +10,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
-#include "simulator/random.h"
+#include "tools/test_data/random.h"
 
 namespace ecvol::simulator {
 

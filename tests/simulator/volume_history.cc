@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "simulator/random.h"
+#include "tools/test_data/random.h"
 
 namespace ecvol::simulator {
 namespace {

@@ -5,8 +5,8 @@
 #include <fstream>
 
 #include "tools/bench/interruption.h"
-#include "tools/workload/random.h"
-#include "tools/workload/sector_content.h"
+#include "tools/test_data/sector_content.h"
+#include "tools/workload/zipf_sampler.h"
 
 namespace ecvol {
 namespace {
@@ -27,7 +27,7 @@ std::optional<RebuildStatus> find_rebuild(const Result<SetStatus>& status) {
 }
 
 std::optional<SectorLabel> read_label(std::ifstream& file, uint64_t offset) {
-  std::array<uint8_t, kLoadSectorSize> sector{};
+  std::array<uint8_t, kLabelledSectorSize> sector{};
   file.seekg(static_cast<std::streamoff>(offset)).read(reinterpret_cast<char*>(sector.data()), sector.size());
   return decode_sector(sector.data());
 }
@@ -62,7 +62,7 @@ Status CursorFollower::build_focus_table() {
   for (uint64_t offset = 0; offset < area_size; offset += kTableStep) {
     const std::optional<SectorLabel> label = read_label(file, area_offset + offset);
     if (label && volume_offsets.contains(label->volume_key)) {
-      focus = volume_offsets[label->volume_key] + label->sector_index * kLoadSectorSize;
+      focus = volume_offsets[label->volume_key] + label->sector_index * kLabelledSectorSize;
     }
     focus_table_.push_back(focus.value_or(0));
   }
@@ -71,7 +71,7 @@ Status CursorFollower::build_focus_table() {
 }
 
 void CursorFollower::follow_cursor(const std::stop_token& stop_token) const {
-  LoadRandom random(focus_table_.size());
+  Random random(focus_table_.size());
   while (!stop_token.stop_requested()) {
     const RebuildStatus rebuild = find_rebuild(set_.get_admin().get_status()).value_or(RebuildStatus{});
     const TimePoint status_time = get_steady_time();

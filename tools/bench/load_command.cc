@@ -42,7 +42,7 @@ Result<Workload> make_workload(const LoadCommandOptions& options) {
   Workload workload = options.workload;
   workload.pattern = kPatternsByName.at(options.pattern_name);
   workload.sizes = {{static_cast<uint32_t>(options.request_size)}};
-  if (options.request_size % kBlockSize != 0) workload.alignment = kLoadSectorSize;
+  if (options.request_size % kBlockSize != 0) workload.alignment = kLabelledSectorSize;
   if (workload.queue_depth == 0 && workload.requests_per_second == 0) {
     workload.requests_per_second = options.setup.get_requests_per_second();
   }

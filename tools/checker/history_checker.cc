@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "tools/checker/checkpoint_checker.h"
-#include "tools/checker/volume_model.h"
+#include "tools/checker/volume_checker.h"
 
 namespace ecvol::history {
 namespace {
@@ -92,7 +92,7 @@ class HistoryChecker {
     count_request(request, event.outcome);
     if (event.outcome == Outcome::kError || event.outcome == Outcome::kDisconnected) last_fault_time_ = time_;
     availability_.add_reply(submit_time, time_, request, event.outcome);
-    VolumeModel& volume = volumes_[request.volume_index];
+    VolumeChecker& volume = volumes_[request.volume_index];
     if (has_proxy_ && event.outcome == Outcome::kDisconnected) {
       volume.add_reply(time_, request, {event.request_id, Outcome::kAbandoned}, last_fault_time_);
     } else {
@@ -161,7 +161,7 @@ class HistoryChecker {
   HistoryReport report_;
   AvailabilityChecker availability_;
   CheckpointChecker checkpoints_;
-  std::deque<VolumeModel> volumes_;
+  std::deque<VolumeChecker> volumes_;
   absl::flat_hash_map<int64_t, OutstandingRequest> outstanding_requests_;
   int64_t last_request_id_ = 0;
   Timestamp time_{};

@@ -80,7 +80,7 @@ std::optional<PlannedRequest> MixedWorkload::take_request(TimePoint now) {
   if (is_large_write_due_.exchange(false)) plan_large_write();
   if (planned_requests_.empty() && now >= next_time_) {
     plan_requests();
-    const double seconds = std::exponential_distribution<>(options_.requests_per_second)(random_);
+    const double seconds = random_.draw_exponential(1.0 / options_.requests_per_second);
     next_time_ = std::max(next_time_, now - 50ms) + Duration(std::llround(seconds * 1e9 * planned_requests_.size()));
   }
   if (planned_requests_.empty()) return std::nullopt;
@@ -108,27 +108,24 @@ void MixedWorkload::plan_verification(PlannedRequest range) {
   if (verifications_.size() > kMaxVerificationCount) verifications_.pop_front();
 }
 
-uint64_t MixedWorkload::draw_integer(uint64_t min_value, uint64_t max_value) {
-  return std::uniform_int_distribution<uint64_t>(min_value, max_value)(random_);
-}
-
 RequestType MixedWorkload::draw_type() {
-  const uint64_t percentile = draw_integer(0, 99);
+  const uint64_t percentile = random_.draw_between(0, 99);
   return percentile < 40 ? RequestType::kRead : percentile < 95 ? RequestType::kWrite : RequestType::kWriteZeroes;
 }
 
 // A quarter of the requests are aligned to sectors only.
 PlannedRequest MixedWorkload::draw_request(RequestType type, uint64_t region_offset, uint64_t region_size,
                                            uint64_t max_length) {
-  const uint64_t unit = draw_integer(0, 3) == 0 ? kHistorySectorSize : kBlockSize;
-  const uint64_t length = unit * draw_integer(1, std::min({max_length, region_size, options_.max_request_size}) / unit);
-  return {type, region_offset + unit * draw_integer(0, (region_size - length) / unit), length};
+  const uint64_t unit = random_.draw_between(0, 3) == 0 ? kHistorySectorSize : kBlockSize;
+  const uint64_t length =
+      unit * random_.draw_between(1, std::min({max_length, region_size, options_.max_request_size}) / unit);
+  return {type, region_offset + unit * random_.draw_between(0, (region_size - length) / unit), length};
 }
 
 void MixedWorkload::plan_large_write() {
-  const RequestType type = draw_integer(0, 7) == 0 ? RequestType::kWriteZeroes : RequestType::kWrite;
-  PlannedRequest request = draw_request(type, 0, size_, kMiB << draw_integer(1, 5));
-  if (draw_integer(0, 7) == 0) {
+  const RequestType type = random_.draw_between(0, 7) == 0 ? RequestType::kWriteZeroes : RequestType::kWrite;
+  PlannedRequest request = draw_request(type, 0, size_, kMiB << random_.draw_between(1, 5));
+  if (random_.draw_between(0, 7) == 0) {
     request.length = std::min(size_, options_.max_request_size);
     request.offset = std::min(request.offset, size_ - request.length);
   }
@@ -140,10 +137,10 @@ void MixedWorkload::plan_large_write() {
 }
 
 void MixedWorkload::plan_overlapping_burst() {
-  const uint64_t region_size = std::min(size_, draw_integer(0, 15) == 0 ? 512 * kKiB : kHotRegionSize);
-  if (draw_integer(0, 63) == 0) hot_offset_ = kBlockSize * draw_integer(0, size_ / kBlockSize);
+  const uint64_t region_size = std::min(size_, random_.draw_between(0, 15) == 0 ? 512 * kKiB : kHotRegionSize);
+  if (random_.draw_between(0, 63) == 0) hot_offset_ = kBlockSize * random_.draw_between(0, size_ / kBlockSize);
   const uint64_t region_offset = std::min(hot_offset_, size_ - region_size);
-  for (uint64_t count = draw_integer(2, 6); count > 0; --count) {
+  for (uint64_t count = random_.draw_between(2, 6); count > 0; --count) {
     planned_requests_.push_back(draw_request(draw_type(), region_offset, region_size, region_size));
   }
 }
@@ -151,11 +148,11 @@ void MixedWorkload::plan_overlapping_burst() {
 void MixedWorkload::plan_requests() {
   const double large_write_probability =
       1 / (std::chrono::duration<double>(options_.large_write_interval).count() * options_.requests_per_second);
-  const uint64_t percentile = draw_integer(0, 99);
+  const uint64_t percentile = random_.draw_between(0, 99);
   if (!verifications_.empty() && percentile < 80) {
     planned_requests_.push_back(verifications_.front());
     verifications_.pop_front();
-  } else if (std::uniform_real_distribution<>()(random_) < large_write_probability) {
+  } else if (random_.draw_fraction() < large_write_probability) {
     plan_large_write();
   } else if (percentile < 3) {
     const uint64_t length = std::min({kSweepRequestSize, options_.max_request_size, size_ - sweep_offset_});
@@ -164,7 +161,7 @@ void MixedWorkload::plan_requests() {
   } else if (percentile < 13) {
     plan_overlapping_burst();
   } else if (percentile < 23 && !recent_writes_.empty()) {
-    PlannedRequest request = recent_writes_[draw_integer(0, recent_writes_.size() - 1)];
+    PlannedRequest request = recent_writes_[random_.draw_between(0, recent_writes_.size() - 1)];
     request.type = RequestType::kRead;
     planned_requests_.push_back(request);
   } else {

@@ -4,10 +4,10 @@
 #include <atomic>
 #include <deque>
 #include <optional>
-#include <random>
 #include <stop_token>
 
 #include "tools/checker/event.h"
+#include "tools/test_data/random.h"
 
 namespace ecvol::history {
 
@@ -72,7 +72,6 @@ class MixedWorkload : public RequestSource {
   bool is_finished(TimePoint /*now*/) const override { return stop_token_.stop_requested(); }
 
  private:
-  uint64_t draw_integer(uint64_t min_value, uint64_t max_value);
   PlannedRequest draw_request(RequestType type, uint64_t region_offset, uint64_t region_size, uint64_t max_length);
   RequestType draw_type();
   void plan_large_write();
@@ -82,7 +81,7 @@ class MixedWorkload : public RequestSource {
 
   WorkloadOptions options_;
   uint64_t size_;
-  std::mt19937_64 random_;
+  Random random_;
   std::atomic<bool>& is_large_write_due_;
   std::stop_token stop_token_;
   TimePoint next_time_;

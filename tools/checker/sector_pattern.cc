@@ -1,45 +1,33 @@
 #include "tools/checker/sector_pattern.h"
 
-#include <algorithm>
-#include <array>
-
 #include "base/mix_bits.h"
+#include "tools/test_data/sector_content.h"
 
 namespace ecvol::history {
 namespace {
 
-using Sector = std::array<uint64_t, kWordsPerSector>;
-constexpr size_t kHeaderWordCount = 4;
+static_assert(kHistorySectorSize == kLabelledSectorSize);
 
-void encode_sector(SectorAddress address, int64_t write_id, std::span<uint64_t> words) {
-  words[0] = address.recording_id;
-  words[1] = address.volume_index;
-  words[2] = address.sector_index;
-  words[3] = write_id;
-  uint64_t seed = 0;
-  for (const uint64_t word : words.first(kHeaderWordCount)) seed = mix_bits(seed + word + 1);
-  const uint64_t increment = mix_bits(seed) | 1;
-  for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) words[index] = seed + index * increment;
+SectorLabel make_label(SectorAddress address, int64_t write_id) {
+  return {.volume_key = mix_bits(address.recording_id) + address.volume_index,
+          .sector_index = address.sector_index,
+          .version = static_cast<uint64_t>(write_id)};
 }
 
-SectorValue decode_sector(SectorAddress expected_address, std::span<const uint64_t> words) {
-  static constexpr Sector kZeros{};
-  if (std::equal(words.begin(), words.end(), kZeros.begin())) return kZeroSector;
-  const auto write_id = static_cast<int64_t>(words[3]);
-  Sector expected_words;
-  encode_sector({words[0], words[1], words[2]}, write_id, expected_words);
-  if (write_id <= 0 || !std::equal(words.begin(), words.end(), expected_words.begin())) return kCorruptSector;
-  const bool is_at_expected_address = words[0] == expected_address.recording_id &&
-                                      words[1] == expected_address.volume_index &&
-                                      words[2] == expected_address.sector_index;
-  return is_at_expected_address ? write_id : kForeignSector;
+SectorValue decode_value(SectorAddress expected_address, std::span<const uint64_t> words) {
+  const auto* sector = reinterpret_cast<const uint8_t*>(words.data());
+  if (is_all_zero({sector, kHistorySectorSize})) return kZeroSector;
+  const std::optional<SectorLabel> label = decode_sector(sector);
+  if (!label) return kCorruptSector;
+  const auto write_id = static_cast<int64_t>(label->version);
+  return *label == make_label(expected_address, write_id) ? write_id : kForeignSector;
 }
 
 }  // namespace
 
 void encode_sectors(SectorAddress first_sector, int64_t write_id, std::span<uint64_t> words) {
   for (SectorAddress address = first_sector; !words.empty(); ++address.sector_index) {
-    encode_sector(address, write_id, words.first(kWordsPerSector));
+    encode_sector(make_label(address, write_id), reinterpret_cast<uint8_t*>(words.data()));
     words = words.subspan(kWordsPerSector);
   }
 }
@@ -47,7 +35,7 @@ void encode_sectors(SectorAddress first_sector, int64_t write_id, std::span<uint
 std::vector<SectorRun> decode_sectors(SectorAddress first_sector, std::span<const uint64_t> words) {
   std::vector<SectorRun> runs;
   for (SectorAddress address = first_sector; !words.empty(); ++address.sector_index) {
-    const SectorValue value = decode_sector(address, words.first(kWordsPerSector));
+    const SectorValue value = decode_value(address, words.first(kWordsPerSector));
     if (runs.empty() || runs.back().value != value) runs.push_back({.value = value});
     ++runs.back().sector_count;
     words = words.subspan(kWordsPerSector);

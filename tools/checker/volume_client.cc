@@ -10,7 +10,7 @@ constexpr Duration kHandshakeTimeout = 8s;
 constexpr Duration kProbeInterval = 400ms;
 constexpr size_t kMaxProbeCount = 64;
 constexpr Duration kMeanConnectionDuration = 20s;
-constexpr double kAbandonProbability = 0.1;  // That a planned reconnect leaves its requests in flight.
+constexpr uint32_t kAbandonPercent = 10;  // Of the planned reconnects, which leave their requests in flight.
 constexpr Duration kMaxStallDelay = 1s;
 constexpr uint64_t kMaxStalledWriteSize = 32 * kKiB;  // It must fit the socket's send buffer.
 
@@ -65,7 +65,7 @@ Status VolumeClient::fill_volume() {
 }
 
 void VolumeClient::run_workload(std::stop_token stop_token) {
-  MixedWorkload workload(options_.workload, size_, random_(), is_large_write_due_, std::move(stop_token));
+  MixedWorkload workload(options_.workload, size_, random_.draw_bits(), is_large_write_due_, std::move(stop_token));
   stale_read_probe_ = PlannedRequest{RequestType::kRead, 0, kBlockSize};
   writer_.append_event(LoadEvent{*volume_index_, true});
   if (options_.workload.stall_interval > Duration::zero()) {
@@ -140,12 +140,12 @@ void VolumeClient::maintain_connection(Connection& connection, TimePoint now) {
 }
 
 Duration VolumeClient::draw_interval(Duration mean_interval) {
-  return std::chrono::duration_cast<Duration>(mean_interval * std::exponential_distribution<>()(random_));
+  return std::chrono::duration_cast<Duration>(mean_interval * random_.draw_exponential(1));
 }
 
 void VolumeClient::plan_stall(TimePoint now) {
   if (now < stall_time_) return;
-  Connection& connection = connections_[random_() % connections_.size()];
+  Connection& connection = connections_[random_.draw_below(connections_.size())];
   if (!connection.session || !connection.session->is_ready()) return;
   connection.should_stall = true;
   connection.reconnect_time = now;
@@ -158,13 +158,14 @@ void VolumeClient::end_connection(Connection& connection, TimePoint now) {
   if (!connection.should_stall) {
     connection.session->close_connection(Outcome::kAbandoned);
   } else if (!connection.stall_delay) {
-    connection.stall_delay = kMaxStallDelay / (1 + random_() % 20);
+    connection.stall_delay = kMaxStallDelay / random_.draw_between(1, 20);
     connection.session->stall_after_next_request(*connection.stall_delay);
     submit_request(connection, {RequestType::kRead, 0, kBlockSize}, now);
   } else {
-    const uint64_t length = std::min(size_, kBlockSize * (1 + random_() % (kMaxStalledWriteSize / kBlockSize)));
-    const uint64_t offset = random_() % (size_ - length + kBlockSize) / kBlockSize * kBlockSize;
-    const PlannedRequest request{random_() % 4 == 0 ? RequestType::kWriteZeroes : RequestType::kWrite, offset, length};
+    const uint64_t length = std::min(size_, kBlockSize * random_.draw_between(1, kMaxStalledWriteSize / kBlockSize));
+    const uint64_t offset = kBlockSize * random_.draw_between(0, (size_ - length) / kBlockSize);
+    const PlannedRequest request{random_.draw_one_in(4) ? RequestType::kWriteZeroes : RequestType::kWrite, offset,
+                                 length};
     submit_request(connection, request, now);
     connection.session->delay_end_of_stream();
     abandon_connection(connection, request, now);
@@ -174,7 +175,7 @@ void VolumeClient::end_connection(Connection& connection, TimePoint now) {
 void VolumeClient::abandon_connection(Connection& connection, const PlannedRequest& last_request, TimePoint now) {
   connection.session->close_connection(Outcome::kAbandoned);
   if (last_request.type == RequestType::kRead) return;
-  const RequestType type = random_() % 2 == 0 ? RequestType::kRead : RequestType::kWrite;
+  const RequestType type = random_.draw_one_in(2) ? RequestType::kRead : RequestType::kWrite;
   connection.first_request = PlannedRequest{type, last_request.offset, last_request.length};
   const Duration delay = connection.stall_delay.value_or(Duration::zero());
   for (const Duration read_delay : {delay + 50ms, 2 * delay + 500ms}) {
@@ -200,11 +201,10 @@ void VolumeClient::submit_due_requests(RequestSource& source, TimePoint now) {
     const std::optional<PlannedRequest> request =
         is_read_due ? delayed_reads_.extract(delayed_reads_.begin()).mapped() : source.take_request(now);
     if (!request) return;
-    Connection* connection = candidates[random_() % candidates.size()];
+    Connection* connection = random_.draw_element(candidates);
     NbdSession& session = *connection->session;
     submit_request(*connection, *request, now);
-    if (stale_read_probe_ && now + 10ms > connection->reconnect_time &&
-        std::bernoulli_distribution(kAbandonProbability)(random_)) {
+    if (stale_read_probe_ && now + 10ms > connection->reconnect_time && random_.draw_chance(kAbandonPercent)) {
       abandon_connection(*connection, *request, now);
     }
     if (!session.is_ready() || session.get_commands().size() >= options_.queue_depth)

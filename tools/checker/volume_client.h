@@ -72,7 +72,7 @@ class VolumeClient {
   HistoryWriter& writer_;
   const ClientOptions options_;
   const std::string name_;
-  std::mt19937_64 random_;
+  Random random_;
   std::vector<Connection> connections_;
   std::optional<uint32_t> volume_index_;  // Requests are recorded once it is set.
   uint64_t size_ = 0;

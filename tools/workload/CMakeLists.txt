@@ -1,1 +1,1 @@
-ecvol_add_library(workload ecvol_nbd)
+ecvol_add_library(workload ecvol_nbd ecvol_test_data)

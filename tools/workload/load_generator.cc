@@ -111,7 +111,7 @@ class LoadGenerator::Implementation {
   LoadControls controls;
   bool is_running = false;
   uint32_t phase_count = 0;
-  LoadRandom seed_source{options.seed};
+  Random seed_source{options.seed};
 
  private:
   template <typename TaskFactory>

@@ -37,7 +37,7 @@ uint64_t choose_first_version() {
 struct LoadWorker::VolumeState {
   size_t index = 0;
   uint64_t size = 0;
-  VolumeModel model;
+  ExpectedContent model;
   std::unique_ptr<NbdClient> client;
   bool is_reconnecting = false;
   bool has_reconnected = false;
@@ -58,7 +58,7 @@ struct LoadWorker::Request final : NbdRequest {
   AlignedBuffer buffer;
   iovec data_vector{};
   uint64_t version = 0;
-  VolumeModel::PendingRead read;
+  ExpectedContent::PendingRead read;
 };
 
 struct LoadWorker::Stream {
@@ -87,7 +87,7 @@ Task<Status> LoadWorker::connect_volumes(std::span<uint64_t> volume_sizes) {
     volumes_.push_back(std::make_unique<VolumeState>(
         VolumeState{.index = index,
                     .size = size,
-                    .model = VolumeModel(name, size, options_.initial_content, choose_first_version()),
+                    .model = ExpectedContent(name, size, options_.initial_content, choose_first_version()),
                     .client = *std::move(client)}));
   }
   co_return Status();
@@ -334,7 +334,7 @@ void LoadWorker::record_result(const Request& request, const Status& status, Tim
     return;
   }
   if (!is_write) {
-    VolumeModel::ReadVerdict verdict = volume.model.end_read(request.read, request.get_data());
+    ExpectedContent::ReadVerdict verdict = volume.model.end_read(request.read, request.get_data());
     totals_.checked_block_count += verdict.checked_block_count;
     totals_.wrong_block_count += verdict.wrong_block_count;
     if (verdict.wrong_block_count > 0) record_problem(std::move(verdict.first_problem));

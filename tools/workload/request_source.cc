@@ -37,9 +37,9 @@ Status validate_arrivals(const Workload& workload) {
 }
 
 Status validate_length(const char* name, uint64_t length, uint64_t max_length) {
-  if (length > 0 && length % kLoadSectorSize == 0 && length <= max_length) return {};
+  if (length > 0 && length % kLabelledSectorSize == 0 && length <= max_length) return {};
   return make_error(ErrorCode::kInvalidArgument, "{}={} is not a positive multiple of {} up to {}", name, length,
-                    kLoadSectorSize, max_length);
+                    kLabelledSectorSize, max_length);
 }
 
 }  // namespace

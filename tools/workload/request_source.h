@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "base/status.h"
-#include "tools/workload/random.h"
-#include "tools/workload/volume_model.h"
+#include "tools/workload/expected_content.h"
 #include "tools/workload/workload.h"
+#include "tools/workload/zipf_sampler.h"
 
 namespace ecvol {
 
@@ -53,8 +53,8 @@ class RequestSource {
 
   Workload workload_;
   uint64_t seed_;
-  LoadRandom arrival_random_;
-  LoadRandom request_random_;
+  Random arrival_random_;
+  Random request_random_;
   std::vector<VolumeState> volumes_;
   ZipfSampler volume_sampler_;
   double total_weight_ = 0;

@@ -5,10 +5,9 @@
 
 #include "base/buffer.h"
 #include "base/executor.h"
+#include "tools/test_data/sector_content.h"
 
 namespace ecvol {
-
-inline constexpr uint64_t kLoadSectorSize = 512;
 
 enum class AccessPattern : uint8_t {
   kUniform,
@@ -18,7 +17,7 @@ enum class AccessPattern : uint8_t {
 };
 
 struct RequestSize {
-  uint32_t byte_count = kBlockSize;  // A multiple of kLoadSectorSize, at most 32 MiB.
+  uint32_t byte_count = kBlockSize;  // A multiple of kLabelledSectorSize, at most 32 MiB.
   double weight = 1;
 };
 
@@ -31,7 +30,7 @@ struct Workload {
   double write_fraction = 0.75;
   AccessPattern pattern = AccessPattern::kUniform;
   std::vector<RequestSize> sizes = {RequestSize{}};
-  uint32_t alignment = kBlockSize;  // Of offsets; a multiple of kLoadSectorSize.
+  uint32_t alignment = kBlockSize;  // Of offsets; a multiple of kLabelledSectorSize.
 
   // Indexes into LoadOptions::volume_names. A count of zero selects all volumes from the first index.
   size_t first_volume_index = 0;

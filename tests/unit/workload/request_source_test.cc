@@ -18,7 +18,7 @@ TEST(ZipfSamplerTest, MatchesTheExactProbabilities) {
     double total_weight = 0;
     for (uint64_t rank = 1; rank <= item_count; ++rank) total_weight += std::pow(rank, -0.99);
     const ZipfSampler sampler(item_count);
-    LoadRandom random(item_count);
+    Random random(item_count);
     std::vector<int> counts(item_count);
     for (int index = 0; index < kSampleCount; ++index) ++counts.at(sampler.draw_rank(random));
     for (uint64_t rank = 0; rank < std::min<uint64_t>(item_count, 300); ++rank) {
@@ -30,7 +30,7 @@ TEST(ZipfSamplerTest, MatchesTheExactProbabilities) {
 
 TEST(ZipfSamplerTest, ReachesEveryItem) {
   const ZipfSampler sampler(300);
-  LoadRandom random(1);
+  Random random(1);
   std::set<uint64_t> items;
   for (int index = 0; index < 50'000; ++index) items.insert(sampler.draw_item(random, 12345));
   EXPECT_EQ(items.size(), 300U);

@@ -1,5 +1,6 @@
-#include "cli/cluster_command.h"
+#include "tools/local/cluster_command.h"
 
+#include "cli/application.h"
 #include "tools/cluster/local_cluster.h"
 
 namespace ecvol {
@@ -123,7 +124,7 @@ void add_up_command(CLI::App& group, CommandContext& context, const std::shared_
 }  // namespace
 
 void add_cluster_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "cluster", "Run a whole set on this machine, one process per node");
+  CLI::App& group = add_command_group(app, "cluster", kClusterSummary);
   const auto arguments = std::make_shared<ClusterArguments>();
   const auto add_existing_cluster_command = [&](const CommandDescription& description,
                                                 const ClusterAction& action) -> CLI::App& {

@@ -1,4 +1,4 @@
-#include "tools/workload/sector_content.h"
+#include "tools/test_data/sector_content.h"
 
 #include <array>
 #include <cstring>
@@ -9,7 +9,7 @@ namespace ecvol {
 namespace {
 
 // Word i of a sector is kPattern[i] ^ hash(label). The first words also have the label's fields XORed in.
-constexpr size_t kWordCount = kLoadSectorSize / sizeof(uint64_t);
+constexpr size_t kWordCount = kLabelledSectorSize / sizeof(uint64_t);
 constexpr size_t kHeaderWordCount = 4;
 using Header = std::array<uint64_t, kHeaderWordCount>;
 

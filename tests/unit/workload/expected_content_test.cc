@@ -1,4 +1,4 @@
-#include "tools/workload/volume_model.h"
+#include "tools/workload/expected_content.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 #include <cmath>
 #include <set>
 
-#include "tools/workload/random.h"
+#include "tools/workload/zipf_sampler.h"
 
 namespace ecvol {
 namespace {
@@ -24,20 +24,20 @@ struct Write {
   Data data;
 };
 
-Write begin_write(VolumeModel& model, ByteRange range = kBlock) {
+Write begin_write(ExpectedContent& model, ByteRange range = kBlock) {
   Write write{.range = range, .data = Data(range.length)};
   write.version = model.begin_write(range, write.data);
   return write;
 }
 
-Data complete_write(VolumeModel& model, ByteRange range = kBlock) {
+Data complete_write(ExpectedContent& model, ByteRange range = kBlock) {
   const Write write = begin_write(model, range);
   model.end_write(range, write.version, true);
   return write.data;
 }
 
 // Returns the problem, which is empty for a legal read.
-std::string check_read(VolumeModel& model, const Data& data, ByteRange range = kBlock) {
+std::string check_read(ExpectedContent& model, const Data& data, ByteRange range = kBlock) {
   return model.end_read(model.begin_read(range), data).first_problem;
 }
 
@@ -46,45 +46,45 @@ Data overlay_data(Data base, size_t offset, Bytes top) {
   return base;
 }
 
-class VolumeModelTest : public testing::TestWithParam<bool> {
+class ExpectedContentTest : public testing::TestWithParam<bool> {
  protected:
-  VolumeModelTest() {
+  ExpectedContentTest() {
     if (GetParam()) model.prepare_for_prefill();
   }
-  VolumeModel model{"volume", kVolumeSize, InitialContent::kZeros, 100};
+  ExpectedContent model{"volume", kVolumeSize, InitialContent::kZeros, 100};
 };
 
-INSTANTIATE_TEST_SUITE_P(SparseAndDense, VolumeModelTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(SparseAndDense, ExpectedContentTest, testing::Bool());
 
-TEST_P(VolumeModelTest, AcceptsZerosOnlyBeforeTheFirstAcknowledgement) {
+TEST_P(ExpectedContentTest, AcceptsZerosOnlyBeforeTheFirstAcknowledgement) {
   const Write write = begin_write(model);
   EXPECT_EQ(check_read(model, Data(kBlockSize)), "");
   model.end_write(kBlock, write.version, true);
   EXPECT_THAT(check_read(model, Data(kBlockSize)), HasSubstr("stale"));
 }
 
-TEST_P(VolumeModelTest, RejectsStaleData) {
+TEST_P(ExpectedContentTest, RejectsStaleData) {
   const Data old_data = complete_write(model);
   const Data new_data = complete_write(model);
   EXPECT_THAT(check_read(model, old_data), HasSubstr("volume=volume offset=12288: stale"));
   EXPECT_EQ(check_read(model, new_data), "");
 }
 
-TEST_P(VolumeModelTest, RejectsTornDataWhileBothVersionsAreLegal) {
+TEST_P(ExpectedContentTest, RejectsTornDataWhileBothVersionsAreLegal) {
   const Data old_data = complete_write(model);
   const Write write = begin_write(model);
   EXPECT_THAT(check_read(model, overlay_data(old_data, 0, Bytes(write.data).first(1024))), HasSubstr("torn"));
   EXPECT_THAT(check_read(model, overlay_data(old_data, 0, Bytes(write.data).first(100))), HasSubstr("corrupt"));
 }
 
-TEST_P(VolumeModelTest, RejectsMisdirectedData) {
+TEST_P(ExpectedContentTest, RejectsMisdirectedData) {
   complete_write(model);
   EXPECT_THAT(check_read(model, complete_write(model, {0, kBlockSize})), HasSubstr("sector 0 of this volume"));
-  VolumeModel other_model("other", kVolumeSize, InitialContent::kZeros, 100);
+  ExpectedContent other_model("other", kVolumeSize, InitialContent::kZeros, 100);
   EXPECT_THAT(check_read(model, complete_write(other_model)), HasSubstr("of another volume"));
 }
 
-TEST_P(VolumeModelTest, RejectsEveryChangedByte) {
+TEST_P(ExpectedContentTest, RejectsEveryChangedByte) {
   const Data data = complete_write(model);
   for (size_t offset = 0; offset < data.size(); ++offset) {
     Data changed_data = data;
@@ -93,7 +93,7 @@ TEST_P(VolumeModelTest, RejectsEveryChangedByte) {
   }
 }
 
-TEST_P(VolumeModelTest, FirstReadDecidesBetweenConcurrentWrites) {
+TEST_P(ExpectedContentTest, FirstReadDecidesBetweenConcurrentWrites) {
   for (const size_t winner_index : {0, 1}) {
     const std::array writes = {begin_write(model), begin_write(model)};
     for (const Write& write : writes) model.end_write(kBlock, write.version, true);
@@ -102,21 +102,21 @@ TEST_P(VolumeModelTest, FirstReadDecidesBetweenConcurrentWrites) {
   }
 }
 
-TEST_P(VolumeModelTest, ReadMayReturnAnyWriteThatOverlapsItInTime) {
+TEST_P(ExpectedContentTest, ReadMayReturnAnyWriteThatOverlapsItInTime) {
   const Data old_data = complete_write(model);
-  const VolumeModel::PendingRead read = model.begin_read(kBlock);
+  const ExpectedContent::PendingRead read = model.begin_read(kBlock);
   for (const Data& data : {old_data, complete_write(model), complete_write(model)}) {
     EXPECT_EQ(model.end_read(read, data).first_problem, "");
   }
 }
 
-TEST_P(VolumeModelTest, RejectsOldDataAfterAReadReturnedAnOutstandingWrite) {
+TEST_P(ExpectedContentTest, RejectsOldDataAfterAReadReturnedAnOutstandingWrite) {
   const Data old_data = complete_write(model);
   EXPECT_EQ(check_read(model, begin_write(model).data), "");
   EXPECT_THAT(check_read(model, old_data), HasSubstr("stale"));
 }
 
-TEST_P(VolumeModelTest, FailedWriteReadsAsOldOrNewButNotBoth) {
+TEST_P(ExpectedContentTest, FailedWriteReadsAsOldOrNewButNotBoth) {
   for (const bool is_applied : {false, true}) {
     const Data old_data = complete_write(model);
     const Write write = begin_write(model);
@@ -126,7 +126,7 @@ TEST_P(VolumeModelTest, FailedWriteReadsAsOldOrNewButNotBoth) {
   }
 }
 
-TEST_P(VolumeModelTest, RejectsALostSectorWrite) {
+TEST_P(ExpectedContentTest, RejectsALostSectorWrite) {
   const Data block = complete_write(model);
   const Data first = overlay_data(block, 512, complete_write(model, {kBlock.offset + 512, 512}));
   const Data second_sector = complete_write(model, {kBlock.offset + 1024, 512});
@@ -135,15 +135,15 @@ TEST_P(VolumeModelTest, RejectsALostSectorWrite) {
 }
 
 // Each request takes effect at a random time between its start and its end, as on any correct server.
-TEST_P(VolumeModelTest, AcceptsRandomLinearizableHistories) {
+TEST_P(ExpectedContentTest, AcceptsRandomLinearizableHistories) {
   struct Request {
     Write write;
-    std::optional<VolumeModel::PendingRead> read;
+    std::optional<ExpectedContent::PendingRead> read;
     bool is_applied = false;
   };
   constexpr uint64_t kSectorCount = 3 * kSectorsPerBlock;
-  LoadRandom random(7);
-  Data volume(kSectorCount * kLoadSectorSize);
+  Random random(7);
+  Data volume(kSectorCount * kLabelledSectorSize);
   std::vector<std::optional<Request>> requests(6);
   uint64_t checked_block_count = 0;
   for (int step = 0; step < 60'000; ++step) {
@@ -151,7 +151,7 @@ TEST_P(VolumeModelTest, AcceptsRandomLinearizableHistories) {
     if (!request) {
       const uint64_t first_sector = random.draw_below(kSectorCount);
       const auto sector_count = static_cast<uint32_t>(1 + random.draw_below(kSectorCount - first_sector));
-      const ByteRange range{first_sector * kLoadSectorSize, sector_count * 512};
+      const ByteRange range{first_sector * kLabelledSectorSize, sector_count * 512};
       request = random.draw_below(2) == 0 ? Request{.write = begin_write(model, range)}
                                           : Request{.write = {.range = range}, .read = model.begin_read(range)};
     } else if (!std::exchange(request->is_applied, true)) {
@@ -159,7 +159,7 @@ TEST_P(VolumeModelTest, AcceptsRandomLinearizableHistories) {
       if (request->read) request->write.data.assign(start, start + request->write.range.length);
       std::ranges::copy(request->write.data, start);
     } else if (const Request finished = *std::exchange(request, std::nullopt); finished.read) {
-      const VolumeModel::ReadVerdict verdict = model.end_read(*finished.read, finished.write.data);
+      const ExpectedContent::ReadVerdict verdict = model.end_read(*finished.read, finished.write.data);
       ASSERT_EQ(verdict.first_problem, "") << step;
       checked_block_count += verdict.checked_block_count;
     } else {
@@ -169,20 +169,20 @@ TEST_P(VolumeModelTest, AcceptsRandomLinearizableHistories) {
   EXPECT_GT(checked_block_count, 10'000U);
 }
 
-TEST(VolumeModelContentTest, AcceptsAnEarlierLoadOnlyWhenConfigured) {
-  VolumeModel earlier_model("volume", kVolumeSize, InitialContent::kZeros, 1);
+TEST(ExpectedContentContentTest, AcceptsAnEarlierLoadOnlyWhenConfigured) {
+  ExpectedContent earlier_model("volume", kVolumeSize, InitialContent::kZeros, 1);
   const Data earlier_data = complete_write(earlier_model);
-  VolumeModel strict_model("volume", kVolumeSize, InitialContent::kZeros, 100);
+  ExpectedContent strict_model("volume", kVolumeSize, InitialContent::kZeros, 100);
   EXPECT_THAT(check_read(strict_model, earlier_data), HasSubstr("stale"));
-  VolumeModel model("volume", kVolumeSize, InitialContent::kEarlierLoad, 100);
+  ExpectedContent model("volume", kVolumeSize, InitialContent::kEarlierLoad, 100);
   EXPECT_EQ(check_read(model, earlier_data), "");
   complete_write(model);
   EXPECT_THAT(check_read(model, earlier_data), HasSubstr("stale"));
 }
 
-TEST(VolumeModelContentTest, ListsOnlyTheWrittenBlocksOfAHugeVolume) {
+TEST(ExpectedContentContentTest, ListsOnlyTheWrittenBlocksOfAHugeVolume) {
   constexpr uint64_t kOffset = uint64_t{1} << 55;
-  VolumeModel model("volume", 2 * kOffset, InitialContent::kZeros, 1);
+  ExpectedContent model("volume", 2 * kOffset, InitialContent::kZeros, 1);
   complete_write(model, {kOffset, 3 * kBlockSize});
   complete_write(model, {512, 512});
   EXPECT_THAT(model.list_written_ranges(2 * kBlockSize),
@@ -190,8 +190,8 @@ TEST(VolumeModelContentTest, ListsOnlyTheWrittenBlocksOfAHugeVolume) {
                                             ByteRange{kOffset + 2 * kBlockSize, kBlockSize}));
 }
 
-TEST(VolumeModelContentTest, DataHasUniformBytesAndNoRepeatedWord) {
-  VolumeModel model("volume", kVolumeSize, InitialContent::kZeros, 1);
+TEST(ExpectedContentContentTest, DataHasUniformBytesAndNoRepeatedWord) {
+  ExpectedContent model("volume", kVolumeSize, InitialContent::kZeros, 1);
   const Data data = complete_write(model, {0, kVolumeSize});
   std::array<double, 256> probabilities{};
   for (const uint8_t value : data) probabilities[value] += 1.0 / kVolumeSize;

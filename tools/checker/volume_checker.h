@@ -22,12 +22,13 @@
 #include <optional>
 
 #include "tools/checker/report.h"
+#include "tools/test_data/sector_content.h"
 
 namespace ecvol::history {
 
-class VolumeModel {
+class VolumeChecker {
  public:
-  VolumeModel(VolumeEvent volume, HistoryReport& report);
+  VolumeChecker(VolumeEvent volume, HistoryReport& report);
 
   void add_connection(uint64_t connection_id);
   void add_request(Timestamp time, const RequestEvent& request);
@@ -36,8 +37,6 @@ class VolumeModel {
   uint64_t get_size() const { return volume_.size; }
 
  private:
-  static constexpr uint64_t kSectorsPerBlock = kBlockSize / kHistorySectorSize;
-
   struct Write {
     bool covers_sector(uint64_t sector_index) const {
       return sector_index >= first_sector && sector_index < end_sector;

@@ -4,11 +4,12 @@
 #include <optional>
 #include <string_view>
 
-#include "tools/workload/workload.h"
+#include "base/buffer.h"
 
 namespace ecvol {
 
-inline constexpr uint64_t kSectorsPerBlock = kBlockSize / kLoadSectorSize;
+inline constexpr uint64_t kLabelledSectorSize = 512;
+inline constexpr uint64_t kSectorsPerBlock = kBlockSize / kLabelledSectorSize;
 
 struct SectorLabel {
   uint64_t volume_key = 0;
@@ -22,7 +23,7 @@ struct SectorLabel {
 // The same in every process.
 uint64_t get_volume_key(std::string_view volume_name);
 
-// `sector` points to kLoadSectorSize bytes.
+// `sector` points to kLabelledSectorSize bytes.
 void encode_sector(const SectorLabel& label, uint8_t* sector);
 // Returns nullopt unless every byte is what encode_sector() writes for some label.
 std::optional<SectorLabel> decode_sector(const uint8_t* sector);

@@ -1,4 +1,4 @@
-#include "tools/workload/volume_model.h"
+#include "tools/workload/expected_content.h"
 
 #include <algorithm>
 #include <limits>
@@ -20,8 +20,8 @@ void visit_blocks(ByteRange range, Visitor visit) {
   const uint64_t end = range.offset + range.length;
   for (uint64_t offset = range.offset; offset < end;) {
     const uint64_t length = std::min(end - offset, kBlockSize - offset % kBlockSize);
-    const uint32_t sector_bits = (1U << (length / kLoadSectorSize)) - 1;
-    visit(offset / kBlockSize, static_cast<uint8_t>(sector_bits << (offset % kBlockSize / kLoadSectorSize)),
+    const uint32_t sector_bits = (1U << (length / kLabelledSectorSize)) - 1;
+    visit(offset / kBlockSize, static_cast<uint8_t>(sector_bits << (offset % kBlockSize / kLabelledSectorSize)),
           offset - range.offset);
     offset += length;
   }
@@ -43,7 +43,8 @@ Status check_not_torn(const std::array<SectorLabel, kSectorsPerBlock>& labels) {
 
 }  // namespace
 
-VolumeModel::VolumeModel(std::string name, uint64_t size, InitialContent initial_content, uint64_t first_version)
+ExpectedContent::ExpectedContent(std::string name, uint64_t size, InitialContent initial_content,
+                                 uint64_t first_version)
     : name_(std::move(name)),
       key_(get_volume_key(name_)),
       size_(size),
@@ -51,19 +52,19 @@ VolumeModel::VolumeModel(std::string name, uint64_t size, InitialContent initial
       first_version_(first_version),
       clock_(first_version - 1) {}
 
-void VolumeModel::prepare_for_prefill() {
+void ExpectedContent::prepare_for_prefill() {
   dense_versions_.resize(size_ / kBlockSize, kInitialVersion);
   for (const auto& [block_index, version] : sparse_versions_) dense_versions_[block_index] = version;
   sparse_versions_.clear();
 }
 
-uint64_t VolumeModel::begin_write(ByteRange range, MutableBytes data) {
+uint64_t ExpectedContent::begin_write(ByteRange range, MutableBytes data) {
   const uint64_t version = ++clock_;
   visit_blocks(range, [&](uint64_t block_index, uint8_t sector_mask, uint64_t data_offset) {
     for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
       if (!has_sector(sector_mask, index)) continue;
       encode_sector({key_, block_index * kSectorsPerBlock + index, version, sector_mask}, &data[data_offset]);
-      data_offset += kLoadSectorSize;
+      data_offset += kLabelledSectorSize;
     }
     Candidates& candidates = unsettled_blocks_[block_index];
     if (candidates.empty()) candidates.push_back(get_settled_candidate(block_index));
@@ -72,7 +73,7 @@ uint64_t VolumeModel::begin_write(ByteRange range, MutableBytes data) {
   return version;
 }
 
-void VolumeModel::end_write(ByteRange range, uint64_t version, bool is_acknowledged) {
+void ExpectedContent::end_write(ByteRange range, uint64_t version, bool is_acknowledged) {
   visit_blocks(range, [&](uint64_t block_index, uint8_t sector_mask, uint64_t /*data_offset*/) {
     const auto entry = unsettled_blocks_.find(block_index);
     for (Candidate& candidate : entry->second) {
@@ -86,7 +87,7 @@ void VolumeModel::end_write(ByteRange range, uint64_t version, bool is_acknowled
   });
 }
 
-VolumeModel::PendingRead VolumeModel::begin_read(ByteRange range) {
+ExpectedContent::PendingRead ExpectedContent::begin_read(ByteRange range) {
   PendingRead read{.range = range, .start_clock = ++clock_};
   visit_blocks(range, [&](uint64_t block_index, uint8_t /*sector_mask*/, uint64_t /*data_offset*/) {
     if (const auto entry = unsettled_blocks_.find(block_index); entry != unsettled_blocks_.end()) {
@@ -98,7 +99,7 @@ VolumeModel::PendingRead VolumeModel::begin_read(ByteRange range) {
   return read;
 }
 
-VolumeModel::ReadVerdict VolumeModel::end_read(const PendingRead& read, Bytes data) {
+ExpectedContent::ReadVerdict ExpectedContent::end_read(const PendingRead& read, Bytes data) {
   ReadVerdict verdict;
   if (initial_content_ == InitialContent::kUnchecked) return verdict;
   auto next_candidate = read.candidates.begin();
@@ -119,7 +120,7 @@ VolumeModel::ReadVerdict VolumeModel::end_read(const PendingRead& read, Bytes da
   return verdict;
 }
 
-std::vector<ByteRange> VolumeModel::list_written_ranges(uint32_t max_length) const {
+std::vector<ByteRange> ExpectedContent::list_written_ranges(uint32_t max_length) const {
   std::vector<ByteRange> ranges;
   const auto add_block = [&](uint64_t block_index) {
     const uint64_t offset = block_index * kBlockSize;
@@ -137,7 +138,7 @@ std::vector<ByteRange> VolumeModel::list_written_ranges(uint32_t max_length) con
   return ranges;
 }
 
-VolumeModel::Candidate VolumeModel::get_settled_candidate(uint64_t block_index) const {
+ExpectedContent::Candidate ExpectedContent::get_settled_candidate(uint64_t block_index) const {
   uint64_t version = kInitialVersion;
   if (!dense_versions_.empty()) {
     version = dense_versions_[block_index];
@@ -147,11 +148,11 @@ VolumeModel::Candidate VolumeModel::get_settled_candidate(uint64_t block_index) 
   return {.block_index = block_index, .version = version, .end_clock = 0, .sector_mask = kAllSectors};
 }
 
-Result<SectorLabel> VolumeModel::identify_sector(uint64_t sector_index, const uint8_t* sector) const {
+Result<SectorLabel> ExpectedContent::identify_sector(uint64_t sector_index, const uint8_t* sector) const {
   const SectorLabel initial_label{key_, sector_index, kInitialVersion, kAllSectors};
   const std::optional<SectorLabel> label = decode_sector(sector);
   if (!label) {
-    if (is_all_zero({sector, kLoadSectorSize})) return initial_label;
+    if (is_all_zero({sector, kLabelledSectorSize})) return initial_label;
     return make_error(ErrorCode::kDataLoss, "corrupt: sector {} is not the data of any write", sector_index);
   }
   if (label->volume_key != key_ || label->sector_index != sector_index) {
@@ -162,7 +163,7 @@ Result<SectorLabel> VolumeModel::identify_sector(uint64_t sector_index, const ui
   return *label;
 }
 
-Result<VolumeModel::Versions> VolumeModel::check_block(const BlockRead& read) const {
+Result<ExpectedContent::Versions> ExpectedContent::check_block(const BlockRead& read) const {
   std::array<SectorLabel, kSectorsPerBlock> labels{};
   Versions versions{};
   const uint8_t* sector = read.data;
@@ -172,7 +173,7 @@ Result<VolumeModel::Versions> VolumeModel::check_block(const BlockRead& read) co
     if (!label.ok()) return label.status();
     labels[index] = *label;
     versions[index] = label->version;
-    sector += kLoadSectorSize;
+    sector += kLabelledSectorSize;
   }
   ECVOL_RETURN_IF_ERROR(check_not_torn(labels));
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
@@ -190,7 +191,7 @@ Result<VolumeModel::Versions> VolumeModel::check_block(const BlockRead& read) co
   return versions;
 }
 
-void VolumeModel::apply_observation(const BlockRead& read, const Versions& versions) {
+void ExpectedContent::apply_observation(const BlockRead& read, const Versions& versions) {
   if (read.candidates.size() == 1) return;
   const auto entry = unsettled_blocks_.find(read.block_index);
   if (entry == unsettled_blocks_.end()) return;
@@ -207,7 +208,7 @@ void VolumeModel::apply_observation(const BlockRead& read, const Versions& versi
   remove_dead_candidates(entry);
 }
 
-void VolumeModel::remove_dead_candidates(absl::flat_hash_map<uint64_t, Candidates>::iterator entry) {
+void ExpectedContent::remove_dead_candidates(absl::flat_hash_map<uint64_t, Candidates>::iterator entry) {
   Candidates& candidates = entry->second;
   const auto is_dead = [](const Candidate& candidate) { return candidate.sector_mask == 0; };
   candidates.erase(std::remove_if(candidates.begin(), candidates.end(), is_dead), candidates.end());

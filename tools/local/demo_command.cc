@@ -1,10 +1,11 @@
-#include "cli/demo_command.h"
+#include "tools/local/demo_command.h"
 
 #include <sys/sysinfo.h>
 
 #include <thread>
 
 #include "base/units.h"
+#include "cli/application.h"
 #include "io/event_loop.h"
 #include "io/socket.h"
 #include "tools/cluster/local_cluster.h"
@@ -303,9 +304,7 @@ Status run_demo(const CommandContext& context, const DemoOptions& options) {
 
 void add_demo_commands(CLI::App& app, CommandContext& context) {
   const auto options = std::make_shared<DemoOptions>();
-  const CommandDescription description = {
-      "demo", "Rebuild a disk of a temporary local set under load, through a controller crash, and verify every block",
-      "ecvol demo"};
+  const CommandDescription description = {"demo", kDemoSummary, "ecvol demo"};
   CLI::App& command =
       add_command(app, context, description, [&context, options] { return run_demo(context, *options); });
   command

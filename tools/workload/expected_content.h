@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/byte_range.h"
+#include "tools/test_data/sector_content.h"
 #include "tools/workload/load_generator.h"
-#include "tools/workload/sector_content.h"
 
 namespace ecvol {
 
@@ -19,8 +19,8 @@ namespace ecvol {
 // a candidate from the time of its start or a later write, and must not mix two writes that overlap within a block.
 //
 // A logical clock orders the events, and a write's version is the clock at its start. Ranges are multiples of
-// kLoadSectorSize. Not thread-safe.
-class VolumeModel {
+// kLabelledSectorSize. Not thread-safe.
+class ExpectedContent {
  public:
   struct Candidate {
     uint64_t block_index = 0;
@@ -43,7 +43,7 @@ class VolumeModel {
   };
 
   // `first_version` must be positive, and higher than every version that an earlier model wrote to the volume.
-  VolumeModel(std::string name, uint64_t size, InitialContent initial_content, uint64_t first_version);
+  ExpectedContent(std::string name, uint64_t size, InitialContent initial_content, uint64_t first_version);
 
   // Switches to an array of versions, which is smaller and faster once every block is written.
   void prepare_for_prefill();

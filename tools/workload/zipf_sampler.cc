@@ -1,11 +1,9 @@
-#include "tools/workload/random.h"
+#include "tools/workload/zipf_sampler.h"
 
 #include <algorithm>
 #include <cmath>
 #include <numbers>
 #include <numeric>
-
-#include "base/mix_bits.h"
 
 namespace ecvol {
 namespace {
@@ -29,31 +27,13 @@ uint64_t find_coprime_stride(uint64_t item_count) {
 
 }  // namespace
 
-LoadRandom::LoadRandom(uint64_t seed) : state_(mix_bits(seed)) {}
-
-uint64_t LoadRandom::draw_bits() {
-  return mix_bits(state_ += 0x9e3779b97f4a7c15);
-}
-
-uint64_t LoadRandom::draw_below(uint64_t limit) {
-  return static_cast<uint64_t>(static_cast<__uint128_t>(draw_bits()) * limit >> 64);
-}
-
-double LoadRandom::draw_fraction() {
-  return static_cast<double>(draw_bits() >> 11) * 0x1p-53;
-}
-
-double LoadRandom::draw_exponential(double mean) {
-  return -mean * std::log(1 - draw_fraction());
-}
-
 ZipfSampler::ZipfSampler(uint64_t item_count)
     : item_count_(item_count),
       stride_(find_coprime_stride(item_count)),
       min_area_(compute_area(1.5) - 1),
       max_area_(compute_area(static_cast<double>(item_count) + 0.5)) {}
 
-uint64_t ZipfSampler::draw_rank(LoadRandom& random) const {
+uint64_t ZipfSampler::draw_rank(Random& random) const {
   while (true) {
     // The area over [k - 0.5, k + 0.5] is at least k^-kExponent, and exactly that much of it is accepted.
     const double area = min_area_ + random.draw_fraction() * (max_area_ - min_area_);
@@ -65,7 +45,7 @@ uint64_t ZipfSampler::draw_rank(LoadRandom& random) const {
   }
 }
 
-uint64_t ZipfSampler::draw_item(LoadRandom& random, uint64_t rotation) const {
+uint64_t ZipfSampler::draw_item(Random& random, uint64_t rotation) const {
   return static_cast<uint64_t>((static_cast<__uint128_t>(draw_rank(random)) * stride_ + rotation) % item_count_);
 }
 

@@ -1,11 +1,11 @@
-#include "tools/checker/volume_model.h"
+#include "tools/checker/volume_checker.h"
 
 #include <algorithm>
 #include <array>
 
 namespace ecvol::history {
 
-VolumeModel::VolumeModel(VolumeEvent volume, HistoryReport& report)
+VolumeChecker::VolumeChecker(VolumeEvent volume, HistoryReport& report)
     : volume_(std::move(volume)),
       report_(report),
       initial_content_(std::make_shared<Write>(Write{.end_sector = volume_.size / kHistorySectorSize,
@@ -14,13 +14,13 @@ VolumeModel::VolumeModel(VolumeEvent volume, HistoryReport& report)
                                                      .outcome = Outcome::kSuccess,
                                                      .is_zeroing = true})) {}
 
-void VolumeModel::add_connection(uint64_t connection_id) {
+void VolumeChecker::add_connection(uint64_t connection_id) {
   for (const WritePointer& write : std::exchange(recently_abandoned_writes_, {})) {
     write->first_later_connection_id = connection_id;
   }
 }
 
-void VolumeModel::add_request(Timestamp time, const RequestEvent& request) {
+void VolumeChecker::add_request(Timestamp time, const RequestEvent& request) {
   if (request.type == RequestType::kRead) {
     outstanding_reads_[request.request_id] = time;
     return;
@@ -36,8 +36,8 @@ void VolumeModel::add_request(Timestamp time, const RequestEvent& request) {
   }
 }
 
-void VolumeModel::add_reply(Timestamp time, const RequestEvent& request, const ReplyEvent& reply,
-                            Timestamp last_fault_time) {
+void VolumeChecker::add_reply(Timestamp time, const RequestEvent& request, const ReplyEvent& reply,
+                              Timestamp last_fault_time) {
   if (request.type != RequestType::kRead) {
     complete_write(time, request, reply.outcome);
     return;
@@ -48,7 +48,7 @@ void VolumeModel::add_reply(Timestamp time, const RequestEvent& request, const R
   }
 }
 
-std::string VolumeModel::describe_write(const Write& write) {
+std::string VolumeChecker::describe_write(const Write& write) {
   if (write.id == 0) return "the initial zeros";
   const std::string_view state = !write.outcome ? "in flight" : write.has_failed() ? "failed" : "acknowledged";
   return fmt::format("{} {} ({}, offset={} length={}, sent at {}, due by {})",
@@ -59,7 +59,7 @@ std::string VolumeModel::describe_write(const Write& write) {
 }
 
 // Returns false if `successor` was known.
-bool VolumeModel::add_successor(Write& write, const WritePointer& successor) {
+bool VolumeChecker::add_successor(Write& write, const WritePointer& successor) {
   const bool is_known = std::ranges::any_of(
       write.successors, [&](const std::weak_ptr<Write>& other) { return other.lock() == successor; });
   if (!is_known) write.successors.push_back(successor);
@@ -67,7 +67,7 @@ bool VolumeModel::add_successor(Write& write, const WritePointer& successor) {
 }
 
 // Whether `first` must precede `second`, by their times and by the successors that have taken effect.
-bool VolumeModel::is_ordered_before(const Write& first, const Write& second) {
+bool VolumeChecker::is_ordered_before(const Write& first, const Write& second) {
   if (first.deadline < second.submit_time) return true;
   if (first.successors.empty()) return false;
   std::vector<const Write*> stack = {&first};
@@ -85,16 +85,16 @@ bool VolumeModel::is_ordered_before(const Write& first, const Write& second) {
 }
 
 // Of the writes that took effect on the sector before `before_time`, the one that was submitted last.
-const VolumeModel::Write* VolumeModel::find_latest_write(const BlockWrites& writes, uint64_t sector_index,
-                                                         Timestamp before_time) {
+const VolumeChecker::Write* VolumeChecker::find_latest_write(const BlockWrites& writes, uint64_t sector_index,
+                                                             Timestamp before_time) {
   const auto position = std::find_if(writes.rbegin(), writes.rend(), [&](const WritePointer& write) {
     return write->covers_sector(sector_index) && write->has_taken_effect() && write->deadline < before_time;
   });
   return position == writes.rend() ? nullptr : position->get();
 }
 
-VolumeModel::Contradiction VolumeModel::describe_missing_write(const Read& read, uint64_t sector_index,
-                                                               SectorValue value, const Write& missing_write) {
+VolumeChecker::Contradiction VolumeChecker::describe_missing_write(const Read& read, uint64_t sector_index,
+                                                                   SectorValue value, const Write& missing_write) {
   ViolationKind kind = ViolationKind::kStaleRead;
   if (missing_write.has_failed() || missing_write.deadline >= read.submit_time) {
     kind = ViolationKind::kTornWrite;
@@ -107,13 +107,13 @@ VolumeModel::Contradiction VolumeModel::describe_missing_write(const Read& read,
   return {kind, sector_index, fmt::format("found {}, expected {} or later", content, describe_write(missing_write))};
 }
 
-VolumeModel::BlockWrites& VolumeModel::get_block_writes(uint64_t block_index) {
+VolumeChecker::BlockWrites& VolumeChecker::get_block_writes(uint64_t block_index) {
   const auto [position, is_new] = blocks_.try_emplace(block_index);
   if (is_new) position->second.push_back(initial_content_);
   return position->second;
 }
 
-void VolumeModel::complete_write(Timestamp time, const RequestEvent& request, Outcome outcome) {
+void VolumeChecker::complete_write(Timestamp time, const RequestEvent& request, Outcome outcome) {
   const WritePointer write = outstanding_writes_.extract(request.request_id).mapped();
   write->outcome = outcome;
   if (outcome == Outcome::kAbandoned) {
@@ -130,8 +130,8 @@ void VolumeModel::complete_write(Timestamp time, const RequestEvent& request, Ou
 }
 
 // `later_write` has succeeded on the connection `connection_id`.
-void VolumeModel::order_abandoned_writes(uint64_t block_index, uint64_t connection_id,
-                                         const WritePointer& later_write) {
+void VolumeChecker::order_abandoned_writes(uint64_t block_index, uint64_t connection_id,
+                                           const WritePointer& later_write) {
   for (const WritePointer& write : get_block_writes(block_index)) {
     if (connection_id < write->first_later_connection_id || write->deadline < later_write->submit_time ||
         write->end_sector <= later_write->first_sector || later_write->end_sector <= write->first_sector) {
@@ -143,7 +143,7 @@ void VolumeModel::order_abandoned_writes(uint64_t block_index, uint64_t connecti
 }
 
 // No outstanding or future read was submitted before `horizon`.
-void VolumeModel::remove_superseded_writes(uint64_t block_index, Timestamp horizon) {
+void VolumeChecker::remove_superseded_writes(uint64_t block_index, Timestamp horizon) {
   BlockWrites& writes = get_block_writes(block_index);
   const uint64_t first_sector = block_index * kSectorsPerBlock;
   std::array<Timestamp, kSectorsPerBlock> latest_submit_times;
@@ -160,7 +160,7 @@ void VolumeModel::remove_superseded_writes(uint64_t block_index, Timestamp horiz
   writes.erase(std::remove_if(writes.begin(), writes.end(), is_superseded), writes.end());
 }
 
-void VolumeModel::check_read(const Read& read, const RequestEvent& request, const std::vector<SectorRun>& runs) {
+void VolumeChecker::check_read(const Read& read, const RequestEvent& request, const std::vector<SectorRun>& runs) {
   std::vector<SectorValue> values;
   for (const SectorRun& run : runs) values.insert(values.end(), run.sector_count, run.value);
   std::optional<Contradiction> first_contradiction;
@@ -184,8 +184,8 @@ void VolumeModel::check_read(const Read& read, const RequestEvent& request, cons
                    first_contradiction->sector_index * kHistorySectorSize, first_contradiction->description)});
 }
 
-std::optional<VolumeModel::Contradiction> VolumeModel::check_block(const Read& read, uint64_t first_sector,
-                                                                   std::span<const SectorValue> values) {
+std::optional<VolumeChecker::Contradiction> VolumeChecker::check_block(const Read& read, uint64_t first_sector,
+                                                                       std::span<const SectorValue> values) {
   std::array<WritePointer, kSectorsPerBlock> sources;
   for (uint64_t index = 0; index < values.size(); ++index) {
     const uint64_t sector_index = first_sector + index;
@@ -209,8 +209,8 @@ std::optional<VolumeModel::Contradiction> VolumeModel::check_block(const Read& r
   return std::nullopt;
 }
 
-std::optional<VolumeModel::Contradiction> VolumeModel::find_source(const Read& read, uint64_t sector_index,
-                                                                   SectorValue value, WritePointer& source) {
+std::optional<VolumeChecker::Contradiction> VolumeChecker::find_source(const Read& read, uint64_t sector_index,
+                                                                       SectorValue value, WritePointer& source) {
   if (value == kForeignSector) {
     return Contradiction{ViolationKind::kForeignData, sector_index, "found the data of another volume or offset"};
   }
@@ -232,8 +232,8 @@ std::optional<VolumeModel::Contradiction> VolumeModel::find_source(const Read& r
   return describe_missing_write(read, sector_index, value, *latest_write);
 }
 
-std::optional<VolumeModel::Contradiction> VolumeModel::mark_as_read(const Read& read, uint64_t sector_index,
-                                                                    Write& write) {
+std::optional<VolumeChecker::Contradiction> VolumeChecker::mark_as_read(const Read& read, uint64_t sector_index,
+                                                                        Write& write) {
   if (write.excluding_read_id != 0) {
     return Contradiction{
         write.excluding_read_id == read.id ? ViolationKind::kTornWrite : ViolationKind::kChangedOutcome, sector_index,
@@ -248,8 +248,9 @@ std::optional<VolumeModel::Contradiction> VolumeModel::mark_as_read(const Read& 
 }
 
 // A write that has not taken effect is never a successor, so its own successors constrain nothing until it is read.
-std::optional<VolumeModel::Contradiction> VolumeModel::order_before_source(const Read& read, uint64_t sector_index,
-                                                                           Write& write, const WritePointer& source) {
+std::optional<VolumeChecker::Contradiction> VolumeChecker::order_before_source(const Read& read, uint64_t sector_index,
+                                                                               Write& write,
+                                                                               const WritePointer& source) {
   if (write.deadline < source->submit_time || write.excluding_read_id != 0) return std::nullopt;
   if (!is_ordered_before(*source, write)) {
     if (add_successor(write, source)) ++report_.statistics["concurrent_write_pairs_ordered"];

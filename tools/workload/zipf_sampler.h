@@ -1,22 +1,9 @@
-// Seeded random numbers that are the same on every platform.
+// Skewed choices of volumes and blocks.
 #pragma once
 
-#include <cstdint>
+#include "tools/test_data/random.h"
 
 namespace ecvol {
-
-// SplitMix64.
-class LoadRandom {
- public:
-  explicit LoadRandom(uint64_t seed);
-  uint64_t draw_bits();
-  uint64_t draw_below(uint64_t limit);
-  double draw_fraction();  // In [0, 1).
-  double draw_exponential(double mean);
-
- private:
-  uint64_t state_;
-};
 
 // Zipf with exponent 0.99 in constant time and memory, by rejection-inversion (Hormann and Derflinger, 1996).
 // absl::zipf_distribution needs an exponent above 1.
@@ -26,9 +13,9 @@ class ZipfSampler {
 
   explicit ZipfSampler(uint64_t item_count);
   // Rank 0 is the most frequent.
-  uint64_t draw_rank(LoadRandom& random) const;
+  uint64_t draw_rank(Random& random) const;
   // Maps the rank to an item by a permutation that scatters neighbours and that `rotation` selects.
-  uint64_t draw_item(LoadRandom& random, uint64_t rotation) const;
+  uint64_t draw_item(Random& random, uint64_t rotation) const;
 
  private:
   uint64_t item_count_;

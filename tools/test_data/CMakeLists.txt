@@ -1,0 +1,1 @@
+ecvol_add_library(test_data ecvol_base)
