@@ -99,6 +99,17 @@ void add_rebuild_commands(CLI::App& app, CommandContext& context) {
                     {"wait", "Wait for the scrub's end, and exit with 1 if it found corrupt rows", "ecvol scrub wait"},
                     [&context] { return wait_for_scrub(context); });
   add_pause_commands(scrub, context);
+
+  const std::shared_ptr<Json> arguments = make_arguments();
+  add_request_command(
+      app, context,
+      {"recover", "Start a set whose recovery waits for lost journal records", "ecvol recover --accept-data-loss"},
+      "recover", arguments,
+      [](const Json&) { return "The recovery continues without the lost records. Run a scrub afterwards."; })
+      .add_flag_callback(
+          "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
+          "Undo the lost writes, and the later ones of the same journal")
+      ->required();
 }
 
 }  // namespace ecvol

@@ -179,6 +179,11 @@ void AdminApi::add_background_operations() {
     };
   }
   operations_["rebuild/set"] = [this](RequestArguments& arguments) { return set_pacer_options(arguments); };
+  operations_["recover"] = [this](RequestArguments& arguments) -> Result<Json> {
+    if (arguments.read_value<bool>("accept_data_loss", false))
+      return run_change(arguments, controller_.accept_journal_loss());
+    return absl::InvalidArgumentError("argument 'accept_data_loss' must be true");
+  };
   operations_["scrub/start"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.start_scrub(std::time(nullptr)));
   };

@@ -74,6 +74,8 @@ def parse_superblock(body, version):
         set_uuid=read_pair, disk_uuid=read_pair, id=read_pair, slots=lambda: reader.read_list(read_member),
         journals=lambda: reader.read_list(read_journal_state), scrub=lambda: reader.read_ints(7),
         spare_addresses=lambda: reader.read_list(reader.read_bytes))
+    superblock.has_segment_table = version >= 2 and reader.read_int()
+    superblock.erased_disks = reader.read_list(reader.read_int) if version >= 2 else []
     assert reader.read() == b""
     return superblock
 
@@ -150,20 +152,35 @@ def decode_data(contents, width):
     return [equation[width:] for equation in equations]
 
 
+def parse_fragment_header(magic, body):
+    reader = FieldReader(body)
+    if magic == b"EVOLJRNL":
+        header = reader.read_struct("segment_nonce segment_head journal term sequence previous_term complete_sequence "
+                                    "width index block_count payload_crc descriptor", descriptor=reader.read_bytes)
+        header.stream, header.group, header.records = header.journal, header.sequence, [header]
+        return header
+
+    def read_record():
+        return reader.read_struct("journal sequence previous_term complete_sequence block_count descriptor",
+                                  descriptor=reader.read_bytes)
+
+    return reader.read_struct(
+        "segment_nonce segment_serial earlier_ends term stream group width index payload_crc records",
+        earlier_ends=lambda: reader.read_list(lambda: reader.read_ints(2)),
+        records=lambda: reader.read_list(read_record))
+
+
 def read_chain(image, disk_uuid, offset, end_offset):
-    """Yields the header and the blocks of each intact fragment of one segment."""
+    """Yields the header and the blocks of each fragment of one undamaged segment."""
     nonce = None
     while offset < end_offset:
         magic, crc, length = struct.unpack_from("<8sII", image, offset)
         body = image[offset + 16:offset + 16 + min(length, BLOCK_SIZE)]
-        if magic != b"EVOLJRNL" or crc != compute_crc(struct.pack("<3Q", *disk_uuid, offset) + body):
+        if magic not in (b"EVOLJRNL", b"EVOLJRN2") or crc != compute_crc(struct.pack("<3Q", *disk_uuid, offset) + body):
             return
-        reader = FieldReader(body)
-        header = reader.read_struct("segment_nonce segment_head journal term sequence previous_term complete_sequence "
-                                    "width index record_block_count payload_crc descriptor",
-                                    descriptor=reader.read_bytes)
-        start = offset + BLOCK_SIZE
-        offset = start + divide_rounding_up(header.record_block_count, header.width) * BLOCK_SIZE
+        header = parse_fragment_header(magic, body)
+        start, block_count = offset + BLOCK_SIZE, sum(record.block_count for record in header.records)
+        offset = start + divide_rounding_up(block_count, header.width) * BLOCK_SIZE
         if nonce not in (None, header.segment_nonce) or offset > end_offset:
             return
         nonce = header.segment_nonce
@@ -199,20 +216,26 @@ class SetReader:
     def read_journals(self):
         """Returns a list of (header, payload) for each journal."""
         found: dict[tuple[int, int, int], dict[int, Record]] = defaultdict(dict)
+        tails = {journal: state.tail for journal, state in enumerate(self.state.journals)}
+        table_segment_count = divide_rounding_up(self.state.segment_count, self.state.segment_block_count + 1)
+        end_offset = self.journal_end - self.state.has_segment_table * table_segment_count * self.segment_size
         for superblock, image in self.members.values():
-            for offset in range(self.journal_offset, self.journal_end, self.segment_size):
+            for offset in range(self.journal_offset, end_offset, self.segment_size):
                 for header, blocks in read_chain(image, superblock.disk_uuid, offset, offset + self.segment_size):
-                    if (header.journal < len(self.state.journals) and
-                            header.sequence >= self.state.journals[header.journal].tail and
+                    if (any(record.sequence >= tails.get(record.journal, 2**64) for record in header.records) and
                             compute_crc(blocks) == header.payload_crc):
-                        found[header.journal, header.term, header.sequence][header.index] = header, blocks
+                        found[header.term, header.stream, header.group][header.index] = header, blocks
         records = {}
-        for key, fragments in found.items():
+        for fragments in found.values():
             header, payload = next(iter(fragments.values()))
-            if len(fragments) >= header.width:
-                if header.width > 1:
-                    payload = b"".join(decode_data({index: fragments[index][1] for index in fragments}, header.width))
-                records[key] = header, payload
+            if len(fragments) < header.width:
+                continue
+            if header.width > 1:
+                payload = b"".join(decode_data({index: fragments[index][1] for index in fragments}, header.width))
+            payloads = io.BytesIO(payload)
+            for record in header.records:
+                record.width, blocks = header.width, payloads.read(record.block_count * BLOCK_SIZE)
+                records[record.journal, header.term, record.sequence] = record, blocks
         return [self.select_records(journal, state, records) for journal, state in enumerate(self.state.journals)]
 
     @staticmethod

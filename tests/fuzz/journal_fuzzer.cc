@@ -23,15 +23,15 @@ std::vector<Block> make_payload(size_t block_count) {
 // Decodes a record of the accepted header's shape from `width` fragments, starting at the header's own.
 void use_header(FuzzedDataProvider& input, const Layout& layout) {
   const Uuid disk_uuid{1, 2};
-  const std::vector<uint8_t> body =
-      apply_difference(encode_value(FragmentHeader{.width = 1}), input.ConsumeBytes<uint8_t>(kBlockSize - 16));
-  const std::optional<FragmentHeader> header =
-      decode_fragment_header(make_header_block(body, disk_uuid, 0), disk_uuid, 0, layout);
+  const std::vector<uint8_t> body = apply_difference(encode_value(FragmentHeader{.width = 1, .records = {{}}}),
+                                                     input.ConsumeBytes<uint8_t>(kBlockSize - 16));
+  const std::optional<FragmentHeader> header = decode_fragment_header(
+      make_header_block(body, disk_uuid, 0, input.ConsumeBool() ? "EVOLJRNL" : "EVOLJRN2"), disk_uuid, 0, layout);
   if (!header) return;
   const Block encoded = encode_fragment_header(*header, disk_uuid, 0);
   ECVOL_CHECK(encode_value(decode_fragment_header(encoded, disk_uuid, 0, layout).value()) == encode_value(*header));
 
-  const std::vector<Block> payload = make_payload(header->record_block_count);
+  const std::vector<Block> payload = make_payload(header->get_group_block_count());
   const std::vector<Block> blocks = encode_fragments(payload, header->width, layout.parity_count);
   std::map<uint32_t, std::vector<Block>> fragments;
   for (uint32_t step = 0; step < header->width; ++step) {

@@ -243,8 +243,9 @@ TEST(JournalTest, TenantDataThatLooksLikeAFragmentIsNotReplayed) {
   FragmentHeader header = *decode_fragment_header(media.get_block(first_block), superblock.disk_uuid,
                                                   first_block * kBlockSize, superblock.layout);
   const Block payload = Block::get_zero_block();
-  ++header.sequence;
-  ++header.segment_nonce;
+  ++header.group;
+  ++header.records[0].sequence;
+  ++header.position.segment_nonce;
   header.payload_crc = compute_payload_crc({&payload, 1});
   media.write_block(first_block + 2,
                     encode_fragment_header(header, superblock.disk_uuid, (first_block + 2) * kBlockSize), 0,

@@ -56,7 +56,7 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       validity_(context_.layout),
       sessions_(context_, validity_),
       checkpointer_(context_, sessions_, validity_),
-      space_(context_, sessions_, takeover.newest.checkpoint.journals),
+      space_(context_, sessions_, takeover.newest.checkpoint),
       membership_(context_, sessions_, validity_, checkpointer_, space_, resources.connector, takeover,
                   status_handler_),
       control_channels_(add_channels({resources.executors.control}, TrafficClass::kForeground)),
@@ -67,13 +67,16 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       bulk_channels_(add_channels(concatenate(concatenate(resources.executors.rebuild, resources.executors.destage),
                                               resources.executors.foreground),
                                   TrafficClass::kBulk)),
-      recovery_(context_, sessions_, space_, bulk_channels_),
+      recovery_(context_, sessions_, space_, bulk_channels_, takeover.newest.checkpoint.is_stopped),
+      journal_maintenance_(context_, sessions_, space_, checkpointer_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
              assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
           [this] { return read_pacer_inputs(); }, [this] { return count_requests(); }),
-      walker_(array_, membership_, pacer_, make_window_workers()) {}
+      walker_(array_, membership_, pacer_, make_window_workers(), [this](std::function<bool()> can_continue) {
+        return journal_maintenance_.scrub_regions(std::move(can_continue));
+      }) {}
 
 std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
   const ControllerExecutors& executors = resources_.executors;
@@ -138,6 +141,7 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
     co_await context_.scope.sleep_for(takeover.old_lease_end_time - get_time());
   ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
   membership_.start_service();
+  journal_maintenance_.start();
   tasks.spawn(pacer_.run());
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
   is_serving_ = true;
@@ -218,7 +222,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   TaskGroup starts;
   for (Lane& lane : lanes_) starts.spawn(call_on(lane.get_executor(), [&lane] { lane.start(); }));
   co_await starts.join();
-  catalog_ = std::make_unique<Catalog>(array_, lanes_.front(), std::move(volume_lanes), set_uuid_);
+  catalog_ = std::make_unique<Catalog>(array_, space_, lanes_.front(), std::move(volume_lanes), set_uuid_);
   co_return Status{};
 }
 
@@ -242,6 +246,12 @@ void ActiveSet::set_recovery_problem(std::string problem) {
     recovery_problem_ = std::move(problem);
   }
   status_handler_();
+}
+
+Task<Status> ActiveSet::accept_journal_loss() {
+  ECVOL_CO_RETURN_IF_ERROR(recovery_.accept_loss());
+  sessions_.changed.notify_all();
+  co_return Status{};
 }
 
 Task<Status> ActiveSet::drain() {
@@ -339,6 +349,7 @@ SetStatus ActiveSet::get_status() const {
     status.is_catalog_damaged = catalog_->get_totals().is_damaged;
     status.free_bytes = catalog_->get_totals().free_bytes;
     status.freeing_bytes = catalog_->get_totals().freeing_bytes;
+    status.unerased_journal_bytes = space_.count_unerased_bytes();
     status.volume_count = catalog_->get_totals().volume_count;
   } else {
     const std::lock_guard lock(problem_mutex_);

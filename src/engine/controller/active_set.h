@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "engine/controller/controller.h"
+#include "engine/journal/journal_maintenance.h"
 #include "engine/rebuild/walker.h"
 #include "engine/volume/catalog.h"
 
@@ -40,6 +41,7 @@ class ActiveSet {
   // Recovers and serves. Returns when the scope has stopped and all its tasks have ended.
   Task<> run(TakeoverResult takeover);
   Task<Status> drain();
+  Task<Status> accept_journal_loss();
   Task<Status> wait_for_lease(TimePoint deadline) { return checkpointer_.wait_for_lease(deadline); }
   SetStatus get_status() const;
 
@@ -80,6 +82,7 @@ class ActiveSet {
   const std::vector<Channels*> large_write_channels_;  // Journal fragments on some rebuild threads.
   const std::vector<Channels*> bulk_channels_;         // On the rebuild, destage and foreground threads.
   JournalRecovery recovery_;
+  JournalMaintenance journal_maintenance_;
   Array array_;
   CacheBudget budget_;
   ReadBalancer read_balancer_{foreground_channels_.size()};

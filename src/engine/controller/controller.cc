@@ -301,6 +301,11 @@ Task<Status> Controller::remove_spare(std::string address) {
   });
 }
 
+Task<Status> Controller::accept_journal_loss() {
+  return implementation_->run_operation(Implementation::Requirement::kMembership,
+                                        [](const ActivePointer& active) { return active->accept_journal_loss(); });
+}
+
 Task<Status> Controller::set_rebuild_paused(bool is_paused) {
   return implementation_->run_operation(
       Implementation::Requirement::kMembership,

@@ -74,6 +74,9 @@ class Controller {
   Task<Status> add_spare(std::string address);
   Task<Status> remove_spare(std::string address);
 
+  // Ends a recovery's wait for journal records that are, or may be, lost. Their writes and later ones are undone.
+  Task<Status> accept_journal_loss();
+
   Task<Status> set_rebuild_paused(bool is_paused);
   Status set_pacer_options(PacerOptions options);
   Task<Status> start_scrub(uint64_t unix_seconds);

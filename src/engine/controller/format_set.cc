@@ -48,7 +48,7 @@ Task<Status> clear_disk(DiskHandle& disk, const Layout& layout, const std::funct
   // The old superblocks go first, so that an interrupted format leaves no set.
   ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_zeroes(0, kStateLogOffset));
   const uint64_t end = layout.get_required_disk_size();
-  for (uint64_t offset = layout.get_row_offset(0); offset < end;) {
+  for (uint64_t offset = kStateLogOffset; offset < end;) {
     const uint64_t start = offset;
     std::vector<Task<Status>> requests;
     while (offset < end && requests.size() < kZeroRequestCount) {
@@ -94,7 +94,8 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   uint64_t completed_bytes = 0;
   const std::function<void(uint64_t)> add_progress = [&](uint64_t byte_count) {
     if (progress_handler)
-      progress_handler(completed_bytes += byte_count, layout->get_row_count() * kBlockSize * disks->size());
+      progress_handler(completed_bytes += byte_count,
+                       (layout->get_required_disk_size() - kStateLogOffset) * disks->size());
   };
   ECVOL_CO_RETURN_IF_ERROR(
       co_await run_on_each_disk(*disks, [&](DiskHandle& disk) { return clear_disk(disk, *layout, add_progress); }));
@@ -108,6 +109,8 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   for (const std::string& address : addresses) {
     superblock.checkpoint.slots.push_back({Uuid::generate(), address, id, layout->get_row_count()});
   }
+  for (const MemberRecord& record : superblock.checkpoint.slots)
+    superblock.checkpoint.journal_region.erased_disks.push_back(record.disk_uuid.low);
   for (size_t index = 0; index < disks->size(); ++index) {
     superblock.disk_uuid = superblock.checkpoint.slots[index].disk_uuid;
     for (int slot = 0; slot < 2; ++slot)

@@ -71,6 +71,15 @@ struct JournalState {
   }
 };
 
+// Describes the members' journal regions. A set of format version 1 starts with the defaults.
+struct JournalRegionState {
+  bool has_segment_table = false;
+  // By member: the low half of the UUID of a disk whose region holds nothing of a freed extent or a former user (J10).
+  std::vector<uint64_t> erased_disks;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.has_segment_table, self.erased_disks); }
+};
+
 struct ScrubRecord {
   bool is_started = false;
   bool is_paused = false;
@@ -95,6 +104,7 @@ struct Checkpoint {
   std::vector<MemberRecord> slots;     // The members, then the incoming disk if there is one.
   uint32_t copied_member = 0;          // The member that the incoming disk will replace.
   std::vector<JournalState> journals;  // For each lane the data journal, then the intent journal.
+  JournalRegionState journal_region;
   uint64_t state_log_length = 0;
   uint32_t state_log_crc = 0;
   bool has_bad_blocks = false;  // The state log holds more than dirty rows.
@@ -105,6 +115,7 @@ struct Checkpoint {
     archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
             self.copied_member, self.journals, self.state_log_length, self.state_log_crc, self.has_bad_blocks,
             self.scrub, self.spare_addresses);
+    if (archive.has_version(2)) archive(self.journal_region);
   }
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
   // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.

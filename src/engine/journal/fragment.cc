@@ -1,5 +1,6 @@
 #include "engine/journal/fragment.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/archive.h"
@@ -8,7 +9,8 @@
 namespace ecvol {
 namespace {
 
-constexpr uint64_t kMagic = 0x4c4e524a4c4f5645;  // "EVOLJRNL"
+constexpr uint64_t kVersion1Magic = 0x4c4e524a4c4f5645;  // "EVOLJRNL"
+constexpr uint64_t kMagic = 0x324e524a4c4f5645;          // "EVOLJRN2"
 
 struct HeaderPrefix {
   uint64_t magic;
@@ -34,11 +36,58 @@ void compute_fragments(std::vector<Block>& blocks, uint32_t width, uint32_t pari
   }
 }
 
+bool decode_version_1_body(Bytes body, FragmentHeader& header) {
+  ChainPosition& position = header.position;
+  RecordHeader& record = header.records.emplace_back();
+  Decoder decoder(body);
+  decoder(position.segment_nonce, position.segment_serial, record.journal, header.term, record.sequence,
+          record.previous_term, record.complete_sequence, header.width, header.index, record.block_count,
+          header.payload_crc, record.descriptor);
+  position.earlier_ends.raise_end(record.journal, position.segment_serial);
+  header.stream = record.journal;
+  header.group = record.sequence;
+  return decoder.is_ok();
+}
+
+bool is_in_range(const FragmentHeader& header, const Layout& layout) {
+  return header.width != 0 && header.width <= layout.get_max_record_width() &&
+         header.index < header.width + layout.parity_count && !header.records.empty() &&
+         header.get_group_block_count() <= layout.get_max_record_block_count() &&
+         std::ranges::all_of(
+             header.records, [](const RecordHeader& record) { return record.descriptor.size() <= kMaxDescriptorSize; });
+}
+
 }  // namespace
 
+uint64_t JournalEnds::get_end(uint32_t journal) const {
+  const auto* const entry = std::ranges::find(entries, journal, &Entry::journal);
+  return entry != entries.end() ? entry->end_sequence : 0;
+}
+
+void JournalEnds::raise_end(uint32_t journal, uint64_t end_sequence) {
+  auto* const entry = std::ranges::find(entries, journal, &Entry::journal);
+  if (entry == entries.end()) {
+    entries.push_back({journal, end_sequence});
+  } else {
+    entry->end_sequence = std::max(entry->end_sequence, end_sequence);
+  }
+}
+
+bool JournalEnds::is_trimmed(std::span<const JournalState> states) const {
+  return std::ranges::all_of(entries, [&](const Entry& entry) {
+    return entry.journal < states.size() && entry.end_sequence <= states[entry.journal].tail;
+  });
+}
+
+uint64_t FragmentHeader::get_group_block_count() const {
+  uint64_t block_count = 0;
+  for (const RecordHeader& record : records) block_count += record.block_count;
+  return block_count;
+}
+
 Block encode_fragment_header(const FragmentHeader& header, const Uuid& disk_uuid, uint64_t offset) {
-  ECVOL_CHECK(header.descriptor.size() <= kMaxDescriptorSize);
   const std::vector<uint8_t> body = encode_value(header);
+  ECVOL_CHECK(body.size() <= kBlockSize - sizeof(HeaderPrefix));
   const HeaderPrefix prefix{kMagic, compute_header_crc(body, disk_uuid, offset), static_cast<uint32_t>(body.size())};
   Block block = Block::allocate();
   std::memcpy(block.data(), &prefix, sizeof(prefix));
@@ -51,15 +100,13 @@ std::optional<FragmentHeader> decode_fragment_header(const Block& block, const U
                                                      const Layout& layout) {
   HeaderPrefix prefix;
   std::memcpy(&prefix, block.data(), sizeof(prefix));
-  if (prefix.magic != kMagic || prefix.body_length > kBlockSize - sizeof(prefix)) return std::nullopt;
-  const Bytes body = block.get_bytes().subspan(sizeof(prefix), prefix.body_length);
-  FragmentHeader header;
-  if (prefix.crc != compute_header_crc(body, disk_uuid, offset) || !decode_value(body, header) || header.width == 0 ||
-      header.width > layout.get_max_record_width() || header.index >= header.width + layout.parity_count ||
-      header.record_block_count > layout.get_max_record_block_count() ||
-      header.descriptor.size() > kMaxDescriptorSize) {
+  if ((prefix.magic != kMagic && prefix.magic != kVersion1Magic) || prefix.body_length > kBlockSize - sizeof(prefix))
     return std::nullopt;
-  }
+  const Bytes body = block.get_bytes().subspan(sizeof(prefix), prefix.body_length);
+  if (prefix.crc != compute_header_crc(body, disk_uuid, offset)) return std::nullopt;
+  FragmentHeader header;
+  const bool is_decoded = prefix.magic == kMagic ? decode_value(body, header) : decode_version_1_body(body, header);
+  if (!is_decoded || !is_in_range(header, layout)) return std::nullopt;
   return header;
 }
 
@@ -90,7 +137,7 @@ std::vector<Block> decode_fragments(const FragmentHeader& header,
     std::ranges::copy(fragment, blocks.begin() + index * column_count);
   }
   compute_fragments(blocks, header.width, parity_count, sources, BitMask::make_prefix(header.width) - sources);
-  blocks.resize(header.record_block_count);
+  blocks.resize(header.get_group_block_count());
   return blocks;
 }
 

@@ -1,5 +1,10 @@
-// A journal record, and the self-describing fragments in which it is stored. docs/format.md specifies the bytes.
+// Journal records, and the self-describing fragments in which they are stored. docs/format.md specifies the bytes.
+//
+// Terms: a `group` is one or more records that are erasure-coded together; a `stream` is the groups of one writer. A
+// stream whose index is below the journal count holds only the journal of that index, and any other is shared by lanes.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <optional>
@@ -17,29 +22,66 @@ struct RecordContent {
   std::vector<Block> payload;
 };
 
-struct FragmentHeader {
-  uint64_t segment_nonce = 0;  // Random for each use of a segment. Tenant data cannot hold it (J6).
-  uint64_t segment_head = 0;   // The journal's earlier segments on this disk hold only lower sequences.
+// For each journal of some fragments, a sequence above all their records.
+struct JournalEnds {
+  struct Entry {
+    uint32_t journal = 0;
+    uint64_t end_sequence = 0;
+    static void visit_fields(auto& self, auto& archive) { archive(self.journal, self.end_sequence); }
+  };
+
+  uint64_t get_end(uint32_t journal) const;
+  void raise_end(uint32_t journal, uint64_t end_sequence);
+  bool is_trimmed(std::span<const JournalState> states) const;
+  static void visit_fields(auto& self, auto& archive) { archive(self.entries); }
+
+  absl::InlinedVector<Entry, 1> entries;
+};
+
+// A fragment's position among the fragments of its stream and term on one disk.
+struct ChainPosition {
+  uint64_t segment_nonce = 0;   // Random for each use of a segment. Tenant data cannot hold it (J6).
+  uint64_t segment_serial = 0;  // Higher in later segments.
+  JournalEnds earlier_ends;     // Of all earlier fragments, so that recovery can skip them or do without them.
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.segment_nonce, self.segment_serial, self.earlier_ends);
+  }
+};
+
+struct RecordHeader {
   uint32_t journal = 0;
-  uint64_t term = 0;
   uint64_t sequence = 0;
   uint64_t previous_term = 0;      // Of the record before this one.
   uint64_t complete_sequence = 0;  // All fragments of earlier records were durable when this one was sent.
-  uint32_t width = 0;              // The number of data fragments; 1 is a mirror.
-  uint32_t index = 0;
-  uint32_t record_block_count = 0;
-  uint32_t payload_crc = 0;
+  uint32_t block_count = 0;
   std::vector<uint8_t> descriptor;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.segment_nonce, self.segment_head, self.journal, self.term, self.sequence, self.previous_term,
-            self.complete_sequence, self.width, self.index, self.record_block_count, self.payload_crc, self.descriptor);
+    archive(self.journal, self.sequence, self.previous_term, self.complete_sequence, self.block_count, self.descriptor);
   }
-  uint32_t get_payload_block_count() const { return divide_rounding_up(record_block_count, width); }
+};
+
+struct FragmentHeader {
+  ChainPosition position;
+  uint64_t term = 0;
+  uint32_t stream = 0;
+  uint64_t group = 0;  // Unique in the stream and the term.
+  uint32_t width = 0;  // The number of data fragments; 1 is a mirror.
+  uint32_t index = 0;
+  uint32_t payload_crc = 0;
+  absl::InlinedVector<RecordHeader, 1> records;  // Their payloads follow each other in the group's.
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.position, self.term, self.stream, self.group, self.width, self.index, self.payload_crc, self.records);
+  }
+  uint64_t get_group_block_count() const;
+  uint32_t get_payload_block_count() const { return divide_rounding_up(get_group_block_count(), width); }
 };
 
 // The checksum covers the disk and the offset, so a header is valid only where it was written.
 Block encode_fragment_header(const FragmentHeader& header, const Uuid& disk_uuid, uint64_t offset);
+// Also accepts a header of format version 1, as a group of one record. Its `earlier_ends` omit its own segment.
 std::optional<FragmentHeader> decode_fragment_header(const Block& block, const Uuid& disk_uuid, uint64_t offset,
                                                      const Layout& layout);
 uint32_t compute_payload_crc(std::span<const Block> blocks);

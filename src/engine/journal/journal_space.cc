@@ -4,16 +4,39 @@
 
 namespace ecvol {
 
-JournalSpace::JournalSpace(Context& context, Sessions& sessions, std::vector<JournalState> states)
+JournalSpace::JournalSpace(Context& context, Sessions& sessions, const Checkpoint& checkpoint)
     : context_(context),
       sessions_(sessions),
       members_(context.layout.get_member_count()),
       heads_(2 * kMaxLaneCount),
-      states_(std::move(states)) {}
+      has_segment_table_(checkpoint.journal_region.has_segment_table),
+      states_(checkpoint.journals),
+      region_state_(checkpoint.journal_region) {
+  region_state_.erased_disks.resize(members_.size());
+  context.scope.watch(changed);
+}
+
+void JournalSpace::Member::end_chains() {
+  for (Chain& chain : chains) chain.segment.reset();
+}
+
+void JournalSpace::Member::add_free_segment(uint32_t segment) {
+  if (segments[segment].pending_jobs.is_empty()) {
+    free_segments.push_back(segment);
+  } else {
+    free_segments.push_front(segment);
+  }
+  free_count = free_segments.size();
+}
 
 std::vector<JournalState> JournalSpace::get_states() const {
   const std::lock_guard lock(states_mutex_);
   return states_;
+}
+
+JournalRegionState JournalSpace::get_region_state() const {
+  const std::lock_guard lock(states_mutex_);
+  return region_state_;
 }
 
 std::vector<uint64_t> JournalSpace::get_heads() const {
@@ -26,6 +49,7 @@ std::vector<uint64_t> JournalSpace::get_heads() const {
 void JournalSpace::set_states(std::vector<JournalState> states) {
   const std::lock_guard lock(states_mutex_);
   states_ = std::move(states);
+  region_state_.has_segment_table = has_segment_table_;
 }
 
 void JournalSpace::set_tails(uint32_t lane, uint64_t data_tail, uint64_t intent_tail) {
@@ -43,15 +67,13 @@ void JournalSpace::trim_journals(const std::vector<JournalState>& committed) {
     const std::lock_guard lock(member.mutex);
     std::erase_if(member.used_segments, [&](uint32_t index) {
       const Segment& segment = member.segments[index];
-      if (segment.write_count != 0 || segment.journal >= committed.size() ||
-          segment.end_sequence > committed[segment.journal].tail) {
-        return false;
+      if (segment.write_count != 0 || !segment.ends.is_trimmed(committed)) return false;
+      for (Chain& chain : member.chains) {
+        if (chain.segment == index) chain.segment.reset();
       }
-      if (member.chains[segment.journal].segment == index) member.chains[segment.journal] = {};
-      member.free_segments.push_back(index);
+      member.add_free_segment(index);
       return true;
     });
-    member.free_count = member.free_segments.size();
   }
 }
 
@@ -68,60 +90,78 @@ bool JournalSpace::try_resume_member(uint32_t member_index, const Session& sessi
   const std::lock_guard lock(member.mutex);
   if (member.disk_uuid != session.disk_uuid) return false;
   // A write that failed with the last session has broken its chain.
-  if (member.session_id != session.id) member.chains.assign(heads_.size(), {});
+  if (member.session_id != session.id) member.end_chains();
   member.session_id = session.id;
+  changed.notify_all();
   return true;
 }
 
-void JournalSpace::load_member(uint32_t member_index, const Session& session,
-                               const std::vector<LiveSegment>& live_segments) {
+void JournalSpace::load_member(uint32_t member_index, const Session& session, const LiveSegments& live_segments) {
   Member& member = members_[member_index];
   const std::lock_guard lock(member.mutex);
   member.disk_uuid = session.disk_uuid;
   member.session_id = session.id;
-  member.chains.assign(heads_.size(), {});
-  member.segments.assign(context_.layout.segment_count, {});
+  member.chains.clear();
+  member.segments.assign(get_segment_map().get_segment_count(), {});
   member.used_segments.clear();
   member.free_segments.clear();
-  for (const LiveSegment& live : live_segments) {
-    member.segments[live.segment] = {.journal = live.journal, .end_sequence = live.end_sequence};
-  }
-  for (uint32_t index = context_.layout.segment_count; index-- > 0;) {
-    (member.segments[index].end_sequence != 0 ? member.used_segments : member.free_segments).push_back(index);
+  for (uint32_t index = member.segments.size(); index-- > 0;) {
+    const auto live = live_segments.find(index);
+    if (live == live_segments.end()) {
+      member.free_segments.push_back(index);
+    } else {
+      member.segments[index].ends = live->second;
+      member.used_segments.push_back(index);
+    }
   }
   member.free_count = member.free_segments.size();
+  changed.notify_all();
 }
 
-std::optional<FragmentPlacement> JournalSpace::place_fragment(uint32_t member_index, uint32_t journal,
-                                                              uint64_t sequence, uint32_t block_count, uint32_t floor) {
+std::optional<FragmentPlacement> JournalSpace::place_fragment(uint32_t member_index, FragmentHeader& header,
+                                                              uint32_t floor) {
+  const uint32_t block_count = 1 + header.get_payload_block_count();
   Member& member = members_[member_index];
   const std::lock_guard lock(member.mutex);
   if (member.session_id == kNoSession || member.session_id != sessions_.get_session_id(member_index))
     return std::nullopt;
-  Chain& chain = member.chains[journal];
+  if (header.stream >= member.chains.size()) member.chains.resize(header.stream + 1);
+  Chain& chain = member.chains[header.stream];
+  FragmentPlacement placement{.member = member_index, .session_id = member.session_id, .disk_uuid = *member.disk_uuid};
   if (!chain.segment || chain.used_block_count + block_count > context_.layout.segment_block_count) {
     if (member.free_segments.size() <= floor) return std::nullopt;
-    chain = {.segment = member.free_segments.back(),
-             .nonce = Executor::get_current().get_random(),
-             .head = heads_[journal].value};
+    chain.segment = member.free_segments.back();
+    chain.used_block_count = 0;
+    chain.position.segment_nonce = Executor::get_current().get_random();
+    ++chain.position.segment_serial;
     member.free_segments.pop_back();
     member.free_count = member.free_segments.size();
     member.used_segments.push_back(*chain.segment);
-    member.segments[*chain.segment] = {.journal = journal};
+    member.segments[*chain.segment].ends = {};
+    member.segments[*chain.segment].content = {SegmentContent::Kind::kChain, chain.position.segment_nonce};
+    if (has_segment_table_) placement.entry_offset = get_segment_map().get_entry_offset(*chain.segment);
   }
+  placement.segment = *chain.segment;
+  placement.offset = context_.layout.get_segment_offset(*chain.segment) + chain.used_block_count * kBlockSize;
+  header.position = chain.position;
   Segment& segment = member.segments[*chain.segment];
   ++segment.write_count;
-  segment.end_sequence = std::max(segment.end_sequence, sequence + 1);
-  const uint64_t offset = context_.layout.get_segment_offset(*chain.segment) + chain.used_block_count * kBlockSize;
-  chain.used_block_count += block_count;
-  return FragmentPlacement{member_index, member.session_id, *member.disk_uuid, *chain.segment,
-                           offset,       chain.nonce,       chain.head};
+  segment.content.block_count = chain.used_block_count += block_count;
+  for (const RecordHeader& record : header.records) {
+    segment.ends.raise_end(record.journal, record.sequence + 1);
+    chain.position.earlier_ends.raise_end(record.journal, record.sequence + 1);
+  }
+  return placement;
 }
 
-void JournalSpace::finish_write(const FragmentPlacement& placement) {
+void JournalSpace::finish_write(const FragmentPlacement& placement, bool is_successful) {
   Member& member = members_[placement.member];
   const std::lock_guard lock(member.mutex);
-  if (member.disk_uuid == placement.disk_uuid) --member.segments[placement.segment].write_count;
+  if (member.disk_uuid != placement.disk_uuid) return;
+  Segment& segment = member.segments[placement.segment];
+  ECVOL_CHECK(segment.write_count > 0);
+  --segment.write_count;
+  if (!is_successful) segment.content.kind = SegmentContent::Kind::kUnknown;
 }
 
 bool JournalSpace::try_reserve(uint64_t block_count, uint32_t floor) {
@@ -136,6 +176,82 @@ bool JournalSpace::try_reserve(uint64_t block_count, uint32_t floor) {
   release_reservation(block_count);
   context_.counters.journal_space_waits.add();
   return false;
+}
+
+void JournalSpace::request_erasure() {
+  {
+    const std::lock_guard lock(states_mutex_);
+    ++erasure_request_count_;
+    std::ranges::fill(region_state_.erased_disks, 0);
+  }
+  changed.notify_all();
+}
+
+std::optional<uint64_t> JournalSpace::get_pending_erasure(uint32_t member, const Uuid& disk_uuid) const {
+  const std::lock_guard lock(states_mutex_);
+  if (region_state_.erased_disks[member] == disk_uuid.low) return std::nullopt;
+  return erasure_request_count_;
+}
+
+void JournalSpace::record_erasure(uint32_t member, const Uuid& disk_uuid, uint64_t request_count) {
+  const std::lock_guard lock(states_mutex_);
+  if (request_count == erasure_request_count_) region_state_.erased_disks[member] = disk_uuid.low;
+}
+
+uint64_t JournalSpace::count_unerased_bytes() const {
+  uint64_t segment_count = 0;
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    if (!get_pending_erasure(member, sessions_.get_session(member).disk_uuid)) continue;
+    const uint32_t pending_count = count_pending_segments(member, SegmentJob::kErase);
+    segment_count += pending_count != 0 ? pending_count : get_segment_map().get_segment_count();
+  }
+  return segment_count * context_.layout.segment_block_count * kBlockSize;
+}
+
+bool JournalSpace::try_schedule_job(uint32_t member_index, SessionId session_id, SegmentJob job) {
+  Member& member = members_[member_index];
+  const std::lock_guard lock(member.mutex);
+  if (session_id == kNoSession || member.session_id != session_id) return false;
+  for (Segment& segment : member.segments) {
+    if (job != SegmentJob::kErase || segment.content.kind != SegmentContent::Kind::kZeros)
+      segment.pending_jobs.insert(static_cast<uint32_t>(job));
+  }
+  std::ranges::sort(member.free_segments, std::greater<>(),
+                    [&](uint32_t index) { return std::pair(!member.segments[index].pending_jobs.is_empty(), index); });
+  member.end_chains();
+  return true;
+}
+
+uint32_t JournalSpace::count_pending_segments(uint32_t member_index, SegmentJob job) const {
+  const Member& member = members_[member_index];
+  const std::lock_guard lock(member.mutex);
+  return std::ranges::count_if(member.segments, [&](const Segment& segment) {
+    return segment.pending_jobs.contains(static_cast<uint32_t>(job));
+  });
+}
+
+std::optional<ClaimedSegment> JournalSpace::claim_segment(uint32_t member_index, SegmentJob job) {
+  Member& member = members_[member_index];
+  const std::lock_guard lock(member.mutex);
+  // The last one is the next that a chain would take.
+  const auto found = std::find_if(member.free_segments.rbegin(), member.free_segments.rend(), [&](uint32_t index) {
+    return member.segments[index].pending_jobs.contains(static_cast<uint32_t>(job));
+  });
+  if (found == member.free_segments.rend()) return std::nullopt;
+  const ClaimedSegment claimed{member_index, *member.disk_uuid, *found, member.segments[*found].content};
+  member.free_segments.erase(std::next(found).base());
+  member.free_count = member.free_segments.size();
+  return claimed;
+}
+
+void JournalSpace::release_segment(const ClaimedSegment& claimed, std::optional<SegmentJob> finished_job) {
+  Member& member = members_[claimed.member];
+  const std::lock_guard lock(member.mutex);
+  if (member.disk_uuid != claimed.disk_uuid) return;
+  Segment& segment = member.segments[claimed.segment];
+  segment.content = claimed.content;
+  if (finished_job) segment.pending_jobs.erase(static_cast<uint32_t>(*finished_job));
+  member.add_free_segment(claimed.segment);
 }
 
 }  // namespace ecvol

@@ -2,20 +2,20 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
 
+#include "engine/journal/fragment.h"
+#include "engine/journal/segment_map.h"
 #include "engine/membership/membership.h"
 
 namespace ecvol {
 
-// A segment that recovery found to hold untrimmed fragments.
-struct LiveSegment {
-  uint32_t segment = 0;
-  uint32_t journal = 0;
-  uint64_t end_sequence = 0;  // Free once the journal's tail reaches this.
-};
+// The segments that recovery found to hold untrimmed fragments. Each is free once the tails reach its ends.
+using LiveSegments = std::map<uint32_t, JournalEnds>;
 
 struct FragmentPlacement {
   uint32_t member = 0;
@@ -23,16 +23,34 @@ struct FragmentPlacement {
   Uuid disk_uuid;
   uint32_t segment = 0;
   uint64_t offset = 0;
-  uint64_t segment_nonce = 0;
-  uint64_t segment_head = 0;
+  std::optional<uint64_t> entry_offset;  // In the segment table, for a segment's first fragment.
 };
 
-// Thread-safe. A segment holds a chain of one journal's fragments, all written in one session.
+// Work on a segment that has to wait until the segment is free.
+enum class SegmentJob : uint8_t { kErase, kScrub };
+
+// What this term knows about the bytes of a segment.
+struct SegmentContent {
+  enum class Kind : uint8_t { kUnknown, kZeros, kChain };
+  Kind kind = Kind::kUnknown;
+  uint64_t nonce = 0;  // Both describe a chain whose writes have all succeeded.
+  uint32_t block_count = 0;
+};
+
+struct ClaimedSegment {
+  uint32_t member = 0;
+  Uuid disk_uuid;
+  uint32_t segment = 0;
+  SegmentContent content;
+};
+
+// Thread-safe. A segment holds a chain of one stream's fragments, all written in one session.
 class JournalSpace final : public JournalTracker {
  public:
-  JournalSpace(Context& context, Sessions& sessions, std::vector<JournalState> states);
+  JournalSpace(Context& context, Sessions& sessions, const Checkpoint& checkpoint);
 
   std::vector<JournalState> get_states() const override;
+  JournalRegionState get_region_state() const override;
   std::vector<uint64_t> get_heads() const override;
   void trim_journals(const std::vector<JournalState>& committed) override;
   bool try_retire_member(uint32_t member) override;
@@ -44,41 +62,66 @@ class JournalSpace final : public JournalTracker {
   // Only the journal's own thread calls this, before it places a fragment of record `head` - 1.
   void set_head(uint32_t journal, uint64_t head) { heads_[journal].value = head; }
 
+  SegmentMap get_segment_map() const { return {context_.layout, has_segment_table_}; }
+  // The journals are empty, and no member is loaded. The checkpoint that follows set_states() records the table.
+  void add_segment_table() { has_segment_table_ = true; }
   // Makes the member usable in `session` if its segments are known from an earlier session with the same disk.
   bool try_resume_member(uint32_t member, const Session& session);
-  void load_member(uint32_t member, const Session& session, const std::vector<LiveSegment>& live_segments);
+  void load_member(uint32_t member, const Session& session, const LiveSegments& live_segments);
 
-  // Fails if the member is disconnected, or if a new segment would leave fewer than `floor` free. A placement holds its
-  // segment until finish_write() (A4).
-  std::optional<FragmentPlacement> place_fragment(uint32_t member, uint32_t journal, uint64_t sequence,
-                                                  uint32_t block_count, uint32_t floor);
-  void finish_write(const FragmentPlacement& placement);
+  // Sets `header.position`. Fails if the member is disconnected, or if a new segment would leave fewer than `floor`
+  // free. A placement holds its segment until finish_write() (A4).
+  std::optional<FragmentPlacement> place_fragment(uint32_t member, FragmentHeader& header, uint32_t floor);
+  void finish_write(const FragmentPlacement& placement, bool is_successful);
 
   // Succeeds if k members have `block_count` unreserved blocks above `floor` segments.
   bool try_reserve(uint64_t block_count, uint32_t floor);
   void release_reservation(uint64_t block_count) { reserved_block_count_ -= block_count; }
 
+  // Everything that the journal regions hold now is to be zeroed once it is trimmed. The next checkpoint records that
+  // (J10).
+  void request_erasure();
+  // The number of requests so far, or nothing if the disk has been erased since the last one.
+  std::optional<uint64_t> get_pending_erasure(uint32_t member, const Uuid& disk_uuid) const;
+  void record_erasure(uint32_t member, const Uuid& disk_uuid, uint64_t request_count);
+  // An upper bound of what the connected members still have to zero.
+  uint64_t count_unerased_bytes() const;
+
+  // Makes `job` pending for every segment, except an erasure for those of zeros, and ends the chains. Fails unless the
+  // member is loaded in `session_id`.
+  bool try_schedule_job(uint32_t member, SessionId session_id, SegmentJob job);
+  uint32_t count_pending_segments(uint32_t member, SegmentJob job) const;
+  // Takes a free segment for which `job` is pending out of use, until release_segment().
+  std::optional<ClaimedSegment> claim_segment(uint32_t member, SegmentJob job);
+  void release_segment(const ClaimedSegment& claimed, std::optional<SegmentJob> finished_job);
+  // Notified by request_erasure() and when a member is loaded or resumed.
+  Notifier changed;
+
  private:
   struct Segment {
-    uint32_t journal = 0;
+    JournalEnds ends;
     uint32_t write_count = 0;
-    uint64_t end_sequence = 0;
+    SegmentContent content;
+    BitMask pending_jobs;
   };
   struct Chain {
     std::optional<uint32_t> segment;
     uint32_t used_block_count = 0;
-    uint64_t nonce = 0;
-    uint64_t head = 0;
+    ChainPosition position;  // Of the next fragment.
   };
   struct alignas(64) Member {
-    std::mutex mutex;
+    void end_chains();
+    void add_free_segment(uint32_t segment);
+
+    mutable std::mutex mutex;
     std::optional<Uuid> disk_uuid;  // Of the disk whose segments these are.
     std::atomic<SessionId> session_id = kNoSession;
     std::atomic<uint32_t> free_count = 0;
     std::vector<Segment> segments;
-    std::vector<uint32_t> free_segments;  // A stack, so that the segments in use stay few and cached.
+    // Chains take the last, so that the segments in use stay few and cached. Those with a pending job come first.
+    std::deque<uint32_t> free_segments;
     std::vector<uint32_t> used_segments;
-    std::vector<Chain> chains;  // By journal.
+    std::vector<Chain> chains;  // By stream.
   };
   struct alignas(64) Head {
     std::atomic<uint64_t> value = 0;
@@ -88,9 +131,12 @@ class JournalSpace final : public JournalTracker {
   Sessions& sessions_;
   std::vector<Member> members_;
   std::vector<Head> heads_;
+  std::atomic<bool> has_segment_table_;
   alignas(64) std::atomic<uint64_t> reserved_block_count_ = 0;
-  mutable std::mutex states_mutex_;
+  mutable std::mutex states_mutex_;  // For the fields below.
   std::vector<JournalState> states_;
+  JournalRegionState region_state_;
+  uint64_t erasure_request_count_ = 0;
 };
 
 }  // namespace ecvol

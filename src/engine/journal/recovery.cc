@@ -1,29 +1,39 @@
 #include "engine/journal/recovery.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace ecvol {
 namespace {
+
 // A member that loses this many sessions during its scan counts as unreachable.
 constexpr uint32_t kMaxScanCount = 4;
+
+bool has_kept_records(const JournalState& state) {
+  return state.start_sequence > state.tail;
+}
+
 }  // namespace
 
-Task<Result<bool>> JournalRecovery::scan_member(uint32_t member, Session session, Findings& findings) {
-  SegmentScan scan(context_.layout, get_channels(member), member, std::move(session));
-  const Result<std::vector<SegmentStart>> segments = co_await scan.find_live_segments(findings.states);
-  if (!segments.ok()) co_return segments.status();
-  const SegmentScan::FragmentHandler add_fragment = [&](uint32_t segment, FragmentHeader header,
-                                                        std::vector<Block> payload) {
-    if (header.journal >= findings.states.size() || header.sequence < findings.states[header.journal].tail) return;
-    const std::lock_guard lock(findings.mutex);
-    FoundRecord& record = findings.records[header.journal][{header.term, header.sequence}];
-    if (record.locations.empty()) record.header = header;
-    if (header.width != record.header.width || header.record_block_count != record.header.record_block_count) return;
-    record.locations.emplace_back(member, segment);
-    if (!record.is_decodable()) record.fragments.emplace(header.index, std::move(payload));
+BitMask JournalRecovery::Findings::get_scanned_members() const {
+  BitMask members;
+  for (uint32_t member = 0; member < scans.size(); ++member) {
+    if (scans[member]) members.insert(member);
+  }
+  return members;
+}
+
+Task<Result<std::unique_ptr<SegmentScan>>> JournalRecovery::scan_member(uint32_t member, Session session,
+                                                                        Findings& findings) {
+  auto scan = std::make_unique<SegmentScan>(context_, space_.get_segment_map(), get_channels(member), member, session,
+                                            findings.states);
+  ECVOL_CO_RETURN_IF_ERROR(co_await scan->find_live_segments());
+  const SegmentScan::FragmentHandler add_fragment = [&](ScannedFragment fragment) {
+    findings.records.add_fragment(member, std::move(fragment));
   };
-  ECVOL_CO_RETURN_IF_ERROR(co_await scan.read_fragments(*segments, add_fragment));
-  co_return !scan.is_damaged();
+  ECVOL_CO_RETURN_IF_ERROR(co_await scan->read_fragments(add_fragment));
+  co_return scan;
 }
 
 Task<bool> JournalRecovery::wait_for_next_session(uint32_t member, Findings& findings) {
@@ -50,16 +60,18 @@ Task<bool> JournalRecovery::wait_for_next_session(uint32_t member, Findings& fin
 // A disk that only lost its connection, for example to a standby's reservation, is scanned again. It may hold the last
 // copy of a record, if a witness was rolled back unnoticed.
 Task<> JournalRecovery::record_scan(uint32_t member, Findings& findings) {
-  Result<bool> is_whole;
+  Result<std::unique_ptr<SegmentScan>> scan;
   for (uint32_t scan_count = 1;; ++scan_count) {
-    is_whole =
+    scan =
         co_await run_on(get_channels(member).get_executor(), scan_member(member, findings.sessions[member], findings));
-    if (is_whole.ok() || scan_count == kMaxScanCount || !co_await wait_for_next_session(member, findings)) break;
+    if (scan.ok() || scan_count == kMaxScanCount || !co_await wait_for_next_session(member, findings)) break;
   }
   findings.finished_members.insert(member);
-  if (is_whole.ok()) findings.scanned_members.insert(member);
-  if (is_whole.value_or(false) && !findings.members_with_lost_fragments.contains(member))
-    findings.witnesses.insert(member);
+  if (scan.ok()) {
+    if (!(*scan)->has_media_errors() && !findings.members_with_lost_fragments.contains(member))
+      findings.witnesses.insert(member);
+    findings.scans[member] = *std::move(scan);
+  }
   findings.progressed.notify_all();
 }
 
@@ -84,89 +96,106 @@ Task<> JournalRecovery::wait_for_scans(Findings& findings) {
 
 Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMask members_with_lost_fragments) {
   const Layout& layout = context_.layout;
-  Findings findings{.states = space_.get_states()};
-  findings.records.resize(findings.states.size());
-  findings.live_segments.resize(layout.get_member_count());
+  Findings findings(context_, space_.get_states());
+  findings.scans.resize(layout.get_member_count());
   findings.members_with_lost_fragments = members_with_lost_fragments;
   for (const uint32_t member : layout.get_all_members()) findings.sessions.push_back(sessions_.get_session(member));
-  TaskGroup scans;
-  for (const uint32_t member : layout.get_all_members()) scans.spawn(record_scan(member, findings));
-  co_await wait_for_scans(findings);
-  for (const uint32_t member : layout.get_all_members() - findings.finished_members) {
-    sessions_.end_session(member, findings.sessions[member].id, "too slow to read its journal");
+  if (!is_clean_stop_) {
+    TaskGroup scans;
+    for (const uint32_t member : layout.get_all_members()) scans.spawn(record_scan(member, findings));
+    co_await wait_for_scans(findings);
+    for (const uint32_t member : layout.get_all_members() - findings.finished_members) {
+      sessions_.end_session(member, findings.sessions[member].id, "too slow to read its journal");
+    }
+    co_await scans.join();
   }
-  co_await scans.join();
-  const BitMask witnesses = findings.witnesses;
-  if (witnesses.get_count() < layout.data_count) {
-    co_return make_error(ErrorCode::kUnavailable, "{} members can show all their journal fragments, and {} are needed",
-                         witnesses.get_count(), layout.data_count);
-  }
+  const Result<std::vector<FoundRecords::Prefix>> prefixes = select_records(findings);
+  if (!prefixes.ok()) co_return prefixes.status();
+  report_corruptions(findings, *prefixes);
 
   std::vector<RecoveredJournal> journals;
-  for (uint32_t journal = 0; journal < findings.states.size(); ++journal) {
-    Result<RecoveredJournal> recovered = assemble_journal(journal, findings);
-    if (!recovered.ok()) co_return recovered.status();
-    journals.push_back(*std::move(recovered));
+  std::vector<LiveSegments> live_segments(layout.get_member_count());
+  for (const FoundRecords::Prefix& prefix : *prefixes) {
+    journals.push_back(findings.records.take_records(prefix, live_segments));
     co_await yield_execution();
   }
-  for (const uint32_t member : layout.get_all_members()) {
-    if (findings.scanned_members.contains(member))
-      space_.load_member(member, findings.sessions[member], findings.live_segments[member]);
-  }
+  if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); }))
+    space_.add_segment_table();
+  for (const uint32_t member : findings.get_scanned_members())
+    space_.load_member(member, findings.sessions[member], live_segments[member]);
   co_return journals;
 }
 
-Result<RecoveredJournal> JournalRecovery::assemble_journal(uint32_t journal, Findings& findings) {
-  const JournalState& old_state = findings.states[journal];
-  auto& found = findings.records[journal];
-  const auto find_record = [&](uint64_t term, uint64_t sequence) -> FoundRecord* {
-    const auto entry = found.find({term, sequence});
-    return entry != found.end() && entry->second.is_decodable() ? &entry->second : nullptr;
-  };
-  const auto make_missing_error = [&](uint64_t sequence) {
-    return make_error(ErrorCode::kUnavailable, "committed record {} of journal {} has too few readable fragments",
-                      sequence, journal);
-  };
+Status JournalRecovery::accept_loss() {
+  if (!is_blocked_by_loss_) return absl::FailedPreconditionError("no recovery is waiting for a lost journal record");
+  is_loss_accepted_ = true;
+  return {};
+}
 
-  // Earlier terms, backwards along previous_term.
-  std::deque<FoundRecord*> accepted;
-  for (uint64_t sequence = old_state.start_sequence, term = old_state.previous_term; sequence > old_state.tail;
-       --sequence) {
-    FoundRecord* const record = find_record(term, sequence - 1);
-    if (record == nullptr) return make_missing_error(sequence - 1);
-    accepted.push_front(record);
-    term = record->header.previous_term;
+// A committed record has p fragments more than it needs, so it is decodable unless more than p members hide one.
+Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const Findings& findings) const {
+  if (is_clean_stop_) return {};
+  const Layout& layout = context_.layout;
+  std::vector<uint32_t> incomplete_members;
+  for (const uint32_t member : layout.get_all_members()) {
+    if (!findings.scans[member] || findings.members_with_lost_fragments.contains(member) ||
+        findings.scans[member]->may_hide_record(prefix.journal, prefix.get_end())) {
+      incomplete_members.push_back(member);
+    }
   }
-  while (FoundRecord* const record = find_record(old_state.term, old_state.tail + accepted.size()))
-    accepted.push_back(record);
-  const uint64_t end = old_state.tail + accepted.size();
-  uint64_t complete_sequence = std::max(old_state.complete_sequence, old_state.tail);
-  for (const auto& [key, record] : found) {
-    if (key.first == old_state.term) complete_sequence = std::max(complete_sequence, record.header.complete_sequence);
+  if (incomplete_members.size() > layout.parity_count) {
+    return make_error(ErrorCode::kUnavailable,
+                      "journal {} may have a committed record {}: members {} are unreachable, newly replaced or have "
+                      "an unreadable block where its fragment would be, and the set tolerates {}",
+                      prefix.journal, prefix.get_end(), fmt::join(incomplete_members, ", "), layout.parity_count);
   }
-  if (complete_sequence > end) return make_missing_error(end);
+  if (prefix.complete_sequence > prefix.get_end()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "journal {} has committed records up to {}, and is decodable only before record {}",
+                      prefix.journal, prefix.complete_sequence - 1, prefix.get_end());
+  }
+  return {};
+}
 
-  const size_t kept_count = complete_sequence - old_state.tail;
-  RecoveredJournal recovered{.state = {.tail = old_state.tail,
-                                       .term = context_.term,
-                                       .start_sequence = complete_sequence,
-                                       .previous_term = kept_count > 0 ? accepted[kept_count - 1]->header.term : 0,
-                                       .complete_sequence = end,
-                                       .oldest_term = kept_count > 0 ? accepted.front()->header.term : context_.term}};
-  for (FoundRecord* record : accepted) {
-    // Later entries for a segment have higher sequences and replace earlier ones.
-    for (const auto& [member, segment] : record->locations) {
-      findings.live_segments[member].push_back({segment, journal, record->header.sequence + 1});
-    }
-    if (record->header.width > 1 && record->fragments.rbegin()->first >= record->header.width) {
-      context_.counters.decoded_records.add();
-    }
-    recovered.records.push_back({std::move(record->header.descriptor),
-                                 decode_fragments(record->header, record->fragments, context_.layout.parity_count)});
-    record->fragments.clear();
+Result<std::vector<FoundRecords::Prefix>> JournalRecovery::select_records(const Findings& findings) {
+  is_blocked_by_loss_ = false;
+  const uint32_t scanned_count = findings.get_scanned_members().get_count();
+  if (!is_clean_stop_ && scanned_count < context_.layout.data_count) {
+    return make_error(ErrorCode::kUnavailable, "{} members can show their journal fragments, and {} are needed",
+                      scanned_count, context_.layout.data_count);
   }
-  context_.counters.recovered_records.add(accepted.size());
-  return recovered;
+  std::vector<FoundRecords::Prefix> prefixes;
+  for (uint32_t journal = 0; journal < findings.states.size(); ++journal) {
+    FoundRecords::Prefix& prefix = prefixes.emplace_back(findings.records.find_prefix(journal));
+    const Status status = check_prefix(prefix, findings);
+    if (!status.ok() && !is_loss_accepted_) {
+      is_blocked_by_loss_ = true;
+      return make_error(status.code(),
+                        "{}; bring a missing disk back, or give the writes up with 'ecvol recover --accept-data-loss'",
+                        get_message(status));
+    }
+    if (!status.ok()) {
+      context_.emit_event(EventSeverity::kCritical, "data_loss_accepted", "{}; the journal ends there",
+                          get_message(status));
+    }
+    if (is_loss_accepted_ && journal % 2 == 1)
+      FoundRecords::drop_dependent_intents(prefix, prefixes[journal - 1].get_end());
+  }
+  return prefixes;
+}
+
+// The destage restores the redundancy of the records.
+void JournalRecovery::report_corruptions(const Findings& findings, const std::vector<FoundRecords::Prefix>& prefixes) {
+  if (findings.get_scanned_members() - findings.members_with_lost_fragments != context_.layout.get_all_members())
+    return;
+  const std::vector<uint64_t> counts = findings.records.count_corruptions(prefixes);
+  for (uint32_t member = 0; member < counts.size(); ++member) {
+    if (counts[member] == 0) continue;
+    sessions_.get_statistics(member).checksum_error_count += counts[member];
+    context_.emit_event(EventSeverity::kWarning, "journal_damaged",
+                        "member {} has {} corrupt journal fragments; their records were read from other members",
+                        member, counts[member]);
+  }
 }
 
 Task<> JournalRecovery::follow_member(uint32_t member, std::vector<JournalState> states) {
@@ -177,15 +206,17 @@ Task<> JournalRecovery::follow_member(uint32_t member, std::vector<JournalState>
     handled_id = session.id;
     if (session.id == kNoSession || space_.try_resume_member(member, session)) continue;
     // Recovery did not see this disk. What it holds is part of the records' redundancy until they are trimmed.
-    SegmentScan scan(context_.layout, get_channels(member), member, session);
-    const Result<std::vector<SegmentStart>> starts =
-        co_await run_on(get_channels(member).get_executor(), scan.find_live_segments(states));
-    if (!starts.ok()) continue;
-    std::vector<LiveSegment> live_segments;
-    for (const SegmentStart& start : *starts) {
-      const JournalState& state = states[start.header.journal];
-      if (state.start_sequence > state.tail)
-        live_segments.push_back({start.segment, start.header.journal, state.start_sequence});
+    SegmentScan scan(context_, space_.get_segment_map(), get_channels(member), member, session, states);
+    if (std::ranges::any_of(states, has_kept_records) &&
+        !(co_await run_on(get_channels(member).get_executor(), scan.find_live_segments())).ok()) {
+      continue;
+    }
+    LiveSegments live_segments;
+    for (const SegmentStart& start : scan.get_live_segments()) {
+      for (const uint32_t journal : list_stream_journals(start.header.stream, states.size())) {
+        if (has_kept_records(states[journal]))
+          live_segments[start.segment].raise_end(journal, states[journal].start_sequence);
+      }
     }
     space_.load_member(member, session, live_segments);
   }

@@ -5,55 +5,52 @@
 // else from earlier terms for good (J5).
 #pragma once
 
-#include <mutex>
+#include <memory>
 #include <vector>
 
-#include "engine/journal/journal_space.h"
-#include "engine/journal/segment_scan.h"
+#include "engine/journal/found_records.h"
 
 namespace ecvol {
-
-struct RecoveredJournal {
-  JournalState state;                  // For the new term. Records from start_sequence on are to be appended again.
-  std::vector<RecordContent> records;  // From state.tail to state.complete_sequence.
-};
 
 // Belongs to the control thread.
 class JournalRecovery {
  public:
-  JournalRecovery(Context& context, Sessions& sessions, JournalSpace& space, std::vector<Channels*> channels)
-      : context_(context), sessions_(sessions), space_(space), channels_(std::move(channels)) {}
+  JournalRecovery(Context& context, Sessions& sessions, JournalSpace& space, std::vector<Channels*> channels,
+                  bool is_clean_stop)
+      : context_(context),
+        sessions_(sessions),
+        space_(space),
+        channels_(std::move(channels)),
+        is_clean_stop_(is_clean_stop) {}
 
-  // Scans the connected members. Fails if they cannot prove where the journals end (J7).
+  // Scans the connected members, unless the set was stopped cleanly. Fails if they cannot prove where the journals end
+  // (J7).
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask members_with_lost_fragments);
   // Makes the member's segments usable in each of its sessions, until the scope stops. `states` are the recovered ones.
   Task<> follow_member(uint32_t member, std::vector<JournalState> states);
+  // Makes read_journals() end each journal before its first missing record. Fails unless it waits for such a record.
+  Status accept_loss();
 
  private:
-  struct FoundRecord {
-    FragmentHeader header;
-    std::map<uint32_t, std::vector<Block>> fragments;
-    std::vector<std::pair<uint32_t, uint32_t>> locations;  // Member and segment.
-    bool is_decodable() const { return fragments.size() == header.width; }
-  };
   struct Findings {
-    std::vector<JournalState> states;
+    Findings(Context& context, std::vector<JournalState> old_states)
+        : states(std::move(old_states)), records(context, states) {}
+    BitMask get_scanned_members() const;
+
+    const std::vector<JournalState> states;
     BitMask members_with_lost_fragments;
     std::vector<Session> sessions;             // By member: of its last scan.
     TimePoint rescan_time = TimePoint::min();  // The latest time at which a scan starts again.
     bool is_timed_out = false;                 // No scan starts again.
     BitMask finished_members;
-    BitMask scanned_members;
-    BitMask witnesses;  // Showed every fragment that they were sent.
+    std::vector<std::unique_ptr<SegmentScan>> scans;  // By member. Null unless the scan succeeded.
+    BitMask witnesses;                                // Showed every fragment that they were sent.
     Notifier progressed;
-    std::mutex mutex;                                                           // For `records`.
-    std::vector<std::map<std::pair<uint64_t, uint64_t>, FoundRecord>> records;  // By journal, then term and sequence.
-    std::vector<std::vector<LiveSegment>> live_segments;                        // By member.
+    FoundRecords records;
   };
 
   Channels& get_channels(uint32_t member) const { return *channels_[member % channels_.size()]; }
-  // Returns whether the member showed every fragment that it holds.
-  Task<Result<bool>> scan_member(uint32_t member, Session session, Findings& findings);
+  Task<Result<std::unique_ptr<SegmentScan>>> scan_member(uint32_t member, Session session, Findings& findings);
   Task<> record_scan(uint32_t member, Findings& findings);
   // Returns whether the disk whose session was lost has another one, and stores it in `findings`.
   Task<bool> wait_for_next_session(uint32_t member, Findings& findings);
@@ -62,12 +59,18 @@ class JournalRecovery {
   TimePoint get_deadline(TimePoint start_time, Duration timeout) const {
     return start_time + timeout + sessions_.pause_detector.get_paused_duration(start_time, get_time());
   }
-  Result<RecoveredJournal> assemble_journal(uint32_t journal, Findings& findings);
+  // Fails if a committed record may follow `prefix`.
+  Status check_prefix(const FoundRecords::Prefix& prefix, const Findings& findings) const;
+  Result<std::vector<FoundRecords::Prefix>> select_records(const Findings& findings);
+  void report_corruptions(const Findings& findings, const std::vector<FoundRecords::Prefix>& prefixes);
 
   Context& context_;
   Sessions& sessions_;
   JournalSpace& space_;
   const std::vector<Channels*> channels_;
+  const bool is_clean_stop_;
+  bool is_blocked_by_loss_ = false;
+  bool is_loss_accepted_ = false;
 };
 
 }  // namespace ecvol

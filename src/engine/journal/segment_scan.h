@@ -1,44 +1,80 @@
-// Reads one member's journal region.
+// Finds the fragments in one member's journal region.
 #pragma once
 
 #include <functional>
 #include <vector>
 
+#include "engine/journal/block_reader.h"
 #include "engine/journal/fragment.h"
-#include "engine/session/channels.h"
+#include "engine/journal/segment_map.h"
 
 namespace ecvol {
 
 struct SegmentStart {
   uint32_t segment = 0;
   FragmentHeader header;
+  bool has_corrupt_copy = false;  // The segment's first block or its table entry is readable and is not `header`.
 };
 
-// Belongs to the executor of its channels. The methods fail only if the session ends.
+struct ScannedFragment {
+  uint32_t segment = 0;
+  FragmentHeader header;
+  std::optional<std::vector<Block>> payload;  // Nothing if it is unreadable or fails its checksum.
+  // Headers and payloads with wrong bytes in the chain, up to this fragment. A crash leaves such damage too, but not
+  // before a fragment that was durable.
+  uint32_t corruption_count = 0;
+};
+
+// The journals of which a stream can hold records.
+std::vector<uint32_t> list_stream_journals(uint32_t stream, size_t journal_count);
+
+// Belongs to the executor of its channels. The tasks fail only if the session ends.
 class SegmentScan {
  public:
-  using FragmentHandler = std::function<void(uint32_t segment, FragmentHeader header, std::vector<Block> payload)>;
+  using FragmentHandler = std::function<void(ScannedFragment)>;
 
-  SegmentScan(const Layout& layout, Channels& channels, uint32_t member, Session session)
-      : layout_(layout), channels_(channels), member_(member), session_(std::move(session)) {}
+  SegmentScan(const Context& context, SegmentMap map, Channels& channels, uint32_t member, const Session& session,
+              const std::vector<JournalState>& states)
+      : layout_(context.layout),
+        map_(map),
+        reader_(context, channels, member, session.id),
+        disk_uuid_(session.disk_uuid),
+        states_(states) {}
 
-  // The segments that may hold records at or after the tails of `states`.
-  Task<Result<std::vector<SegmentStart>>> find_live_segments(const std::vector<JournalState>& states);
-  // Passes each intact fragment of `segments` to `handler`.
-  Task<Status> read_fragments(const std::vector<SegmentStart>& segments, const FragmentHandler& handler);
-  // Whether a media error may have hidden a fragment.
-  bool is_damaged() const { return is_damaged_; }
+  // Finds the segments that may hold records at or after the tails.
+  Task<Status> find_live_segments();
+  const std::vector<SegmentStart>& get_live_segments() const { return live_segments_; }
+  // Passes each fragment of those segments to `handler`.
+  Task<Status> read_fragments(const FragmentHandler& handler);
+
+  bool has_media_errors() const { return has_unknown_segment_ || !gaps_.empty() || !unreadable_records_.empty(); }
+  // Whether a media error may hide a fragment of this record of the journal's current term.
+  bool may_hide_record(uint32_t journal, uint64_t sequence) const;
 
  private:
-  // An unreadable block is null.
-  Task<Result<std::vector<Block>>> read_blocks(uint64_t offset, uint32_t block_count);
+  // An unreadable block where a chain has a header or ends.
+  struct Gap {
+    uint32_t stream = 0;
+    std::optional<JournalEnds> ends;  // Nothing if no later fragment bounds what it hides.
+  };
+
+  std::optional<FragmentHeader> decode_header(const Block& block, uint64_t offset) const;
+  bool is_in_live_term(const FragmentHeader& header) const;
+  void add_segment_start(uint32_t segment, const Block& first_block, const Block& entry);
+  const SegmentStart* find_next_segment(const SegmentStart& start) const;
   Task<Status> read_chain(const SegmentStart& start, const FragmentHandler& handler);
+  // Extends `blocks`, the start of the segment, to `block_count` or to the segment's end.
+  Task<Status> extend_blocks(uint32_t segment, std::vector<Block>& blocks, uint32_t block_count);
 
   const Layout& layout_;
-  Channels& channels_;
-  const uint32_t member_;
-  const Session session_;
-  bool is_damaged_ = false;
+  const SegmentMap map_;
+  BlockReader reader_;
+  const Uuid disk_uuid_;
+  const std::vector<JournalState>& states_;
+  std::vector<SegmentStart> live_segments_;
+  bool has_unknown_segment_ = false;
+  std::vector<Gap> gaps_;
+  std::vector<std::pair<uint32_t, uint64_t>> unreadable_records_;  // Journal and sequence.
 };
 
 }  // namespace ecvol

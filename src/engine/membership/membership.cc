@@ -275,6 +275,7 @@ Checkpoint Membership::build_checkpoint() {
   if (sessions_.has_quorum() && !is_recovery_blocked_) serving_time_ = get_time();
   state_.can_serve = get_time() - serving_time_ < context_.options.lease_duration;
   state_.journals = journals_.get_states();
+  state_.journal_region = journals_.get_region_state();
   for (uint32_t slot = 0; slot < state_.slots.size(); ++slot) {
     state_.slots[slot].media_error_count = sessions_.get_statistics(slot).media_error_count;
     state_.slots[slot].checksum_error_count = sessions_.get_statistics(slot).checksum_error_count;

@@ -23,6 +23,7 @@ class JournalTracker {
  public:
   virtual ~JournalTracker() = default;
   virtual std::vector<JournalState> get_states() const = 0;
+  virtual JournalRegionState get_region_state() const = 0;
   // For each journal, a sequence above every record that has a fragment.
   virtual std::vector<uint64_t> get_heads() const = 0;
   virtual void trim_journals(const std::vector<JournalState>& committed) = 0;

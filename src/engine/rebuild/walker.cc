@@ -44,12 +44,14 @@ class ZeroRangeSizer {
 
 }  // namespace
 
-Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers)
+Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
+               RegionScrub scrub_regions)
     : array_(array),
       context_(array.context),
       validity_(array.validity),
       membership_(membership),
       pacer_(pacer),
+      scrub_regions_(std::move(scrub_regions)),
       progress_(context_.layout.get_slot_count()),
       progress_generations_(progress_.size()) {
   workers_ = std::move(workers);
@@ -278,6 +280,9 @@ Task<bool> Walker::advance_scrub() {
   }
   co_await pipeline.finish();
   if (scrub.cursor < row_count) co_return scrub.cursor != first_row;
+  const std::optional<uint64_t> repaired_count = co_await scrub_regions_([this] { return can_scrub(); });
+  if (!repaired_count) co_return false;
+  scrub.repaired_block_count += *repaired_count;
 
   // The scrub ends when its repairs have, unless they cannot be done.
   const auto is_repaired = [this] {

@@ -19,7 +19,11 @@ struct RebuildProgress {
 // Belongs to the control thread.
 class Walker {
  public:
-  Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers);
+  // Scrubs what is outside the stripe area. Returns the number of repaired blocks, or nothing if it was interrupted.
+  using RegionScrub = std::function<Task<std::optional<uint64_t>>(std::function<bool()> can_continue)>;
+
+  Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
+         RegionScrub scrub_regions);
   void start();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 
@@ -48,6 +52,7 @@ class Walker {
   Validity& validity_;
   Membership& membership_;
   Pacer& pacer_;
+  const RegionScrub scrub_regions_;
   std::vector<std::unique_ptr<WindowWorker>> workers_;
   std::vector<RebuildProgress> progress_;
   std::vector<std::optional<uint64_t>> progress_generations_;

@@ -91,8 +91,10 @@ Status check_size(uint64_t size) {
 
 }  // namespace
 
-Catalog::Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes, const Uuid& set_uuid)
+Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes,
+                 const Uuid& set_uuid)
     : array_(array),
+      journal_space_(journal_space),
       context_(array.context),
       layout_(context_.layout),
       catalog_lane_(catalog_lane),

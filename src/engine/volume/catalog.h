@@ -32,7 +32,8 @@ struct VolumeLocation {
 // Belongs to the executor of the catalog's lane (V1). One change of the volume table is in progress at a time.
 class Catalog {
  public:
-  Catalog(Array& array, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes, const Uuid& set_uuid);
+  Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes,
+          const Uuid& set_uuid);
   // Precedes load(). System extents have no owner in the extent map, and are never free.
   void set_system_extents(std::vector<ExtentRun> runs) { system_extents_ = std::move(runs); }
   // May be called again after a failure.
@@ -107,6 +108,7 @@ class Catalog {
   Task<bool> commit_free_extents(std::vector<uint32_t> extents);
 
   Array& array_;
+  JournalSpace& journal_space_;
   Context& context_;
   const Layout& layout_;
   Lane& catalog_lane_;

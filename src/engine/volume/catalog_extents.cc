@@ -159,8 +159,9 @@ Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<Volu
   freeing_extent_count_ += extents.size();
   if (volume) retired_volumes_.push_back(volume);
   // A record that names an extent must not be replayed after the extent is zeroed.
-  if (!co_await wait_until_trimmed(kNoDeadline) || !(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok())
-    co_return;
+  if (!co_await wait_until_trimmed(kNoDeadline)) co_return;
+  journal_space_.request_erasure();
+  if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
   std::erase(retired_volumes_, volume);
   for (const uint32_t extent : extents) array_.set_extent_state(extent, ExtentState::kFreeing);
   const bool is_zeroing = !unzeroed_extents_.empty();

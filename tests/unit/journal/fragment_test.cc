@@ -19,19 +19,22 @@ bool is_accepted(const FragmentHeader& header) {
 
 TEST(FragmentTest, TheLargestHeaderFitsTheDocumentedBlock) {
   constexpr uint64_t kMax = UINT64_MAX;
-  const FragmentHeader header{kMax,       kMax,
-                              UINT32_MAX, kMax,
-                              kMax,       kMax,
-                              kMax,       24,
-                              27,         kLayout.get_max_record_block_count(),
-                              UINT32_MAX, std::vector<uint8_t>(kMaxDescriptorSize, 7)};
+  const FragmentHeader header{{kMax, kMax, {{{UINT32_MAX, kMax}}}},
+                              kMax,
+                              UINT32_MAX,
+                              kMax,
+                              24,
+                              27,
+                              UINT32_MAX,
+                              {{UINT32_MAX, kMax, kMax, kMax, kLayout.get_max_record_block_count(),
+                                std::vector<uint8_t>(kMaxDescriptorSize, 7)}}};
   const Block block = encode_fragment_header(header, kDiskUuid, kOffset);
   EXPECT_TRUE(has_same_content(block, make_header_block(encode_value(header), kDiskUuid, kOffset)));
   EXPECT_EQ(encode_value(decode_fragment_header(block, kDiskUuid, kOffset, kLayout).value()), encode_value(header));
 }
 
 TEST(FragmentTest, AHeaderIsValidOnlyUnchangedAndWhereItWasWritten) {
-  const FragmentHeader header{.width = 1, .descriptor = {1, 2, 3}};
+  const FragmentHeader header{.width = 1, .records = {{.descriptor = {1, 2, 3}}}};
   const Block block = encode_fragment_header(header, kDiskUuid, kOffset);
   EXPECT_FALSE(decode_fragment_header(block, kDiskUuid, kOffset + kBlockSize, kLayout));
   EXPECT_FALSE(decode_fragment_header(block, {11, 13}, kOffset, kLayout));
@@ -44,19 +47,31 @@ TEST(FragmentTest, AHeaderIsValidOnlyUnchangedAndWhereItWasWritten) {
 }
 
 TEST(FragmentTest, RefusesFieldsOutOfRange) {
-  EXPECT_TRUE(is_accepted({.width = 1, .index = 4}));
-  EXPECT_FALSE(is_accepted({.width = 1, .index = 5}));
-  EXPECT_FALSE(is_accepted({.width = 0}));
-  EXPECT_FALSE(is_accepted({.width = 25}));
-  EXPECT_FALSE(is_accepted({.width = 1, .record_block_count = kLayout.segment_block_count}));
-  EXPECT_FALSE(is_accepted({.width = 1, .descriptor = std::vector<uint8_t>(kMaxDescriptorSize + 1)}));
+  EXPECT_TRUE(is_accepted({.width = 1, .index = 4, .records = {{}}}));
+  EXPECT_FALSE(is_accepted({.width = 1, .index = 5, .records = {{}}}));
+  EXPECT_FALSE(is_accepted({.width = 0, .records = {{}}}));
+  EXPECT_FALSE(is_accepted({.width = 25, .records = {{}}}));
+  EXPECT_FALSE(is_accepted({.width = 1}));
+  EXPECT_FALSE(
+      is_accepted({.width = 1, .records = {{.block_count = kLayout.segment_block_count - 1}, {.block_count = 1}}}));
+  EXPECT_FALSE(is_accepted({.width = 1, .records = {{.block_count = UINT32_MAX}, {.block_count = 2}}}));
+  EXPECT_FALSE(is_accepted({.width = 1, .records = {{.descriptor = std::vector<uint8_t>(kMaxDescriptorSize + 1)}}}));
+}
+
+TEST(FragmentTest, AVersion1HeaderIsAGroupOfOneRecord) {
+  // segment_nonce, segment_head, journal, term, sequence, previous_term, complete_sequence, width, index,
+  // record_block_count, payload_crc, descriptor
+  const std::vector<uint8_t> body = {99, 40, 3, 7, 45, 6, 42, 2, 1, 9, 77, 2, 10, 11};
+  const FragmentHeader expected{{99, 40, {{{3, 40}}}}, 7, 3, 45, 2, 1, 77, {{3, 45, 6, 42, 9, {10, 11}}}};
+  const Block block = make_header_block(body, kDiskUuid, kOffset, "EVOLJRNL");
+  EXPECT_EQ(encode_value(decode_fragment_header(block, kDiskUuid, kOffset, kLayout).value()), encode_value(expected));
 }
 
 RC_GTEST_PROP(FragmentTest, AnyWidthFragmentsRestoreThePayload, ()) {
   const uint32_t parity_count = generate_between(1, kMaxParityCount);
   const FragmentHeader header{.width = generate_between(1, *rc::gen::element(3, 24)),
-                              .record_block_count = generate_between(0, 70)};
-  std::vector<Block> payload(header.record_block_count);
+                              .records = {{.block_count = generate_between(0, 70)}}};
+  std::vector<Block> payload(header.get_group_block_count());
   for (size_t index = 0; index < payload.size(); ++index) payload[index] = make_random_block(index);
   const std::vector<Block> blocks = encode_fragments(payload, header.width, parity_count);
   const size_t block_count = header.get_payload_block_count();

@@ -1,0 +1,119 @@
+#include "engine/journal/found_records.h"
+
+#include <algorithm>
+
+namespace ecvol {
+
+void FoundRecords::add_fragment(uint32_t member, ScannedFragment fragment) {
+  const FragmentHeader& header = fragment.header;
+  const auto is_untrimmed = [&](const RecordHeader& record) {
+    return record.journal < states_.size() && record.sequence >= states_[record.journal].tail;
+  };
+  if (std::ranges::none_of(header.records, is_untrimmed)) return;
+  const std::lock_guard lock(mutex_);
+  Group& group = groups_[{header.term, header.stream, header.group}];
+  if (group.locations.empty()) {
+    group.header = header;
+    uint32_t first_block = 0;
+    for (const RecordHeader& record : group.header.records) {
+      if (is_untrimmed(record))
+        records_[record.journal][{header.term, record.sequence}] = {&group, &record, first_block};
+      first_block += record.block_count;
+    }
+  }
+  if (header.width != group.header.width || header.get_group_block_count() != group.header.get_group_block_count())
+    return;
+  // A member may be scanned more than once.
+  std::erase_if(group.locations, [&](const Location& location) {
+    return location.member == member && location.segment == fragment.segment && location.index == header.index &&
+           location.corruption_count == fragment.corruption_count;
+  });
+  group.locations.push_back({member, fragment.segment, header.index, fragment.corruption_count});
+  if (fragment.payload && !group.is_decodable()) group.fragments.emplace(header.index, *std::move(fragment.payload));
+}
+
+const FoundRecords::Record* FoundRecords::find_decodable_record(uint32_t journal, uint64_t term,
+                                                                uint64_t sequence) const {
+  const auto entry = records_[journal].find({term, sequence});
+  return entry != records_[journal].end() && entry->second.group->is_decodable() ? &entry->second : nullptr;
+}
+
+FoundRecords::Prefix FoundRecords::find_prefix(uint32_t journal) const {
+  const JournalState& state = states_[journal];
+  Prefix prefix{.journal = journal,
+                .tail = state.tail,
+                .complete_sequence = std::max({state.complete_sequence, state.start_sequence, state.tail})};
+  for (const auto& [key, record] : records_[journal]) {
+    if (key.first == state.term)
+      prefix.complete_sequence = std::max(prefix.complete_sequence, record.header->complete_sequence);
+  }
+  // Earlier terms, backwards along previous_term.
+  for (uint64_t sequence = state.start_sequence, term = state.previous_term; sequence > state.tail; --sequence) {
+    const Record* const record = find_decodable_record(journal, term, sequence - 1);
+    if (record == nullptr) {
+      prefix.records.clear();
+      return prefix;
+    }
+    prefix.records.push_back(record);
+    term = record->header->previous_term;
+  }
+  std::ranges::reverse(prefix.records);
+  while (const Record* const record = find_decodable_record(journal, state.term, prefix.get_end()))
+    prefix.records.push_back(record);
+  return prefix;
+}
+
+void FoundRecords::drop_dependent_intents(Prefix& intents, uint64_t data_end) {
+  const auto is_dependent = [&](const Record* intent) {
+    uint64_t data_sequence = 0;  // The first field of an intent's descriptor.
+    return !decode_value(intent->header->descriptor, data_sequence) || data_sequence > data_end;
+  };
+  intents.records.erase(std::ranges::find_if(intents.records, is_dependent), intents.records.end());
+}
+
+RecoveredJournal FoundRecords::take_records(const Prefix& prefix, std::vector<LiveSegments>& live_segments) {
+  const size_t kept_count = std::min(prefix.complete_sequence, prefix.get_end()) - prefix.tail;
+  const auto get_term = [&](size_t index) { return prefix.records[index]->group->header.term; };
+  RecoveredJournal recovered{.state = {.tail = prefix.tail,
+                                       .term = context_.term,
+                                       .start_sequence = prefix.tail + kept_count,
+                                       .previous_term = kept_count > 0 ? get_term(kept_count - 1) : 0,
+                                       .complete_sequence = prefix.get_end(),
+                                       .oldest_term = kept_count > 0 ? get_term(0) : context_.term}};
+  for (const Record* record : prefix.records) {
+    Group& group = *record->group;
+    for (const Location& location : group.locations)
+      live_segments[location.member][location.segment].raise_end(prefix.journal, record->header->sequence + 1);
+    if (!group.payload) {
+      if (group.header.width > 1 && group.fragments.rbegin()->first >= group.header.width)
+        context_.counters.decoded_records.add();
+      group.payload = decode_fragments(group.header, std::exchange(group.fragments, {}), context_.layout.parity_count);
+    }
+    const auto first = std::move_iterator(group.payload->begin() + record->first_block);
+    recovered.records.push_back({record->header->descriptor, {first, first + record->header->block_count}});
+  }
+  context_.counters.recovered_records.add(prefix.records.size());
+  return recovered;
+}
+
+// The only fragment with its index of a committed record was durable, and so was its chain before it.
+std::vector<uint64_t> FoundRecords::count_corruptions(const std::vector<Prefix>& prefixes) const {
+  std::map<std::pair<uint32_t, uint32_t>, uint32_t> segment_counts;
+  for (const Prefix& prefix : prefixes) {
+    for (const Record* record : prefix.records) {
+      if (record->header->sequence >= prefix.complete_sequence) break;
+      const std::vector<Location>& locations = record->group->locations;
+      for (const Location& location : locations) {
+        if (location.corruption_count == 0 || std::ranges::count(locations, location.index, &Location::index) > 1)
+          continue;
+        uint32_t& count = segment_counts[{location.member, location.segment}];
+        count = std::max(count, location.corruption_count);
+      }
+    }
+  }
+  std::vector<uint64_t> counts(context_.layout.get_member_count());
+  for (const auto& [key, count] : segment_counts) counts[key.first] += count;
+  return counts;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,76 @@
+// Collects the fragments of a recovery scan, and decides which records each journal has.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "engine/journal/journal_space.h"
+#include "engine/journal/segment_scan.h"
+
+namespace ecvol {
+
+struct RecoveredJournal {
+  JournalState state;                  // For the new term. Records from start_sequence on are to be appended again.
+  std::vector<RecordContent> records;  // From state.tail to state.complete_sequence.
+};
+
+// add_fragment() is thread-safe. The other methods follow the last call of it.
+class FoundRecords {
+ private:
+  struct Group;
+  struct Record;
+
+ public:
+  // The decodable records of one journal that follow its tail without a gap.
+  struct Prefix {
+    uint64_t get_end() const { return tail + records.size(); }
+    uint32_t journal = 0;
+    uint64_t tail = 0;
+    uint64_t complete_sequence = 0;  // A committed record is missing if this is above get_end().
+    std::vector<const Record*> records;
+  };
+
+  FoundRecords(Context& context, const std::vector<JournalState>& states)
+      : context_(context), states_(states), records_(states.size()) {}
+
+  void add_fragment(uint32_t member, ScannedFragment fragment);
+  Prefix find_prefix(uint32_t journal) const;
+  // Ends `intents` before the first intent that names a data record at or after `data_end`.
+  static void drop_dependent_intents(Prefix& intents, uint64_t data_end);
+  // Decodes the records, and adds their segments to `live_segments`, which is indexed by member.
+  RecoveredJournal take_records(const Prefix& prefix, std::vector<LiveSegments>& live_segments);
+  // By member: the corrupt headers and payloads that no crash explains. Requires a scan of every disk that was sent
+  // fragments, and the prefixes of all journals.
+  std::vector<uint64_t> count_corruptions(const std::vector<Prefix>& prefixes) const;
+
+ private:
+  struct Location {
+    uint32_t member = 0;
+    uint32_t segment = 0;
+    uint32_t index = 0;
+    uint32_t corruption_count = 0;
+  };
+  struct Group {
+    bool is_decodable() const { return payload || fragments.size() == header.width; }
+    FragmentHeader header;
+    std::map<uint32_t, std::vector<Block>> fragments;
+    std::optional<std::vector<Block>> payload;  // Replaces `fragments`.
+    std::vector<Location> locations;
+  };
+  struct Record {
+    Group* group = nullptr;
+    const RecordHeader* header = nullptr;
+    uint32_t first_block = 0;  // In the group's payload.
+  };
+
+  const Record* find_decodable_record(uint32_t journal, uint64_t term, uint64_t sequence) const;
+
+  Context& context_;
+  const std::vector<JournalState>& states_;
+  std::mutex mutex_;
+  std::map<std::tuple<uint64_t, uint32_t, uint64_t>, Group> groups_;      // By term, stream and group.
+  std::vector<std::map<std::pair<uint64_t, uint64_t>, Record>> records_;  // By journal, then term and sequence.
+};
+
+}  // namespace ecvol

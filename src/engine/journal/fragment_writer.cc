@@ -1,0 +1,204 @@
+#include "engine/journal/fragment_writer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ecvol {
+namespace {
+
+// A stream's narrow groups go to one subset of the members for this long, and the lanes spread over the subsets.
+constexpr Duration kPlacementInterval = 8ms;
+// From this size on, the bytes of a group cost more than its messages, and it takes the largest width.
+constexpr uint32_t kMinFullWidthBlockCount = 48;
+constexpr Duration kMaxRetryInterval = 20ms;
+
+BitMask get_responsive_members(const Channels& channels, TimePoint now) {
+  return channels.get_responsive_members(now, channels.get_hedge_delay());
+}
+
+MemberIo make_fragment_write(const FragmentHeader& header, std::span<const Block> payload,
+                             const FragmentPlacement& placement) {
+  MemberIo io{.operation = DiskOperation::kWrite, .force_unit_access = true, .offset = placement.offset};
+  io.add_block(encode_fragment_header(header, placement.disk_uuid, placement.offset));
+  for (const Block& block : payload) io.add_block(block);
+  if (placement.entry_offset) {
+    io.add_range(placement.offset, io.length);
+    io.add_range(*placement.entry_offset, kBlockSize);
+    io.add_block(encode_fragment_header(header, placement.disk_uuid, *placement.entry_offset));
+  }
+  return io;
+}
+
+}  // namespace
+
+FragmentWriter::FragmentWriter(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels,
+                               uint32_t stream)
+    : context_(context),
+      sessions_(sessions),
+      space_(space),
+      channels_(channels),
+      stream_(stream),
+      attempt_queues_(context.layout.get_member_count()),
+      next_member_(stream % context.layout.get_member_count()) {
+  context.scope.watch(added_);
+}
+
+Task<> FragmentWriter::run() {
+  // The flag is set by each test, because the group that caused a notification may be durable before the next one.
+  const auto has_groups = [this] {
+    is_retry_idle_ = groups_.empty();
+    return !is_retry_idle_;
+  };
+  while (co_await context_.scope.wait_until(added_, has_groups)) {
+    co_await sleep_for(sessions_.has_quorum() ? std::min(channels_.get_hedge_delay() / 2, kMaxRetryInterval)
+                                              : kMaxRetryInterval);
+    const TimePoint now = get_time();
+    const BitMask responsive = get_responsive_members(channels_, now);
+    for (Group& group : groups_) send_fragments(group, responsive, now);
+  }
+}
+
+void FragmentWriter::write_group(Records records, std::vector<Block> payload, WriteOptions options,
+                                 Callback on_durable) {
+  const uint64_t serial = first_group_ + groups_.size();
+  groups_.push_back(
+      {.header = {.term = context_.term, .stream = stream_, .group = serial, .records = std::move(records)},
+       .blocks = std::move(payload),
+       .options = options,
+       .on_durable = std::move(on_durable)});
+  Group& group = groups_.back();
+  ECVOL_CHECK(group.blocks.size() == group.header.get_group_block_count() &&
+              group.blocks.size() <= context_.layout.get_max_record_block_count());
+  const TimePoint now = get_time();
+  const BitMask responsive = get_responsive_members(channels_, now);
+  group.header.width = choose_width(group, responsive);
+  (group.header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
+  if (options.helper_channels != nullptr) {
+    context_.scope.get_tasks().spawn(encode_on_helper(group));
+  } else {
+    encode_group(group);
+    group.is_encoded = true;
+    send_fragments(group, responsive, now);
+  }
+  if (std::exchange(is_retry_idle_, false)) added_.notify_all();
+}
+
+uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) const {
+  const Layout& layout = context_.layout;
+  const uint32_t block_count = group.blocks.size();
+  if (block_count <= (group.options.is_wide ? 0 : context_.options.max_mirrored_block_count)) return 1;
+  // One responsive member stays unused, for a fragment that is late.
+  const uint32_t preferred_count = (responsive - sessions_.avoided_members.load()).get_count();
+  uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
+                                  layout.get_min_wide_record_width(), layout.get_max_record_width());
+  if (!group.options.is_wide && block_count < kMinFullWidthBlockCount) {
+    // The width that minimizes the cost of messages and bytes grows with the square root of the size.
+    const double size_ratio = block_count / std::max(1.0, 1.0 * context_.options.max_mirrored_block_count);
+    max_width = std::min(max_width, static_cast<uint32_t>(std::ceil(std::sqrt(size_ratio))));
+  }
+  return divide_rounding_up(block_count, divide_rounding_up(block_count, max_width));
+}
+
+// The group cannot become durable meanwhile, so the reference stays valid.
+Task<> FragmentWriter::encode_on_helper(Group& group) {
+  const Channels& helper = *group.options.helper_channels;
+  context_.counters.offloaded_records.add();
+  // A slow member shows on the channels that carry the fragments.
+  const BitMask responsive = co_await call_on(helper.get_executor(), [&] {
+    encode_group(group);
+    return get_responsive_members(helper, get_time());
+  });
+  group.is_encoded = true;
+  const TimePoint now = get_time();
+  send_fragments(group, responsive & get_responsive_members(channels_, now), now);
+}
+
+void FragmentWriter::encode_group(Group& group) const {
+  const uint32_t width = group.header.width;
+  group.blocks = encode_fragments(std::move(group.blocks), width, context_.layout.parity_count);
+  group.fragments.resize(width + context_.layout.parity_count);
+  for (uint32_t index = 0; index < group.fragments.size(); ++index) {
+    group.fragments[index].crc =
+        width == 1 && index > 0 ? group.fragments[0].crc : compute_payload_crc(group.get_fragment_blocks(index));
+  }
+}
+
+void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint now) {
+  if (context_.scope.is_stopped() || !group.is_encoded) return;
+  const BitMask preferred = responsive - sessions_.avoided_members.load();
+  for (uint32_t index = 0; index < group.fragments.size(); ++index) {
+    const Fragment& fragment = group.fragments[index];
+    const bool is_outstanding = fragment.attempt_count != 0;
+    if (fragment.is_durable || (is_outstanding && now - fragment.attempt_time < channels_.get_hedge_delay())) continue;
+    const bool is_resend = fragment.attempt_time != TimePoint::min();
+    // A late fragment moves to an unresponsive member only if it has waited so long that its own member is probably
+    // hung.
+    const bool may_use_slow_member = !is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay();
+    const bool is_sent =
+        try_send_fragment(group, index, preferred, now) ||
+        try_send_fragment(group, index, responsive - preferred, now) ||
+        (may_use_slow_member && try_send_fragment(group, index, sessions_.get_connected_members() - responsive, now));
+    if (is_sent && is_resend) context_.counters.resent_fragments.add();
+  }
+}
+
+bool FragmentWriter::try_send_fragment(Group& group, uint32_t index, BitMask candidates, TimePoint now) {
+  const uint32_t member_count = context_.layout.get_member_count();
+  FragmentHeader& header = group.header;
+  candidates = candidates - group.used_members;
+  const bool is_narrow = 2 * group.fragments.size() <= member_count;
+  const uint32_t first_member =
+      is_narrow ? (now.time_since_epoch() / kPlacementInterval + stream_ / 2) * group.fragments.size() % member_count
+                : next_member_;
+  std::optional<FragmentPlacement> placement;
+  for (uint32_t step = 0; step < member_count && !placement && !candidates.is_empty(); ++step) {
+    const uint32_t member = (first_member + step) % member_count;
+    if (candidates.contains(member)) placement = space_.place_fragment(member, header, group.options.segment_floor);
+  }
+  if (!placement) return false;
+  if (!is_narrow) next_member_ = (placement->member + 1) % member_count;
+  group.used_members.insert(placement->member);
+  Fragment& fragment = group.fragments[index];
+  // A repeated attempt does not depend on the helper, which may be what was late.
+  const bool is_helped = group.options.helper_channels != nullptr && fragment.attempt_time == TimePoint::min();
+  ++fragment.attempt_count;
+  fragment.attempt_time = now;
+
+  header.index = index;
+  header.payload_crc = fragment.crc;
+  Attempt& attempt = attempt_queues_[placement->member].attempts.emplace_back(header.group, index,
+                                                                              placement->session_id, std::nullopt);
+  channels_.submit_through(is_helped ? *group.options.helper_channels : channels_, placement->member,
+                           placement->session_id,
+                           make_fragment_write(header, group.get_fragment_blocks(index), *placement),
+                           [this, &attempt, placement = *placement](const Status& status, MemberIo&) {
+                             space_.finish_write(placement, status.ok());
+                             attempt.is_successful = status.ok();
+                             finish_attempts(placement.member);
+                           });
+  return true;
+}
+
+void FragmentWriter::finish_attempts(uint32_t member) {
+  AttemptQueue& queue = attempt_queues_[member];
+  while (!queue.attempts.empty() && queue.attempts.front().is_successful.has_value()) {
+    const Attempt attempt = queue.attempts.front();
+    queue.attempts.pop_front();
+    if (!*attempt.is_successful) queue.broken_session_id = attempt.session_id;
+    if (attempt.group < first_group_) continue;
+    Group& group = groups_[attempt.group - first_group_];
+    Fragment& fragment = group.fragments[attempt.index];
+    --fragment.attempt_count;
+    if (attempt.session_id == queue.broken_session_id || fragment.is_durable) {
+      group.used_members.erase(member);
+      const TimePoint now = get_time();
+      if (!fragment.is_durable) send_fragments(group, get_responsive_members(channels_, now), now);
+      continue;
+    }
+    fragment.is_durable = true;
+    if (++group.durable_count == group.fragments.size()) std::exchange(group.on_durable, nullptr)();
+  }
+  for (; !groups_.empty() && !groups_.front().on_durable; ++first_group_) groups_.pop_front();
+}
+
+}  // namespace ecvol

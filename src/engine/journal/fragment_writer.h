@@ -1,0 +1,85 @@
+// Encodes groups of records, and makes each of their fragments durable on a member of its own.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "engine/journal/journal_space.h"
+#include "engine/session/channels.h"
+
+namespace ecvol {
+
+struct WriteOptions {
+  uint32_t segment_floor = 0;
+  bool is_wide = false;  // Even if the group is small enough to be mirrored.
+  // Of another executor, which encodes the group and makes the first attempt for each fragment.
+  Channels* helper_channels = nullptr;
+};
+
+// Belongs to the executor of its channels. Writes one stream. A fragment is retried until it is durable, or until the
+// scope stops (J8).
+class FragmentWriter {
+ public:
+  using Records = decltype(FragmentHeader::records);
+
+  FragmentWriter(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t stream);
+  Channels& get_channels() const { return channels_; }
+  // Sends late and failed fragments again, until the scope stops.
+  Task<> run();
+  // Calls `on_durable` when all fragments are, in any order of the groups and never inside write_group().
+  void write_group(Records records, std::vector<Block> payload, WriteOptions options, Callback on_durable);
+
+ private:
+  struct Fragment {
+    uint32_t crc = 0;
+    uint32_t attempt_count = 0;                 // Outstanding.
+    TimePoint attempt_time = TimePoint::min();  // Of the last attempt.
+    bool is_durable = false;
+  };
+  struct Group {
+    std::span<const Block> get_fragment_blocks(uint32_t index) const {
+      const size_t count = header.get_payload_block_count();
+      return std::span(blocks).subspan(header.width == 1 ? 0 : index * count, count);
+    }
+    FragmentHeader header;
+    std::vector<Block> blocks;  // The payload, and then the result of encode_fragments().
+    WriteOptions options;
+    Callback on_durable;                         // Null once it is called.
+    absl::InlinedVector<Fragment, 4> fragments;  // Only the helper uses them and `blocks` until is_encoded is set.
+    bool is_encoded = false;
+    uint32_t durable_count = 0;
+    BitMask used_members;  // Hold a durable fragment, or have an attempt.
+  };
+  struct Attempt {
+    uint64_t group = 0;
+    uint32_t index = 0;
+    SessionId session_id = kNoSession;
+    std::optional<bool> is_successful;
+  };
+  // Recovery walks a chain from its start, so a fragment is durable only when the earlier ones on its member are.
+  struct AttemptQueue {
+    std::deque<Attempt> attempts;
+    SessionId broken_session_id = kNoSession;
+  };
+
+  uint32_t choose_width(const Group& group, BitMask responsive) const;
+  void encode_group(Group& group) const;
+  Task<> encode_on_helper(Group& group);
+  void send_fragments(Group& group, BitMask responsive, TimePoint now);
+  bool try_send_fragment(Group& group, uint32_t index, BitMask candidates, TimePoint now);
+  void finish_attempts(uint32_t member);
+
+  Context& context_;
+  Sessions& sessions_;
+  JournalSpace& space_;
+  Channels& channels_;
+  const uint32_t stream_;
+  uint64_t first_group_ = 0;  // Of `groups_`.
+  std::deque<Group> groups_;
+  std::vector<AttemptQueue> attempt_queues_;
+  uint32_t next_member_;
+  bool is_retry_idle_ = false;
+  Notifier added_;
+};
+
+}  // namespace ecvol

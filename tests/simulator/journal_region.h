@@ -1,0 +1,40 @@
+// Inspects the journal region of a simulated disk.
+#pragma once
+
+#include <vector>
+
+#include "engine/journal/fragment.h"
+#include "engine/journal/segment_map.h"
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+
+struct StoredFragment {
+  uint32_t member = 0;
+  uint64_t header_block = 0;  // On the disk.
+  FragmentHeader header;
+};
+
+// The fragments of the untrimmed data records of volumes, by member and then in the order of their blocks.
+inline std::vector<StoredFragment> list_data_fragments(TestSet& set) {
+  std::vector<StoredFragment> fragments;
+  for (uint32_t member = 0; member < set.get_cluster().get_member_count(); ++member) {
+    const Superblock superblock = *read_superblock(set.get_disk(member));
+    const Layout& layout = superblock.layout;
+    const uint64_t end_offset = SegmentMap(layout, true).get_entry_offset(0);
+    for (uint64_t offset = layout.get_segment_offset(0); offset < end_offset; offset += kBlockSize) {
+      const Block& block = set.get_disk(member).get_media().get_block(offset / kBlockSize);
+      std::optional<FragmentHeader> header =
+          block ? decode_fragment_header(block, superblock.disk_uuid, offset, layout) : std::nullopt;
+      if (!header) continue;
+      const RecordHeader& record = header->records.front();
+      if (record.journal != 0 && record.journal % 2 == 0 &&
+          record.sequence >= superblock.checkpoint.journals[record.journal].tail) {
+        fragments.push_back({member, offset / kBlockSize, *std::move(header)});
+      }
+    }
+  }
+  return fragments;
+}
+
+}  // namespace ecvol::simulator
