@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "cli/application.h"
+#include "io/file_descriptor.h"
 
 namespace ecvol {
 namespace {
