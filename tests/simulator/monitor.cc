@@ -204,11 +204,11 @@ uint32_t Monitor::count_lost_members(const std::vector<SimulatedDisk*>& addition
 }
 
 void Monitor::update_outage_time() {
-  const uint32_t faulty_count =
-      count_members([](const SimulatedDisk&, const DiskState& state) { return state.fault_count > 0; });
+  const bool has_disk_fault =
+      std::ranges::any_of(get_set_disks(), [&](const SimulatedDisk* disk) { return has_fault(*disk); });
   const uint32_t lost_count =
       count_members([](const SimulatedDisk&, const DiskState& state) { return state.may_be_behind; });
-  if (controller_fault_count_ > 0 || (faulty_count > 0 && lost_count > status_.parity_count)) {
+  if (controller_fault_count_ > 0 || (has_disk_fault && lost_count > status_.parity_count)) {
     outage_end_time_ = scheduler_.get_time() + cluster_.get_reply_bound();
   }
 }
