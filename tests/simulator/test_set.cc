@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/journal/segment_map.h"
+
 namespace ecvol::simulator {
 namespace {
 
@@ -21,6 +23,8 @@ Task<Status> read_unchecked(Controller& controller, std::string name, uint64_t o
 TestSet::TestSet(ClusterOptions options) : cluster_(options), scheduler_(cluster_.get_scheduler()), tenant_(cluster_) {
   for (SimulatedDisk& disk : cluster_.get_disks()) member_disks_.push_back(&disk);
   cluster_.format_disks();
+  const Layout layout = read_superblock(get_disk(0))->layout;
+  segment_table_offset_ = SegmentMap(layout, /*has_table=*/true).get_entry_offset(0);
   start_controller();
   wait_for_state(SetState::kHealthy);
 }
@@ -46,8 +50,9 @@ bool TestSet::is_in_stripe_area(const OperationInfo& operation) const {
 
 bool TestSet::is_data_record_write(const OperationInfo& operation) const {
   const DiskDescription& layout = cluster_.get_layout();
+  const uint64_t offset = operation.first_block * kBlockSize;
   return operation.is_write() && operation.traffic_class == TrafficClass::kForeground &&
-         operation.first_block * kBlockSize - layout.journal_offset < layout.journal_size;
+         offset >= layout.journal_offset && offset < segment_table_offset_;
 }
 
 void TestSet::set_delay_function(const SimulatedDisk::DelayFunction& function) {

@@ -97,6 +97,7 @@ class TestSet {
   Node* node_ = nullptr;
   std::vector<SimulatedDisk*> member_disks_;
   std::vector<VolumeModel*> volumes_;
+  uint64_t segment_table_offset_ = 0;
   TaskGroup requests_;
   LoadReport load_report_;
   bool is_load_running_ = false;
