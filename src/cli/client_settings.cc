@@ -22,7 +22,7 @@ std::string escape_xml(const std::string& value) {
 
 std::string format_export_uri(const ExportLocation& location) {
   return fmt::format("{}://{}/{}", location.tls_mode == "none" ? "nbd" : "nbds", format_host_port(location.address),
-                     location.volume_name);
+                     location.export_name);
 }
 
 std::string format_qemu_arguments(const ExportLocation& location) {
@@ -36,10 +36,11 @@ std::string format_qemu_arguments(const ExportLocation& location) {
   const std::string block_device = fmt::format(
       "driver=nbd,node-name=disk0,server.type=inet,server.host={},server.port={},server.keep-alive=on,export={},"
       "reconnect-delay={},{}{}",
-      escape_qemu_value(location.address.host), location.address.port, location.volume_name, kReconnectDelaySeconds,
+      escape_qemu_value(location.address.host), location.address.port, location.export_name, kReconnectDelaySeconds,
       location.is_read_only ? "read-only=on" : "discard=unmap", location.tls_mode != "none" ? ",tls-creds=tls0" : "");
-  return fmt::format("{}-blockdev {} \\\n-device virtio-blk-pci,drive=disk0,werror=stop,rerror=stop", arguments,
-                     quote_for_shell(block_device));
+  return fmt::format(
+      "{}-blockdev {} \\\n-device virtio-blk-pci,drive=disk0,physical_block_size=4096,werror=stop,rerror=stop",
+      arguments, quote_for_shell(block_device));
 }
 
 std::string format_libvirt_disk(const ExportLocation& location) {
@@ -52,9 +53,10 @@ std::string format_libvirt_disk(const ExportLocation& location) {
     <host name='{}' port='{}'/>
     <reconnect delay='{}'/>
   </source>
+  <blockio physical_block_size='4096'/>
   <target dev='vda' bus='virtio'/>{}
 </disk>)",
-                            location.volume_name, location.tls_mode != "none" ? " tls='yes'" : "",
+                            location.export_name, location.tls_mode != "none" ? " tls='yes'" : "",
                             escape_xml(location.address.host), location.address.port, kReconnectDelaySeconds,
                             location.is_read_only ? "\n  <readonly/>" : "");
 }

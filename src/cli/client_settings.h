@@ -9,7 +9,7 @@ namespace ecvol {
 
 struct ExportLocation {
   HostPort address;
-  std::string volume_name;
+  std::string export_name;
   std::string tls_mode;  // "none", "psk" or "x509".
   std::string identity;  // The PSK user name.
   bool is_read_only = false;

@@ -5,10 +5,13 @@
 #include <unistd.h>
 
 #include <climits>
+#include <random>
 
+#include "admin/volume_address.h"
 #include "base/units.h"
 #include "cli/client_settings.h"
 #include "cli/text.h"
+#include "cli/volume_top_command.h"
 
 namespace ecvol {
 namespace {
@@ -16,6 +19,7 @@ namespace {
 struct ShowOptions {
   std::string name;
   std::string address;
+  std::string client_label;
 };
 
 std::string format_volume_list(const Json& response) {
@@ -27,22 +31,26 @@ std::string format_volume_list(const Json& response) {
   return format_table(rows);
 }
 
-Result<ExportLocation> locate_export(const Json& volume, const std::string& address_override) {
+Result<ExportLocation> locate_export(const Json& volume, const ShowOptions& options) {
   Result<HostPort> address =
-      parse_host_port(address_override.empty() ? volume.at("listen_address").get<std::string>() : address_override);
+      parse_host_port(options.address.empty() ? volume.at("listen_address").get<std::string>() : options.address);
   ECVOL_RETURN_IF_ERROR(address.status());
   if (address->host == "0.0.0.0" || address->host == "::") {
     char host_name[HOST_NAME_MAX + 1] = {};
     gethostname(host_name, HOST_NAME_MAX);
     address->host = host_name;
   }
+  // Two clients on one host can be told apart only by their labels, so every use of the settings gets its own.
+  std::string label = options.client_label;
+  if (label.empty() && volume.at("is_single_writer")) label = fmt::format("{:08x}", std::random_device()());
+  if (!label.empty()) ECVOL_RETURN_IF_ERROR(check_client_label(label));
   // An identity that may write is preferred.
   const Json& identities = volume.at("identities");
   const auto identity =
       std::ranges::min_element(identities, {}, [](const Json& entry) { return entry["is_read_only"]; });
   const bool has_identity = identity != identities.end();
   return ExportLocation{.address = *address,
-                        .volume_name = volume.at("name"),
+                        .export_name = format_volume_address({volume.at("name"), volume.at("identity"), label}),
                         .tls_mode = volume.at("tls_mode"),
                         .identity = has_identity ? identity->at("name") : "IDENTITY",
                         .is_read_only = (has_identity ? *identity : volume).at("is_read_only")};
@@ -63,10 +71,12 @@ std::string format_volume(const Json& volume) {
     rows.push_back(
         {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});
   }
+  if (!volume.at("writer").is_null()) rows.push_back({"writer:", volume.at("writer")});
+  for (const Json& client_name : volume.at("fenced_clients")) rows.push_back({"fenced:", client_name});
   for (const Json& connection : volume.at("connections")) {
-    const Json& identity = connection.at("identity");
-    rows.push_back({"client:", fmt::format("{} ({})", connection.at("peer_address").get<std::string>(),
-                                           identity.is_null() ? "anonymous" : identity.get<std::string>())});
+    rows.push_back({"client:", fmt::format("{} from {} ({})", connection.at("client").get<std::string>(),
+                                           connection.at("peer_address").get<std::string>(),
+                                           connection.at("role").get<std::string>())});
   }
   const auto indent_lines = [](const std::string& text) { return "  " + absl::StrReplaceAll(text, {{"\n", "\n  "}}); };
   return fmt::format("{}\n\nQEMU:\n{}\n\nlibvirt 9.2 or later:\n{}", format_table(rows),
@@ -76,13 +86,30 @@ std::string format_volume(const Json& volume) {
 Status run_volume_show(const CommandContext& context, const ShowOptions& options) {
   Result<Json> volume = context.make_client().send_request("volume/show", {{"name", options.name}});
   ECVOL_RETURN_IF_ERROR(volume.status());
-  const Result<ExportLocation> location = locate_export(*volume, options.address);
+  const Result<ExportLocation> location = locate_export(*volume, options);
   ECVOL_RETURN_IF_ERROR(location.status());
   volume->update({{"uri", format_export_uri(*location)},
                   {"qemu_arguments", format_qemu_arguments(*location)},
                   {"libvirt_xml", format_libvirt_disk(*location)}});
   context.print_result(*volume, format_volume(*volume));
   return {};
+}
+
+void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& arguments) {
+  const auto add_switch = [&](const std::string& names, const std::string& key, const std::string& description) {
+    command.add_flag_function(names, [=](int64_t count) { (*arguments)[key] = count > 0; }, description);
+  };
+  add_switch("--read-only,!--no-read-only", "read_only", "Refuse every client's writes");
+  add_switch("--single-writer,!--no-single-writer", "single_writer", "Let one client write at a time");
+  add_request_option<uint64_t>(command, "--max-iops", arguments, "max_iops", "Requests per second; 0 is unlimited")
+      ->check(CLI::NonNegativeNumber);
+  add_size_option(
+      command, "--max-bandwidth", [=](uint64_t rate) { (*arguments)["max_bytes_per_second"] = rate; },
+      "Bytes per second, such as 400MB; 0 is unlimited");
+  add_request_option<std::string>(command, "--identities", arguments, "identities",
+                                  "TLS identities that may write, separated by commas");
+  add_request_option<std::string>(command, "--read-only-identities", arguments, "read_only_identities",
+                                  "TLS identities that may read, separated by commas");
 }
 
 std::string format_bad_blocks(const Json& response) {
@@ -137,8 +164,18 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
     add_size_option(command, "--size", store_size, "A multiple of 4 KiB, such as 20GiB")->required();
   };
 
-  add_size(add_change_command({"create", "Create a volume that reads as zeros", "ecvol volume create db --size 20GiB"},
-                              "Created volume {name} with {size}."));
+  CLI::App& create =
+      add_change_command({"create", "Create a volume that reads as zeros", "ecvol volume create db --size 20GiB"},
+                         "Created volume {name} with {size}.");
+  add_size(create);
+  add_setting_options(create, arguments);
+  CLI::App& set =
+      add_change_command({"set", "Store limits and access rules with a volume", "ecvol volume set db --max-iops 5000"},
+                         "Changed the settings of volume {name}.");
+  add_setting_options(set, arguments);
+  set.add_flag_callback(
+      "--reset", [=] { (*arguments)["reset"] = true; },
+      "First remove the stored settings, so that the configuration's rules apply");
   add_request_command(group, context, {"list", "List the volumes", "ecvol volume list --json"}, "volume/list",
                       make_arguments(), format_volume_list);
 
@@ -147,6 +184,8 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       group, context, {"show", "Show a volume's clients, URI, and QEMU and libvirt settings", "ecvol volume show db"},
       [&context, show_options] { return run_volume_show(context, *show_options); });
   show.add_option("NAME", show_options->name, "The volume's name")->required();
+  show.add_option("--label", show_options->client_label,
+                  "Names the client in the settings (default: random for a single-writer volume)");
   show.add_option("--address", show_options->address, "The address that clients use, such as a proxy's")
       ->type_name("HOST:PORT");
 
@@ -154,6 +193,19 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
                               "Resized volume {name} to {size}. Clients see the new size when they reopen it."));
   add_change_command({"delete", "Delete a volume that no client has open, and its data", "ecvol volume delete db"},
                      "Deleted volume {name}.");
+  CLI::App& evict = add_request_command(
+      group, context,
+      {"evict", "Disconnect a client and refuse its writes until it is readmitted", "ecvol volume evict db"},
+      "volume/evict", arguments,
+      [](const Json& response) { return fmt::format("Evicted {}.", response.at("client").get<std::string>()); });
+  add_request_option<std::string>(evict, "NAME", arguments, "name", "The volume's name")->required();
+  add_request_option<std::string>(evict, "--client", arguments, "client",
+                                  "As `volume show` names it (default: the writer)");
+  add_request_option<std::string>(
+      add_change_command({"readmit", "Let a fenced client write again", "ecvol volume readmit db --client 10.0.0.7"},
+                         "Readmitted to volume {name}."),
+      "--client", arguments, "client", "As `volume show` names it (default: all fenced clients)");
+  add_volume_top_command(group, context);
   add_bad_block_commands(app, context);
 }
 

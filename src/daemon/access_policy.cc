@@ -1,5 +1,7 @@
 #include "daemon/access_policy.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -15,9 +17,27 @@ bool matches_any_pattern(const std::vector<std::string>& patterns, const std::st
   return std::ranges::any_of(patterns, [&](const std::string& pattern) { return matches_pattern(pattern, name); });
 }
 
+void load_attribute(const VolumeAttributes& attributes, const char* key, bool& value) {
+  if (const auto entry = attributes.find(key); entry != attributes.end()) value = entry->second == "true";
+}
+
+void load_attribute(const VolumeAttributes& attributes, const char* key, uint64_t& value) {
+  uint64_t number = 0;
+  const auto entry = attributes.find(key);
+  if (entry != attributes.end() && absl::SimpleAtoi(entry->second, &number)) value = number;
+}
+
 }  // namespace
 
-VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name) const {
+std::vector<std::string> list_attribute_identities(const VolumeAttributes& attributes, const char* key) {
+  const auto entry = attributes.find(key);
+  if (entry == attributes.end()) return {};
+  std::vector<std::string> identities = absl::StrSplit(entry->second, ',', absl::SkipWhitespace());
+  for (std::string& identity : identities) absl::StripAsciiWhitespace(&identity);
+  return identities;
+}
+
+VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name, const VolumeAttributes& attributes) const {
   std::multimap<size_t, const VolumeRule*> rules_by_specificity;
   for (const auto& [pattern, rule] : volume_rules) {
     if (!matches_pattern(pattern, volume_name)) continue;
@@ -30,6 +50,11 @@ VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name) con
     policy.limits.max_iops = rule->max_iops.value_or(policy.limits.max_iops);
     policy.limits.max_bytes_per_second = rule->max_bytes_per_second.value_or(policy.limits.max_bytes_per_second);
   }
+  load_attribute(attributes, kReadOnlyAttribute, policy.is_read_only);
+  load_attribute(attributes, kSingleWriterAttribute, policy.is_single_writer);
+  load_attribute(attributes, kMaxIopsAttribute, policy.limits.max_iops);
+  load_attribute(attributes, kMaxBytesPerSecondAttribute, policy.limits.max_bytes_per_second);
+  if (!applies_limits) policy.limits = {};
   return policy;
 }
 
@@ -41,21 +66,26 @@ Status AccessPolicy::admit_client(const NbdClientInfo& client) const {
   return make_error(ErrorCode::kPermissionDenied, "a TLS pre-shared key or client certificate is required");
 }
 
-Result<NbdExportProperties> AccessPolicy::authorize_client(const NbdClientInfo& client,
-                                                           const std::string& volume_name) const {
+Result<NbdExportProperties> AccessPolicy::authorize_client(const NbdClientInfo& client, const std::string& volume_name,
+                                                           const VolumeAttributes& attributes) const {
   ECVOL_RETURN_IF_ERROR(admit_client(client));
   bool may_write = true;
   if (client.identity) {
     const auto rule = identities.find(*client.identity);
-    may_write = rule != identities.end() && matches_any_pattern(rule->second.volumes, volume_name);
-    if (!may_write && (rule == identities.end() || !matches_any_pattern(rule->second.read_only_volumes, volume_name))) {
+    const auto has_access = [&](std::vector<std::string> IdentityRule::* patterns, const char* attribute) {
+      return (rule != identities.end() && matches_any_pattern(rule->second.*patterns, volume_name)) ||
+             std::ranges::count(list_attribute_identities(attributes, attribute), *client.identity) != 0;
+    };
+    may_write = has_access(&IdentityRule::volumes, kIdentitiesAttribute);
+    if (!may_write && !has_access(&IdentityRule::read_only_volumes, kReadOnlyIdentitiesAttribute)) {
       return make_error(ErrorCode::kPermissionDenied, "identity '{}' has no access to volume '{:.128}'",
                         *client.identity, volume_name);
     }
   }
-  const VolumePolicy policy = get_volume_policy(volume_name);
+  const VolumePolicy policy = get_volume_policy(volume_name, attributes);
   return NbdExportProperties{.is_read_only = policy.is_read_only || !may_write,
-                             .is_single_writer = policy.is_single_writer};
+                             .supports_multiple_connections = !policy.is_single_writer,
+                             .supports_fast_zero = true};
 }
 
 }  // namespace ecvol

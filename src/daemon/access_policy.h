@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/volume/volume.h"
 #include "nbd/export.h"
 
 namespace ecvol {
@@ -26,11 +27,16 @@ struct VolumeRule {
   std::optional<uint64_t> max_bytes_per_second;
 };
 
-// Zero is unlimited.
-struct RateLimits {
-  uint64_t max_iops = 0;
-  uint64_t max_bytes_per_second = 0;
-};
+// Attributes of a volume. The first four override the VolumeRule fields of these names. The last two are lists of
+// identities, separated by commas, that have access besides those of the IdentityRules.
+inline constexpr char kReadOnlyAttribute[] = "read_only";
+inline constexpr char kSingleWriterAttribute[] = "single_writer";
+inline constexpr char kMaxIopsAttribute[] = "max_iops";
+inline constexpr char kMaxBytesPerSecondAttribute[] = "max_bytes_per_second";
+inline constexpr char kIdentitiesAttribute[] = "identities";
+inline constexpr char kReadOnlyIdentitiesAttribute[] = "read_only_identities";
+
+std::vector<std::string> list_attribute_identities(const VolumeAttributes& attributes, const char* key);
 
 struct VolumePolicy {
   bool is_read_only = false;
@@ -39,15 +45,18 @@ struct VolumePolicy {
 };
 
 struct AccessPolicy {
-  // Each field comes from the most specific matching rule that sets it: the exact name, or else the longest pattern.
-  VolumePolicy get_volume_policy(const std::string& volume_name) const;
+  // Each field comes from `attributes`, or else from the most specific matching rule that sets it: the exact name, or
+  // else the longest pattern.
+  VolumePolicy get_volume_policy(const std::string& volume_name, const VolumeAttributes& attributes = {}) const;
   Status admit_client(const NbdClientInfo& client) const;
-  // The result does not depend on whether the volume exists, so a refusal reveals no other tenant's names.
-  Result<NbdExportProperties> authorize_client(const NbdClientInfo& client, const std::string& volume_name) const;
+  // A single-writer volume does not support multiple connections.
+  Result<NbdExportProperties> authorize_client(const NbdClientInfo& client, const std::string& volume_name,
+                                               const VolumeAttributes& attributes = {}) const;
 
   AnonymousAccess anonymous = AnonymousAccess::kLoopback;
   std::map<std::string, IdentityRule> identities;
   std::map<std::string, VolumeRule> volume_rules;  // By pattern.
+  bool applies_limits = true;
 };
 
 }  // namespace ecvol

@@ -1,20 +1,13 @@
 #include "daemon/admin_api.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <cmath>
 #include <ctime>
 
 #include "admin/disk_arguments.h"
-#include "daemon/http_server.h"
-#include "daemon/request_arguments.h"
 
 namespace ecvol {
 namespace {
-
-// The other connections remain for requests that are answered from memory.
-constexpr size_t kMaxRunningTaskCount = HttpServer::kMaxConnectionCount - 64;
 
 template <typename T>
 Result<Json> encode_result(const Result<T>& result) {
@@ -22,37 +15,12 @@ Result<Json> encode_result(const Result<T>& result) {
   return Json(*result);
 }
 
-Json describe_connections(const NbdServer& server, const std::string& volume_name) {
-  Json connections = Json::array();
-  for (const NbdConnectionInfo& connection : server.list_connections()) {
-    if (connection.export_name != volume_name) continue;
-    const NbdClientInfo& client = connection.client;
-    connections.push_back(
-        {{"peer_address", client.peer_address}, {"identity", client.identity ? Json(*client.identity) : Json()}});
-  }
-  return connections;
-}
-
-Json describe_identities(const AccessPolicy& policy, const std::string& volume_name) {
-  Json identities = Json::array();
-  for (const auto& [name, rule] : policy.identities) {
-    const Result<NbdExportProperties> properties = policy.authorize_client({.identity = name}, volume_name);
-    if (properties.ok()) identities.push_back({{"name", name}, {"is_read_only", properties->is_read_only}});
-  }
-  return identities;
-}
-
-// The kind of TLS credentials that a client should use: "none", "psk" or "x509".
-std::string get_tls_mode(const NbdTlsOptions& tls) {
-  if (!has_tls(tls)) return "none";
-  return tls.psk_file.empty() ? "x509" : "psk";
-}
-
 }  // namespace
 
 AdminApi::AdminApi(AdminDependencies dependencies)
     : dependencies_(std::move(dependencies)), controller_(dependencies_.controller) {
   add_volume_operations();
+  add_client_operations();
   add_disk_operations();
   add_background_operations();
   add_process_operations();
@@ -67,16 +35,6 @@ Result<Json> AdminApi::run_operation(const std::string& name, const std::string&
   }
   RequestArguments arguments(name, std::move(document));
   return operation->second(arguments);
-}
-
-template <typename T>
-T AdminApi::run_task(const RequestArguments& arguments, Task<T> task) {
-  ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
-  const absl::Cleanup decrement_count = [this] { --running_task_count_; };
-  if (++running_task_count_ > kMaxRunningTaskCount) {
-    return make_error(ErrorCode::kUnavailable, "{} admin requests are already running", kMaxRunningTaskCount);
-  }
-  return start_with_future(dependencies_.executor, std::move(task)).get();
 }
 
 Result<Json> AdminApi::run_change(const RequestArguments& arguments, Task<Status> task) {
@@ -94,20 +52,17 @@ void AdminApi::add_volume_operations() {
   operations_["volume/list"] = [this](RequestArguments& arguments) {
     return encode_result(run_task(arguments, controller_.list_volumes()));
   };
-  operations_["volume/show"] = [this](RequestArguments& arguments) { return show_volume(arguments); };
   operations_["volume/create"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.create_volume(arguments.read_value<std::string>("name"),
-                                                           arguments.read_value<uint64_t>("size_bytes")));
+                                                           arguments.read_value<uint64_t>("size_bytes"),
+                                                           read_volume_settings(arguments)));
   };
   operations_["volume/resize"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.resize_volume(arguments.read_value<std::string>("name"),
                                                            arguments.read_value<uint64_t>("size_bytes")));
   };
   operations_["volume/delete"] = [this](RequestArguments& arguments) {
-    const auto name = arguments.read_value<std::string>("name");
-    Result<Json> response = run_change(arguments, controller_.delete_volume(name));
-    if (response.ok()) dependencies_.export_provider.forget_volume(name);
-    return response;
+    return run_change(arguments, controller_.delete_volume(arguments.read_value<std::string>("name")));
   };
   operations_["bad-block/list"] = [this](RequestArguments& arguments) {
     return encode_result(
@@ -121,26 +76,6 @@ void AdminApi::add_volume_operations() {
     if (choice == "stored" || choice == "decoded") return run_change(arguments, std::move(task));
     return make_error(ErrorCode::kInvalidArgument, "argument 'use' is '{}'; expected stored or decoded", choice);
   };
-}
-
-Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
-  const auto name = arguments.read_value<std::string>("name");
-  const Result<std::vector<VolumeInfo>> volumes = run_task(arguments, controller_.list_volumes());
-  ECVOL_RETURN_IF_ERROR(volumes.status());
-  const auto volume = std::ranges::find(*volumes, name, &VolumeInfo::name);
-  if (volume == volumes->end()) return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
-  const std::shared_ptr<const AccessPolicy> access = dependencies_.export_provider.get_policy();
-  const VolumePolicy policy = access->get_volume_policy(name);
-  Json document = *volume;
-  document.update({{"is_read_only", policy.is_read_only},
-                   {"is_single_writer", policy.is_single_writer},
-                   {"max_iops", policy.limits.max_iops},
-                   {"max_bytes_per_second", policy.limits.max_bytes_per_second},
-                   {"listen_address", format_address(dependencies_.nbd_address)},
-                   {"tls_mode", get_tls_mode(dependencies_.get_tls_options())},
-                   {"identities", describe_identities(*access, name)},
-                   {"connections", describe_connections(dependencies_.nbd_server, name)}});
-  return document;
 }
 
 void AdminApi::add_disk_operations() {

@@ -1,16 +1,21 @@
 // The operations of the admin API. docs/admin-api.md describes them.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <functional>
 #include <map>
 
 #include "daemon/configuration.h"
 #include "daemon/event_log.h"
 #include "daemon/export_provider.h"
+#include "daemon/http_server.h"
+#include "daemon/request_arguments.h"
 
 namespace ecvol {
 
-class RequestArguments;
+// The attributes that the arguments of volume/create and volume/set ask for.
+VolumeAttributes read_volume_settings(RequestArguments& arguments);
 
 struct AdminDependencies {
   Controller& controller;
@@ -34,8 +39,11 @@ class AdminApi {
 
  private:
   using Operation = std::function<Result<Json>(RequestArguments&)>;
+  // The other connections remain for requests that are answered from memory.
+  static constexpr size_t kMaxRunningTaskCount = HttpServer::kMaxConnectionCount - 64;
 
   void add_volume_operations();
+  void add_client_operations();
   void add_disk_operations();
   void add_background_operations();
   void add_process_operations();
@@ -55,5 +63,15 @@ class AdminApi {
   std::atomic<size_t> running_task_count_ = 0;
   std::mutex pacer_mutex_;
 };
+
+template <typename T>
+T AdminApi::run_task(const RequestArguments& arguments, Task<T> task) {
+  ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
+  const absl::Cleanup decrement_count = [this] { --running_task_count_; };
+  if (++running_task_count_ > kMaxRunningTaskCount) {
+    return make_error(ErrorCode::kUnavailable, "{} admin requests are already running", kMaxRunningTaskCount);
+  }
+  return start_with_future(dependencies_.executor, std::move(task)).get();
+}
 
 }  // namespace ecvol

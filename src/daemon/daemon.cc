@@ -19,6 +19,7 @@ namespace ecvol {
 namespace {
 
 constexpr Duration kTickInterval = 100ms;
+constexpr Duration kVolumeLoadInterval = 1s;
 
 sigset_t get_handled_signals() {
   sigset_t signals;
@@ -81,6 +82,8 @@ class Daemon {
   void start_admin_server(Listener listener, const SocketAddress& nbd_address);
   void handle_event(const Event& event);
   void check_health();
+  void limit_connection_count(const SetStatus& status);
+  void load_volumes_if_due(const SetStatus& status);
   NbdTlsOptions get_tls_options();
   Result<std::string> reload_configuration();
   Result<std::string> apply_configuration(const Configuration& loaded);
@@ -93,13 +96,15 @@ class Daemon {
   std::atomic<bool> is_configuration_loaded_ = true;
   std::mutex reload_mutex_;
   Configuration loaded_configuration_ = configuration_;  // As last loaded.
+  size_t connection_limit_ = 0;
+  TimePoint volume_load_time_;
 
   EventLog event_log_;
   HookRunner hook_runner_{configuration_.hook, event_log_};
   HealthMonitor health_monitor_{event_log_, hook_runner_, std::filesystem::absolute(configuration_.socket_path)};
   DaemonThreads threads_;
   SystemDiskConnector connector_;
-  TaskGroup closing_tasks_;
+  TaskGroup background_tasks_;
   std::optional<Controller> controller_;
   std::optional<ExportProvider> export_provider_;
   std::unique_ptr<NbdServer> nbd_server_;
@@ -130,7 +135,17 @@ Status Daemon::start_services() {
   const ControllerExecutors& executors = threads_.get_executors();
   controller_.emplace(configuration_.engine, executors, connector_, configuration_.disks,
                       [this](const Event& event) { handle_event(event); });
-  export_provider_.emplace(*controller_, configuration_.access);
+  export_provider_.emplace(
+      ExportServices{.controller = *controller_,
+                     .control_executor = *executors.control,
+                     .tasks = background_tasks_,
+                     .record_event = [this](const Event& event) { event_log_.record_event(event); },
+                     .close_revoked_connections =
+                         [this] {
+                           background_tasks_.spawn_on(threads_.get_service_loop(),
+                                                      nbd_server_->close_revoked_connections());
+                         }},
+      configuration_.access);
   ECVOL_RETURN_IF_ERROR(create_nbd_server());
   Result<Listener> admin_listener = listen_for_operators(configuration_.socket_path);
   ECVOL_RETURN_IF_ERROR(admin_listener.status());
@@ -144,6 +159,7 @@ Status Daemon::start_services() {
                    executors.foreground.size(), executors.destage.size(), executors.rebuild.size())});
   pool_reserver_ = std::jthread(Block::reserve_pool, configuration_.resources.reserved_pool_bytes);
   controller_->start();
+  limit_connection_count(controller_->get_status());
   nbd_server_->add_listener(*std::move(nbd_listener));
   if (monitoring_listener->socket) {
     monitoring_server_ = std::make_unique<HttpServer>();
@@ -166,7 +182,7 @@ Status Daemon::create_nbd_server() {
   return {};
 }
 
-// These routes change nothing, answer from memory, and name no volume.
+// These routes change nothing, and answer from memory.
 void Daemon::add_monitoring_routes(HttpServer& server) {
   server.Get("/v1/status", [this](const httplib::Request&, httplib::Response& response) {
     set_json_response(response, encode_status(controller_->get_status()));
@@ -184,7 +200,8 @@ void Daemon::add_monitoring_routes(HttpServer& server) {
     const DaemonStatistics statistics = {.start_unix_seconds = start_unix_seconds_,
                                          .connection_count = nbd_server_->list_connections().size(),
                                          .refusal_count = export_provider_->get_refusal_count(),
-                                         .is_configuration_loaded = is_configuration_loaded_};
+                                         .is_configuration_loaded = is_configuration_loaded_,
+                                         .volumes = export_provider_->list_volumes()};
     response.set_content(format_metrics(controller_->get_status(), controller_->get_latencies(), statistics),
                          "text/plain; version=0.0.4; charset=utf-8");
   });
@@ -212,7 +229,7 @@ void Daemon::handle_event(const Event& event) {
   event_log_.record_event(event);
   if (event.type == "state_changed") check_health();
   if (event.type == "controller_deposed") {
-    closing_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections());
+    background_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections());
   }
 }
 
@@ -254,18 +271,55 @@ Result<std::string> Daemon::apply_configuration(const Configuration& loaded) {
   loaded_configuration_ = loaded;
   spdlog::set_level(loaded.log_level);
   hook_runner_.set_options(loaded.hook);
-  for (const std::string& name : export_provider_->set_policy(loaded.access)) {
-    closing_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections(name));
-  }
+  export_provider_->set_policy(loaded.access);
   const std::vector<std::string> keys = list_keys_needing_restart(configuration_, loaded);
   if (keys.empty()) return "reloaded the configuration";
   return "reloaded the configuration; these changes need a restart: " + absl::StrJoin(keys, ", ");
 }
 
+// Clients get the descriptors that the disks and the HTTP servers cannot need, and at least an eighth of all.
+void Daemon::limit_connection_count(const SetStatus& status) {
+  constexpr size_t kOtherDescriptorCount = 64;
+  constexpr size_t kDescriptorsPerThread = 4;
+  const ControllerExecutors& executors = threads_.get_executors();
+  const size_t thread_count = executors.foreground.size() + executors.destage.size() + executors.rebuild.size() + 2;
+  // One for each thread and class of traffic, the reservation and a probe.
+  const size_t descriptors_per_disk = 2 * thread_count + executors.rebuild.size();
+  // The members and the incoming disk of a copy.
+  const size_t disk_count = std::max(status.members.size(), configuration_.disks.size()) + 1;
+  const size_t reserved_count = kOtherDescriptorCount + kDescriptorsPerThread * thread_count +
+                                descriptors_per_disk * disk_count + status.spare_addresses.size();
+  const auto descriptor_limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
+  const size_t limit =
+      std::min(configuration_.nbd.max_connection_count,
+               std::max(descriptor_limit - std::min(reserved_count, descriptor_limit), descriptor_limit / 8));
+  if (std::exchange(connection_limit_, limit) == limit) return;
+  nbd_server_->set_max_connection_count(limit);
+  if (limit == configuration_.nbd.max_connection_count || status.members.empty()) return;
+  event_log_.record_event(
+      {EventSeverity::kWarning, "connections_limited",
+       fmt::format("the limit of {} open files allows {} client connections; nbd.max_connection_count={} needs {}",
+                   descriptor_limit, limit, configuration_.nbd.max_connection_count,
+                   configuration_.nbd.max_connection_count + reserved_count)});
+}
+
+// Follows renamed and deleted volumes, and changes that committed after their request had timed out.
+void Daemon::load_volumes_if_due(const SetStatus& status) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (!is_serving(status) || now < volume_load_time_) return;
+  volume_load_time_ = now + kVolumeLoadInterval;
+  background_tasks_.spawn_on(threads_.get_service_loop(), [](ExportProvider* provider) -> Task<> {
+    (co_await provider->load_volumes()).IgnoreError();
+  }(&*export_provider_));
+}
+
 int Daemon::serve_until_signal() {
   while (true) {
     check_health();
-    notifier_->report_status(controller_->get_status());
+    const SetStatus status = controller_->get_status();
+    notifier_->report_status(status);
+    limit_connection_count(status);
+    load_volumes_if_due(status);
     const int signal_number = wait_for_signal(kTickInterval);
     if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
     if (signal_number == SIGHUP) reload_configuration().IgnoreError();  // The outcome is in the event log.
@@ -275,7 +329,7 @@ int Daemon::serve_until_signal() {
 Task<Status> Daemon::drain_and_stop() {
   co_await nbd_server_->drain();
   Status status = co_await controller_->stop(StopMode::kDrain);
-  co_await closing_tasks_.join();
+  co_await background_tasks_.join();
   co_return status;
 }
 

@@ -1,65 +1,80 @@
 #include "daemon/export_provider.h"
 
+#include <absl/strings/escaping.h>
+
+#include "admin/volume_address.h"
+#include "daemon/volume_export.h"
+
 namespace ecvol {
 namespace {
 
-// A grant that is narrower than the policy's stays valid.
-bool is_grant_valid(const AccessGrant& grant, const AccessPolicy& policy, const std::string& volume_name) {
-  const Result<NbdExportProperties> allowed = policy.authorize_client(grant.client, volume_name);
-  if (!allowed.ok()) return false;
-  if (grant.properties.is_read_only) return true;
-  return !allowed->is_read_only && (grant.properties.is_single_writer || !allowed->is_single_writer);
-}
+// A client that retries must not displace the other events.
+constexpr Duration kRefusalLogInterval = 60s;
+constexpr uint64_t kMaxLoggedRefusalCount = 10;
 
 }  // namespace
 
-ExportProvider::ExportProvider(Controller& controller, AccessPolicy policy)
-    : controller_(controller), policy_(std::make_shared<AccessPolicy>(std::move(policy))) {}
+ExportProvider::ExportProvider(ExportServices services, AccessPolicy policy)
+    : services_(std::move(services)), policy_(std::make_shared<AccessPolicy>(std::move(policy))) {}
 
 Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::open_export(NbdOpenRequest request) {
-  if (const Status status = get_policy()->authorize_client(request.client, request.name).status(); !status.ok()) {
-    ++refusal_count_;
-    co_return status;
-  }
-  Result<std::shared_ptr<Volume>> volume = co_await controller_.open_volume(request.name);
-  ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  co_return grant_access(request, *std::move(volume));
+  ECVOL_CO_RETURN_IF_ERROR(get_policy()->admit_client(request.client));
+  co_return co_await run_on(services_.control_executor, grant_access(std::move(request)));
 }
 
-// Authorizes again, under the lock, because the policy may have changed while the volume was being opened.
-Result<std::shared_ptr<NbdExport>> ExportProvider::grant_access(const NbdOpenRequest& request,
-                                                                std::shared_ptr<Volume> volume) {
-  const std::lock_guard lock(mutex_);
-  const Result<NbdExportProperties> properties = policy_->authorize_client(request.client, request.name);
-  ECVOL_RETURN_IF_ERROR(properties.status());
-  VolumeEntry& entry = entries_[request.name];
-  if (entry.executor != &volume->get_executor()) {
-    // A volume changes its executor only in a new term. Requests of the old handles need no further delay: they fail.
-    if (entry.limiter) entry.limiter->set_limits({});
-    entry = {.executor = &volume->get_executor(), .limiter = std::make_shared<RateLimiter>()};
-    entry.limiter->set_limits(policy_->get_volume_policy(request.name).limits);
-  }
-  const auto grant = std::make_shared<AccessGrant>();
-  grant->client = request.client;
-  grant->properties = *properties;
-  std::erase_if(entry.grants, [](const std::weak_ptr<AccessGrant>& other) { return other.expired(); });
-  entry.grants.push_back(grant);
-  return std::make_shared<VolumeExport>(std::move(volume), grant, entry.limiter);
+Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenRequest request) {
+  const Result<VolumeAddress> address = parse_volume_address(request.name);
+  ECVOL_CO_RETURN_IF_ERROR(address.status());
+  // An identity gets the same refusal whether another tenant's volume exists or not.
+  const auto hide_error = [&](const Status& error) {
+    if (error.code() != ErrorCode::kNotFound && error.code() != ErrorCode::kPermissionDenied) return error;
+    ECVOL_RETURN_IF_ERROR(get_policy()->authorize_client(request.client, address->name).status());
+    return make_error(ErrorCode::kNotFound, "volume '{:.200}' does not exist",
+                      format_volume_address({.name = address->name, .identity = address->identity}));
+  };
+  Result<std::shared_ptr<Volume>> volume =
+      co_await services_.controller.open_volume(address->identity.empty() ? address->name : address->identity);
+  if (!volume.ok()) co_return hide_error(volume.status());
+  Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume((*volume)->get_identity());
+  ECVOL_CO_RETURN_IF_ERROR(exported_volume.status());
+  Executor& executor = (*volume)->get_executor();
+  Result<std::shared_ptr<AccessGrant>> grant =
+      (*exported_volume)->add_grant(request.client, address->client_label, executor);
+  if (!grant.ok()) co_return hide_error(grant.status());
+  std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
+  if (!pools) pools = std::make_shared<ExecutorAdmission>();
+  ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
+  co_return std::make_shared<VolumeExport>(*std::move(volume), *std::move(exported_volume), *std::move(grant),
+                                           std::move(request_path));
 }
 
 Task<Result<std::vector<std::string>>> ExportProvider::list_exports(NbdClientInfo client) {
-  if (const Status status = get_policy()->admit_client(client); !status.ok()) {
-    ++refusal_count_;
-    co_return status;
-  }
-  Result<std::vector<VolumeInfo>> volumes = co_await controller_.list_volumes();
+  ECVOL_CO_RETURN_IF_ERROR(get_policy()->admit_client(client));
+  Result<std::vector<VolumeInfo>> volumes = co_await services_.controller.list_volumes();
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
   const std::shared_ptr<const AccessPolicy> policy = get_policy();
   std::vector<std::string> names;
   for (VolumeInfo& volume : *volumes) {
-    if (policy->authorize_client(client, volume.name).ok()) names.push_back(std::move(volume.name));
+    if (policy->authorize_client(client, volume.name, volume.attributes).ok()) names.push_back(std::move(volume.name));
   }
   co_return names;
+}
+
+void ExportProvider::report_refusal(const NbdClientInfo& client, const Status& reason) {
+  // The client retries until a controller serves, and the set's state has events of its own.
+  if (reason.code() == ErrorCode::kUnavailable || reason.code() == ErrorCode::kAborted) return;
+  if (reason.code() == ErrorCode::kPermissionDenied) ++refusal_count_;
+  if (get_time() >= refusal_interval_end_) {
+    refusal_interval_end_ = get_time() + kRefusalLogInterval;
+    interval_refusal_count_ = 0;
+  }
+  if (++interval_refusal_count_ > kMaxLoggedRefusalCount) return;
+  services_.record_event(
+      {EventSeverity::kWarning, "client_refused",
+       fmt::format("refused the client at {}: {}{}", client.peer_address, absl::Utf8SafeCHexEscape(reason.message()),
+                   interval_refusal_count_ == kMaxLoggedRefusalCount
+                       ? "; further refusals in this minute are not logged"
+                       : "")});
 }
 
 std::shared_ptr<const AccessPolicy> ExportProvider::get_policy() const {
@@ -67,36 +82,62 @@ std::shared_ptr<const AccessPolicy> ExportProvider::get_policy() const {
   return policy_;
 }
 
-std::vector<std::string> ExportProvider::set_policy(AccessPolicy policy) {
+void ExportProvider::set_policy(AccessPolicy policy) {
   const std::lock_guard lock(mutex_);
   policy_ = std::make_shared<AccessPolicy>(std::move(policy));
-  std::vector<std::string> revoked_names;
-  for (const auto& [name, entry] : entries_) {
-    entry.limiter->set_limits(policy_->get_volume_policy(name).limits);
-    bool has_valid_grant = false;
-    bool has_revoked_grant = false;
-    for (const std::weak_ptr<AccessGrant>& reference : entry.grants) {
-      const std::shared_ptr<AccessGrant> grant = reference.lock();
-      if (!grant) continue;
-      if (!is_grant_valid(*grant, *policy_, name)) grant->is_revoked = true;
-      (grant->is_revoked ? has_revoked_grant : has_valid_grant) = true;
-    }
-    if (has_revoked_grant && !has_valid_grant) revoked_names.push_back(name);
-  }
-  return revoked_names;
+  for (const auto& [identity, volume] : volumes_) volume->set_policy(policy_);
 }
 
 void ExportProvider::remove_limits() {
   AccessPolicy policy = *get_policy();
-  for (auto& [pattern, rule] : policy.volume_rules) rule.max_iops = rule.max_bytes_per_second = 0;
+  policy.applies_limits = false;
   set_policy(std::move(policy));
 }
 
-void ExportProvider::forget_volume(const std::string& name) {
+Task<Result<std::shared_ptr<ExportedVolume>>> ExportProvider::load_volume(std::string name_or_identity) {
+  return run_on(services_.control_executor, read_volume(std::move(name_or_identity)));
+}
+
+Task<Status> ExportProvider::load_volumes() {
+  return run_on(services_.control_executor, read_volumes());
+}
+
+Task<Result<std::shared_ptr<ExportedVolume>>> ExportProvider::read_volume(std::string name_or_identity) {
+  Result<VolumeInfo> info = co_await services_.controller.get_volume_info(std::move(name_or_identity));
+  ECVOL_CO_RETURN_IF_ERROR(info.status());
+  co_return store_info(*std::move(info));
+}
+
+Task<Status> ExportProvider::read_volumes() {
+  Result<std::vector<VolumeInfo>> infos = co_await services_.controller.list_volumes();
+  ECVOL_CO_RETURN_IF_ERROR(infos.status());
+  std::map<std::string, std::shared_ptr<ExportedVolume>> volumes;
+  for (VolumeInfo& info : *infos) {
+    std::shared_ptr<ExportedVolume>& volume = volumes[info.identity];
+    volume = store_info(std::move(info));
+  }
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(name);
-  // A new volume of this name may already have a connection.
-  if (entry != entries_.end() && entry->second.limiter.use_count() == 1) entries_.erase(entry);
+  volumes_ = std::move(volumes);
+  co_return Status();
+}
+
+std::shared_ptr<ExportedVolume> ExportProvider::store_info(VolumeInfo info) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<ExportedVolume>& volume = volumes_[info.identity];
+  if (volume) {
+    volume->set_info(std::move(info));
+  } else {
+    volume = std::make_shared<ExportedVolume>(services_, std::move(info), policy_);
+  }
+  return volume;
+}
+
+std::vector<std::shared_ptr<ExportedVolume>> ExportProvider::list_volumes() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<ExportedVolume>> volumes;
+  volumes.reserve(volumes_.size());
+  for (const auto& [identity, volume] : volumes_) volumes.push_back(volume);
+  return volumes;
 }
 
 }  // namespace ecvol

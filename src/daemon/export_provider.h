@@ -4,44 +4,51 @@
 #include <map>
 #include <mutex>
 
-#include "daemon/volume_export.h"
-#include "engine/controller/controller.h"
+#include "daemon/exported_volume.h"
 
 namespace ecvol {
 
 // Thread-safe.
 class ExportProvider final : public NbdExportProvider {
  public:
-  ExportProvider(Controller& controller, AccessPolicy policy);
+  ExportProvider(ExportServices services, AccessPolicy policy);
 
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
   Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
+  void report_refusal(const NbdClientInfo& client, const Status& reason) override;
 
   std::shared_ptr<const AccessPolicy> get_policy() const;
-  // Applies the limits, and revokes each grant that `policy` would no longer give. Returns the volumes on which every
-  // grant is revoked, whose connections can be closed without disturbing a permitted client.
-  std::vector<std::string> set_policy(AccessPolicy policy);
+  // Applies the limits, and revokes each grant that `policy` would no longer give.
+  void set_policy(AccessPolicy policy);
   // Lets the waiting requests finish at once, before a stop.
   void remove_limits();
-  void forget_volume(const std::string& name);
+
+  // Applies the volume's current name and attributes, like set_policy().
+  Task<Result<std::shared_ptr<ExportedVolume>>> load_volume(std::string name_or_identity);
+  // The same for all volumes, and forgets the deleted ones.
+  Task<Status> load_volumes();
+  // As last loaded.
+  std::vector<std::shared_ptr<ExportedVolume>> list_volumes() const;
 
   uint64_t get_refusal_count() const { return refusal_count_; }
 
  private:
-  // Outlives the connections, so that reconnecting does not reset the token buckets.
-  struct VolumeEntry {
-    Executor* executor = nullptr;
-    std::shared_ptr<RateLimiter> limiter;
-    std::vector<std::weak_ptr<AccessGrant>> grants;
-  };
+  // These run on the control executor.
+  Task<Result<std::shared_ptr<NbdExport>>> grant_access(NbdOpenRequest request);
+  Task<Result<std::shared_ptr<ExportedVolume>>> read_volume(std::string name_or_identity);
+  Task<Status> read_volumes();
+  std::shared_ptr<ExportedVolume> store_info(VolumeInfo info);
 
-  Result<std::shared_ptr<NbdExport>> grant_access(const NbdOpenRequest& request, std::shared_ptr<Volume> volume);
-
-  Controller& controller_;
+  const ExportServices services_;
+  std::map<Executor*, std::shared_ptr<ExecutorAdmission>> admission_pools_;  // Used on the control executor.
   std::atomic<uint64_t> refusal_count_ = 0;
+  // Used on the handshake loop.
+  TimePoint refusal_interval_end_;
+  uint64_t interval_refusal_count_ = 0;
+
   mutable std::mutex mutex_;
   std::shared_ptr<const AccessPolicy> policy_;
-  std::map<std::string, VolumeEntry> entries_;
+  std::map<std::string, std::shared_ptr<ExportedVolume>> volumes_;  // By identity.
 };
 
 }  // namespace ecvol

@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <limits>
+#include <map>
 
 #include "admin/health.h"
 
@@ -147,6 +148,54 @@ void add_latency_sample(MetricSnapshot& metrics, const std::string& operation, c
   histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
 }
 
+void add_volume_latency_sample(MetricSnapshot& metrics, Labels labels, const RequestCounters& requests) {
+  prometheus::ClientMetric::Histogram& histogram = metrics.add_sample(0, std::move(labels)).histogram;
+  histogram.sample_sum = requests.get_latency_seconds();
+  for (size_t index = 0; index < requests.latency_counts.size(); ++index) {
+    histogram.sample_count += requests.latency_counts[index].get_value();
+    histogram.bucket.push_back({histogram.sample_count, index < kVolumeLatencyBounds.size()
+                                                            ? to_seconds(kVolumeLatencyBounds[index])
+                                                            : std::numeric_limits<double>::infinity()});
+  }
+}
+
+void add_volume_metrics(MetricSnapshot& metrics, const std::vector<std::shared_ptr<ExportedVolume>>& all_volumes) {
+  // A deleted volume can be listed for a moment beside a new one of its name, and labels must be unique.
+  std::map<std::string, const ExportedVolume*> volumes;
+  for (const std::shared_ptr<ExportedVolume>& volume : all_volumes) volumes[volume->get_name()] = volume.get();
+  const auto add_per_operation = [&](const std::string& name, std::string help,
+                                     StatisticsCounter RequestCounters::* counter) {
+    metrics.add_family(name, std::move(help));
+    for (const auto& [volume_name, volume] : volumes) {
+      for (size_t index = 0; index < kRequestKindNames.size(); ++index) {
+        metrics.add_sample((volume->get_statistics().requests[index].*counter).get_value(),
+                           {{"volume", volume_name}, {"operation", kRequestKindNames[index]}});
+      }
+    }
+  };
+  add_per_operation("volume_requests_total", "Finished requests.", &RequestCounters::request_count);
+  add_per_operation("volume_bytes_total", "Bytes in the ranges of successful requests.", &RequestCounters::byte_count);
+  add_per_operation("volume_errors_total", "Requests that failed in the engine.", &RequestCounters::error_count);
+  metrics.add_family("volume_request_duration_seconds", "Latency after the admission.", MetricType::Histogram);
+  for (const auto& [name, volume] : volumes) {
+    for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite}) {
+      const auto index = static_cast<size_t>(kind);
+      add_volume_latency_sample(metrics, {{"volume", name}, {"operation", kRequestKindNames[index]}},
+                                volume->get_statistics().requests[index]);
+    }
+  }
+  metrics.add_family("volume_throttled_seconds_total", "Time during which a request waited for admission.");
+  for (const auto& [name, volume] : volumes) {
+    const VolumeStatistics& statistics = volume->get_statistics();
+    metrics.add_sample(to_seconds(Duration(statistics.limited_nanoseconds.get_value())),
+                       {{"volume", name}, {"cause", "limit"}});
+    metrics.add_sample(to_seconds(Duration(statistics.overloaded_nanoseconds.get_value())),
+                       {{"volume", name}, {"cause", "overload"}});
+  }
+  metrics.add_family("volume_connections", "Client connections.");
+  for (const auto& [name, volume] : volumes) metrics.add_sample(volume->count_connections(), {{"volume", name}});
+}
+
 }  // namespace
 
 std::string format_metrics(const SetStatus& status, const LatencyStatus& latencies,
@@ -158,6 +207,7 @@ std::string format_metrics(const SetStatus& status, const LatencyStatus& latenci
     add_set_metrics(metrics, status);
     add_member_metrics(metrics, status);
     add_background_metrics(metrics, status);
+    add_volume_metrics(metrics, statistics.volumes);
   }
   metrics.add_family("request_duration_seconds", "Latency of tenant requests in the engine.", MetricType::Histogram);
   add_latency_sample(metrics, "read", latencies.reads);

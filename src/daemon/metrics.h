@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "daemon/exported_volume.h"
 #include "engine/controller/set_status.h"
 
 namespace ecvol {
@@ -12,6 +13,7 @@ struct DaemonStatistics {
   uint64_t connection_count = 0;
   uint64_t refusal_count = 0;
   bool is_configuration_loaded = true;  // False after a failed reload.
+  std::vector<std::shared_ptr<ExportedVolume>> volumes;
 };
 
 // In the text exposition format.

@@ -15,6 +15,8 @@ class RequestArguments {
   RequestArguments(std::string operation, Json document)
       : operation_(std::move(operation)), document_(std::move(document)) {}
 
+  bool has_value(const std::string& key) const { return document_.contains(key); }
+
   // The argument is required unless there is a default.
   template <typename T>
   T read_value(const std::string& key, std::optional<T> default_value = std::nullopt) {

@@ -2,33 +2,54 @@
 
 namespace ecvol {
 
-template <typename StartRequest>
-Task<Status> VolumeExport::admit_request(uint64_t byte_count, StartRequest start_request) {
-  if (!limiter_->is_active() && !grant_->is_revoked.load(std::memory_order_relaxed)) return start_request();
-  return run_restricted_request(byte_count, start_request);
+std::shared_ptr<RequestOrder> VolumeExport::handle_open(PeerTransport& transport) {
+  grant_->transport = &transport;
+  return request_path_.order;
 }
 
-template <typename StartRequest>
-Task<Status> VolumeExport::run_restricted_request(uint64_t byte_count, StartRequest start_request) {
-  co_await limiter_->acquire_tokens(byte_count);
+void VolumeExport::handle_close(NbdCloseCause cause) {
+  grant_->transport = nullptr;
+  close_cause_ = cause;
+}
+
+bool VolumeExport::try_admit_request(RequestDemand demand) {
+  return (!demand.is_write() || grant_->may_write) && request_path_.admission->try_admit(demand);
+}
+
+Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
-  co_return co_await start_request();
+  if (demand.is_write() && !grant_->may_write)
+    ECVOL_CO_RETURN_IF_ERROR(co_await exported_volume_->acquire_write_access(grant_));
+  co_await request_path_.admission->wait_for_admission(demand);
+  co_return Status();
 }
 
 Status VolumeExport::check_grant() const {
   return grant_->is_revoked ? make_error(ErrorCode::kAborted, "the connection's access was revoked") : Status();
 }
 
+template <typename T>
+Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
+  // The rights may have changed while the request waited.
+  ECVOL_CO_RETURN_IF_ERROR(check_grant());
+  if (demand.is_write() && !grant_->may_write) co_return absl::PermissionDeniedError("the client is fenced");
+  const TimePoint start_time = get_time();
+  request_path_.admission->start_request(demand);
+  T result = co_await request;
+  request_path_.admission->finish_request(demand, get_time() - start_time, result.ok());
+  co_return result;
+}
+
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {
-  return admit_request(buffer.size(), [=, this] { return volume_->read_bytes(offset, buffer); });
+  return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer));
 }
 
 Task<Status> VolumeExport::write_bytes(uint64_t offset, Bytes data, bool /*force_unit_access*/) {
-  return admit_request(data.size(), [=, this] { return volume_->write_bytes(offset, data); });
+  return run_request({RequestKind::kWrite, data.size()}, volume_->write_bytes(offset, data));
 }
 
 Task<Status> VolumeExport::write_zeroes(uint64_t offset, uint64_t length, bool /*force_unit_access*/) {
-  return admit_request(0, [=, this] { return volume_->write_zeroes(offset, length); });
+  return run_request({RequestKind::kZero, length}, volume_->write_zeroes(offset, length));
 }
 
 Task<Status> VolumeExport::flush_writes() {
@@ -36,9 +57,8 @@ Task<Status> VolumeExport::flush_writes() {
 }
 
 Task<Result<std::vector<NbdExtent>>> VolumeExport::get_allocation(uint64_t offset, uint64_t length) {
-  co_await limiter_->acquire_tokens(0);
-  ECVOL_CO_RETURN_IF_ERROR(check_grant());
-  const Result<std::vector<AllocationRun>> runs = co_await volume_->get_allocation(offset, length);
+  const Result<std::vector<AllocationRun>> runs =
+      co_await run_request({RequestKind::kBlockStatus, length}, volume_->get_allocation(offset, length));
   ECVOL_CO_RETURN_IF_ERROR(runs.status());
   std::vector<NbdExtent> extents;
   for (const AllocationRun& run : *runs) extents.push_back({.length = run.length, .is_allocated = run.is_allocated});

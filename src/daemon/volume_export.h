@@ -1,32 +1,31 @@
 // One NBD connection's use of a volume.
 #pragma once
 
-#include <atomic>
-#include <memory>
-
-#include "daemon/rate_limiter.h"
-#include "engine/volume/volume.h"
-#include "nbd/export.h"
+#include "daemon/exported_volume.h"
 
 namespace ecvol {
-
-// The rights that a connection received in its handshake.
-struct AccessGrant {
-  NbdClientInfo client;
-  NbdExportProperties properties;
-  std::atomic<bool> is_revoked = false;  // The next request closes the connection.
-};
 
 // Every write is durable when it completes, so FLUSH and FUA need no work.
 class VolumeExport final : public NbdExport {
  public:
-  VolumeExport(std::shared_ptr<Volume> volume, std::shared_ptr<const AccessGrant> grant,
-               std::shared_ptr<RateLimiter> limiter)
-      : volume_(std::move(volume)), grant_(std::move(grant)), limiter_(std::move(limiter)) {}
+  VolumeExport(std::shared_ptr<Volume> volume, std::shared_ptr<ExportedVolume> exported_volume,
+               std::shared_ptr<AccessGrant> grant, ExportedVolume::RequestPath request_path)
+      : volume_(std::move(volume)),
+        exported_volume_(std::move(exported_volume)),
+        grant_(std::move(grant)),
+        request_path_(std::move(request_path)) {}
+  ~VolumeExport() override { exported_volume_->remove_grant(grant_, close_cause_); }
 
   uint64_t get_size() const override { return volume_->get_size(); }
   Executor& get_executor() const override { return volume_->get_executor(); }
   NbdExportProperties get_properties() const override { return grant_->properties; }
+  std::optional<std::string> get_canonical_name() const override { return volume_->get_identity(); }
+  bool is_revoked() const override { return grant_->is_revoked; }
+
+  std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override;
+  void handle_close(NbdCloseCause cause) override;
+  bool try_admit_request(RequestDemand demand) override;
+  Task<Status> wait_for_admission(RequestDemand demand) override;
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override;
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override;
@@ -35,16 +34,15 @@ class VolumeExport final : public NbdExport {
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
 
  private:
-  // Without a limit, the volume's own task is returned: the request costs three flag tests and no coroutine frame.
-  template <typename StartRequest>
-  Task<Status> admit_request(uint64_t byte_count, StartRequest start_request);
-  template <typename StartRequest>
-  Task<Status> run_restricted_request(uint64_t byte_count, StartRequest start_request);
+  template <typename T>
+  Task<T> run_request(RequestDemand demand, Task<T> request);
   Status check_grant() const;
 
-  std::shared_ptr<Volume> volume_;
-  std::shared_ptr<const AccessGrant> grant_;
-  std::shared_ptr<RateLimiter> limiter_;
+  const std::shared_ptr<Volume> volume_;
+  const std::shared_ptr<ExportedVolume> exported_volume_;
+  const std::shared_ptr<AccessGrant> grant_;
+  const ExportedVolume::RequestPath request_path_;
+  NbdCloseCause close_cause_ = NbdCloseCause::kServer;
 };
 
 }  // namespace ecvol

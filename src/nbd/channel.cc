@@ -1,5 +1,6 @@
 #include "nbd/channel.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -137,32 +138,49 @@ size_t Channel::receive_from_socket(std::span<iovec> buffers, size_t length) {
 
 size_t Channel::receive_ciphertext(MutableBytes buffer) {
   iovec target = make_iovec(buffer);
-  return receive_from_socket({&target, 1}, buffer.size());
+  const size_t length = receive_from_socket({&target, 1}, buffer.size());
+  if (length > 0) has_partial_record_ = true;
+  return length;
 }
 
 size_t Channel::decrypt_input(const iovec& buffer) {
   const std::optional<size_t> length = tls_->decrypt({static_cast<uint8_t*>(buffer.iov_base), buffer.iov_len});
+  if (length > 0) has_partial_record_ = false;
   if (length) return *length;
   is_readable_ = false;
   is_input_finished_ = true;
   return 0;
 }
 
-Bytes Channel::buffer_remaining_input() {
-  int queued_length = 0;
-  if (ioctl(socket_.get(), FIONREAD, &queued_length) != 0) return {};
-  const size_t capacity = read_ahead_.size() + queued_length + (tls_ != nullptr ? kMaxTlsBufferedLength : 0);
-  if (capacity == 0 || capacity > kNbdMaxPayloadSize) return {};
-  PayloadBuffer input(capacity);
-  size_t length = std::ranges::copy(read_ahead_, input.get_bytes().begin()).out - input.get_bytes().begin();
+size_t Channel::query_queued_length() const {
+  int length = 0;
+  return ioctl(socket_.get(), FIONREAD, &length) == 0 ? length : 0;
+}
+
+bool Channel::has_unbuffered_input() const {
+  return has_partial_record_ || query_queued_length() > 0;
+}
+
+size_t Channel::query_input_capacity() const {
+  const size_t length = read_ahead_.size() + query_queued_length() + (tls_ != nullptr ? kMaxTlsBufferedLength : 0);
+  return PayloadBuffer::get_allocation_size(std::min<size_t>(length, kNbdMaxPayloadSize));
+}
+
+void Channel::buffer_input(size_t capacity) {
+  size_t length = read_ahead_.size();
+  if (!is_open() || is_suspended() || length >= capacity) return;
+  if (read_ahead_buffer_.get_bytes().size() != capacity ||
+      read_ahead_buffer_.get_bytes().data() != read_ahead_.data()) {
+    PayloadBuffer input(capacity);
+    std::ranges::copy(read_ahead_, input.get_bytes().begin());
+    read_ahead_buffer_ = std::move(input);
+  }
   while (is_readable_ && length < capacity) {
-    iovec target = make_iovec(input.get_bytes().subspan(length));
+    iovec target = make_iovec(read_ahead_buffer_.get_bytes().subspan(length));
     length += tls_ != nullptr ? decrypt_input(target) : receive_from_socket({&target, 1}, target.iov_len);
   }
-  if (length == 0) return {};
-  read_ahead_buffer_ = std::move(input);
+  if (length == 0) read_ahead_buffer_ = {};
   read_ahead_ = read_ahead_buffer_.get_bytes().first(length);
-  return read_ahead_;
 }
 
 size_t Channel::send(std::span<const iovec> buffers, bool has_more) {
@@ -196,13 +214,23 @@ size_t Channel::send_file(int file, uint64_t offset, size_t length) {
 }
 
 size_t Channel::handle_send_result(ssize_t result) {
-  if (result > 0) return result;
+  if (result > 0) {
+    sent_position_ += result;
+    return result;
+  }
   if (result < 0 && errno == EAGAIN) {
     is_writable_ = false;
   } else if (result == 0 || errno != EINTR) {
     has_failed_ = true;
   }
   return 0;
+}
+
+uint64_t Channel::query_acknowledged_position() const {
+  // A reset leaves the count of a TCP socket unchanged.
+  int unacknowledged_length = 0;
+  if (!is_open() || ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_length) != 0) return 0;
+  return sent_position_ - std::min<uint64_t>(unacknowledged_length, sent_position_);
 }
 
 Status Channel::check_usable(TimePoint deadline) const {

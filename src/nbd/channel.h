@@ -51,13 +51,21 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   // Receives into `buffers`, after their first `offset` bytes, and returns the number of bytes: at most `max_length`,
   // and zero if none are available. The same system call buffers up to `read_ahead_length` bytes that follow.
   size_t receive(std::span<const iovec> buffers, size_t offset, size_t max_length, size_t read_ahead_length);
-  // Requires has_peer_closed(). Returns all unread input, decrypted, which later calls of receive() still deliver. It
-  // is at most the socket's receive buffer; above kNbdMaxPayloadSize, the result is empty.
-  Bytes buffer_remaining_input();
+  // Moves the kernel's input to memory, decrypted, up to `capacity` bytes in total. receive() still delivers it.
+  void buffer_input(size_t capacity);
+  // The capacity with which buffer_input() takes all current input. It is at most kNbdMaxPayloadSize.
+  size_t query_input_capacity() const;
+  Bytes get_buffered_input() const { return read_ahead_; }
+  // Whether more than get_buffered_input() has arrived.
+  bool has_unbuffered_input() const;
   // Return the number of bytes accepted. `has_more` delays a partial packet.
   size_t send(std::span<const iovec> buffers, bool has_more);
   size_t send_file(int file, uint64_t offset, size_t length);
   void send_ciphertext();
+  // Bytes of the socket's stream, which is ciphertext with TLS.
+  uint64_t get_sent_position() const { return sent_position_; }
+  // How many of them the peer's kernel has acknowledged. Zero after an error.
+  uint64_t query_acknowledged_position() const;
 
   // For the handshake. They never read ahead, and fail with kUnavailable, at the latest at `deadline`.
   Task<Status> receive_all(MutableBytes buffer, TimePoint deadline);
@@ -69,6 +77,7 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
  private:
   void handle_events(uint32_t events) override;
   size_t receive_ciphertext(MutableBytes buffer) override;
+  size_t query_queued_length() const;
   size_t copy_read_ahead(std::span<const iovec> buffers);
   size_t receive_plaintext(std::span<iovec> buffers, size_t length, size_t read_ahead_length);
   size_t receive_from_socket(std::span<iovec> buffers, size_t length);
@@ -85,6 +94,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   std::unique_ptr<TlsSession> tls_;
   PayloadBuffer read_ahead_buffer_;  // Held only while read_ahead_ is not empty, so an idle connection has none.
   Bytes read_ahead_;
+  uint64_t sent_position_ = 0;
+  bool has_partial_record_ = false;
   bool is_readable_ = true;
   bool is_writable_ = true;
   bool has_peer_closed_ = false;

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "admission/request_order.h"
+#include "admission/volume_admission.h"
 #include "base/buffer.h"
 #include "base/status.h"
 #include "base/task.h"
@@ -21,14 +23,21 @@ struct NbdExtent {
 
 struct NbdExportProperties {
   bool is_read_only = false;
-  // The first write on a connection closes the older connections of this export name and waits for their requests.
-  bool is_single_writer = false;
-  // A flush on one connection covers the completed writes of all. Not advertised for a single-writer export.
+  // A flush on one connection covers the completed writes of all.
   bool supports_multiple_connections = true;
+  // write_zeroes() is always faster than writing the zeros.
+  bool supports_fast_zero = false;
   // The event loop serves its other connections first.
   bool is_background = false;
   // write_bytes() has copied data up to this size when it first suspends, so the server reuses the buffer at once.
+  // Such an export must admit every request at once, and have no RequestOrder.
   uint64_t max_immediate_write_size = 0;
+};
+
+enum class NbdCloseCause : uint8_t {
+  kServer,             // The client may connect again.
+  kConnectionLost,     // The client, or a proxy, closed or reset the connection without NBD_CMD_DISC.
+  kDisconnectCommand,  // The client has finished.
 };
 
 // One connection's handle. get_size(), get_executor() and get_properties() may be called on any executor. Requests
@@ -44,6 +53,19 @@ class NbdExport {
   // Must be an EventLoop. The connection moves there after the handshake.
   virtual Executor& get_executor() const = 0;
   virtual NbdExportProperties get_properties() const { return {}; }
+
+  // For an export that has several names: the one under which its connections are listed and their memory is limited.
+  virtual std::optional<std::string> get_canonical_name() const { return std::nullopt; }
+  // The server closes a revoked connection in close_revoked_connections(). Any thread may call it.
+  virtual bool is_revoked() const { return false; }
+
+  // `transport` is valid between these two calls. The result is null if the export needs no order between connections.
+  virtual std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) { return nullptr; }
+  virtual void handle_close(NbdCloseCause /*cause*/) {}
+
+  // Every request but a flush passes one of these two before it starts. The connection is not read while it waits.
+  virtual bool try_admit_request(RequestDemand /*demand*/) { return true; }
+  virtual Task<Status> wait_for_admission(RequestDemand /*demand*/) { co_return Status(); }
 
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) = 0;
@@ -81,6 +103,8 @@ class NbdExportProvider {
   // the connection (so that the client retries), and all others are NBD_REP_ERR_UNKNOWN.
   virtual Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) = 0;
   virtual Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) = 0;
+  // For the errors of the two above, failed TLS handshakes, and connections beyond the limit.
+  virtual void report_refusal(const NbdClientInfo& /*client*/, const Status& /*reason*/) {}
 };
 
 }  // namespace ecvol

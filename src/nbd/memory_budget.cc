@@ -1,79 +1,102 @@
 #include "nbd/memory_budget.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "nbd/export.h"
 
 namespace ecvol::nbd {
 
+bool MemoryBudget::fits_export_limit(const Export& usage, uint64_t byte_count) const {
+  return usage.byte_count + byte_count <= max_bytes_per_export_;
+}
+
+bool MemoryBudget::fits_guarantee(const Export& usage, uint64_t byte_count) const {
+  return usage.byte_count + byte_count <= guaranteed_bytes_per_export_;
+}
+
 bool MemoryBudget::try_acquire(const std::string& export_name, uint64_t byte_count) {
   const std::lock_guard lock(mutex_);
+  Export& usage = exports_[export_name];
   // While others wait, only the memory that their largest possible request would leave is available.
-  const uint64_t needed_bytes = byte_count + (waiters_.empty() ? 0 : kNbdMaxPayloadSize);
-  if (total_bytes_ + needed_bytes > max_total_bytes_ ||
-      get_export_bytes(export_name) + needed_bytes > max_bytes_per_export_) {
+  const uint64_t needed_bytes = byte_count + (waiting_exports_.empty() ? 0 : kNbdMaxPayloadSize);
+  if (!fits_guarantee(usage, byte_count) &&
+      (total_bytes_ + needed_bytes > max_total_bytes_ || !fits_export_limit(usage, needed_bytes))) {
+    if (usage.byte_count == 0 && usage.waiters.empty()) exports_.erase(export_name);
     return false;
   }
-  add_usage(export_name, byte_count);
+  total_bytes_ += byte_count;
+  usage.byte_count += byte_count;
   return true;
 }
 
 bool MemoryBudget::acquire_or_wait(Waiter& waiter) {
   const std::lock_guard lock(mutex_);
-  if (!waiter.is_granted && std::ranges::find(waiters_, &waiter) == waiters_.end()) {
-    waiters_.push_back(&waiter);
-    grant_waiters();
+  if (!waiter.is_granted && !waiter.is_queued) {
+    Export& usage = exports_[waiter.export_name];
+    waiter.is_queued = true;
+    usage.waiters.push_back(&waiter);
+    if (waiting_exports_.insert(&usage).second) usage.grant_serial = ++last_serial_;
+    grant_waiters(usage);
   }
   return std::exchange(waiter.is_granted, false);
 }
 
 void MemoryBudget::cancel_wait(Waiter& waiter) {
   const std::lock_guard lock(mutex_);
-  waiters_.remove(&waiter);
-  if (std::exchange(waiter.is_granted, false)) remove_usage(waiter.export_name, waiter.byte_count);
-  grant_waiters();
+  Export& usage = exports_[waiter.export_name];
+  if (std::exchange(waiter.is_queued, false)) std::erase(usage.waiters, &waiter);
+  if (usage.waiters.empty()) waiting_exports_.erase(&usage);
+  remove_usage(waiter.export_name, std::exchange(waiter.is_granted, false) ? waiter.byte_count : 0);
 }
 
 void MemoryBudget::release(const std::string& export_name, uint64_t byte_count) {
   const std::lock_guard lock(mutex_);
   remove_usage(export_name, byte_count);
-  grant_waiters();
 }
 
-uint64_t MemoryBudget::get_export_bytes(const std::string& export_name) const {
-  const auto entry = export_bytes_.find(export_name);
-  return entry == export_bytes_.end() ? 0 : entry->second;
-}
-
-void MemoryBudget::add_usage(const std::string& export_name, uint64_t byte_count) {
-  total_bytes_ += byte_count;
-  export_bytes_[export_name] += byte_count;
+bool MemoryBudget::is_delaying_others(const Waiter& own_waiter) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(waiting_exports_, [&](const Export* usage) {
+    const Waiter& first = *usage->waiters.front();
+    if (first.export_name != own_waiter.export_name) return fits_export_limit(*usage, first.byte_count);
+    return usage->waiters.size() > (own_waiter.is_queued ? 1 : 0);
+  });
 }
 
 void MemoryBudget::remove_usage(const std::string& export_name, uint64_t byte_count) {
+  Export& usage = exports_.at(export_name);
   total_bytes_ -= byte_count;
-  const auto entry = export_bytes_.find(export_name);
-  entry->second -= byte_count;
-  if (entry->second == 0) export_bytes_.erase(entry);
+  usage.byte_count -= byte_count;
+  grant_waiters(usage);
+  if (usage.byte_count == 0 && usage.waiters.empty()) exports_.erase(export_name);
 }
 
-void MemoryBudget::grant_waiters() {
-  absl::flat_hash_set<std::string_view> full_exports;
-  for (auto position = waiters_.begin(); position != waiters_.end();) {
-    Waiter& waiter = **position;
-    if (full_exports.contains(waiter.export_name) ||
-        get_export_bytes(waiter.export_name) + waiter.byte_count > max_bytes_per_export_) {
-      full_exports.insert(waiter.export_name);
-      ++position;
-      continue;
+void MemoryBudget::grant_first_waiter(Export& usage) {
+  Waiter& waiter = *usage.waiters.front();
+  usage.waiters.pop_front();
+  if (usage.waiters.empty()) waiting_exports_.erase(&usage);
+  total_bytes_ += waiter.byte_count;
+  usage.byte_count += waiter.byte_count;
+  usage.grant_serial = ++last_serial_;
+  waiter.is_queued = false;
+  waiter.is_granted = true;
+  waiter.on_granted();
+}
+
+void MemoryBudget::grant_waiters(Export& changed_usage) {
+  while (!changed_usage.waiters.empty() && fits_guarantee(changed_usage, changed_usage.waiters.front()->byte_count)) {
+    grant_first_waiter(changed_usage);
+  }
+  while (total_bytes_ < max_total_bytes_) {
+    Export* next = nullptr;
+    for (Export* usage : waiting_exports_) {
+      if (!fits_export_limit(*usage, usage->waiters.front()->byte_count)) continue;
+      if (next == nullptr ||
+          std::tie(usage->byte_count, usage->grant_serial) < std::tie(next->byte_count, next->grant_serial))
+        next = usage;
     }
-    if (total_bytes_ + waiter.byte_count > max_total_bytes_) return;
-    add_usage(waiter.export_name, waiter.byte_count);
-    waiter.is_granted = true;
-    position = waiters_.erase(position);
-    waiter.on_granted();
+    if (next == nullptr || total_bytes_ + next->waiters.front()->byte_count > max_total_bytes_) return;
+    grant_first_waiter(*next);
   }
 }
 

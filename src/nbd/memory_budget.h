@@ -1,9 +1,10 @@
 // Payload memory that the connections of one server share.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
-#include <list>
+#include <deque>
 #include <mutex>
 #include <string>
 
@@ -11,19 +12,22 @@
 
 namespace ecvol::nbd {
 
-// Thread-safe. Limits the total, and the share of each export name. Waiters are served in order, except that one whose
-// export is at its limit does not delay other exports.
+// Thread-safe. Limits the total, and the share of each export name. The export that holds the least is served first,
+// and the waiters of one export are served in order.
 class MemoryBudget {
  public:
   struct Waiter {
     std::string export_name;
     uint64_t byte_count = 0;
     Callback on_granted;  // Called with the budget locked.
+    bool is_queued = false;
     bool is_granted = false;
   };
 
-  MemoryBudget(uint64_t max_total_bytes, uint64_t max_bytes_per_export)
-      : max_total_bytes_(max_total_bytes), max_bytes_per_export_(max_bytes_per_export) {}
+  MemoryBudget(uint64_t max_total_bytes, uint64_t max_bytes_per_export, uint64_t guaranteed_bytes_per_export)
+      : max_total_bytes_(max_total_bytes),
+        max_bytes_per_export_(max_bytes_per_export),
+        guaranteed_bytes_per_export_(guaranteed_bytes_per_export) {}
 
   bool try_acquire(const std::string& export_name, uint64_t byte_count);
   // Acquires waiter.byte_count, or queues `waiter` and returns false. Repeat the call after on_granted.
@@ -31,19 +35,30 @@ class MemoryBudget {
   // Dequeues `waiter`, or releases the bytes that it was granted and has not collected.
   void cancel_wait(Waiter& waiter);
   void release(const std::string& export_name, uint64_t byte_count);
+  // Whether a connection other than `own_waiter`'s waits for memory that a release by that connection would free.
+  bool is_delaying_others(const Waiter& own_waiter);
 
  private:
-  uint64_t get_export_bytes(const std::string& export_name) const;
-  void add_usage(const std::string& export_name, uint64_t byte_count);
+  struct Export {
+    uint64_t byte_count = 0;
+    std::deque<Waiter*> waiters;
+    uint64_t grant_serial = 0;  // Breaks ties: the serial of its last grant, or of its first wait.
+  };
+
+  bool fits_export_limit(const Export& usage, uint64_t byte_count) const;
+  bool fits_guarantee(const Export& usage, uint64_t byte_count) const;
   void remove_usage(const std::string& export_name, uint64_t byte_count);
-  void grant_waiters();
+  void grant_first_waiter(Export& usage);
+  void grant_waiters(Export& changed_usage);
 
   const uint64_t max_total_bytes_;
   const uint64_t max_bytes_per_export_;
+  const uint64_t guaranteed_bytes_per_export_;
   std::mutex mutex_;
   uint64_t total_bytes_ = 0;
-  absl::flat_hash_map<std::string, uint64_t> export_bytes_;
-  std::list<Waiter*> waiters_;
+  uint64_t last_serial_ = 0;
+  absl::node_hash_map<std::string, Export> exports_;  // Those that hold memory or wait for it.
+  absl::flat_hash_set<Export*> waiting_exports_;
 };
 
 }  // namespace ecvol::nbd

@@ -144,6 +144,7 @@ inline constexpr uint16_t kFlagSendTrim = 1 << 5;
 inline constexpr uint16_t kFlagSendWriteZeroes = 1 << 6;
 inline constexpr uint16_t kFlagSendDf = 1 << 7;
 inline constexpr uint16_t kFlagCanMultiConn = 1 << 8;
+inline constexpr uint16_t kFlagSendFastZero = 1 << 11;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;
@@ -192,6 +193,7 @@ inline constexpr uint16_t kCmdFlagFua = 1 << 0;
 inline constexpr uint16_t kCmdFlagNoHole = 1 << 1;
 inline constexpr uint16_t kCmdFlagDf = 1 << 2;
 inline constexpr uint16_t kCmdFlagReqOne = 1 << 3;
+inline constexpr uint16_t kCmdFlagFastZero = 1 << 4;
 
 inline constexpr uint16_t kReplyFlagDone = 1 << 0;
 inline constexpr uint16_t kReplyTypeNone = 0;

@@ -45,7 +45,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
     if (transmission == nullptr) {
       channel.close();
     } else if (mode == StopMode::kDrain) {
-      transmission->stop_receiving();
+      transmission->drain();
     } else {
       transmission->close();
     }
@@ -61,7 +61,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
   nbd::Transmission* transmission = nullptr;
   // Guarded by the server's mutex.
   std::optional<NbdConnectionInfo> info;  // Set after the handshake.
-  bool is_read_only = false;
+  const NbdExport* export_handle = nullptr;
 };
 
 NbdClientInfo describe_peer(const SocketAddress& address) {
@@ -73,15 +73,14 @@ NbdClientInfo describe_peer(const SocketAddress& address) {
 
 class NbdServer::Implementation {
  public:
-  // Selects connections by their serial number, which increases in the order of acceptance.
-  using ConnectionFilter = std::function<bool(uint64_t serial, const Connection&)>;
+  using ConnectionFilter = std::function<bool(const Connection&)>;
 
   Implementation(EventLoop& handshake_loop, NbdExportProvider& provider, NbdServerOptions options,
                  std::shared_ptr<const nbd::TlsCredentials> tls_credentials)
       : handshake_loop_(handshake_loop),
         provider_(provider),
         options_(std::move(options)),
-        memory_budget_(options_.max_total_bytes, options_.max_bytes_per_export),
+        memory_budget_(options_.max_total_bytes, options_.max_bytes_per_export, options_.guaranteed_bytes_per_export),
         tls_credentials_(std::move(tls_credentials)),
         is_tls_required_(options_.tls.is_required) {}
 
@@ -91,6 +90,8 @@ class NbdServer::Implementation {
       is_tls_required_ = is_required;
     });
   }
+
+  void set_max_connection_count(size_t count) { max_connection_count_ = count; }
 
   void add_listener(Listener listener) {
     handshake_loop_.post([this, listener = std::move(listener)]() mutable {
@@ -120,7 +121,7 @@ class NbdServer::Implementation {
     {
       const std::lock_guard lock(mutex_);
       for (const auto& [serial, connection] : connections_) {
-        if (!filter(serial, *connection)) continue;
+        if (!filter(*connection)) continue;
         serials.push_back(serial);
         connection->stop_mode.store(std::max(connection->stop_mode.load(), mode));
         connection->post_notification();
@@ -141,7 +142,7 @@ class NbdServer::Implementation {
     co_await switch_to(handshake_loop_);
     is_draining_ = true;
     acceptors_.clear();
-    const ConnectionFilter select_all = [](uint64_t, const Connection&) { return true; };
+    const ConnectionFilter select_all = [](const Connection&) { return true; };
     co_await stop_connections(select_all, StopMode::kDrain, get_time() + timeout);
     co_await stop_connections(select_all, StopMode::kClose);
     co_await switch_to(origin);
@@ -170,12 +171,13 @@ class NbdServer::Implementation {
     const NbdClientInfo client = describe_peer(connection->peer_address);
     const uint64_t serial = next_serial_++;
     if (!register_connection(serial, connection)) {
-      spdlog::debug("refusing the NBD connection of {}: max_connection_count={} is reached", client.peer_address,
-                    options_.max_connection_count);
+      provider_.report_refusal(client,
+                               make_error(ErrorCode::kResourceExhausted, "the limit of {} connections is reached",
+                                          max_connection_count_.load()));
       co_return;
     }
     if (Result<nbd::Session> session = co_await negotiate(*connection, client); session.ok()) {
-      co_await transmit(serial, *connection, *session);
+      co_await transmit(*connection, *session);
     } else {
       spdlog::debug("the NBD handshake of {} ended: {}", client.peer_address, get_message(session.status()));
       connection->channel.close();
@@ -189,7 +191,7 @@ class NbdServer::Implementation {
   // At the limit, the oldest unfinished handshake makes room, so that idle sockets cannot lock clients out.
   bool register_connection(uint64_t serial, const std::shared_ptr<Connection>& connection) {
     const std::lock_guard lock(mutex_);
-    if (connections_.size() >= options_.max_connection_count) {
+    if (connections_.size() >= max_connection_count_) {
       const auto oldest = std::ranges::find_if(connections_, [](const auto& entry) {
         return !entry.second->info && entry.second->stop_mode.load() == StopMode::kNone;
       });
@@ -220,40 +222,33 @@ class NbdServer::Implementation {
     co_return session;
   }
 
-  Task<> transmit(uint64_t serial, Connection& connection, const nbd::Session& session) {
+  Task<> transmit(Connection& connection, const nbd::Session& session) {
     {
       const std::lock_guard lock(mutex_);
       connection.info = {.export_name = session.export_name, .client = session.client};
-      connection.is_read_only = session.export_handle->get_properties().is_read_only;
+      connection.export_handle = session.export_handle.get();
     }
     co_await switch_to(session.export_handle->get_executor());
-    nbd::Transmission transmission(
-        connection.channel, session,
-        {.options = options_,
-         .memory_budget = memory_budget_,
-         .post_notification = [&connection] { connection.post_notification(); },
-         .close_older_connections = [this, serial,
-                                     &session] { return close_older_writers(serial, session.export_name); }});
+    nbd::Transmission transmission(connection.channel, session,
+                                   {.options = options_,
+                                    .memory_budget = memory_budget_,
+                                    .backlog_budget = backlog_budget_,
+                                    .post_notification = [&connection] { connection.post_notification(); }});
     connection.transmission = &transmission;
     connection.loop.store(&EventLoop::get_current());
     connection.apply_stop_mode();
     co_await transmission.run();
     connection.loop.store(nullptr);
-  }
-
-  Task<> close_older_writers(uint64_t writer_serial, const std::string& export_name) {
-    return stop_connections(
-        [writer_serial, &export_name](uint64_t serial, const Connection& connection) {
-          return serial < writer_serial && connection.info && connection.info->export_name == export_name &&
-                 !connection.is_read_only;
-        },
-        StopMode::kClose);
+    const std::lock_guard lock(mutex_);
+    connection.export_handle = nullptr;
   }
 
   EventLoop& handshake_loop_;
   NbdExportProvider& provider_;
   const NbdServerOptions options_;
   nbd::MemoryBudget memory_budget_;
+  nbd::MemoryBudget backlog_budget_{options_.max_total_bytes / 2, options_.max_bytes_per_export, 0};
+  std::atomic<size_t> max_connection_count_ = options_.max_connection_count;
 
   // Used on the handshake loop only.
   std::shared_ptr<const nbd::TlsCredentials> tls_credentials_;
@@ -289,6 +284,10 @@ Status NbdServer::set_tls_options(const NbdTlsOptions& options) {
   return credentials.status();
 }
 
+void NbdServer::set_max_connection_count(size_t count) {
+  implementation_->set_max_connection_count(count);
+}
+
 void NbdServer::add_listener(Listener listener) {
   implementation_->add_listener(std::move(listener));
 }
@@ -301,10 +300,14 @@ std::vector<NbdConnectionInfo> NbdServer::list_connections() const {
   return implementation_->list_connections();
 }
 
-Task<> NbdServer::close_connections(std::optional<std::string> export_name) {
+Task<> NbdServer::close_connections() {
+  return implementation_->stop_connections([](const Connection&) { return true; }, StopMode::kClose);
+}
+
+Task<> NbdServer::close_revoked_connections() {
   return implementation_->stop_connections(
-      [name = std::move(export_name)](uint64_t, const Connection& connection) {
-        return !name || (connection.info && connection.info->export_name == *name);
+      [](const Connection& connection) {
+        return connection.export_handle != nullptr && connection.export_handle->is_revoked();
       },
       StopMode::kClose);
 }

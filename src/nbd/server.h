@@ -20,6 +20,8 @@ struct NbdServerOptions {
   Duration handshake_timeout = 10s;
   // Closes a connection that takes longer to send one write payload or to receive one reply.
   Duration transfer_timeout = 60s;
+  // Closes a connection that transfers nothing for this long, while it holds memory that another one waits for.
+  Duration stall_timeout = 2s;
   // A connection yields its event loop after it has received or sent this much. A request of one block counts as 1 KiB.
   uint64_t max_bytes_per_turn = 128 * kKiB;
   // A connection at one of the following limits is not read until requests finish.
@@ -30,6 +32,8 @@ struct NbdServerOptions {
   uint64_t max_bytes_per_connection = 64 * kMiB;
   uint64_t max_bytes_per_export = 128 * kMiB;
   uint64_t max_total_bytes = kGiB;
+  // An export may use this much beyond its connections' guarantees even when the total is reached.
+  uint64_t guaranteed_bytes_per_export = 2 * kMiB;
 };
 
 using NbdPeerFilter = std::function<bool(const SocketAddress& local, const SocketAddress& peer)>;
@@ -51,15 +55,20 @@ class NbdServer {
   // Reads the files again, for connections that are accepted later. An error changes nothing.
   Status set_tls_options(const NbdTlsOptions& options);
 
+  // Replaces the option of this name. Connections beyond it stay open.
+  void set_max_connection_count(size_t count);
+
   void add_listener(Listener listener);
   // Serves a connected, non-blocking socket.
   void add_connection(FileDescriptor socket);
 
   // Connections that have completed the handshake.
   std::vector<NbdConnectionInfo> list_connections() const;
-  // Closes the current connections, or those of one export, without further replies, and keeps listening. Returns when
+  // Closes the current connections without further replies, and keeps listening. Returns when
   // their started requests have finished and their export handles are released.
-  Task<> close_connections(std::optional<std::string> export_name = std::nullopt);
+  Task<> close_connections();
+  // The same for the connections whose handles are revoked.
+  Task<> close_revoked_connections();
   // For SIGTERM: stops listening and reading, answers the started requests and closes. After `timeout` it closes the
   // remaining connections without replies. Returns when every export handle is released.
   Task<> drain(Duration timeout = 5s);

@@ -35,12 +35,14 @@ class Handshake {
 
   Task<Result<Session>> run() {
     ECVOL_CO_RETURN_IF_ERROR(co_await exchange_flags());
-    while (session_.export_handle == nullptr) {
+    while (true) {
       ECVOL_CO_RETURN_IF_ERROR(co_await receive_option());
       const Status status = co_await handle_option();
+      if (session_.export_handle != nullptr) break;
       ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
       ECVOL_CO_RETURN_IF_ERROR(status);
     }
+    session_.final_reply = std::move(output_);
     co_return std::move(session_);
   }
 
@@ -54,8 +56,13 @@ class Handshake {
       co_return make_error(ErrorCode::kInvalidArgument, "unknown client flags {:#x}", uint32_t{client_flags_});
     }
     if (!options_.is_tls_required || can_start_tls()) co_return Status();
-    co_return Status(ErrorCode::kPermissionDenied,
-                     "TLS is required, but the client lacks the fixed newstyle handshake");
+    co_return report_refusal(
+        {ErrorCode::kPermissionDenied, "TLS is required, but the client lacks the fixed newstyle handshake"});
+  }
+
+  Status report_refusal(Status reason) const {
+    options_.provider->report_refusal(session_.client, reason);
+    return reason;
   }
 
   Task<Status> receive_option() {
@@ -105,8 +112,9 @@ class Handshake {
 
   Task<Status> handle_option() {
     if (options_.is_tls_required && !channel_.is_encrypted() && option_ != kOptStartTls && option_ != kOptAbort) {
+      const Status reason = report_refusal({ErrorCode::kPermissionDenied, "the client did not start TLS"});
       // NBD_OPT_EXPORT_NAME has no error reply.
-      if (option_ == kOptExportName) co_return Status(ErrorCode::kPermissionDenied, "the client did not start TLS");
+      if (option_ == kOptExportName) co_return reason;
       co_return add_final_reply(kRepErrTlsReqd, "this server requires TLS");
     }
     const bool takes_no_data = option_ == kOptList || option_ == kOptStartTls || option_ == kOptStructuredReply;
@@ -138,7 +146,7 @@ class Handshake {
   Task<Status> handle_list() {
     const Result<std::vector<std::string>> names =
         co_await await_and_return(options_.provider->list_exports(session_.client));
-    if (!names.ok()) co_return add_provider_error(names.status());
+    if (!names.ok()) co_return add_provider_error(report_refusal(names.status()));
     for (const std::string& name : *names) add_reply(kRepServer, encode_string(name));
     co_return add_final_reply(kRepAck);
   }
@@ -150,7 +158,7 @@ class Handshake {
     ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
     Result<std::optional<std::string>> identity =
         co_await channel_.accept_tls(options_.tls_credentials, options_.deadline);
-    if (!identity.ok()) co_return identity.status();
+    if (!identity.ok()) co_return report_refusal(identity.status());
     session_.client.identity = std::move(*identity);
     // Nothing that was negotiated in plain text may carry over.
     session_.uses_structured_replies = false;
@@ -219,8 +227,10 @@ class Handshake {
   Task<Result<std::shared_ptr<NbdExport>>> open_export(std::string name) {
     // Opening can have effects, such as a reservation, which a client that has given up no longer expects.
     if (channel_.poll_peer_closed()) co_return Status(ErrorCode::kUnavailable, "the client closed the connection");
-    co_return co_await await_and_return(options_.provider->open_export(
+    Result<std::shared_ptr<NbdExport>> handle = co_await await_and_return(options_.provider->open_export(
         {.name = std::move(name), .client = session_.client, .is_query = option_ == kOptInfo}));
+    if (!handle.ok()) co_return report_refusal(handle.status());
+    co_return handle;
   }
 
   ExportDescription describe_export(const NbdExport& handle) const {
@@ -228,12 +238,13 @@ class Handshake {
     uint16_t flags = kFlagHasFlags | kFlagSendFlush | kFlagSendFua;
     flags |= properties.is_read_only ? kFlagReadOnly : kFlagSendTrim | kFlagSendWriteZeroes;
     if (session_.uses_structured_replies) flags |= kFlagSendDf;
-    if (properties.supports_multiple_connections && !properties.is_single_writer) flags |= kFlagCanMultiConn;
+    if (properties.supports_fast_zero && !properties.is_read_only) flags |= kFlagSendFastZero;
+    if (properties.supports_multiple_connections) flags |= kFlagCanMultiConn;
     return {.size = handle.get_size(), .flags = flags};
   }
 
   void select_export(const std::string& name, std::shared_ptr<NbdExport> handle) {
-    session_.export_name = name;
+    session_.export_name = handle->get_canonical_name().value_or(name);
     session_.export_handle = std::move(handle);
     session_.has_allocation_context = allocation_export_name_ == name;
   }

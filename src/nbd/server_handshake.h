@@ -13,6 +13,8 @@ struct Session {
   NbdClientInfo client;
   bool uses_structured_replies = false;
   bool has_allocation_context = false;
+  // The end of the handshake, which the transmission phase sends: the client can send no request before that exists.
+  std::string final_reply;
 };
 
 struct HandshakeOptions {
@@ -23,7 +25,7 @@ struct HandshakeOptions {
   TimePoint deadline;
 };
 
-// Returns when the client enters the transmission phase. After an error the connection must be closed.
+// Returns when the client has selected an export. After an error the connection must be closed.
 Task<Result<Session>> negotiate_session(Channel& channel, NbdClientInfo client, HandshakeOptions options);
 
 }  // namespace ecvol::nbd

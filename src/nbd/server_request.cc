@@ -37,12 +37,31 @@ bool ServerRequest::modifies_export() const {
   return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
 }
 
+RequestRange ServerRequest::get_range() const {
+  if (header_.get_command() == Command::kFlush) return {};
+  return {header_.offset, header_.offset + header_.length, modifies_export()};
+}
+
+RequestDemand ServerRequest::get_demand() const {
+  switch (header_.get_command()) {
+    case Command::kRead:
+      return {RequestKind::kRead, header_.length};
+    case Command::kWrite:
+      return {RequestKind::kWrite, header_.length};
+    case Command::kBlockStatus:
+      return {RequestKind::kBlockStatus, header_.length};
+    default:
+      return {RequestKind::kZero, header_.length};
+  }
+}
+
 uint16_t ServerRequest::get_allowed_flags() const {
   switch (header_.get_command()) {
     case Command::kRead:
       return kCmdFlagFua | (session_.uses_structured_replies ? kCmdFlagDf : 0);
     case Command::kWriteZeroes:
-      return kCmdFlagFua | kCmdFlagNoHole;
+      return kCmdFlagFua | kCmdFlagNoHole |
+             (session_.export_handle->get_properties().supports_fast_zero ? kCmdFlagFastZero : 0);
     case Command::kBlockStatus:
       return kCmdFlagFua | kCmdFlagReqOne;
     default:
@@ -154,7 +173,7 @@ void ServerRequest::append_reply_header(OutputQueue& output, const T&... fields)
   static_assert((sizeof(T) + ...) <= sizeof(reply_header_));
   uint8_t* end = reply_header_.data();
   ((end = std::ranges::copy(view_bytes(fields), end).out), ...);
-  output.append_bytes(make_iovec({reply_header_.data(), end}));
+  output.append_bytes(make_iovec({reply_header_.data() + prefix_length_, end}));
 }
 
 // The only chunk of a structured reply: `fields`, followed by `data_length` bytes that the caller appends.
@@ -165,17 +184,28 @@ void ServerRequest::append_chunk_header(OutputQueue& output, uint16_t type, size
                       fields...);
 }
 
-void ServerRequest::append_reply(OutputQueue& output) {
+// The magic number, and then the flags of a structured reply, or the high bytes of a simple reply's error value.
+Bytes ServerRequest::get_reply_prefix(const Session& session) {
+  static const StructuredReplyHeader structured_header;
+  static const SimpleReplyHeader simple_header;
+  static_assert(PeerTransport::kProbeCapacity == sizeof(structured_header.magic) + sizeof(structured_header.flags));
+  return (session.uses_structured_replies ? view_bytes(structured_header) : view_bytes(simple_header))
+      .first(PeerTransport::kProbeCapacity);
+}
+
+void ServerRequest::append_reply(OutputQueue& output, size_t prefix_length) {
+  prefix_length_ = prefix_length;
+  const bool is_block_status = header_.get_command() == Command::kBlockStatus;
   const bool is_read = header_.get_command() == Command::kRead;
-  if (!session_.uses_structured_replies || !(is_read || header_.get_command() == Command::kBlockStatus)) {
+  if (!session_.uses_structured_replies || !(is_read || is_block_status || prefix_length > 0)) {
     append_reply_header(output, SimpleReplyHeader{.error = error_, .cookie = header_.cookie});
   } else if (error_ != 0) {
     append_chunk_header(output, kReplyTypeError, 0, Uint32(error_), /* message length */ Uint16(0));
-  } else if (!is_read) {
+  } else if (is_block_status) {
     const Bytes descriptors = get_buffer().first(descriptor_count_ * sizeof(BlockDescriptor));
     append_chunk_header(output, kReplyTypeBlockStatus, descriptors.size(), Uint32(kAllocationContextId));
     output.append_bytes(make_iovec(descriptors));
-  } else if (header_.length == 0) {
+  } else if (!is_read || header_.length == 0) {
     append_chunk_header(output, kReplyTypeNone, 0);
   } else {
     append_chunk_header(output, kReplyTypeOffsetData, header_.length, header_.offset);

@@ -13,7 +13,9 @@ class ServerRequest {
 
   // A rejected request needs no execution; its reply is an error.
   bool is_rejected() const { return error_ != 0; }
-  bool modifies_export() const;
+  // Empty for a flush, and for a request of no bytes.
+  RequestRange get_range() const;
+  RequestDemand get_demand() const;
   // The bytes that follow the header, which must be consumed even if the request is rejected.
   uint32_t get_payload_length() const {
     return header_.get_command() == Command::kWrite ? uint32_t{header_.length} : 0;
@@ -26,10 +28,13 @@ class ServerRequest {
 
   Task<Status> execute();
   void set_result(const Status& status);
-  // The request must live until the queue has sent the reply.
-  void append_reply(OutputQueue& output);
+  // The bytes with which every reply of `session` can start, whatever its request and its result.
+  static Bytes get_reply_prefix(const Session& session);
+  // The request must live until the queue has sent the reply. `prefix_length` bytes of the prefix are already sent.
+  void append_reply(OutputQueue& output, size_t prefix_length);
 
  private:
+  bool modifies_export() const;
   uint32_t validate_header() const;
   uint16_t get_allowed_flags() const;
   Task<Status> query_allocation();
@@ -45,6 +50,7 @@ class ServerRequest {
   Bytes read_memory_;
   PayloadBuffer allocation_;
   MutableBytes buffer_;
+  size_t prefix_length_ = 0;
   size_t descriptor_count_ = 0;  // Of a block status reply, in buffer_.
   std::array<uint8_t, sizeof(StructuredReplyHeader) + sizeof(Uint64)> reply_header_{};
 };

@@ -1,6 +1,7 @@
 #include "nbd/transmission.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
 
 #include <algorithm>
 
@@ -9,6 +10,8 @@ namespace {
 
 // What a request counts toward NbdServerOptions::max_bytes_per_turn, besides its payload.
 constexpr size_t kRequestTurnCost = 512;
+// Nobody serves during a drain, and a client repeats the requests whose replies it misses.
+constexpr Duration kDrainReplyTimeout = 250ms;
 
 // A busy volume's connection must get a backlog of single blocks through in one turn, or it falls behind for good.
 size_t get_payload_turn_cost(size_t length) {
@@ -22,16 +25,19 @@ Transmission::Transmission(Channel& channel, const Session& session, Transmissio
       channel_(channel),
       session_(session),
       context_(std::move(context)),
-      writer_state_(session.export_handle->get_properties().is_single_writer ? WriterState::kMustCloseOthers
-                                                                             : WriterState::kMayWrite),
       memory_waiter_{.export_name = session.export_name, .on_granted = context_.post_notification} {
   channel_.set_watcher(*this);
 }
 
 Task<> Transmission::run() {
+  if (std::shared_ptr<RequestOrder> order = session_.export_handle->handle_open(*this)) {
+    order_.emplace(std::move(order), static_cast<PeerTransport&>(*this));
+  }
+  if (!is_closed_) output_.append_bytes(make_iovec(view_bytes(session_.final_reply)));
   // Attaching makes the loop report the socket's current state.
   if (!is_closed_ && !channel_.attach().ok()) close();
   co_await finished_.wait_until([this] { return is_closed_ && running_operation_count_ == 0; });
+  session_.export_handle->handle_close(close_cause_);
 }
 
 void Transmission::stop_receiving() {
@@ -44,18 +50,24 @@ void Transmission::stop_receiving() {
 void Transmission::close() {
   if (is_closed_) return;
   stop_receiving();
+  abandon_pending_request();
   is_closed_ = true;
+  const bool is_lost = channel_.has_peer_closed() || !channel_.is_open();
+  if (is_lost && close_cause_ == NbdCloseCause::kServer) close_cause_ = NbdCloseCause::kConnectionLost;
   channel_.close();
+  release_backlog_memory();
   output_.clear();
   for (std::unique_ptr<Request>& request : replying_requests_) release_request(std::move(request));
   replying_requests_.clear();
   loop_.cancel_batch(*this);
   if (transfer_timer_) loop_.cancel_timer(*transfer_timer_);
+  if (drain_timer_) loop_.cancel_timer(*drain_timer_);
   finished_.notify_all();
 }
 
-void Transmission::handle_events(uint32_t /*events*/) {
+void Transmission::handle_events(uint32_t events) {
   if (is_closed_) return;
+  if ((events & (EPOLLERR | EPOLLHUP)) != 0) abandon_pending_request();
   is_blocked_ = false;
   check_peer_closed();
   if (!is_background()) {
@@ -73,6 +85,7 @@ void Transmission::process_batch() {
 
 void Transmission::finish_turn() {
   if (is_closed_) return;
+  release_backlog_memory();
   if (channel_.is_input_finished()) stop_receiving();
   const bool has_output = !output_.is_empty() || channel_.has_unsent_ciphertext();
   if (!channel_.is_open() || (!is_receiving_ && running_operation_count_ == 0 && !has_output)) {
@@ -92,27 +105,53 @@ void Transmission::finish_turn() {
 // Only a client that ended its requests with NBD_CMD_DISC still expects them to run.
 void Transmission::check_peer_closed() {
   if (!channel_.has_peer_closed() || std::exchange(has_checked_peer_close_, true)) return;
-  if (is_receiving_ && !has_disconnect_command(channel_.buffer_remaining_input())) stop_receiving();
+  if (!is_receiving_) return;
+  channel_.buffer_input(channel_.query_input_capacity());
+  if (find_input_end() == InputEnd::kDisconnectCommand) return;
+  stop_receiving();
+  abandon_pending_request();
 }
 
-// `input` continues the header or the payload that is being received.
-bool Transmission::has_disconnect_command(Bytes input) const {
+// The buffered input continues the header or the payload that is being received.
+Transmission::InputEnd Transmission::find_input_end() const {
+  Bytes input = channel_.get_buffered_input();
   RequestHeader header = header_;
   size_t header_offset = incoming_request_ == nullptr ? received_length_ : 0;
   size_t payload_length = incoming_request_ == nullptr ? 0 : incoming_request_->get_payload_length() - received_length_;
   while (true) {
     const MutableBytes missing_bytes = view_mutable_bytes(header).subspan(std::exchange(header_offset, 0));
-    if (payload_length + missing_bytes.size() > input.size()) return false;
+    if (payload_length == input.size() && missing_bytes.size() == sizeof(header)) return InputEnd::kAfterRequest;
+    if (payload_length + missing_bytes.size() > input.size()) return InputEnd::kWithinRequest;
     std::ranges::copy(input.subspan(payload_length, missing_bytes.size()), missing_bytes.begin());
     input = input.subspan(payload_length + missing_bytes.size());
-    if (header.magic != kRequestMagic) return false;
-    if (header.get_command() == Command::kDisconnect) return true;
+    if (header.magic != kRequestMagic) return InputEnd::kAfterRequest;
+    if (header.get_command() == Command::kDisconnect) return InputEnd::kDisconnectCommand;
     payload_length = header.get_command() == Command::kWrite ? uint32_t{header.length} : 0;
   }
 }
 
+bool Transmission::is_input_complete(bool may_buffer) {
+  if (may_buffer && channel_.has_unbuffered_input()) {
+    const size_t capacity = channel_.query_input_capacity();
+    if (capacity > backlog_bytes_ &&
+        context_.backlog_budget.try_acquire(session_.export_name, capacity - backlog_bytes_)) {
+      backlog_bytes_ = capacity;
+    }
+    channel_.buffer_input(backlog_bytes_);
+  }
+  // A sender's socket buffer is far smaller than this.
+  if (channel_.get_buffered_input().size() == kNbdMaxPayloadSize) return true;
+  return !channel_.has_unbuffered_input() && find_input_end() != InputEnd::kWithinRequest;
+}
+
+void Transmission::release_backlog_memory() {
+  if (backlog_bytes_ == 0 || !channel_.get_buffered_input().empty()) return;
+  context_.backlog_budget.release(session_.export_name, std::exchange(backlog_bytes_, 0));
+}
+
 void Transmission::receive_requests() {
   for (size_t cost = 0; cost < get_turn_size() && can_receive();) {
+    release_backlog_memory();
     if (incoming_request_ == nullptr) {
       if (!channel_.is_readable()) return;
       receive_header();
@@ -121,6 +160,7 @@ void Transmission::receive_requests() {
     }
     if (!incoming_request_->is_admitted && !admit_request(*incoming_request_)) {
       is_blocked_ = true;
+      read_ahead_length_ = std::min(read_ahead_length_, kShortReadAheadLength);
       return;
     }
     if (received_length_ < incoming_request_->get_payload_length()) {
@@ -147,6 +187,7 @@ void Transmission::receive_header() {
                   uint32_t{header_.magic});
     close();
   } else if (header_.get_command() == Command::kDisconnect) {
+    close_cause_ = NbdCloseCause::kDisconnectCommand;
     stop_receiving();
   } else {
     incoming_request_ = std::make_unique<Request>(header_, session_, !channel_.is_encrypted());
@@ -155,10 +196,6 @@ void Transmission::receive_header() {
 }
 
 bool Transmission::admit_request(Request& request) {
-  if (writer_state_ != WriterState::kMayWrite && request.modifies_export() && !request.is_rejected()) {
-    if (writer_state_ == WriterState::kMustCloseOthers) become_writer();
-    if (writer_state_ != WriterState::kMayWrite) return false;
-  }
   if (admitted_request_count_ >= options_.max_requests_per_connection || !reserve_memory(request)) return false;
   ++admitted_request_count_;
   request.is_admitted = true;
@@ -186,15 +223,6 @@ bool Transmission::reserve_memory(Request& request) {
   return true;
 }
 
-DetachedTask Transmission::become_writer() {
-  writer_state_ = WriterState::kClosingOthers;
-  ++running_operation_count_;
-  co_await context_.close_older_connections();
-  writer_state_ = WriterState::kMayWrite;
-  is_blocked_ = false;
-  finish_operation();
-}
-
 size_t Transmission::receive_payload() {
   const size_t max_length =
       std::min<size_t>(incoming_request_->get_payload_length() - received_length_, get_turn_size());
@@ -204,37 +232,76 @@ size_t Transmission::receive_payload() {
   const size_t length =
       channel_.receive({&buffer, 1}, is_discarded ? 0 : received_length_, max_length, read_ahead_length_);
   received_length_ += length;
+  payload_byte_count_ += length;
   return length;
 }
 
 DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
   ++running_operation_count_;
   if (!request->is_rejected()) {
-    const Status status = co_await request->execute();
+    const RequestRange range = request->get_range();
+    const bool has_range = range.begin != range.end;
+    const bool is_admitted = !has_range || session_.export_handle->try_admit_request(request->get_demand());
+    const bool is_ordered = has_range && order_;
+    Status status;
+    if (!is_admitted || (is_ordered && !order_->can_start(range)))
+      status = co_await wait_for_start(*request, is_admitted);
+    if (status.ok()) {
+      if (is_ordered) order_->start_request(request->order, range);
+      if (is_ordered && order_->has_earlier_write(request->order))
+        co_await order_->wait_for_earlier_writes(request->order);
+      status = co_await request->execute();
+      if (is_ordered) order_->finish_request(request->order);
+    }
     ECVOL_CHECK(&Executor::get_current() == &loop_);
     request->set_result(status);
     if (status.code() == ErrorCode::kAborted) close();
   }
+  --running_operation_count_;
+  ++finished_request_count_;
   if (is_closed_) {
     release_request(std::move(request));
-  } else {
-    request->append_reply(output_);
-    request->output_end_position = output_.get_end_position();
-    replying_requests_.push_back(std::move(request));
+    finished_.notify_all();
+    co_return;
   }
-  finish_operation();
+  request->append_reply(output_, std::exchange(probe_length_, 0));
+  request->output_end_position = output_.get_end_position();
+  replying_requests_.push_back(std::move(request));
+  loop_.schedule_batch(*this);
 }
 
-void Transmission::finish_operation() {
-  --running_operation_count_;
-  if (is_closed_) {
-    finished_.notify_all();
-  } else {
-    loop_.schedule_batch(*this);
+Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitted_by_export) {
+  is_start_pending_ = true;
+  read_ahead_length_ = std::min(read_ahead_length_, kShortReadAheadLength);
+  Status status;
+  if (!is_admitted_by_export) status = co_await session_.export_handle->wait_for_admission(request.get_demand());
+  if (status.ok() && order_ &&
+      !co_await order_->wait_until_startable(request.get_range(), get_time() + options_.transfer_timeout)) {
+    is_abandoned_ = true;
   }
+  is_start_pending_ = false;
+  if (is_abandoned_) co_return Status(ErrorCode::kAborted, "the connection ended before the request could start");
+  loop_.schedule_batch(*this);
+  co_return status;
+}
+
+void Transmission::abandon_pending_request() {
+  if (!is_start_pending_) return;
+  is_abandoned_ = true;
+  if (order_) order_->cancel_wait();
+}
+
+// The probe is the next byte of whichever reply comes next. Output that is already queued serves the same purpose.
+void Transmission::send_probe() {
+  const Bytes prefix = ServerRequest::get_reply_prefix(session_);
+  if (is_closed_ || !output_.is_empty() || probe_length_ == prefix.size()) return;
+  output_.append_bytes(make_iovec(prefix.subspan(probe_length_++, 1)));
+  output_.send_to(channel_, 1);
+  loop_.schedule_batch(*this);
 }
 
 void Transmission::send_replies() {
+  if (order_ && !output_.is_empty()) order_->record_transmission();
   output_.send_to(channel_, get_turn_size());
   while (!replying_requests_.empty() &&
          replying_requests_.front()->output_end_position <= output_.get_sent_position()) {
@@ -252,23 +319,57 @@ void Transmission::release_request(std::unique_ptr<Request> request) {
   is_blocked_ = false;
 }
 
-// Closes the connection if the payload or the reply that is in transfer now still is after the timeout.
+bool Transmission::is_transfer_finished() const {
+  return (!is_receiving_payload() || transfer_.request_index != started_request_count_) &&
+         output_.get_sent_position() >= transfer_.reply_end_position;
+}
+
 void Transmission::start_transfer_timer() {
-  const std::optional<uint64_t> request_index =
-      is_receiving_payload() ? std::optional(started_request_count_) : std::nullopt;
-  const uint64_t reply_end_position = replying_requests_.empty() ? 0 : replying_requests_.front()->output_end_position;
-  transfer_timer_ =
-      loop_.start_timer(get_time() + options_.transfer_timeout, [this, request_index, reply_end_position] {
-        transfer_timer_.reset();
-        const bool is_stalled = (is_receiving_payload() && request_index == started_request_count_) ||
-                                output_.get_sent_position() < reply_end_position;
-        if (is_stalled && !channel_.is_suspended()) {
-          spdlog::warn("closing the NBD connection of {}: a transfer took more than {} s", session_.client.peer_address,
-                       to_seconds(options_.transfer_timeout));
-          close();
-        }
-        finish_turn();
-      });
+  if (is_transfer_finished()) {
+    transfer_ = {
+        .start_time = get_time(),
+        .request_index = is_receiving_payload() ? std::optional(started_request_count_) : std::nullopt,
+        .reply_end_position = replying_requests_.empty() ? 0 : replying_requests_.front()->output_end_position};
+  }
+  transfer_.byte_count = payload_byte_count_ + channel_.query_acknowledged_position();
+  transfer_timer_ = loop_.start_timer(get_time() + std::min(options_.stall_timeout, options_.transfer_timeout), [this] {
+    transfer_timer_.reset();
+    check_transfer();
+    finish_turn();
+  });
+}
+
+void Transmission::check_transfer() {
+  if (is_transfer_finished() || channel_.is_suspended()) return;
+  if (get_time() >= transfer_.start_time + options_.transfer_timeout) {
+    spdlog::warn("closing the NBD connection of {}: a transfer took more than {} s", session_.client.peer_address,
+                 to_seconds(options_.transfer_timeout));
+    close();
+  } else if (shared_bytes_ > 0 &&
+             transfer_.byte_count == payload_byte_count_ + channel_.query_acknowledged_position() &&
+             context_.memory_budget.is_delaying_others(memory_waiter_)) {
+    spdlog::warn(
+        "closing the NBD connection of {}: it has transferred nothing for {} s, and holds {} bytes of memory "
+        "that other connections wait for",
+        session_.client.peer_address, to_seconds(options_.stall_timeout), shared_bytes_);
+    close();
+  }
+}
+
+void Transmission::drain() {
+  stop_receiving();
+  if (!is_closed_ && !drain_timer_) start_drain_timer();
+}
+
+void Transmission::start_drain_timer() {
+  drain_timer_ = loop_.start_timer(get_time() + kDrainReplyTimeout, [this, finished_count = finished_request_count_] {
+    drain_timer_.reset();
+    if (finished_count == finished_request_count_ && running_operation_count_ == (is_start_pending_ ? 1 : 0)) {
+      close();
+    } else {
+      start_drain_timer();
+    }
+  });
 }
 
 }  // namespace ecvol::nbd

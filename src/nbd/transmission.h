@@ -14,14 +14,15 @@ namespace ecvol::nbd {
 struct TransmissionContext {
   const NbdServerOptions& options;
   MemoryBudget& memory_budget;
+  // For input that is buffered behind a waiting request. It is separate because that input needs the other to proceed.
+  MemoryBudget& backlog_budget;
   // Thread-safe: leads to Channel::notify_watcher() on the connection's event loop.
   std::function<void()> post_notification;
-  // Closes the export's older connections and waits for their requests.
-  std::function<Task<>()> close_older_connections;
 };
 
-// Lives on the export's event loop. A request passes through: header, admission, payload, execution, reply.
-class Transmission final : private DescriptorWatcher, private BatchHandler {
+// Lives on the export's event loop. A request passes through: header, memory reservation, payload, the export's
+// admission, the order between connections, execution, reply.
+class Transmission final : private DescriptorWatcher, private BatchHandler, private PeerTransport {
  public:
   Transmission(Channel& channel, const Session& session, TransmissionContext context);
 
@@ -29,8 +30,9 @@ class Transmission final : private DescriptorWatcher, private BatchHandler {
 
   // Returns when the connection is closed and its started requests have finished.
   Task<> run();
-  // Starts no further request, and closes the connection when the started ones are answered.
-  void stop_receiving();
+  // Starts no further request, and closes the connection when the started ones are answered, or soon after they have
+  // finished if the client does not take the replies.
+  void drain();
   // Closes the connection without further replies.
   void close();
 
@@ -41,31 +43,51 @@ class Transmission final : private DescriptorWatcher, private BatchHandler {
     uint64_t guaranteed_bytes = 0;  // Its memory is charged to the connection's guarantee or to the shared budget.
     uint64_t shared_bytes = 0;
     uint64_t output_end_position = 0;
+    OrderedRequest order;
   };
-  enum class WriterState : uint8_t { kMayWrite, kMustCloseOthers, kClosingOthers };
+
+  enum class InputEnd : uint8_t { kWithinRequest, kAfterRequest, kDisconnectCommand };
+  // The payload and the reply that were in transfer at `start_time`, and the bytes moved until the last check.
+  struct TransferProgress {
+    TimePoint start_time;
+    std::optional<uint64_t> request_index;
+    uint64_t reply_end_position = 0;
+    uint64_t byte_count = 0;
+  };
+  // A connection that waits keeps what it has read ahead, so thousands of them must not hold the usual length each.
+  static constexpr size_t kShortReadAheadLength = 16 * kKiB;
 
   void handle_events(uint32_t events) override;
   void process_batch() override;
+  uint64_t get_sent_position() const override { return channel_.get_sent_position(); }
+  uint64_t query_acknowledged_position() override { return channel_.query_acknowledged_position(); }
+  void send_probe() override;
+  bool is_input_complete(bool may_buffer) override;
   void finish_turn();
+  void stop_receiving();
+  void abandon_pending_request();
   void check_peer_closed();
-  bool has_disconnect_command(Bytes input) const;
+  InputEnd find_input_end() const;
+  void release_backlog_memory();
 
   size_t get_turn_size() const {
     return is_background() ? loop_.get_background_turn_size() : options_.max_bytes_per_turn;
   }
-  bool can_receive() const { return is_receiving_ && !is_blocked_ && !channel_.is_suspended(); }
+  bool can_receive() const { return is_receiving_ && !is_blocked_ && !is_start_pending_ && !channel_.is_suspended(); }
   bool is_receiving_payload() const { return incoming_request_ != nullptr && incoming_request_->is_admitted; }
   void receive_requests();
   void receive_header();
   bool admit_request(Request& request);
   bool reserve_memory(Request& request);
-  DetachedTask become_writer();
   size_t receive_payload();
   DetachedTask execute_request(std::unique_ptr<Request> request);
-  void finish_operation();
+  Task<Status> wait_for_start(const Request& request, bool is_admitted_by_export);
   void send_replies();
   void release_request(std::unique_ptr<Request> request);
+  bool is_transfer_finished() const;
   void start_transfer_timer();
+  void check_transfer();
+  void start_drain_timer();
 
   EventLoop& loop_ = EventLoop::get_current();
   Channel& channel_;
@@ -78,24 +100,33 @@ class Transmission final : private DescriptorWatcher, private BatchHandler {
   bool is_closed_ = false;
   bool has_received_this_turn_ = false;
   bool has_checked_peer_close_ = false;
-  WriterState writer_state_;
+  bool is_start_pending_ = false;  // A complete request is in wait_for_start().
+  bool is_abandoned_ = false;      // That request must not start.
+  NbdCloseCause close_cause_ = NbdCloseCause::kServer;
+  std::optional<OrderedConnection> order_;
 
   RequestHeader header_;
   std::unique_ptr<Request> incoming_request_;  // Its header is complete, and it has not started.
+  uint64_t payload_byte_count_ = 0;            // Received in total.
   size_t received_length_ = 0;                 // Of the header or of the payload.
-  size_t read_ahead_length_ = choose_read_ahead_length(0, 0);
+  size_t read_ahead_length_ = kShortReadAheadLength;
   uint64_t started_request_count_ = 0;
+  uint64_t finished_request_count_ = 0;
 
   size_t admitted_request_count_ = 0;
   size_t running_operation_count_ = 0;
   uint64_t guaranteed_bytes_ = 0;
   uint64_t shared_bytes_ = 0;
+  uint64_t backlog_bytes_ = 0;
   MemoryBudget::Waiter memory_waiter_;
   bool is_waiting_for_memory_ = false;
 
   OutputQueue output_;
   std::deque<std::unique_ptr<Request>> replying_requests_;
+  size_t probe_length_ = 0;  // Of the next reply.
   std::optional<TimerId> transfer_timer_;
+  TransferProgress transfer_;
+  std::optional<TimerId> drain_timer_;
   Notifier finished_;
 };
 

@@ -71,7 +71,7 @@ def test_volume_life_cycle(cluster):
     client = nbd.NBD()
     client.connect_uri(uri)
     volume = run_json(cluster, "volume", "show", "db")
-    assert volume["uri"] == uri and len(volume["connections"]) == 1
+    assert volume["uri"] == f"{uri}@{volume['identity']}" and len(volume["connections"]) == 1
     assert "db" in cluster.run_admin("volume", "delete", "db", expected_status=1).stderr
     client.shutdown()
     wait_until(lambda: run_json(cluster, "volume", "list")[0]["open_count"] == 0, "the volume to be closed")

@@ -74,7 +74,7 @@ Task<> act_as_peer(FileDescriptor socket, const FuzzInput& input) {
 Task<> run_server(FileDescriptor socket, TaskGroup& peer) {
   EventLoop& loop = EventLoop::get_current();
   MemoryExportProvider provider;
-  provider.add_export("", loop, 128 * kKiB, {.is_single_writer = true});
+  provider.add_export("", loop, 128 * kKiB, {.supports_fast_zero = true});
   provider.add_export("r", loop, kBlockSize, {.is_read_only = true});
   const NbdServerOptions options{
       .max_bytes_per_turn = 16 * kKiB, .max_requests_per_connection = 3, .guaranteed_bytes_per_connection = 16 * kKiB};

@@ -69,12 +69,20 @@ Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request re
   co_return status;
 }
 
+template <typename T>
+Task<T> Tenant::run_ordered_read(Node& node, VolumeModel& volume, Request request, Task<T> read) {
+  const RequestRange range{request.offset, request.offset + request.length, false};
+  ClientConnection& connection = connections_[{&node, &volume}].main;
+  co_await connection.wait_until_startable(range);
+  co_return co_await connection.run_request(range, cluster_.limit_duration(node, std::move(read), 1));
+}
+
 Task<Status> Tenant::execute_read(Node& node, VolumeModel& volume, Volume& handle, Request request) {
   std::vector<uint8_t> buffer(request.length, 0xa5);
   const VolumeHistory::LogicalTime start_time = volume.history.begin_read();
   scheduler_.trace("host {} read {} {}+{} starts at {}", node.host, volume.name, request.offset, request.length,
                    start_time);
-  const Status status = co_await cluster_.limit_duration(node, handle.read_bytes(request.offset, buffer), 1);
+  const Status status = co_await run_ordered_read(node, volume, request, handle.read_bytes(request.offset, buffer));
   if (node.is_crashed) co_return make_crash_error();
   scheduler_.trace("host {} read {} from {} ends: {}", node.host, volume.name, start_time, status.ToString());
   if (status.ok()) check_content(node, volume, start_time, request.offset, buffer);
@@ -85,7 +93,7 @@ Task<Status> Tenant::execute_read(Node& node, VolumeModel& volume, Volume& handl
 Task<Status> Tenant::execute_allocation_query(Node& node, VolumeModel& volume, Volume& handle, Request request) {
   const VolumeHistory::LogicalTime start_time = volume.history.begin_read();
   const Result<std::vector<AllocationRun>> runs =
-      co_await cluster_.limit_duration(node, handle.get_allocation(request.offset, request.length), 1);
+      co_await run_ordered_read(node, volume, request, handle.get_allocation(request.offset, request.length));
   if (node.is_crashed) co_return make_crash_error();
   if (!runs.ok()) co_return runs.status();
   uint64_t offset = request.offset;
@@ -104,10 +112,14 @@ void Tenant::check_content(const Node& node, VolumeModel& volume, VolumeHistory:
 }
 
 Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request) {
+  const RequestRange range{request.offset, request.offset + request.length, true};
+  Connections& connections = connections_[{&node, &volume}];
+  if (!request.late_arrival_delay) co_await connections.main.wait_until_startable(range);
   // Overlapping writes have a defined order only if they start on one executor.
   while (Executor* const executor = find_conflicting_executor(node, volume, request)) {
     co_await switch_to(*executor);
     if (find_conflicting_executor(node, volume, request) != nullptr) co_await sleep_for(1ms);
+    if (!request.late_arrival_delay) co_await connections.main.wait_until_startable(range);
   }
   if (node.is_crashed) co_return make_crash_error();
   const auto write = outstanding_writes_.insert(
@@ -115,18 +127,30 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
   scheduler_.trace("host {} {} {} {}+{} starts as {}", node.host,
                    request.type == RequestType::kWrite ? "write" : "zero", volume.name, request.offset, request.length,
                    write->ids.front());
-  const TimePoint start_time = cluster_.get_running_time(node);
-  Status status;
-  if (request.type == RequestType::kWrite) {
-    const std::vector<uint8_t> payload = volume.history.make_payload(write->ids.front());
-    status = co_await handle.write_bytes(request.offset, payload);
-  } else {
-    status = co_await handle.write_zeroes(request.offset, request.length);
+  std::optional<ClientConnection> abandoned_connection;
+  if (request.late_arrival_delay) {
+    abandoned_connection.emplace(connections.order).close_socket();
+    // From here on the client assumes nothing but P2, and nobody tells it the outcome.
+    for (const VolumeHistory::WriteId id : write->ids) volume.history.end_write(id, /*is_acknowledged=*/false);
+    co_await sleep_for(*request.late_arrival_delay);
+    const bool can_start = co_await abandoned_connection->wait_until_startable(range) && !node.is_crashed;
+    ++scheduler_.get_counters()[can_start ? "late_writes.started" : "late_writes.discarded"];
+    if (!can_start) {
+      outstanding_writes_.erase(write);
+      co_return Status();
+    }
   }
+  const TimePoint start_time = cluster_.get_running_time(node);
+  const bool has_payload = request.type == RequestType::kWrite;
+  const std::vector<uint8_t> payload =
+      has_payload ? volume.history.make_payload(write->ids.front()) : std::vector<uint8_t>();
+  Status status = co_await (abandoned_connection ? *abandoned_connection : connections.main)
+                      .run_request(range, has_payload ? handle.write_bytes(request.offset, payload)
+                                                      : handle.write_zeroes(request.offset, request.length));
   check_write_duration(*write, start_time, status.ok());
   if (node.is_crashed) status = make_crash_error();
   scheduler_.trace("host {} write {} {} ends: {}", node.host, volume.name, write->ids.front(), status.ToString());
-  for (const VolumeHistory::WriteId id : write->ids) volume.history.end_write(id, status.ok());
+  for (const VolumeHistory::WriteId id : write->ids) volume.history.end_write(id, status.ok() && !abandoned_connection);
   outstanding_writes_.erase(write);
   co_return status;
 }

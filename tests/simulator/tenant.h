@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "simulator/client_connection.h"
 #include "simulator/cluster.h"
 #include "simulator/volume_history.h"
 
@@ -14,6 +15,8 @@ struct Request {
   RequestType type = RequestType::kRead;
   uint64_t offset = 0;  // The offset and the end are cell boundaries.
   uint64_t length = 0;
+  // If set, a write uses a connection that the client closes at once, and its data arrives this much later.
+  std::optional<Duration> late_arrival_delay = std::nullopt;
 };
 
 struct VolumeModel {
@@ -43,6 +46,13 @@ class Tenant {
     std::vector<VolumeHistory::WriteId> ids;
   };
 
+  struct Connections {
+    std::shared_ptr<RequestOrder> order = std::make_shared<RequestOrder>();
+    ClientConnection main{order};  // For every request that is not abandoned.
+  };
+
+  template <typename T>
+  Task<T> run_ordered_read(Node& node, VolumeModel& volume, Request request, Task<T> read);
   Task<Status> execute_request(Node& node, VolumeModel& volume, Request request);
   Task<Status> execute_read(Node& node, VolumeModel& volume, Volume& handle, Request request);
   Task<Status> execute_allocation_query(Node& node, VolumeModel& volume, Volume& handle, Request request);
@@ -59,6 +69,7 @@ class Tenant {
   std::deque<VolumeModel> volumes_;
   std::list<OutstandingWrite> outstanding_writes_;
   std::map<const Node*, TimePoint> commit_times_;
+  std::map<std::pair<const Node*, const VolumeModel*>, Connections> connections_;
 };
 
 }  // namespace ecvol::simulator

@@ -24,7 +24,8 @@ Workload::Workload(Cluster& cluster, Monitor& monitor)
       hot_block_count_(random_.draw_choice<uint64_t>({2, 8, 32, 1024})),
       max_burst_size_(random_.draw_choice<uint64_t>({2, 8, 40})),
       read_percent_(random_.draw_choice<uint64_t>({20, 40, 60})),
-      large_request_percent_(random_.draw_choice<uint64_t>({1, 3, 10})) {}
+      large_request_percent_(random_.draw_choice<uint64_t>({1, 3, 10})),
+      abandoned_write_percent_(random_.draw_choice<uint64_t>({0, 1, 5})) {}
 
 Task<> Workload::run() {
   TaskGroup generators;
@@ -74,7 +75,12 @@ Request Workload::draw_request(const VolumeModel& volume) {
     end_cell = random_.draw_between(block_count == 1 ? first_cell + 1 : 1, end_cell);
   }
   const uint64_t offset = first_block * kBlockSize + kCellBoundaries[first_cell];
-  return {type, offset, (first_block + block_count - 1) * kBlockSize + kCellBoundaries[end_cell] - offset};
+  Request request{type, offset, (first_block + block_count - 1) * kBlockSize + kCellBoundaries[end_cell] - offset};
+  const bool is_write = type == RequestType::kWrite || type == RequestType::kWriteZeroes;
+  if (is_write && random_.draw_below(100) < abandoned_write_percent_) {
+    request.late_arrival_delay = random_.draw_duration({}, random_.draw_choice<Duration>({100us, 5ms, 100ms}));
+  }
+  return request;
 }
 
 Task<> Workload::send_request(Node& node, VolumeModel& volume, Request request) {

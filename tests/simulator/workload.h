@@ -50,6 +50,7 @@ class Workload {
   const uint64_t max_burst_size_;
   const uint64_t read_percent_;
   const uint64_t large_request_percent_;
+  const uint64_t abandoned_write_percent_;
   uint64_t successful_request_count_ = 0;
   uint32_t suspension_count_ = 0;
   bool is_volume_operation_running_ = false;

@@ -50,14 +50,14 @@ TEST(StatusTextTest, StandbyClaimsNoRedundancyOrCapacity) {
 }
 
 TEST(ClientSettingsTest, BracketsIpv6OnlyInTheUri) {
-  const ExportLocation location = {.address = {"::1", 10809}, .volume_name = "db", .tls_mode = "x509"};
+  const ExportLocation location = {.address = {"::1", 10809}, .export_name = "db", .tls_mode = "x509"};
   EXPECT_EQ(format_export_uri(location), "nbds://[::1]:10809/db");
   EXPECT_THAT(format_qemu_arguments(location), HasSubstr("server.host=::1,"));
   EXPECT_THAT(format_libvirt_disk(location), HasSubstr("name='db' tls='yes'"));
 }
 
 TEST(ClientSettingsTest, IdentityCannotAddQemuOptions) {
-  const ExportLocation location = {.address = {"h", 1}, .volume_name = "db", .tls_mode = "psk", .identity = "a,b=c d"};
+  const ExportLocation location = {.address = {"h", 1}, .export_name = "db", .tls_mode = "psk", .identity = "a,b=c d"};
   EXPECT_THAT(format_qemu_arguments(location), HasSubstr("username=a,,b=c d'"));
 }
 

@@ -38,5 +38,19 @@ TEST(AccessPolicyTest, MostSpecificRuleSetsEachField) {
   EXPECT_TRUE(exact.is_read_only && exact.is_single_writer);
 }
 
+TEST(AccessPolicyTest, AttributesOverrideTheRulesAndAddIdentities) {
+  const AccessPolicy policy = {
+      .volume_rules = {{"db", {.single_writer = true, .max_iops = 100, .max_bytes_per_second = 5}}}};
+  const VolumeAttributes attributes = {
+      {"single_writer", "false"}, {"max_iops", "0"}, {"identities", "alice, bob"}, {"read_only_identities", "backup"}};
+  const VolumePolicy volume_policy = policy.get_volume_policy("db", attributes);
+  EXPECT_FALSE(volume_policy.is_single_writer);
+  EXPECT_EQ(volume_policy.limits.max_iops, 0U);
+  EXPECT_EQ(volume_policy.limits.max_bytes_per_second, 5U);
+  EXPECT_FALSE(policy.authorize_client({.identity = "bob"}, "db", attributes)->is_read_only);
+  EXPECT_TRUE(policy.authorize_client({.identity = "backup"}, "db", attributes)->is_read_only);
+  EXPECT_FALSE(policy.authorize_client({.identity = "bo"}, "db", attributes).ok());
+}
+
 }  // namespace
 }  // namespace ecvol

@@ -17,6 +17,8 @@ class MemoryExport final : public NbdExport {
   uint64_t get_size() const override { return content_.size(); }
   Executor& get_executor() const override { return executor_; }
   NbdExportProperties get_properties() const override { return properties_; }
+  bool is_revoked() const override { return has_lost_access; }
+  std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return order_; }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
     ECVOL_CO_RETURN_IF_ERROR(co_await start_request(offset, buffer.size()));
@@ -58,6 +60,7 @@ class MemoryExport final : public NbdExport {
   std::atomic<size_t> started_count = 0;
   std::atomic<size_t> sync_count = 0;
   std::atomic<ErrorCode> result_code = ErrorCode::kOk;
+  std::atomic<bool> has_lost_access = false;
 
  private:
   Task<Status> start_request(uint64_t offset, uint64_t length) {
@@ -70,6 +73,7 @@ class MemoryExport final : public NbdExport {
 
   Executor& executor_;
   const NbdExportProperties properties_;
+  const std::shared_ptr<RequestOrder> order_ = std::make_shared<RequestOrder>();
   std::vector<uint8_t> content_;
   std::atomic<bool> is_held_ = false;
   Notifier released_;

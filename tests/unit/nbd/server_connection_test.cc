@@ -81,28 +81,6 @@ TEST_F(ServerConnectionTest, DoesNotTakeAPayloadForADisconnectCommand) {
   EXPECT_EQ(open_export("volume").read_range(0, 1), "a");
 }
 
-TEST_F(ServerConnectionTest, NewWriterClosesAndDrainsOlderConnections) {
-  start_server();
-  MemoryExport& volume = add_export("volume", kMiB, {.is_single_writer = true});
-  add_export("other", kMiB, {.is_single_writer = true});
-  const RawPeer unrelated_client = open_export("other");
-  const RawPeer old_client = open_export("volume");
-  const RawPeer new_client = open_export("volume");
-  EXPECT_EQ(new_client.read_range(0, 1), std::string(1, '\0'));
-  volume.set_held(true);
-  old_client.send_bytes(encode_write(0, "old"));
-  ASSERT_TRUE(wait_for_started_count(volume, 2));
-
-  new_client.send_bytes(encode_write(0, "new"));
-  EXPECT_TRUE(old_client.wait_for_close());
-  std::this_thread::sleep_for(kSettleTime);
-  EXPECT_EQ(volume.started_count, 2);
-  volume.set_held(false);
-  EXPECT_EQ(new_client.receive_error(), 0);
-  EXPECT_EQ(new_client.read_range(0, 3), "new");
-  EXPECT_EQ(unrelated_client.read_range(0, 1), std::string(1, '\0'));
-}
-
 TEST_F(ServerConnectionTest, DrainAnswersStartedRequestsOnly) {
   start_server();
   MemoryExport& volume = add_export("volume");
@@ -122,14 +100,14 @@ TEST_F(ServerConnectionTest, DrainAnswersStartedRequestsOnly) {
   EXPECT_EQ(volume.started_count, 1);
 }
 
-TEST_F(ServerConnectionTest, ClosesTheConnectionsOfOneExportOrOfAll) {
+TEST_F(ServerConnectionTest, ClosesTheRevokedConnectionsOrAll) {
   start_server();
-  add_export("first");
+  add_export("first").has_lost_access = true;
   add_export("second");
   const RawPeer first_client = open_export("first");
   const RawPeer second_client = open_export("second");
   ASSERT_TRUE(wait_for_connection_count(2));
-  export_loop.run_task(server->close_connections("first"));
+  export_loop.run_task(server->close_revoked_connections());
   EXPECT_TRUE(first_client.wait_for_close());
   ASSERT_EQ(server->list_connections().size(), 1);
   EXPECT_EQ(server->list_connections()[0].export_name, "second");
@@ -173,9 +151,36 @@ TEST_F(ServerConnectionTest, ClosesStalledTransfersButNotIdleConnections) {
   EXPECT_EQ(idle_client.read_range(0, 1), std::string(1, '\0'));
 }
 
+TEST_F(ServerConnectionTest, DrainDoesNotWaitForAClientThatReadsNoReplies) {
+  start_server();
+  const MemoryExport& volume = add_export("volume", kNbdMaxPayloadSize);
+  const RawPeer client = open_export("volume");
+  client.send_bytes(repeat_bytes(encode_request(Command::kRead, 0, kNbdMaxPayloadSize), 2));
+  ASSERT_TRUE(wait_for_started_count(volume, 2));
+  EXPECT_EQ(handshake_loop.start_task(server->drain(1h)).wait_for(kTestTimeout), std::future_status::ready);
+}
+
+TEST_F(ServerConnectionTest, ClientThatReadsNoRepliesLosesItsMemoryOnlyToAWaitingOne) {
+  start_server({.stall_timeout = 20ms, .max_total_bytes = 64 * kMiB});
+  const MemoryExport& frozen = add_export("frozen", kNbdMaxPayloadSize);
+  add_export("other", kNbdMaxPayloadSize);
+  const RawPeer frozen_client = open_export("frozen");
+  frozen_client.send_bytes(repeat_bytes(encode_request(Command::kRead, 0, kNbdMaxPayloadSize), 3));
+  ASSERT_TRUE(wait_for_started_count(frozen, 2));
+  const RawPeer other_client = open_export("other");
+  EXPECT_EQ(other_client.read_range(0, 512 * kKiB).size(), 512 * kKiB);
+  std::this_thread::sleep_for(kSettleTime);
+  EXPECT_EQ(server->list_connections().size(), 2);
+
+  EXPECT_EQ(other_client.read_range(0, 8 * kMiB).size(), 8 * kMiB);
+  EXPECT_TRUE(wait_for_connection_count(1));
+}
+
 TEST_F(ServerConnectionTest, BoundsMemoryPerConnectionPerExportAndInTotal) {
-  start_server(
-      {.max_bytes_per_connection = 32 * kMiB, .max_bytes_per_export = 48 * kMiB, .max_total_bytes = 64 * kMiB});
+  start_server({.max_bytes_per_connection = 32 * kMiB,
+                .max_bytes_per_export = 48 * kMiB,
+                .max_total_bytes = 64 * kMiB,
+                .guaranteed_bytes_per_export = 0});
   MemoryExport& first = add_export("first", 8 * kMiB);
   MemoryExport& second = add_export("second", 8 * kMiB);
   add_export("third");

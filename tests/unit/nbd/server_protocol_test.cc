@@ -95,7 +95,7 @@ TEST_P(ReplyFormatTest, TranslatesExportErrors) {
 
 TEST_F(ServerProtocolTest, ListsAndDescribesExports) {
   add_export("first", 2 * kMiB);
-  add_export("second", kMiB, {.is_single_writer = true});
+  add_export("second", kMiB, {.supports_multiple_connections = false});
   const LibnbdHandle client = create_libnbd("missing");
   nbd_set_opt_mode(client.get(), true);
   ASSERT_TRUE(connect_libnbd(client));

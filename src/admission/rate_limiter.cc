@@ -1,4 +1,4 @@
-#include "daemon/rate_limiter.h"
+#include "admission/rate_limiter.h"
 
 #include <algorithm>
 
@@ -27,6 +27,10 @@ void RateLimiter::set_limits(RateLimits limits) {
 }
 
 bool RateLimiter::try_take_tokens(uint64_t byte_count) {
+  if (!has_limits_.load(std::memory_order_relaxed)) {
+    operations_.balance = bytes_.balance = 0;
+    return true;
+  }
   const TimePoint now = get_time();
   operations_.add_tokens(now - refill_time_);
   bytes_.add_tokens(now - refill_time_);
@@ -37,25 +41,8 @@ bool RateLimiter::try_take_tokens(uint64_t byte_count) {
   return true;
 }
 
-void RateLimiter::add_waiter(Waiter waiter) {
-  waiters_.push_back(waiter);
-  if (!has_timer_) start_timer();
-}
-
-void RateLimiter::start_timer() {
-  has_timer_ = true;
-  Executor::get_current().start_timer(get_time() + std::max(operations_.get_delay(), bytes_.get_delay()),
-                                      [self = shared_from_this()] { self->resume_waiters(); });
-}
-
-void RateLimiter::resume_waiters() {
-  while (!waiters_.empty() && try_take_tokens(waiters_.front().byte_count)) {
-    const std::coroutine_handle<> handle = waiters_.front().handle;
-    waiters_.pop_front();
-    handle.resume();
-  }
-  has_timer_ = false;
-  if (!waiters_.empty()) start_timer();
+Duration RateLimiter::get_delay() const {
+  return std::max(operations_.get_delay(), bytes_.get_delay());
 }
 
 }  // namespace ecvol

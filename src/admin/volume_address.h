@@ -1,0 +1,21 @@
+// The NBD export name of a volume: NAME[@IDENTITY][+LABEL].
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+
+namespace ecvol {
+
+struct VolumeAddress {
+  std::string name;
+  // If set, it selects the volume: the address follows a rename, and never reaches a later volume of the same name.
+  std::string identity;
+  std::string client_label;  // Tells the clients on one host apart.
+};
+
+Status check_client_label(std::string_view label);
+Result<VolumeAddress> parse_volume_address(std::string_view export_name);
+std::string format_volume_address(const VolumeAddress& address);
+
+}  // namespace ecvol

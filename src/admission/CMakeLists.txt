@@ -1,0 +1,1 @@
+ecvol_add_library(admission ecvol_base)

@@ -1,0 +1,216 @@
+#include "admission/request_order.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace ecvol {
+namespace {
+
+// Scanning this many entries takes about as long as asking the kernel for acknowledgements.
+constexpr uint64_t kMaxUnconfirmedEntryCount = 128;
+constexpr size_t kMaxTransmissionCount = 64;
+// An unreachable client delays the requests that overlap its write for this long, once.
+constexpr Duration kFirstReservationDuration = 250ms;
+// For a client that has just answered, but too late.
+constexpr Duration kRepeatedReservationDuration = 2s;
+// The kernel reports no event for an acknowledgement.
+constexpr Duration kMinPollInterval = 20us;
+constexpr Duration kMaxPollInterval = 5ms;
+
+static_assert(2 * size_t{OrderedConnection::kProxyStepCount} <= PeerTransport::kProbeCapacity);
+
+}  // namespace
+
+OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTransport& transport)
+    : order_(std::move(order)),
+      transport_(transport),
+      id_(++order_->last_connection_id_),
+      confirmed_sequence_(order_->last_sequence_),
+      proxy_confirmed_sequence_(order_->last_sequence_),
+      confirmed_connection_id_(id_) {
+  if (++order_->connection_count_ > 1) order_->history_.resize(RequestOrder::kHistoryLength);
+}
+
+uint64_t OrderedConnection::get_last_foreign_sequence() const {
+  return order_->last_requester_id_ == id_ ? order_->other_requester_sequence_ : order_->last_sequence_;
+}
+
+bool OrderedConnection::has_unconfirmed_successor() const {
+  return confirmed_connection_id_ < order_->last_connection_id_ &&
+         proxy_confirmed_sequence_ < get_last_foreign_sequence();
+}
+
+OrderedConnection::Confirmation OrderedConnection::get_needed_confirmation(RequestRange range) const {
+  const bool has_successor = has_unconfirmed_successor();
+  const uint64_t begin_sequence =
+      has_successor ? std::min(proxy_confirmed_sequence_, confirmed_sequence_) : confirmed_sequence_;
+  const uint64_t end_sequence = get_last_foreign_sequence();
+  if (end_sequence <= begin_sequence) return Confirmation::kNone;
+  if (order_->last_sequence_ - begin_sequence > RequestOrder::kHistoryLength) {
+    const bool is_proxy_history_lost =
+        order_->last_sequence_ - proxy_confirmed_sequence_ > RequestOrder::kHistoryLength;
+    return has_successor && is_proxy_history_lost ? Confirmation::kThroughProxy : Confirmation::kDirect;
+  }
+  Confirmation confirmation = Confirmation::kNone;
+  for (uint64_t sequence = begin_sequence + 1; sequence <= end_sequence; ++sequence) {
+    const RequestOrder::HistoryEntry& entry = order_->history_[sequence % RequestOrder::kHistoryLength];
+    if (!range.overlaps(entry.begin, entry.end) || entry.connection_id == id_) continue;
+    if (entry.connection_id > confirmed_connection_id_) return Confirmation::kThroughProxy;
+    if (sequence > confirmed_sequence_) confirmation = Confirmation::kDirect;
+  }
+  return confirmation;
+}
+
+std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange range) const {
+  for (const RequestOrder::Reservation& reservation : order_->reservations_) {
+    if (reservation.range.overlaps(range.begin, range.end) && get_time() < reservation.expiry_time) {
+      return reservation.expiry_time;
+    }
+  }
+  return std::nullopt;
+}
+
+bool OrderedConnection::can_start(RequestRange range) {
+  if (find_reservation_expiry(range)) return false;
+  if (confirmed_connection_id_ == order_->last_connection_id_) proxy_confirmed_sequence_ = order_->last_sequence_;
+  if (!range.is_write) return true;
+  const bool is_collection_due =
+      has_unconfirmed_successor() ||
+      (!transmissions_.empty() &&
+       (order_->connection_count_ == 1 || order_->last_sequence_ - confirmed_sequence_ > kMaxUnconfirmedEntryCount));
+  if (!is_collection_due && get_needed_confirmation(range) == Confirmation::kNone) return true;
+  collect_acknowledgements();
+  return get_needed_confirmation(range) == Confirmation::kNone;
+}
+
+Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint deadline) {
+  Duration reservation_duration = kFirstReservationDuration;
+  while (!is_cancelled_ && get_time() < deadline) {
+    if (const std::optional<TimePoint> expiry_time = find_reservation_expiry(range)) {
+      co_await order_->changed_.wait(order_->changed_.get_ticket(), *expiry_time);
+      continue;
+    }
+    if (can_start(range)) co_return true;
+    // Without the history of the time until the confirmation, every request would void it.
+    const bool is_history_short = order_->last_sequence_ - confirmed_sequence_ > RequestOrder::kHistoryLength &&
+                                  reservation_duration == kRepeatedReservationDuration;
+    order_->reservations_.push_back(
+        {is_history_short ? RequestRange{0, UINT64_MAX} : range, id_, get_time() + reservation_duration});
+    is_confirming_ = true;
+    co_await confirm_connection(get_needed_confirmation(range), deadline);
+    is_confirming_ = false;
+    std::erase_if(order_->reservations_, [this](const auto& entry) { return entry.connection_id == id_; });
+    order_->changed_.notify_all();
+    reservation_duration = kRepeatedReservationDuration;
+  }
+  co_return false;
+}
+
+void OrderedConnection::cancel_wait() {
+  is_cancelled_ = true;
+  order_->changed_.notify_all();
+}
+
+// Confirms the connection up to the requests that have started so far.
+Task<> OrderedConnection::confirm_connection(Confirmation confirmation, TimePoint deadline) {
+  const bool is_direct = confirmation == Confirmation::kDirect;
+  const uint64_t sequence = get_last_foreign_sequence();
+  const uint64_t start_position = transport_.get_sent_position();
+  if (!is_direct) proxy_round_.reset();
+  record_transmission();
+  for (Duration interval = kMinPollInterval; !is_cancelled_ && get_time() < deadline;) {
+    collect_acknowledgements();
+    if (is_direct ? confirmed_sequence_ >= sequence : proxy_confirmed_sequence_ >= sequence || !proxy_round_) break;
+    if (transport_.get_sent_position() == (is_direct ? start_position : proxy_round_->position)) {
+      transport_.send_probe();
+      // Linux delays the acknowledgement of one small packet for 40 ms, but not that of two.
+      if (is_direct) transport_.send_probe();
+    }
+    co_await sleep_for(interval);
+    interval = std::min(interval * 3 / 2, kMaxPollInterval);
+  }
+}
+
+void OrderedConnection::record_transmission() {
+  if (get_last_foreign_sequence() <= (transmissions_.empty() ? confirmed_sequence_ : transmissions_.back().sequence)) {
+    return;
+  }
+  if (transmissions_.size() == kMaxTransmissionCount) collect_acknowledgements();
+  if (transmissions_.size() == kMaxTransmissionCount) transmissions_.pop_back();
+  transmissions_.push_back({transport_.get_sent_position(), order_->last_sequence_});
+}
+
+void OrderedConnection::collect_acknowledgements() {
+  const uint64_t position = transport_.query_acknowledged_position();
+  for (; !transmissions_.empty() && transmissions_.front().position < position; transmissions_.pop_front()) {
+    confirmed_sequence_ = std::max(confirmed_sequence_, transmissions_.front().sequence);
+  }
+  if (has_unconfirmed_successor()) advance_proxy_round(position);
+}
+
+void OrderedConnection::advance_proxy_round(uint64_t acknowledged_position) {
+  const TimePoint now = get_time();
+  if (!proxy_round_) {
+    proxy_round_ = {
+        .sequence = order_->last_sequence_, .connection_id = order_->last_connection_id_, .next_step_time = now};
+  }
+  ProxyRound& round = *proxy_round_;
+  if (!round.position) {
+    if (now < round.next_step_time) return;
+    // The proxy's backlog must have ended, before and after a delay, because one part can end with a request by chance.
+    if (round.step_count == kProxyStepCount - 1) {
+      if (!transport_.is_input_complete(/*may_buffer=*/is_confirming_)) return;
+      round.next_step_time = now + kProxyDelay;
+      if (++round.complete_input_count < 2) return;
+    }
+    round.position = transport_.get_sent_position();
+  } else if (*round.position < acknowledged_position) {
+    round.position.reset();
+    if (++round.step_count < kProxyStepCount - 1) round.next_step_time = now + kProxyDelay;
+    if (round.step_count < kProxyStepCount) return;
+    proxy_confirmed_sequence_ = round.sequence;
+    confirmed_sequence_ = std::max(confirmed_sequence_, round.sequence);
+    confirmed_connection_id_ = round.connection_id;
+    proxy_round_.reset();
+  }
+}
+
+void OrderedConnection::start_request(OrderedRequest& request, RequestRange range) {
+  RequestOrder& order = *order_;
+  request.range_ = range;
+  request.connection_id_ = id_;
+  request.serial_ = ++order.last_serial_;
+  if (range.is_write) {
+    request.index_ = order.running_writes_.size();
+    order.running_writes_.push_back(&request);
+  }
+  // A later connection sends its requests after this one has started.
+  if (order.connection_count_ == 1) return;
+  if (std::exchange(order.last_requester_id_, id_) != id_) order.other_requester_sequence_ = order.last_sequence_;
+  order.history_[++order.last_sequence_ % RequestOrder::kHistoryLength] = {range.begin, range.end, id_};
+}
+
+bool OrderedConnection::has_earlier_write(const OrderedRequest& read) const {
+  if (read.range_.is_write || order_->connection_count_ == 1) return false;
+  return std::ranges::any_of(order_->running_writes_, [&](const OrderedRequest* write) {
+    return write->range_.overlaps(read.range_.begin, read.range_.end) && write->connection_id_ != id_ &&
+           write->serial_ < read.serial_;
+  });
+}
+
+Task<> OrderedConnection::wait_for_earlier_writes(const OrderedRequest& read) {
+  co_await order_->changed_.wait_until([&] { return !has_earlier_write(read); });
+}
+
+void OrderedConnection::finish_request(OrderedRequest& request) {
+  if (!request.range_.is_write) return;
+  std::vector<OrderedRequest*>& writes = order_->running_writes_;
+  ECVOL_CHECK(writes[request.index_] == &request);
+  writes.back()->index_ = request.index_;
+  writes[request.index_] = writes.back();
+  writes.pop_back();
+  if (order_->connection_count_ > 1) order_->changed_.notify_all();
+}
+
+}  // namespace ecvol

@@ -1,0 +1,156 @@
+// Orders the requests of a volume's connections, so that a write of an abandoned connection takes effect before every
+// conflicting request that the client sent afterwards, or never. journal/abandoned-connections.md has the reasoning.
+//
+// The end of a closed connection arrives after its data, so the server cannot wait for it. Two rules replace it:
+//   C1  A write that overlaps a request of another connection starts only if its own connection is confirmed to have
+//       been open after that request started. A closed socket answers new data with a reset, so the acknowledgement of
+//       any byte confirms that the connection was open when the byte was sent.
+//   C2  A read waits for the overlapping writes that other connections started before it.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/notifier.h"
+
+namespace ecvol {
+
+// The bytes of a volume that one request uses.
+struct RequestRange {
+  bool overlaps(uint64_t other_begin, uint64_t other_end) const { return begin < other_end && other_begin < end; }
+
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  bool is_write = false;
+};
+
+// The sending side of a connection. Positions count bytes from its start.
+class PeerTransport {
+ public:
+  // The number of probe bytes that send_probe() can send between two replies, at least.
+  static constexpr size_t kProbeCapacity = 6;
+
+  virtual ~PeerTransport() = default;
+  virtual uint64_t get_sent_position() const = 0;
+  // Never passes a byte that was sent after the peer closed its socket.
+  virtual uint64_t query_acknowledged_position() = 0;
+  // Sends one byte that has no meaning for the client, in a packet of its own, if the capacity allows it.
+  virtual void send_probe() = 0;
+  // False if the input so far ends within a request, as it does while the sender has a backlog. With `may_buffer`, the
+  // input is moved to memory, so that the backlog can flow.
+  virtual bool is_input_complete(bool may_buffer) = 0;
+};
+
+// One request from its start to its end. It must not move meanwhile.
+class OrderedRequest {
+  friend class OrderedConnection;
+  RequestRange range_;
+  uint64_t connection_id_ = 0;
+  uint64_t serial_ = 0;
+  size_t index_ = 0;  // Of a write, in RequestOrder::running_writes_.
+};
+
+// What the connections of one volume share. It belongs to the volume's executor, as they do.
+class RequestOrder {
+ public:
+  // A write is assumed to overlap the requests that have left the history.
+  static constexpr size_t kHistoryLength = 1024;
+
+ private:
+  friend class OrderedConnection;
+
+  struct HistoryEntry {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint64_t connection_id = 0;
+  };
+  // Holds back the requests that overlap a write while that is being confirmed, because they would void the result.
+  struct Reservation {
+    RequestRange range;
+    uint64_t connection_id = 0;
+    TimePoint expiry_time;
+  };
+
+  size_t connection_count_ = 0;
+  uint64_t last_connection_id_ = 0;
+  uint64_t last_serial_ = 0;
+  // A ring of the requests that started while several connections existed, indexed by their sequence numbers.
+  std::vector<HistoryEntry> history_;
+  uint64_t last_sequence_ = 0;
+  uint64_t last_requester_id_ = 0;
+  uint64_t other_requester_sequence_ = 0;  // Of the last entry that is not last_requester_id_'s.
+  std::vector<OrderedRequest*> running_writes_;
+  std::vector<Reservation> reservations_;
+  Notifier changed_;
+};
+
+// It must exist before the client can send a request, and until its last request has ended.
+class OrderedConnection {
+ public:
+  // A proxy acknowledges bytes itself. It learns of a closed client by forwarding one, fails to forward a second, and
+  // resets a third once it has sent what it holds. This is the time that it gets for each step.
+  static constexpr Duration kProxyDelay = 20ms;
+  static constexpr int kProxyStepCount = 3;
+
+  OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTransport& transport);
+  OrderedConnection(const OrderedConnection&) = delete;
+  ~OrderedConnection() { --order_->connection_count_; }
+
+  bool can_start(RequestRange range);
+  // Returns true when can_start() holds, and false after cancel_wait() or at `deadline`. One call waits at a time.
+  Task<bool> wait_until_startable(RequestRange range, TimePoint deadline);
+  // Also applies to later calls.
+  void cancel_wait();
+
+  // Requires can_start(), with no suspension since. A write must reach the volume without one, too.
+  void start_request(OrderedRequest& request, RequestRange range);
+  // A read may reach the volume once this is false.
+  bool has_earlier_write(const OrderedRequest& read) const;
+  Task<> wait_for_earlier_writes(const OrderedRequest& read);
+  void finish_request(OrderedRequest& request);
+
+  // Call it before sending replies: their acknowledgement then saves a probe.
+  void record_transmission();
+
+ private:
+  enum class Confirmation : uint8_t { kNone, kDirect, kThroughProxy };
+  // The acknowledgement of the byte at `position` confirms the connection up to `sequence`.
+  struct Transmission {
+    uint64_t position = 0;
+    uint64_t sequence = 0;
+  };
+  struct ProxyRound {
+    uint64_t sequence = 0;
+    uint64_t connection_id = 0;
+    int step_count = 0;
+    int complete_input_count = 0;
+    std::optional<uint64_t> position;  // Of the byte that the current step awaits.
+    TimePoint next_step_time;
+  };
+
+  uint64_t get_last_foreign_sequence() const;
+  bool has_unconfirmed_successor() const;
+  Confirmation get_needed_confirmation(RequestRange range) const;
+  std::optional<TimePoint> find_reservation_expiry(RequestRange range) const;
+  void collect_acknowledgements();
+  void advance_proxy_round(uint64_t acknowledged_position);
+  Task<> confirm_connection(Confirmation confirmation, TimePoint deadline);
+
+  const std::shared_ptr<RequestOrder> order_;
+  PeerTransport& transport_;
+  const uint64_t id_;
+  // The connection was open after the requests up to this one started.
+  uint64_t confirmed_sequence_;
+  // The same for the client's end of a proxied connection, which is only established for the requests of successors:
+  // the connections after confirmed_connection_id_, one of which may be this connection's replacement.
+  uint64_t proxy_confirmed_sequence_;
+  uint64_t confirmed_connection_id_;
+  std::deque<Transmission> transmissions_;
+  std::optional<ProxyRound> proxy_round_;
+  bool is_confirming_ = false;
+  bool is_cancelled_ = false;
+};
+
+}  // namespace ecvol

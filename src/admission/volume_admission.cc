@@ -1,0 +1,98 @@
+#include "admission/volume_admission.h"
+
+#include "base/status.h"
+
+namespace ecvol {
+namespace {
+
+// Coroutine frames, disk requests and whole blocks.
+constexpr uint64_t kMinCost = 16 * kKiB;
+// The engine reads a large range in parts, about this much at a time.
+constexpr uint64_t kMaxReadCost = 1280 * kKiB;
+// It zeroes at most 32 MiB at a time, with an entry in a record and in the cache for each block, but no payload.
+constexpr uint64_t kMaxZeroLength = 32 * kMiB;
+constexpr uint64_t kZeroedBytesPerCost = 8;
+
+uint64_t get_cost(RequestDemand demand) {
+  switch (demand.kind) {
+    case RequestKind::kRead:
+      return std::clamp(demand.length, kMinCost, kMaxReadCost);
+    case RequestKind::kWrite:
+      return std::max(demand.length, kMinCost);
+    case RequestKind::kZero:
+      return std::max(std::min(demand.length, kMaxZeroLength) / kZeroedBytesPerCost, kMinCost);
+    default:
+      return kMinCost;
+  }
+}
+
+}  // namespace
+
+bool AdmissionPool::can_start(uint64_t volume_cost) const {
+  if (volume_cost == 0 || running_cost_ < capacity_) return true;
+  return volume_cost < capacity_ / busy_volume_count_ && running_cost_ < 2 * capacity_;
+}
+
+void AdmissionPool::add_request(uint64_t& volume_cost, uint64_t cost) {
+  if (volume_cost == 0) ++busy_volume_count_;
+  volume_cost += cost;
+  running_cost_ += cost;
+}
+
+void AdmissionPool::remove_request(uint64_t& volume_cost, uint64_t cost, Duration latency) {
+  ECVOL_CHECK(cost <= volume_cost);
+  // In one round trip, the capacity at most doubles or halves.
+  if (latency > kLatencyGoal) {
+    capacity_ -= std::min(cost / 2, capacity_ - min_capacity_);
+  } else if (running_cost_ >= capacity_) {
+    capacity_ = std::min(capacity_ + cost, max_capacity_);
+  }
+  running_cost_ -= cost;
+  volume_cost -= cost;
+  if (volume_cost == 0) --busy_volume_count_;
+}
+
+bool VolumeAdmission::try_take_tokens(RequestDemand demand) {
+  const bool has_payload = demand.kind == RequestKind::kRead || demand.kind == RequestKind::kWrite;
+  return limiter_.try_take_tokens(has_payload ? demand.length : 0);
+}
+
+void VolumeAdmission::start_request(RequestDemand demand) {
+  get_pool(demand).add_request(get_running_cost(demand), get_cost(demand));
+}
+
+void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, bool is_successful) {
+  statistics_->requests[static_cast<size_t>(demand.kind)].record_request(demand.length, latency, is_successful);
+  const uint64_t cost = get_cost(demand);
+  const auto part_count = static_cast<int64_t>(std::max<uint64_t>(demand.length / cost, 1));
+  get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count);
+  if (!waiters_.empty() && !has_timer_ && !is_resuming_) resume_waiters();
+}
+
+void VolumeAdmission::add_waiter(Waiter waiter) {
+  waiters_.push_back(waiter);
+  if (waiters_.size() == 1 && !is_resuming_) schedule_retry();
+}
+
+void VolumeAdmission::resume_waiters() {
+  (std::exchange(has_timer_, false) ? statistics_->limited_nanoseconds : statistics_->overloaded_nanoseconds)
+      .add_amount((get_time() - wait_start_time_).count());
+  is_resuming_ = true;
+  while (!waiters_.empty() && can_start(waiters_.front().demand) && try_take_tokens(waiters_.front().demand)) {
+    const std::coroutine_handle<> handle = waiters_.front().handle;
+    waiters_.pop_front();
+    handle.resume();
+  }
+  is_resuming_ = false;
+  if (!waiters_.empty()) schedule_retry();
+}
+
+void VolumeAdmission::schedule_retry() {
+  wait_start_time_ = get_time();
+  has_timer_ = can_start(waiters_.front().demand);
+  if (!has_timer_) return;
+  Executor::get_current().start_timer(wait_start_time_ + limiter_.get_delay(),
+                                      [self = shared_from_this()] { self->resume_waiters(); });
+}
+
+}  // namespace ecvol

@@ -1,0 +1,103 @@
+// Decides when a volume's requests may start: under its rate limits, and within its share of the work in progress.
+#pragma once
+
+#include <coroutine>
+#include <deque>
+#include <memory>
+
+#include "admission/rate_limiter.h"
+#include "admission/volume_statistics.h"
+#include "base/buffer.h"
+
+namespace ecvol {
+
+struct RequestDemand {
+  bool is_write() const { return kind == RequestKind::kWrite || kind == RequestKind::kZero; }
+
+  RequestKind kind = RequestKind::kRead;
+  uint64_t length = 0;
+};
+
+// Bounds the cost of the running requests of one direction on one executor. A cost is about the memory that the engine
+// needs for the request. Below the capacity every volume may start requests. Above it, only a volume that has less than
+// an equal share may, so a light tenant never waits for a heavy one.
+class AdmissionPool {
+ public:
+  // The capacity follows the disks' speed between these bounds, so that a request spends about this long in their
+  // queues, which is far from every timeout.
+  static constexpr Duration kLatencyGoal = 100ms;
+
+  AdmissionPool(uint64_t min_capacity, uint64_t max_capacity)
+      : min_capacity_(min_capacity), max_capacity_(max_capacity), capacity_(min_capacity) {}
+
+  // `volume_cost` is the cost of one volume's running requests.
+  bool can_start(uint64_t volume_cost) const;
+  void add_request(uint64_t& volume_cost, uint64_t cost);
+  void remove_request(uint64_t& volume_cost, uint64_t cost, Duration latency);
+
+ private:
+  const uint64_t min_capacity_;
+  const uint64_t max_capacity_;
+  uint64_t capacity_;
+  uint64_t running_cost_ = 0;
+  uint64_t busy_volume_count_ = 0;
+};
+
+// Separate pools, because writes that wait for the destage must not hold up reads. Their capacity is fixed, since the
+// journal has a fair queue of its own in front of the disks.
+struct ExecutorAdmission {
+  AdmissionPool reads{4 * kMiB, 32 * kMiB};
+  AdmissionPool writes{128 * kMiB, 128 * kMiB};
+};
+
+// One queue for all connections of a volume. Only set_limits() may be called from outside the volume's executor. Must
+// be owned by a std::shared_ptr.
+class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
+ public:
+  VolumeAdmission(std::shared_ptr<ExecutorAdmission> pools, std::shared_ptr<VolumeStatistics> statistics)
+      : pools_(std::move(pools)), statistics_(std::move(statistics)) {}
+
+  void set_limits(RateLimits limits) { limiter_.set_limits(limits); }
+
+  bool try_admit(RequestDemand demand) { return waiters_.empty() && can_start(demand) && try_take_tokens(demand); }
+  auto wait_for_admission(RequestDemand demand) {
+    struct Awaiter : std::suspend_always {
+      bool await_ready() const { return admission->try_admit(demand); }
+      void await_suspend(std::coroutine_handle<> handle) const { admission->add_waiter({handle, demand}); }
+      VolumeAdmission* admission;
+      RequestDemand demand;
+    };
+    return Awaiter{{}, this, demand};
+  }
+
+  // An admitted request counts from here on, so one that is never started needs no release.
+  void start_request(RequestDemand demand);
+  // May resume waiting requests.
+  void finish_request(RequestDemand demand, Duration latency, bool is_successful);
+
+ private:
+  struct Waiter {
+    std::coroutine_handle<> handle;
+    RequestDemand demand;
+  };
+
+  AdmissionPool& get_pool(RequestDemand demand) { return demand.is_write() ? pools_->writes : pools_->reads; }
+  uint64_t& get_running_cost(RequestDemand demand) { return demand.is_write() ? write_cost_ : read_cost_; }
+  bool can_start(RequestDemand demand) { return get_pool(demand).can_start(get_running_cost(demand)); }
+  bool try_take_tokens(RequestDemand demand);
+  void add_waiter(Waiter waiter);
+  void resume_waiters();
+  void schedule_retry();
+
+  const std::shared_ptr<ExecutorAdmission> pools_;
+  const std::shared_ptr<VolumeStatistics> statistics_;
+  RateLimiter limiter_;
+  uint64_t read_cost_ = 0;
+  uint64_t write_cost_ = 0;
+  std::deque<Waiter> waiters_;
+  TimePoint wait_start_time_;
+  bool has_timer_ = false;  // The first waiter needs tokens. Otherwise it needs the end of a running request.
+  bool is_resuming_ = false;
+};
+
+}  // namespace ecvol

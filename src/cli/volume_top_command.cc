@@ -1,0 +1,132 @@
+#include "cli/volume_top_command.h"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/text.h"
+
+namespace ecvol {
+namespace {
+
+struct TopOptions {
+  Duration interval = 1s;
+  uint64_t report_count = UINT64_MAX;
+  std::string sort_key = "iops";
+};
+
+struct Sample {
+  TimePoint time;
+  std::map<std::string, Json> volumes;  // By identity.
+};
+
+Result<Sample> take_sample(const CommandContext& context) {
+  const Result<Json> volumes = context.make_client().send_request("volume/statistics", Json::object());
+  ECVOL_RETURN_IF_ERROR(volumes.status());
+  Sample sample{.time = std::chrono::steady_clock::now()};
+  for (const Json& volume : *volumes) sample.volumes[volume.at("identity")] = volume;
+  return sample;
+}
+
+// `previous` is an empty object for a new volume.
+Json compute_rates(const Json& previous, const Json& current, double seconds) {
+  const auto get_increase = [&](const std::string& path) {
+    const Json::json_pointer pointer(path);
+    const double value = current.at(pointer);
+    const double previous_value = previous.value(pointer, 0.0);
+    // The counters start from zero when the controller restarts.
+    return value >= previous_value ? value - previous_value : value;
+  };
+  Json rates = {{"name", current.at("name")},
+                {"connection_count", current.at("connection_count")},
+                {"limited_fraction", std::min(get_increase("/limited_seconds") / seconds, 1.0)},
+                {"overloaded_fraction", std::min(get_increase("/overloaded_seconds") / seconds, 1.0)}};
+  double error_count = 0;
+  for (const std::string kind : {"read", "write", "zero", "block_status"}) {
+    const double request_count = get_increase("/" + kind + "/request_count");
+    rates[kind + "_iops"] = request_count / seconds;
+    rates[kind + "_bytes_per_second"] = get_increase("/" + kind + "/byte_count") / seconds;
+    rates[kind + "_latency_seconds"] =
+        request_count == 0 ? 0 : get_increase("/" + kind + "/latency_seconds") / request_count;
+    error_count += get_increase("/" + kind + "/error_count");
+  }
+  rates["error_count"] = static_cast<uint64_t>(error_count);
+  return rates;
+}
+
+double get_sort_value(const Json& rates, const std::string& sort_key) {
+  const auto get_rate = [&](const char* key) { return rates.at(key).get<double>(); };
+  if (sort_key == "bytes") return get_rate("read_bytes_per_second") + get_rate("write_bytes_per_second");
+  if (sort_key == "latency") return std::max(get_rate("read_latency_seconds"), get_rate("write_latency_seconds"));
+  return get_rate("read_iops") + get_rate("write_iops") + get_rate("zero_iops");
+}
+
+std::string format_rates(const Json& volumes, size_t max_row_count) {
+  TableRows rows = {{"NAME", "CONNECTIONS", "READS/S", "WRITES/S", "TRIMS/S", "READ", "WRITE", "READ MS", "WRITE MS",
+                     "LIMITED", "OVERLOADED", "ERRORS"}};
+  for (const Json& rates : volumes) {
+    if (rows.size() > max_row_count) break;
+    const auto get_rate = [&](const char* key) { return rates.at(key).get<double>(); };
+    const auto format_count = [&](const char* key) { return fmt::format("{:.0f}", get_rate(key)); };
+    const auto format_latency = [&](const char* key) {
+      return get_rate(key) == 0 ? "-" : fmt::format("{:.2f}", get_rate(key) * 1000);
+    };
+    const auto format_fraction = [&](const char* key) { return fmt::format("{:.0f}%", get_rate(key) * 100); };
+    rows.push_back({rates.at("name"), format_count("connection_count"), format_count("read_iops"),
+                    format_count("write_iops"), format_count("zero_iops"),
+                    format_rate(rates.at("read_bytes_per_second")), format_rate(rates.at("write_bytes_per_second")),
+                    format_latency("read_latency_seconds"), format_latency("write_latency_seconds"),
+                    format_fraction("limited_fraction"), format_fraction("overloaded_fraction"),
+                    format_count("error_count")});
+  }
+  return format_table(rows);
+}
+
+Status run_top(const CommandContext& context, const TopOptions& options) {
+  Result<Sample> previous = take_sample(context);
+  ECVOL_RETURN_IF_ERROR(previous.status());
+  for (uint64_t index = 0; index < options.report_count; ++index) {
+    std::this_thread::sleep_for(options.interval);
+    Result<Sample> current = take_sample(context);
+    ECVOL_RETURN_IF_ERROR(current.status());
+    std::vector<Json> volumes;
+    for (const auto& [identity, volume] : current->volumes) {
+      const Json& previous_volume = previous->volumes.try_emplace(identity, Json::object()).first->second;
+      volumes.push_back(compute_rates(previous_volume, volume, to_seconds(current->time - previous->time)));
+    }
+    std::ranges::sort(volumes, {}, [&](const Json& rates) {
+      return std::pair(-get_sort_value(rates, options.sort_key), rates.at("name").get<std::string>());
+    });
+    // A terminal shows the busiest volumes that fit, in place.
+    winsize window{};
+    const bool is_screen =
+        options.report_count == UINT64_MAX && ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_row > 3;
+    const std::string text =
+        is_screen ? "\x1b[H\x1b[2J" + format_rates(volumes, window.ws_row - 2) : format_rates(volumes, SIZE_MAX) + "\n";
+    CommandContext().print_result({}, context.is_json ? format_json(volumes) : text);
+    previous = std::move(current);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_volume_top_command(CLI::App& volume_group, CommandContext& context) {
+  const auto options = std::make_shared<TopOptions>();
+  CLI::App& top =
+      add_admin_command(volume_group, context,
+                        {"top", "Show each volume's IOPS, bandwidth, latency and throttling, the busiest first",
+                         "ecvol volume top --sort bytes"},
+                        [&context, options] { return run_top(context, *options); });
+  add_duration_option(
+      top, "--interval", [=](Duration interval) { options->interval = std::max<Duration>(interval, 10ms); },
+      "Time between reports (default: 1s)");
+  top.add_option("-n,--count", options->report_count, "Number of reports (default: until interrupted)")
+      ->check(CLI::PositiveNumber);
+  top.add_option("--sort", options->sort_key, "The order of the volumes (default: iops)")
+      ->check(CLI::IsMember({"iops", "bytes", "latency"}));
+}
+
+}  // namespace ecvol

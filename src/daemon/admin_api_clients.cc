@@ -1,0 +1,162 @@
+// The admin operations on a volume's clients: their access, limits and statistics.
+#include <set>
+
+#include "daemon/admin_api.h"
+
+namespace ecvol {
+namespace {
+
+constexpr std::array kSettingKeys = {kReadOnlyAttribute,          kSingleWriterAttribute, kMaxIopsAttribute,
+                                     kMaxBytesPerSecondAttribute, kIdentitiesAttribute,   kReadOnlyIdentitiesAttribute};
+
+Json describe_connections(const ExportedVolume& volume) {
+  Json connections = Json::array();
+  for (const auto& [client, client_name, role] : volume.list_connections()) {
+    connections.push_back({{"peer_address", client.peer_address},
+                           {"identity", client.identity ? Json(*client.identity) : Json()},
+                           {"client", client_name},
+                           {"role", role}});
+  }
+  return connections;
+}
+
+Json describe_identities(const AccessPolicy& policy, const VolumeInfo& volume) {
+  std::set<std::string> names;
+  for (const auto& [name, rule] : policy.identities) names.insert(name);
+  for (const char* key : {kIdentitiesAttribute, kReadOnlyIdentitiesAttribute}) {
+    for (std::string& name : list_attribute_identities(volume.attributes, key)) names.insert(std::move(name));
+  }
+  Json identities = Json::array();
+  for (const std::string& name : names) {
+    const Result<NbdExportProperties> properties =
+        policy.authorize_client({.identity = name}, volume.name, volume.attributes);
+    if (properties.ok()) identities.push_back({{"name", name}, {"is_read_only", properties->is_read_only}});
+  }
+  return identities;
+}
+
+// The kind of TLS credentials that a client should use: "none", "psk" or "x509".
+std::string get_tls_mode(const NbdTlsOptions& tls) {
+  if (!has_tls(tls)) return "none";
+  return tls.psk_file.empty() ? "x509" : "psk";
+}
+
+Json describe_statistics(const ExportedVolume& volume) {
+  const VolumeStatistics& statistics = volume.get_statistics();
+  Json document = {{"name", volume.get_name()},
+                   {"identity", volume.get_identity()},
+                   {"connection_count", volume.count_connections()},
+                   {"limited_seconds", to_seconds(Duration(statistics.limited_nanoseconds.get_value()))},
+                   {"overloaded_seconds", to_seconds(Duration(statistics.overloaded_nanoseconds.get_value()))}};
+  for (size_t index = 0; index < kRequestKindNames.size(); ++index) {
+    const RequestCounters& requests = statistics.requests[index];
+    document[kRequestKindNames[index]] = {{"request_count", requests.request_count.get_value()},
+                                          {"byte_count", requests.byte_count.get_value()},
+                                          {"error_count", requests.error_count.get_value()},
+                                          {"latency_seconds", requests.get_latency_seconds()}};
+  }
+  return document;
+}
+
+Task<Status> set_volume(ExportProvider& provider, Controller& controller, std::string name, VolumeAttributes settings,
+                        bool is_reset) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await controller.update_volume_attributes(name, [&](VolumeInfo& info) {
+    for (const char* key : kSettingKeys) {
+      if (is_reset) info.attributes.erase(key);
+    }
+    for (const auto& [key, value] : settings) info.attributes[key] = value;
+    return Status();
+  }));
+  co_return (co_await provider.load_volume(name)).status();
+}
+
+Task<Result<std::string>> evict_client(ExportProvider& provider, NbdServer& server, std::string name,
+                                       std::string client_name) {
+  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(name));
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  Result<std::string> evicted_name = co_await (*volume)->evict_client(std::move(client_name));
+  co_await server.close_revoked_connections();
+  co_return evicted_name;
+}
+
+Task<Status> readmit_client(ExportProvider& provider, std::string name, std::string client_name) {
+  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(name));
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  co_return co_await (*volume)->readmit_client(std::move(client_name));
+}
+
+}  // namespace
+
+VolumeAttributes read_volume_settings(RequestArguments& arguments) {
+  VolumeAttributes settings;
+  for (const char* key : {kReadOnlyAttribute, kSingleWriterAttribute}) {
+    if (arguments.has_value(key)) settings[key] = arguments.read_value<bool>(key) ? "true" : "false";
+  }
+  for (const char* key : {kMaxIopsAttribute, kMaxBytesPerSecondAttribute}) {
+    if (arguments.has_value(key)) settings[key] = std::to_string(arguments.read_value<uint64_t>(key));
+  }
+  for (const char* key : {kIdentitiesAttribute, kReadOnlyIdentitiesAttribute}) {
+    if (arguments.has_value(key)) settings[key] = arguments.read_value<std::string>(key);
+  }
+  return settings;
+}
+
+void AdminApi::add_client_operations() {
+  ExportProvider& provider = dependencies_.export_provider;
+  operations_["volume/show"] = [this](RequestArguments& arguments) { return show_volume(arguments); };
+  operations_["volume/set"] = [this, &provider](RequestArguments& arguments) {
+    return run_change(arguments,
+                      set_volume(provider, controller_, arguments.read_value<std::string>("name"),
+                                 read_volume_settings(arguments), arguments.read_value<bool>("reset", false)));
+  };
+  operations_["volume/evict"] = [this, &provider](RequestArguments& arguments) -> Result<Json> {
+    const Result<std::string> client_name =
+        run_task(arguments, evict_client(provider, dependencies_.nbd_server, arguments.read_value<std::string>("name"),
+                                         arguments.read_value<std::string>("client", "")));
+    ECVOL_RETURN_IF_ERROR(client_name.status());
+    return Json{{"client", *client_name}};
+  };
+  operations_["volume/readmit"] = [this, &provider](RequestArguments& arguments) {
+    return run_change(arguments, readmit_client(provider, arguments.read_value<std::string>("name"),
+                                                arguments.read_value<std::string>("client", "")));
+  };
+  operations_["volume/statistics"] = [this, &provider](RequestArguments& arguments) -> Result<Json> {
+    ECVOL_RETURN_IF_ERROR(run_task(arguments, provider.load_volumes()));
+    Json volumes = Json::array();
+    for (const std::shared_ptr<ExportedVolume>& volume : provider.list_volumes())
+      volumes.push_back(describe_statistics(*volume));
+    return volumes;
+  };
+}
+
+Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
+  const Result<VolumeInfo> volume =
+      run_task(arguments, controller_.get_volume_info(arguments.read_value<std::string>("name")));
+  ECVOL_RETURN_IF_ERROR(volume.status());
+  const Result<std::shared_ptr<ExportedVolume>> exported_volume =
+      run_task(arguments, dependencies_.export_provider.load_volume(volume->identity));
+  ECVOL_RETURN_IF_ERROR(exported_volume.status());
+  const std::shared_ptr<const AccessPolicy> access = dependencies_.export_provider.get_policy();
+  const VolumePolicy policy = access->get_volume_policy(volume->name, volume->attributes);
+  const WriterRecord record = WriterRecord::load(volume->attributes);
+  Json stored_settings = Json::array();
+  for (const char* key : kSettingKeys) {
+    if (volume->attributes.contains(key)) stored_settings.push_back(key);
+  }
+  Json document = *volume;
+  document.update({{"identity", volume->identity},
+                   {"is_read_only", policy.is_read_only},
+                   {"is_single_writer", policy.is_single_writer},
+                   {"max_iops", policy.limits.max_iops},
+                   {"max_bytes_per_second", policy.limits.max_bytes_per_second},
+                   {"stored_settings", stored_settings},
+                   {"writer", record.writer.empty() ? Json() : Json(record.writer)},
+                   {"fenced_clients", record.fenced_clients},
+                   {"listen_address", format_address(dependencies_.nbd_address)},
+                   {"tls_mode", get_tls_mode(dependencies_.get_tls_options())},
+                   {"identities", describe_identities(*access, *volume)},
+                   {"connections", describe_connections(**exported_volume)}});
+  return document;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,113 @@
+// One volume's clients: their rights, and which of them writes.
+//
+// A single-writer volume belongs to the client that began to write last. The former writer keeps its connection, so
+// that it has no reason to open a new one, and its writes fail. That is recorded on the disks before the new writer's
+// first write, and holds until the former writer disconnects properly. journal/single-writer.md has the reasoning.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "base/event.h"
+#include "base/task_group.h"
+#include "daemon/access_policy.h"
+#include "daemon/writer_record.h"
+#include "engine/controller/controller.h"
+
+namespace ecvol {
+
+struct ExportServices {
+  Controller& controller;
+  Executor& control_executor;
+  TaskGroup& tasks;
+  EventHandler record_event;
+  std::function<void()> close_revoked_connections;
+};
+
+// The rights of one connection.
+struct AccessGrant {
+  // The end of a fenced connection that shows that its client is gone.
+  enum class FenceRelease : uint8_t { kNone, kOnDisconnectCommand, kOnClose };
+
+  NbdClientInfo client;
+  std::string client_name;
+  NbdExportProperties properties;
+  Executor* executor = nullptr;
+  PeerTransport* transport = nullptr;    // Used on `executor`. Null unless the connection is open.
+  std::atomic<bool> is_revoked = false;  // The connection must be closed.
+  std::atomic<bool> may_write = false;   // Otherwise a write needs acquire_write_access().
+  // Guarded by the volume's mutex.
+  bool is_acquiring = false;
+  bool is_writer = false;
+  bool is_superseded = false;  // Another connection has become the writer in its place.
+  bool has_logged_refusal = false;
+  FenceRelease fence_release = FenceRelease::kNone;
+};
+
+struct VolumeConnection {
+  NbdClientInfo client;
+  std::string client_name;
+  std::string role;  // "writer", "fenced", "read-only" or "read-write".
+};
+
+// Thread-safe. It lives as long as the volume, so that reconnecting resets neither its limits nor its statistics.
+class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
+ public:
+  // What the connections of one term share, on the volume's executor.
+  struct RequestPath {
+    Executor* executor = nullptr;
+    std::shared_ptr<VolumeAdmission> admission;
+    std::shared_ptr<RequestOrder> order;
+  };
+
+  ExportedVolume(const ExportServices& services, VolumeInfo info, std::shared_ptr<const AccessPolicy> policy);
+
+  const std::string& get_identity() const { return identity_; }
+  std::string get_name() const;
+  const VolumeStatistics& get_statistics() const { return *statistics_; }
+  size_t count_connections() const;
+  std::vector<VolumeConnection> list_connections() const;
+
+  // Call it on the control executor, without a suspension since `info` was read, so that no older state follows.
+  void set_info(VolumeInfo info);
+  void set_policy(std::shared_ptr<const AccessPolicy> policy);
+
+  RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
+  Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const std::string& label,
+                                                 Executor& executor);
+  // These two run on the grant's executor. The first fails with kPermissionDenied if the client is fenced.
+  Task<Status> acquire_write_access(std::shared_ptr<AccessGrant> grant);
+  void remove_grant(const std::shared_ptr<AccessGrant>& grant, NbdCloseCause cause);
+
+  // Fences a client and revokes its grants. An empty name selects the writer. Returns the name.
+  Task<Result<std::string>> evict_client(std::string client_name);
+  // An empty name selects all fenced clients.
+  Task<Status> readmit_client(std::string client_name);
+
+ private:
+  using RecordEditor = std::function<Status(WriterRecord&)>;
+
+  // `editor` runs with the mutex held.
+  Task<Status> update_record(RecordEditor editor);
+  Task<Status> commit_record(RecordEditor editor);
+  Task<Status> become_writer(std::shared_ptr<AccessGrant> grant);
+  Task<Status> fence_if_duplicate(std::shared_ptr<AccessGrant> grant);
+  static Task<> release_client(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
+  // These require the mutex.
+  void update_grants();
+  Status make_refusal(const AccessGrant& grant) const;
+  void record_event(EventSeverity severity, std::string type, const std::string& message) const;
+
+  const ExportServices& services_;
+  const std::string identity_;
+  const std::shared_ptr<VolumeStatistics> statistics_ = std::make_shared<VolumeStatistics>();
+  mutable std::mutex mutex_;
+  VolumeInfo info_;
+  WriterRecord record_;
+  std::shared_ptr<const AccessPolicy> policy_;
+  RequestPath request_path_;
+  std::vector<std::shared_ptr<AccessGrant>> grants_;  // Oldest first.
+};
+
+}  // namespace ecvol

@@ -1,0 +1,31 @@
+// Who writes to a volume and who must not, as stored in the volume's attributes.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "engine/volume/volume.h"
+#include "nbd/export.h"
+
+namespace ecvol {
+
+// "[IDENTITY@]HOST[+LABEL]": all that stays the same when a client connects again.
+std::string format_client_name(const NbdClientInfo& client, const std::string& label);
+
+struct WriterRecord {
+  // Bounded by the size of the attributes. A further client replaces the oldest.
+  static constexpr size_t kMaxFencedCount = 10;
+
+  static WriterRecord load(const VolumeAttributes& attributes);
+  void store(VolumeAttributes& attributes) const;
+
+  bool is_fenced(const std::string& client_name) const { return std::ranges::count(fenced_clients, client_name) != 0; }
+  void fence_client(const std::string& client_name);
+
+  std::string writer;  // Of a single-writer volume, until it disconnects properly. May be empty.
+  // They cannot begin to write. The writer is among them while a second client has its name.
+  std::vector<std::string> fenced_clients;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,55 @@
+"""An NBD client whose socket a test controls."""
+
+import socket
+import struct
+from urllib.parse import urlsplit
+
+READ, WRITE, DISCONNECT, TRIM = 0, 1, 2, 4
+
+
+def encode_request(command: int, offset: int, length: int) -> bytes:
+    return struct.pack(">IHHQQI", 0x25609513, 0, command, 0, offset, length)
+
+
+class RawClient:
+    """Uses simple replies. Raises ConnectionError when the connection ends."""
+
+    def __init__(self, uri: str, max_segment_size: int = 0) -> None:
+        address = urlsplit(uri)
+        self.socket = socket.socket()
+        self.socket.settimeout(60)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_size)
+        self.socket.connect((address.hostname, address.port))
+        self.receive_bytes(18)
+        name = address.path[1:].encode()
+        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+        self.receive_bytes(10)
+
+    def close(self) -> None:
+        self.socket.close()
+
+    def receive_bytes(self, length: int) -> bytes:
+        data = bytearray()
+        while len(data) < length:
+            if not (part := self.socket.recv(length - len(data))):
+                raise ConnectionError(f"the connection ended after {len(data)} of {length} bytes")
+            data += part
+        return bytes(data)
+
+    def receive_error(self) -> int:
+        magic, error, _ = struct.unpack(">IIQ", self.receive_bytes(16))
+        assert magic == 0x67446698
+        return error
+
+    def send_write(self, offset: int, data: bytes) -> None:
+        self.socket.sendall(encode_request(WRITE, offset, len(data)) + data)
+
+    def write_range(self, offset: int, data: bytes) -> None:
+        self.send_write(offset, data)
+        assert self.receive_error() == 0
+
+    def read_range(self, offset: int, length: int) -> bytes:
+        self.socket.sendall(encode_request(READ, offset, length))
+        assert self.receive_error() == 0
+        return self.receive_bytes(length)

@@ -1,0 +1,152 @@
+"""A write of an abandoned connection takes effect before the requests that the client sends afterwards, or never."""
+
+import ctypes
+import os
+import select
+import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+from daemon_support import run_json
+from harness import BIN_DIRECTORY, MIB, REPOSITORY, find_free_port, run_program, wait_until
+from raw_client import RawClient
+
+SO_MAX_PACING_RATE = 47
+SYS_PIDFD_GETFD = 438
+KIB = 1024
+
+
+def wait_for_connection_count(cluster, count):
+    wait_until(lambda: run_json(cluster, "volume", "show", "db")["open_count"] == count, f"{count} connections")
+
+
+def abandon_delayed_write(client, data):
+    """The kernel delivers the write, and then the end of the connection, for about a second after the close."""
+    client.socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 256 * KIB)
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
+    # The second write keeps the end of the connection far behind the first.
+    client.send_write(0, data)
+    client.send_write(MIB, bytes(128 * KIB))
+    client.close()
+
+
+@pytest.mark.parametrize("replacement", ["new", "already_open"])
+@pytest.mark.parametrize("request_type", ["write", "read"])
+def test_late_write_never_follows_a_request_on_another_connection(cluster, replacement, request_type):
+    uri = cluster.create_volume("db", "4MiB")
+    client = RawClient(uri) if replacement == "already_open" else None
+    abandon_delayed_write(RawClient(uri, max_segment_size=1400), b"\1" * 128 * KIB)
+    client = client or RawClient(uri)
+    if request_type == "write":
+        client.write_range(0, b"\2" * 4096)
+    expected_data = client.read_range(0, 4096)
+    wait_for_connection_count(cluster, 1)
+    assert client.read_range(0, 4096) == expected_data
+
+
+def test_read_after_a_lost_connection_waits_for_its_running_write(cluster):
+    uri = cluster.create_volume("db", "4MiB")
+    old_client = RawClient(uri)
+    old_client.write_range(0, b"\1" * 4096)
+    for disk in cluster.disks[:6]:
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "latency", "200ms")
+    old_client.write_range(0, b"\1" * 4096)  # The block is cached, so the reads need no disk.
+    client = RawClient(uri)
+    old_client.send_write(0, b"\2" * 4096)
+    time.sleep(0.05)
+    old_client.close()
+    first_data = client.read_range(0, 4096)
+    wait_for_connection_count(cluster, 1)
+    assert client.read_range(0, 4096) == first_data
+
+
+def test_connections_that_share_blocks_and_reconnect_in_turn_all_keep_working(cluster):
+    uri = cluster.create_volume("db", "4MiB")
+    clients = [RawClient(uri) for _ in range(3)]
+    for value in range(1, 121):
+        if value % 20 == 0:
+            clients[value // 20 % 3].close()
+            clients[value // 20 % 3] = RawClient(uri)
+        clients[value % 3].write_range(0, bytes([value]) * 4096)
+        assert clients[(value + 1) % 3].read_range(0, 4096) == bytes([value]) * 4096
+
+
+def test_qemu_and_libnbd_accept_replies_that_began_as_probes(cluster):
+    uri = cluster.create_volume("db", "4MiB")
+    commands = [word for _ in range(100) for word in ("-c", "aio_write -P 1 0 4k", "-c", "write -z 0 4k")]
+    with ThreadPoolExecutor() as pool:
+        qemu_runs = [pool.submit(run_program, "qemu-io", "-f", "raw", *commands, uri) for _ in range(2)]
+        run_program("fio", "--name=shared", "--ioengine=nbd", f"--uri={uri}", "--rw=randrw", "--size=8k",
+                    "--numjobs=3", "--iodepth=4", "--time_based", "--runtime=2")
+    assert not any("failed" in run.result().stdout for run in qemu_runs)
+
+
+@pytest.fixture
+def proxy(cluster, work_directory):
+    """The shipped HAProxy configuration with a control socket. Yields the process and the URI of volume db."""
+    cluster.create_volume("db", "16MiB")
+    port, controller = find_free_port(), cluster.controllers[0]
+    environment = {"ECVOL_LISTEN": f"127.0.0.1:{port}"}
+    for index in range(2):
+        environment[f"ECVOL_NBD_{index}"] = urlsplit(controller["uri"]).netloc
+        environment[f"ECVOL_HTTP_{index}"] = urlsplit(controller["http_url"]).netloc
+    control_path = work_directory / "control.cfg"
+    control_path.write_text(f"global\n  stats socket {work_directory}/haproxy.sock level admin\n")
+    command = ["/usr/sbin/haproxy", "-db", "-n", "64", "-f", REPOSITORY / "packaging/haproxy.cfg", "-f", control_path]
+    uri = f"nbd://127.0.0.1:{port}/db"
+    with subprocess.Popen(command, env=environment) as process:
+        try:
+            wait_until(lambda: run_program("nbdinfo", uri, expected_status=None).returncode == 0, "HAProxy")
+            wait_for_connection_count(cluster, 0)
+            yield process, uri
+        finally:
+            process.kill()
+
+
+def slow_down_proxied_connection(cluster, process, bytes_per_second, buffer_size):
+    """Limits the rate of HAProxy's socket to the controller, as a congested network does."""
+    address = run_json(cluster, "volume", "show", "db")["connections"][0]["peer_address"]
+    process_descriptor = os.pidfd_open(process.pid)
+    for path in Path(f"/proc/{process.pid}/fd").iterdir():
+        descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process_descriptor, int(path.name), 0)
+        # Not a socket, or a health check that has ended.
+        with suppress(OSError, ValueError), socket.socket(fileno=descriptor) as proxy_socket:
+            if proxy_socket.family == socket.AF_INET and "%s:%d" % proxy_socket.getsockname() == address:
+                proxy_socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, bytes_per_second)
+                proxy_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, buffer_size)
+                return
+    pytest.skip("pidfd_getfd is not permitted")
+
+
+@pytest.mark.parametrize("closing_side", ["proxy", "client"])
+@pytest.mark.parametrize("buffer_size", [16 * KIB, MIB])
+def test_late_writes_through_haproxy_never_follow_their_repetition(cluster, proxy, work_directory, closing_side,
+                                                                   buffer_size):
+    process, uri = proxy
+    old_client = RawClient(uri)
+    slow_down_proxied_connection(cluster, process, 512 * KIB, buffer_size)
+    old_client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
+    for index in range(16):
+        old_client.send_write(index * 96 * KIB, b"\1" * 96 * KIB)
+    if closing_side == "proxy":
+        time.sleep(0.05)
+        with socket.socket(socket.AF_UNIX) as control_socket:
+            control_socket.connect(str(work_directory / "haproxy.sock"))
+            control_socket.sendall(b"shutdown sessions server ecvol/controller0;"
+                                   b"shutdown sessions server ecvol/controller1\n")
+            control_socket.recv(100)
+    else:
+        # A reply that is unread at the close would make the kernel reset the connection at once.
+        while select.select([old_client.socket], [], [], 0.1)[0]:
+            old_client.receive_error()
+    old_client.close()
+    client = RawClient(uri)
+    client.write_range(0, b"\2" * 2 * MIB)
+    wait_for_connection_count(cluster, 1)
+    assert set(client.read_range(0, 2 * MIB)) == {2}

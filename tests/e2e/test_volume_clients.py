@@ -1,0 +1,201 @@
+"""Which clients reach a volume and write to it, its stored settings, and its statistics."""
+
+import shlex
+import subprocess
+from contextlib import ExitStack
+
+import nbd
+import pytest
+
+from daemon_support import fetch_url, list_event_types, run_json, start_configured_cluster
+from harness import MIB, run_program, verify_pattern, wait_until, write_pattern
+
+
+class QemuClient:
+    """A qemu-io process with the settings that `ecvol volume show` prints."""
+
+    def __init__(self, block_device, output_path):
+        self.block_device, self.output_path = block_device, output_path
+        with output_path.open("w") as output:
+            self.process = subprocess.Popen(["qemu-io", "--image-opts", block_device], stdin=subprocess.PIPE,
+                                            stdout=output, stderr=output, bufsize=0)
+        self.prompt_count = 1
+        assert self.is_successful("read 0 4k")
+
+    def is_successful(self, command):
+        offset = self.output_path.stat().st_size
+        self.process.stdin.write(command.encode() + b"\n")
+        self.prompt_count += 1
+        wait_until(lambda: self.output_path.read_text().count("qemu-io>") == self.prompt_count, command)
+        return "failed" not in self.output_path.read_text()[offset:]
+
+    def write_value(self, value):
+        return self.is_successful(f"write -P {value} 0 4k")
+
+    def quit(self):
+        self.process.communicate(b"quit\n", timeout=60)
+
+
+@pytest.fixture
+def start_qemu(cluster, work_directory):
+    with ExitStack() as stack:
+        def start_client(*show_arguments, block_device=None):
+            if block_device is None:
+                words = shlex.split(show_volume(cluster, *show_arguments)["qemu_arguments"].replace("\\\n", ""))
+                block_device = words[words.index("-blockdev") + 1]
+            client = QemuClient(block_device, work_directory / f"qemu{len(list(work_directory.iterdir()))}.txt")
+            stack.callback(client.process.kill)
+            return client
+
+        yield start_client
+
+
+@pytest.fixture
+def cluster(start_cluster, work_directory):
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml", "volume.db.single_writer = true")
+    cluster.create_volume("db", "8MiB")
+    return cluster
+
+
+def show_volume(cluster, *arguments):
+    return run_json(cluster, "volume", "show", "db", *arguments)
+
+
+def restart_controller(cluster):
+    cluster.run_verb("restart", "controller")
+    cluster.wait_for_state("healthy")
+
+
+def test_idle_client_never_reaches_a_new_volume_of_the_same_name(cluster, start_qemu):
+    block_device = start_qemu().block_device
+    client = start_qemu(block_device=block_device.replace("reconnect-delay=120", "reconnect-delay=1"))
+    restart_controller(cluster)
+    cluster.run_admin("volume", "delete", "db")
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 7, MIB)
+    assert not client.write_value(1)
+    assert not client.is_successful("read 0 4k")
+    verify_pattern(uri, 7, MIB)
+    assert "client_refused" in list_event_types(cluster)
+
+
+def test_former_writer_stays_fenced_across_a_restart_and_readers_stay(cluster, start_qemu):
+    reader = nbd.NBD()
+    reader.connect_uri(f"{cluster.uri}/db")
+    first, second = start_qemu(), start_qemu()
+    assert first.write_value(1) and second.write_value(2)
+    assert not first.write_value(3)
+    assert reader.pread(4096, 0) == b"\2" * 4096
+    assert {"writer_changed", "write_refused"} <= set(list_event_types(cluster))
+    assert [connection["role"] for connection in show_volume(cluster)["connections"]] == [
+        "read-write", "fenced", "writer"]
+
+    restart_controller(cluster)
+    assert not first.write_value(4)
+    assert second.write_value(5)
+    assert not first.write_value(6)
+    assert first.is_successful("read -P 5 0 4k")
+
+
+def test_writer_reconnects_after_a_restart_and_after_an_unnoticed_loss(cluster, start_qemu):
+    client = start_qemu()
+    assert client.write_value(1)
+    restart_controller(cluster)
+    assert client.write_value(2)
+    client.process.kill()
+    assert start_qemu(block_device=client.block_device).write_value(3)
+    assert show_volume(cluster)["fenced_clients"] == []
+
+
+def test_indistinguishable_clients_never_both_write(cluster, start_qemu):
+    first = start_qemu()
+    second = start_qemu(block_device=first.block_device)
+    assert first.write_value(1) and second.write_value(2)
+    assert second.write_value(3)
+    assert "duplicate_writer" in list_event_types(cluster)
+    restart_controller(cluster)
+    assert not first.write_value(4) and not second.write_value(5)
+    first.quit()
+    cluster.run_admin("volume", "readmit", "db")
+    assert second.write_value(6)
+
+
+@pytest.mark.parametrize("labels", [("host1", "host2"), ("host1", "host1")])
+def test_volume_migrates_there_and_back(cluster, start_qemu, labels):
+    source = start_qemu("--label", labels[0])
+    for index in (1, 0, 1):
+        destination = start_qemu("--label", labels[index])
+        assert source.write_value(1) and destination.write_value(2)
+        source.quit()
+        wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the source")
+        source = destination
+    restart_controller(cluster)
+    assert source.write_value(3)
+
+
+def test_evicted_client_cannot_write_until_it_is_readmitted(cluster, start_qemu):
+    assert "no recorded writer" in cluster.run_admin("volume", "evict", "db", expected_status=1).stderr
+    client = start_qemu("--label", "vm1")
+    assert client.write_value(1)
+    assert "127.0.0.1+vm1" in cluster.run_admin("volume", "show", "db").stdout
+    assert "vm2" in cluster.run_admin("volume", "evict", "db", "--client", "vm2", expected_status=1).stderr
+    assert run_json(cluster, "volume", "evict", "db") == {"client": "127.0.0.1+vm1"}
+    assert show_volume(cluster)["connections"] == [] and "client_evicted" in list_event_types(cluster)
+    assert not client.write_value(2)
+    restart_controller(cluster)
+    assert not client.write_value(3)
+    cluster.run_admin("volume", "readmit", "db", "--client", "127.0.0.1+vm1")
+    assert client.write_value(4)
+
+
+def test_stored_settings_apply_at_once_and_survive_a_takeover(start_cluster):
+    cluster = start_cluster("--standby")
+    cluster.run_admin("volume", "create", "db", "--size", "8MiB", "--max-iops", 500, "--single-writer")
+    client = nbd.NBD()
+    client.connect_uri(f"{cluster.uri}/db")
+    client.pwrite(bytes(4096), 0)
+    cluster.run_admin("volume", "set", "db", "--read-only", "--max-bandwidth", "40MB", "--identities", "alice")
+    with pytest.raises(nbd.Error):
+        client.pwrite(bytes(4096), 0)
+    cluster.run_verb("kill", "controller0")
+    cluster.select_controller(1)
+    cluster.wait_for_state("healthy")
+    keys = ["max_iops", "max_bytes_per_second", "is_read_only", "is_single_writer", "identities"]
+    assert [show_volume(cluster)[key] for key in keys] == [
+        500, 40_000_000, True, True, [{"name": "alice", "is_read_only": True}]]
+    run_program("nbdinfo", "--is", "read-only", f"{cluster.uri}/db")
+    cluster.run_admin("volume", "set", "db", "--reset", "--no-single-writer")
+    assert [show_volume(cluster)[key] for key in keys] == [0, 0, False, False, []]
+
+
+def test_metrics_and_top_name_the_busy_and_throttled_volume(cluster):
+    uri = cluster.create_volume("web", "8MiB")
+    cluster.run_admin("volume", "set", "web", "--max-iops", 200)
+    run_program("qemu-io", "-f", "raw", "-c", "write 0 8k", "-c", "write -z -n 0 1M", "-c", "read 0 4k", uri)
+    metrics = fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1].splitlines()
+    assert {'ecvol_volume_bytes_total{volume="web",operation="write"} 8192',
+            'ecvol_volume_requests_total{volume="web",operation="zero"} 1',
+            'ecvol_volume_request_duration_seconds_count{volume="web",operation="read"} 1'} <= set(metrics)
+
+    with subprocess.Popen(["qemu-img", "bench", "-f", "raw", "-c", "1000000", "-d", "8", uri]) as load:
+        try:
+            wait_until(lambda: run_json(cluster, "volume", "top", "-n", 1, "--interval", "100ms")[0]["read_iops"],
+                       "the load")
+            busiest = run_json(cluster, "volume", "top", "-n", 1)[0]
+            rows = cluster.run_admin("volume", "top", "-n", 1, "--interval", "200ms").stdout.split("\n")
+        finally:
+            load.kill()
+    assert busiest["name"] == "web" and 0 < busiest["read_iops"] < 300 and busiest["limited_fraction"] > 0
+    assert busiest["read_bytes_per_second"] == pytest.approx(4096 * busiest["read_iops"])
+    assert {row.split()[0] for row in rows[:3]} == {"NAME", "web", "db"}
+
+
+def test_handshake_offers_fast_zero_and_block_sizes(cluster):
+    client = nbd.NBD()
+    client.connect_uri(f"{cluster.uri}/db")
+    client.pwrite(b"\1" * 8192, 0)
+    client.zero(4096, 0, nbd.CMD_FLAG_FAST_ZERO)
+    assert client.pread(8192, 0) == bytes(4096) + b"\1" * 4096
+    assert [client.get_block_size(kind) for kind in (nbd.SIZE_MINIMUM, nbd.SIZE_PREFERRED, nbd.SIZE_MAXIMUM)] == [
+        1, 4096, 32 * MIB]
+    assert "physical_block_size=4096" in show_volume(cluster)["qemu_arguments"]

@@ -1,0 +1,157 @@
+#include "admission/request_order.h"
+
+#include <gtest/gtest.h>
+
+#include "base/task_group.h"
+#include "unit/admission/virtual_time_executor.h"
+
+namespace ecvol {
+namespace {
+
+constexpr RequestRange kWrite = {0, 4096, true};
+constexpr RequestRange kRead = {4095, 8192, false};
+constexpr RequestRange kOtherWrite = {8192, 12288, true};
+
+class TestClient final : public PeerTransport {
+ public:
+  explicit TestClient(std::shared_ptr<RequestOrder> order) : connection(std::move(order), *this) {}
+
+  uint64_t get_sent_position() const override { return sent_count_; }
+  uint64_t query_acknowledged_position() override { return std::min(sent_count_, max_acknowledged_count_); }
+  bool is_input_complete(bool /*may_buffer*/) override { return !has_backlog; }
+  void send_probe() override {
+    if (probe_count == kProbeCapacity) return;
+    ++probe_count;
+    ++sent_count_;
+  }
+
+  // A proxy acknowledges `proxy_byte_count` further bytes.
+  void close_socket(uint64_t proxy_byte_count = 0) { max_acknowledged_count_ = sent_count_ + proxy_byte_count; }
+
+  Task<> run_request(RequestRange range, Duration latency = 0s) {
+    if (!co_await connection.wait_until_startable(range, get_time() + 60s)) co_return;
+    OrderedRequest request;
+    connection.start_request(request, range);
+    co_await connection.wait_for_earlier_writes(request);
+    ++executed_count;
+    if (latency != 0s) co_await sleep_for(latency);
+    connection.finish_request(request);
+    connection.record_transmission();
+    total_probe_count += std::exchange(probe_count, 0);
+    ++sent_count_;
+  }
+
+  OrderedConnection connection;
+  bool has_backlog = false;
+  size_t executed_count = 0;
+  size_t probe_count = 0;
+  size_t total_probe_count = 0;
+
+ private:
+  uint64_t sent_count_ = 0;
+  uint64_t max_acknowledged_count_ = UINT64_MAX;
+};
+
+class RequestOrderTest : public testing::Test {
+ protected:
+  void TearDown() override {
+    executor.advance_time(1h);
+    EXPECT_EQ(tasks.get_task_count(), 0U);
+  }
+
+  void run_request(TestClient& client, RequestRange range) {
+    tasks.spawn(client.run_request(range));
+    executor.advance_time(100s);
+  }
+
+  VirtualTimeExecutor executor;
+  TaskGroup tasks;
+  std::shared_ptr<RequestOrder> order = std::make_shared<RequestOrder>();
+  TestClient older{order};
+  TestClient newer{order};
+};
+
+TEST_F(RequestOrderTest, LateWriteNeverFollowsAnOverlappingRequestOfAConnectionThatHasEnded) {
+  older.close_socket();
+  {
+    TestClient replacement(order);
+    run_request(replacement, kRead);
+  }
+  run_request(older, kWrite);
+  EXPECT_EQ(older.executed_count, 0U);
+}
+
+TEST_F(RequestOrderTest, LateWriteNeverFollowsItsRepetitionOnAnOlderConnection) {
+  newer.close_socket();
+  run_request(older, kWrite);
+  run_request(newer, kWrite);
+  EXPECT_EQ(newer.executed_count, 0U);
+}
+
+TEST_F(RequestOrderTest, AcknowledgementsOfAProxyDoNotConfirmAReplacedConnection) {
+  older.close_socket(/*proxy_byte_count=*/2);
+  run_request(newer, kWrite);
+  run_request(older, kOtherWrite);
+  run_request(older, kWrite);
+  EXPECT_EQ(older.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, ProxyWithABacklogConfirmsNothing) {
+  older.has_backlog = true;
+  run_request(newer, kWrite);
+  tasks.spawn(older.run_request(kWrite));
+  executor.advance_time(10s);
+  EXPECT_EQ(older.executed_count, 0U);
+  older.has_backlog = false;
+  executor.advance_time(1s);
+  EXPECT_EQ(older.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, RequestThatHasLeftTheHistoryStillStopsALateWrite) {
+  older.close_socket();
+  run_request(newer, kWrite);
+  for (size_t index = 0; index < RequestOrder::kHistoryLength; ++index) run_request(newer, kOtherWrite);
+  run_request(older, kWrite);
+  EXPECT_EQ(older.executed_count, 0U);
+}
+
+TEST_F(RequestOrderTest, ReadWaitsForTheRunningWriteOfAnotherConnection) {
+  tasks.spawn(older.run_request(kWrite, 1s));
+  tasks.spawn(newer.run_request(kRead));
+  executor.advance_time(999ms);
+  EXPECT_EQ(newer.executed_count, 0U);
+  executor.advance_time(1ms);
+  EXPECT_EQ(newer.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, ConnectionsOnDisjointRangesNeedNoProbe) {
+  for (int index = 0; index < 10'000; ++index) {
+    tasks.spawn(older.run_request(kWrite));
+    tasks.spawn(newer.run_request(kOtherWrite));
+    executor.advance_time(100us);
+  }
+  EXPECT_EQ(older.executed_count + newer.executed_count, 20'000U);
+  EXPECT_EQ(older.total_probe_count + newer.total_probe_count, 0U);
+}
+
+TEST_F(RequestOrderTest, ContinuousOverlappingReadsDoNotStarveAWrite) {
+  run_request(newer, kRead);
+  tasks.spawn(older.run_request(kWrite));
+  for (int index = 0; index < 10'000 && older.executed_count == 0; ++index) {
+    if (tasks.get_task_count() == 1) tasks.spawn(newer.run_request(kRead));
+    executor.advance_time(10us);
+  }
+  EXPECT_EQ(older.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, UnreachableClientDelaysOthersOnlyBriefly) {
+  older.close_socket();
+  run_request(newer, kWrite);
+  tasks.spawn(older.run_request(kWrite));
+  tasks.spawn(newer.run_request(kWrite));
+  executor.advance_time(250ms);
+  EXPECT_EQ(newer.executed_count, 2U);
+}
+
+}  // namespace
+}  // namespace ecvol

@@ -1,0 +1,134 @@
+#include "admission/volume_admission.h"
+
+#include <gmock/gmock.h>
+
+#include "base/task_group.h"
+#include "unit/admission/virtual_time_executor.h"
+
+namespace ecvol {
+namespace {
+
+struct TestVolume {
+  std::shared_ptr<VolumeStatistics> statistics = std::make_shared<VolumeStatistics>();
+  std::shared_ptr<VolumeAdmission> admission;
+  std::vector<size_t> started_indexes;
+  size_t submitted_count = 0;
+  size_t running_count = 0;
+};
+
+class VolumeAdmissionTest : public testing::Test {
+ protected:
+  void TearDown() override {
+    for (TestVolume& entry : volumes) entry.admission->set_limits({});
+    executor.advance_time(1h);
+    EXPECT_EQ(requests.get_task_count(), 0U);
+  }
+
+  TestVolume& add_volume() {
+    TestVolume& added = volumes.emplace_back();
+    added.admission = std::make_shared<VolumeAdmission>(pools, added.statistics);
+    return added;
+  }
+
+  void submit_requests(TestVolume& target, size_t count, RequestDemand demand = {RequestKind::kWrite, kBlockSize}) {
+    for (size_t index = 0; index < count; ++index)
+      requests.spawn(run_request(target, target.submitted_count++, demand));
+  }
+
+  Task<> run_request(TestVolume& target, size_t index, RequestDemand demand) {
+    co_await target.admission->wait_for_admission(demand);
+    target.admission->start_request(demand);
+    target.started_indexes.push_back(index);
+    ++target.running_count;
+    if (latency != 0s) co_await sleep_for(latency);
+    --target.running_count;
+    target.admission->finish_request(demand, latency, true);
+  }
+
+  static constexpr RequestDemand kSmallRead = {RequestKind::kRead, kBlockSize};
+  VirtualTimeExecutor executor;
+  std::shared_ptr<ExecutorAdmission> pools = std::make_shared<ExecutorAdmission>();
+  std::deque<TestVolume> volumes;
+  TestVolume& volume = add_volume();
+  Duration latency{};
+  TaskGroup requests;
+};
+
+TEST_F(VolumeAdmissionTest, RequestsWithoutLimitStartAtOnce) {
+  submit_requests(volume, 1000);
+  EXPECT_EQ(volume.started_indexes.size(), 1000U);
+}
+
+TEST_F(VolumeAdmissionTest, IopsLimitAllowsOneBurstAndThenTheRate) {
+  volume.admission->set_limits({.max_iops = 1000});
+  submit_requests(volume, 5000);
+  EXPECT_NEAR(volume.started_indexes.size(), 100, 1);
+  executor.advance_time(2s);
+  EXPECT_NEAR(volume.started_indexes.size(), 2100, 2);
+  EXPECT_NEAR(volume.statistics->limited_nanoseconds.get_value(), 2e9, 1e7);
+  EXPECT_EQ(volume.statistics->overloaded_nanoseconds.get_value(), 0U);
+}
+
+TEST_F(VolumeAdmissionTest, RequestsLargerThanTheBurstPassAtTheRate) {
+  volume.admission->set_limits({.max_bytes_per_second = kMiB});
+  submit_requests(volume, 20, {RequestKind::kWrite, kMiB});
+  executor.advance_time(10s);
+  EXPECT_EQ(volume.started_indexes.size(), 11U);
+}
+
+TEST_F(VolumeAdmissionTest, NewRequestDoesNotOvertakeWaitingOnesAfterTheLimitIsRemoved) {
+  volume.admission->set_limits({.max_iops = 1});
+  submit_requests(volume, 3);
+  volume.admission->set_limits({});
+  submit_requests(volume, 1);
+  executor.advance_time(RateLimiter::kBurstDuration);
+  EXPECT_THAT(volume.started_indexes, testing::ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(VolumeAdmissionTest, NewLimitDoesNotChargeForEarlierRequests) {
+  volume.admission->set_limits({.max_iops = 1000});
+  submit_requests(volume, 1, {RequestKind::kWrite, kMiB});
+  volume.admission->set_limits({.max_bytes_per_second = 1});
+  submit_requests(volume, 1);
+  EXPECT_EQ(volume.started_indexes.size(), 2U);
+}
+
+TEST_F(VolumeAdmissionTest, LightVolumeDoesNotWaitForAHeavyOne) {
+  latency = 1s;
+  submit_requests(volume, 10'000, kSmallRead);
+  EXPECT_EQ(volume.running_count, 256U);
+  TestVolume& light_volume = add_volume();
+  submit_requests(light_volume, 16, kSmallRead);
+  EXPECT_EQ(light_volume.running_count, 16U);
+}
+
+TEST_F(VolumeAdmissionTest, HeavyVolumesConvergeToEqualShares) {
+  latency = 1s;
+  submit_requests(volume, 10'000, kSmallRead);
+  for (int index = 0; index < 3; ++index) submit_requests(add_volume(), 10'000, kSmallRead);
+  executor.advance_time(3500ms);
+  for (const TestVolume& entry : volumes) EXPECT_NEAR(entry.running_count, 64, 1);
+  EXPECT_EQ(volume.statistics->overloaded_nanoseconds.get_value(), 3'000'000'000U);
+}
+
+TEST_F(VolumeAdmissionTest, ReadCapacityFollowsTheLatency) {
+  latency = 1ms;
+  submit_requests(volume, 50'000, kSmallRead);
+  executor.advance_time(10ms);
+  EXPECT_EQ(volume.running_count, 2048U);
+  latency = 1s;
+  executor.advance_time(10s);
+  EXPECT_EQ(volume.running_count, 256U);
+}
+
+TEST_F(VolumeAdmissionTest, TrimsAreBoundedAndDoNotDelayReads) {
+  latency = 1s;
+  submit_requests(volume, 100, {RequestKind::kZero, 32 * kMiB});
+  EXPECT_EQ(volume.running_count, 32U);
+  TestVolume& reader = add_volume();
+  submit_requests(reader, 256, kSmallRead);
+  EXPECT_EQ(reader.running_count, 256U);
+}
+
+}  // namespace
+}  // namespace ecvol
