@@ -7,26 +7,16 @@ namespace ecvol::simulator {
 void AbsenceCheck::record_reservation(uint64_t key, ReservationEvent event, const Result<Superblock>& superblock) {
   const TimePoint now = scheduler_.get_time();
   if (event == ReservationEvent::kSessionEnd) {
-    const auto session = sessions_.extract(key);
-    if (session) end_session(session.mapped());
+    if (const auto session = sessions_.extract(key))
+      terms_[session.mapped().term].disks[session.mapped().disk_uuid].session_end_time = now;
   } else if (event == ReservationEvent::kSessionStart && superblock.ok()) {
-    sessions_[key] = {superblock->promised_term, superblock->disk_uuid, now, superblock->checkpoint.id};
     Term& term = terms_[superblock->promised_term];
     term.first_session_time = term.first_session_time.value_or(now);
+    term.disks[superblock->disk_uuid].progress_id.reset();
+    term.disks[superblock->disk_uuid].absence += get_current_absence(term, superblock->disk_uuid);
+    sessions_[key] = {superblock->promised_term, superblock->disk_uuid, superblock->checkpoint.id};
   } else if (superblock.ok() && !superblock->has_checkpoint()) {
     claim_times_.emplace(superblock->disk_uuid, now);
-  }
-}
-
-void AbsenceCheck::end_session(const Session& session) {
-  const TimePoint now = scheduler_.get_time();
-  Term& term = terms_[session.term];
-  uint32_t& failed_count = term.failed_session_counts[session.disk_uuid];
-  failed_count = session.is_successful || now - session.start_time >= spare_timeout_ ? 0 : failed_count + 1;
-  if (failed_count < 3) {
-    term.session_end_times[session.disk_uuid] = now;
-  } else {
-    ++scheduler_.get_counters()["monitor.repeatedly_failed_sessions"];
   }
 }
 
@@ -35,20 +25,31 @@ bool AbsenceCheck::has_session(uint64_t term, const Uuid& disk_uuid) const {
       sessions_, [&](const auto& entry) { return entry.second.term == term && entry.second.disk_uuid == disk_uuid; });
 }
 
-void AbsenceCheck::record_progress(const Checkpoint& checkpoint, const Layout& layout) {
-  const auto lost_count = std::ranges::count_if(
-      std::span(checkpoint.slots).first(layout.get_member_count()),
-      [&](const auto& record) { return record.is_out_of_sync || !has_session(checkpoint.id.term, record.disk_uuid); });
-  const bool can_rebuild = !checkpoint.is_rebuild_paused && lost_count <= layout.parity_count;
-  for (auto& [key, session] : sessions_) {
+// The absence of a disk that has had no session in `term` starts with the term, or with the claim of the disk.
+Duration AbsenceCheck::get_current_absence(Term& term, const Uuid& disk_uuid) {
+  return scheduler_.get_time() - std::max({term.first_session_time.value_or(TimePoint()), claim_times_[disk_uuid],
+                                           term.disks[disk_uuid].session_end_time});
+}
+
+void AbsenceCheck::record_progress(Term& term, const Checkpoint& previous, const Layout& layout) {
+  const Checkpoint& checkpoint = term.checkpoint;
+  for (const auto& [key, session] : sessions_) {
     const std::optional<uint32_t> slot = checkpoint.find_slot(session.disk_uuid);
-    if (session.term != checkpoint.id.term || !slot) continue;
+    const std::optional<uint32_t> previous_slot = previous.find_slot(session.disk_uuid);
+    if (session.term != checkpoint.id.term || !slot || !previous_slot) continue;
     const MemberRecord& record = checkpoint.slots[*slot];
     // Without a confirmation from the session, the checkpoint may have been built before it.
     if (record.confirmed <= session.initial_checkpoint_id) continue;
-    session.is_successful |=
-        !record.is_out_of_sync || !can_rebuild || record.cursor > session.cursor.value_or(UINT64_MAX);
-    session.cursor = record.cursor;
+    Disk& disk = term.disks[session.disk_uuid];
+    if (disk.progress_id && record.confirmed >= *disk.progress_id) {
+      disk.absence = {};
+      disk.progress_id.reset();
+    }
+    const bool is_complete = !record.is_out_of_sync && record.cursor == layout.get_row_count();
+    if (!disk.progress_id && (is_complete || record.cursor > previous.slots[*previous_slot].cursor ||
+                              (checkpoint.is_rebuild_paused && previous.is_rebuild_paused))) {
+      disk.progress_id = checkpoint.id;
+    }
   }
 }
 
@@ -56,9 +57,9 @@ void AbsenceCheck::check_checkpoint(const Checkpoint& checkpoint, const Layout& 
   const uint32_t member_count = layout.get_member_count();
   Term& term = terms_[checkpoint.id.term];
   if (checkpoint.id <= term.checkpoint.id) return;
-  record_progress(checkpoint, layout);
   const Checkpoint previous = std::exchange(term.checkpoint, checkpoint);
   if (previous.slots.empty()) return;
+  record_progress(term, previous, layout);
   const bool has_copy_ended = previous.slots.size() > member_count && checkpoint.slots.size() == member_count;
 
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
@@ -69,6 +70,8 @@ void AbsenceCheck::check_checkpoint(const Checkpoint& checkpoint, const Layout& 
     if (is_spare) {
       check_absence(term, previous.slots[member], fmt::format("spare {} replaces member {}", record.address, member));
     }
+    if (has_copy_ended && record.disk_uuid == previous.slots.back().disk_uuid && record.cursor < layout.get_row_count())
+      check_absence(term, previous.slots[member], fmt::format("an incomplete copy replaces member {}", member));
     // A copy also ends when it becomes the member, or when the operator gives the member another disk.
     if (has_copy_ended && slot == previous.copied_member &&
         (is_spare || record.disk_uuid == previous.slots[slot].disk_uuid)) {
@@ -77,17 +80,14 @@ void AbsenceCheck::check_checkpoint(const Checkpoint& checkpoint, const Layout& 
   }
 }
 
-// The absence of a disk that has had no session in `term` starts with the term, or with the claim of the disk.
 void AbsenceCheck::check_absence(Term& term, const MemberRecord& record, const std::string& action) {
-  const TimePoint now = scheduler_.get_time();
-  const TimePoint session_end_time =
-      has_session(term.checkpoint.id.term, record.disk_uuid) ? now : term.session_end_times[record.disk_uuid];
-  const TimePoint start_time =
-      std::max({term.first_session_time.value_or(TimePoint()), claim_times_[record.disk_uuid], session_end_time});
+  const Duration absence = has_session(term.checkpoint.id.term, record.disk_uuid)
+                               ? Duration{}
+                               : term.disks[record.disk_uuid].absence + get_current_absence(term, record.disk_uuid);
   ++scheduler_.get_counters()["monitor.checked_absences"];
-  if (now - start_time >= spare_timeout_) return;
+  if (absence >= spare_timeout_) return;
   scheduler_.fail("P5: {} although disk {} has had no session for only {} s; spare_timeout is {} s", action,
-                  record.address, to_seconds(now - start_time), to_seconds(spare_timeout_));
+                  record.address, to_seconds(absence), to_seconds(spare_timeout_));
 }
 
 }  // namespace ecvol::simulator

@@ -1,8 +1,7 @@
-// Fails the run if a controller cancels a copy, or gives a member to a spare, before the disk concerned has had no
-// session for the spare timeout. From the third failed session in a row, sessions no longer count. A session has failed
-// if it was shorter than the spare timeout, and no checkpoint showed the disk in sync, its cursor advancing, the
-// rebuild paused or more than p members lost. The check reads the checkpoints and the connections, and no state of the
-// engine, so it does not see the dirty row count: FailingDiskTest covers catch-up.
+// Fails the run if a controller gives a disk up before it has had no session for a total of the spare timeout since its
+// last progress. A disk is given up when a spare or an incomplete copy takes its member over, or when the copy onto it
+// is cancelled. The check reads the checkpoints and the connections, and no state of the engine, so it does not see the
+// dirty row count: FailingDiskTest covers catch-up.
 #pragma once
 
 #include <map>
@@ -25,22 +24,23 @@ class AbsenceCheck {
   struct Session {
     uint64_t term = 0;
     Uuid disk_uuid;
-    TimePoint start_time;
     CheckpointId initial_checkpoint_id;  // On the disk at the start.
-    std::optional<uint64_t> cursor{};
-    bool is_successful = false;
+  };
+  struct Disk {
+    Duration absence{};  // Between its last progress and the start of its last session.
+    TimePoint session_end_time{};
+    // The last checkpoint that showed progress, or that the disk had none to make. It counts once the disk confirms it.
+    std::optional<CheckpointId> progress_id{};
   };
   struct Term {
     std::optional<TimePoint> first_session_time;
-    // By disk.
-    std::map<Uuid, TimePoint> session_end_times;  // Of the last session that counts.
-    std::map<Uuid, uint32_t> failed_session_counts;
+    std::map<Uuid, Disk> disks;
     Checkpoint checkpoint;
   };
 
-  void end_session(const Session& session);
   bool has_session(uint64_t term, const Uuid& disk_uuid) const;
-  void record_progress(const Checkpoint& checkpoint, const Layout& layout);
+  Duration get_current_absence(Term& term, const Uuid& disk_uuid);
+  void record_progress(Term& term, const Checkpoint& previous, const Layout& layout);
   void check_absence(Term& term, const MemberRecord& record, const std::string& action);
 
   Scheduler& scheduler_;

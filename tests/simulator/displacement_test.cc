@@ -8,6 +8,13 @@ namespace {
 
 class DisplacementTest : public testing::Test {
  protected:
+  explicit DisplacementTest(uint64_t window_size = 32 * kKiB) : set_(make_options(window_size)) {}
+
+  static ClusterOptions make_options(uint64_t window_size) {
+    ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 2), 2s);
+    options.engine.rebuild_window_size = window_size;
+    return options;
+  }
   std::string get_address(const SimulatedDisk& disk) { return set_.get_cluster().get_address(disk); }
   uint64_t get_counter(const std::string& name) { return set_.get_status().counters.at(name); }
 
@@ -17,11 +24,11 @@ class DisplacementTest : public testing::Test {
     return set_.get_cluster().get_disk(address);
   }
 
-  // Returns at the first operation that the controller sends to `spare`. Each operation on it takes 15 ms.
+  // Returns at the first read of `spare`, whose probes only write. Each operation on it takes 15 ms.
   void wait_for_claim(SimulatedDisk& spare) {
     const auto is_claiming = std::make_shared<bool>();
-    spare.set_delay_function([is_claiming](const OperationInfo&) {
-      *is_claiming = true;
+    spare.set_delay_function([is_claiming](const OperationInfo& operation) {
+      *is_claiming |= operation.operation == DiskOperation::kRead;
       return Duration(15ms);
     });
     set_.wait_until([&](const SetStatus&) { return *is_claiming; });
@@ -61,7 +68,7 @@ class DisplacementTest : public testing::Test {
     return current_image;
   }
 
-  TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
+  TestSet set_;
   VolumeModel& volume_ = set_.create_full_volume();
   const EngineOptions& options_ = set_.get_cluster().get_options().engine;
 };
@@ -169,7 +176,7 @@ TEST_F(DisplacementTest, DiskThatIsTakenOfflineDuringTheSearchIsNotClaimed) {
 // Disks that reconnect, but lose each session.
 class FailingDiskTest : public DisplacementTest {
  protected:
-  FailingDiskTest() {
+  explicit FailingDiskTest(uint64_t window_size = 32 * kKiB) : DisplacementTest(window_size) {
     set_.get_cluster().enable_absence_check();
     // The check must observe the start of every session.
     set_.restart_controller();
@@ -177,7 +184,7 @@ class FailingDiskTest : public DisplacementTest {
     spare_address_ = get_address(add_spare());
   }
 
-  // Like flap_disks(), but each session ends with a timeout, which counts without a window.
+  // Like flap_disks(), but each session ends with a timeout.
   void hang_disk_repeatedly(SimulatedDisk& disk) {
     const uint64_t initial_disconnect_count = get_counter("disconnects");
     for (int count = 0; count < 8; ++count) {
@@ -254,14 +261,41 @@ TEST_F(FailingDiskTest, SpareReplacesADiskWhoseWritesTimeOut) {
   verify_spare_activation(1);
 }
 
-TEST_F(FailingDiskTest, CopyOntoAFullDiskIsCancelledAndItsMemberGetsTheSpare) {
+// Each refused write stores some of its blocks, so the target either makes progress or is given up.
+TEST_F(FailingDiskTest, CopyOntoAFullDiskThatTearsWritesEndsOnItOrOnTheSpare) {
   SimulatedDisk& source = set_.get_disk(2);
   SimulatedDisk& target = set_.replace_member(2);
   set_.start_load();
   set_.run_for(500ms);
   target.set_full(true);
   source.power_off();
-  verify_spare_activation(2);
+  set_.wait_for_state(SetState::kHealthy);
+  const std::string address = set_.get_status().members[2].address;
+  EXPECT_TRUE(address == spare_address_ || address == get_address(target)) << address;
+  EXPECT_EQ(set_.stop_load().error_count, 0);
+  set_.verify_volumes();
+}
+
+TEST_F(FailingDiskTest, SpareReplacesADiskThatLosesEveryConnectionBeforeItMakesProgress) {
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  disk.set_delay_function([&](const OperationInfo& operation) {
+    if (set_.is_in_stripe_area(operation)) set_.get_scheduler().schedule_event({}, [&] { disk.reset_connections(); });
+    return set_.is_in_stripe_area(operation) ? Duration(1ms) : Duration();
+  });
+  set_.start_load();
+  verify_spare_activation(1);
+}
+
+TEST_F(FailingDiskTest, MemberThatReturnsToSyncAfterEachAbsenceIsKept) {
+  SimulatedDisk& disk = set_.get_disk(1);
+  for (int count = 0; count < 4; ++count) {
+    disk.power_off();
+    set_.run_for(options_.spare_timeout / 2);
+    disk.power_on();
+    set_.wait_for_state(SetState::kHealthy);
+  }
+  verify_member(1, disk);
 }
 
 TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuild) {
@@ -324,7 +358,13 @@ TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForTheSwitch) {
   verify_member(2, target);
 }
 
-TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
+// Two jobs share the capped rate. A window takes a tenth of the spare timeout, so each session has time for one.
+class SharedRateTest : public FailingDiskTest {
+ protected:
+  SharedRateTest() : FailingDiskTest(8 * kKiB) {}
+};
+
+TEST_F(SharedRateTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
   set_.remove_member(0);
   set_.replace_member(0);
   set_.remove_member(1);
@@ -334,7 +374,7 @@ TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
   verify_member(1, disk);
 }
 
-TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideALaterOne) {
+TEST_F(SharedRateTest, FlappingReplacementKeepsItsRebuildBesideALaterOne) {
   set_.remove_member(1);
   SimulatedDisk& disk = set_.replace_member(1);
   set_.run_for(1s);
@@ -344,7 +384,7 @@ TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideALaterOne) {
   verify_member(1, disk);
 }
 
-TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptBesideAScrub) {
+TEST_F(SharedRateTest, FlappingCopyTargetIsKeptBesideAScrub) {
   set_.require_ok(set_.call(set_.get_controller().start_scrub(1)));
   SimulatedDisk& disk = set_.replace_member(1);
   set_.run_for(300ms);
@@ -403,6 +443,49 @@ TEST_P(FullDiskTest, CheckpointTimeoutsActivateTheSpareToo) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FillTimes, FullDiskTest, testing::Range(0, 12));
+
+TEST(CopySourceTest, RowThatNeedsTheDeadSourceDoesNotStallTheCopy) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 500ms));
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t last_block = volume.size / kBlockSize - 1;
+  const Home home = set.find_home(volume, last_block);
+  const uint32_t index = home.member_index;
+  SimulatedDisk& source = set.get_disk(index);
+  const std::string target_address = set.get_cluster().get_address(set.replace_member(index));
+  for (const uint32_t distance : {1, 2})
+    set.get_disk((index + distance) % 5).get_media().set_media_error(home.disk_block);
+  source.power_off();
+  set.wait_until([&](const SetStatus& status) {
+    return status.members[index].address == target_address && status.members[index].state == MemberState::kInSync;
+  });
+  EXPECT_GT(set.get_status().bad_block_count, 0);
+  EXPECT_TRUE(set.read_blocks(volume, 0, 16).ok());
+}
+
+TEST(CopySourceTest, TargetKeepsItsProgressAndItsMissedRowsWhenTheSourceIsGivenUp) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(3, 2, seed), 3s));
+    VolumeModel& volume = set.create_full_volume();
+    SimulatedDisk& source = set.get_disk(2);
+    SimulatedDisk& target = set.replace_member(2);
+    set.run_for(1500ms);
+    set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+    target.power_off();
+    set.fill_volume(volume);
+    set.wait_until_destaged();
+    target.power_on();
+    const uint64_t checkpoint_bytes = set.get_status().members[2].rebuild->checkpoint_bytes;
+    ASSERT_GT(checkpoint_bytes, 0);
+    source.power_off();
+    set.wait_until([&](const SetStatus& status) { return status.members[2].incoming_address.empty(); });
+    if (seed % 2 == 0) set.restart_controller();
+    set.run_for(100ms);
+    EXPECT_EQ(set.get_status().members[2].address, set.get_cluster().get_address(target));
+    EXPECT_GE(set.get_status().members[2].rebuild->checkpoint_bytes, checkpoint_bytes);
+    set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+    set.verify_set();
+  }
+}
 
 TEST(ZeroSpareTimeoutTest, CopyCompletesAcrossARestartOfTheController) {
   ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 2), 1s);

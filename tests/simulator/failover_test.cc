@@ -274,14 +274,18 @@ TEST(FailoverTest, RecoveryEndsWithoutAMemberThatDiesDuringTheScan) {
 }
 
 TEST(FailoverTest, HungSourceDoesNotDelayTheConnectionToItsCopy) {
-  for (Duration delay = 0ms; delay < 100ms; delay += 20ms) {
-    TestSet set(limit_rebuild_rate(make_cluster_options(2, 1), 500ms));
+  for (int variant = 0; variant < 10; ++variant) {
+    const Duration delay = variant / 2 * 20ms;
+    // The copy becomes the member when it is complete, or earlier if its source is given up.
+    ClusterOptions options = limit_rebuild_rate(make_cluster_options(2, 1), 500ms);
+    if (variant % 2 == 0) options.engine.spare_timeout = 10s;
+    TestSet set(options);
     set.create_full_volume();
     SimulatedDisk& source = set.get_disk(0);
-    set.replace_member(0);
+    const std::string target_address = set.get_cluster().get_address(set.replace_member(0));
     set.run_for(delay);
     source.set_paused(true);
-    set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+    set.wait_until([&](const SetStatus& status) { return status.members[0].address == target_address; });
     set.run_for(set.get_cluster().get_options().engine.lease_duration / 4);
     EXPECT_TRUE(set.get_status().members[0].is_reachable) << "delay " << to_seconds(delay);
     source.set_paused(false);

@@ -307,10 +307,11 @@ SetStatus ActiveSet::get_status() const {
   Checkpoint checkpoint = view->current;
   checkpoint.id.term = context_.term;
   checkpoint.scrub = view->committed.scrub;
-  BitMask connected = sessions_.has_quorum() ? view->switching_slots : BitMask{};
+  BitMask connected;
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     MemberRecord& record = checkpoint.slots[slot];
-    if (sessions_.get_session_id(slot) != kNoSession) connected.insert(slot);
+    const bool is_switching = view->members[slot].is_in_state(ConnectionState::kSwitching) && sessions_.has_quorum();
+    if (is_switching || sessions_.get_session_id(slot) != kNoSession) connected.insert(slot);
     // Progress counts once it is committed, and a loss at once.
     const bool is_committed = slot < committed_slots.size() && committed_slots[slot].disk_uuid == record.disk_uuid;
     // A finished copy was complete before the switch.
@@ -330,9 +331,13 @@ SetStatus ActiveSet::get_status() const {
     member.checksum_error_count = statistics.checksum_error_count;
     member.disconnect_count = statistics.disconnect_count;
     member.dirty_bytes = validity_.count_marks(index, RowMark::kDirty) * kBlockSize;
+    const Member& state = view->members[index];
+    member.model = state.get_drive_identity().model;
+    member.serial_number = state.get_drive_identity().serial_number;
+    member.slot = state.get_drive_identity().slot;
     if (!member.is_reachable && !member.is_offline) {
-      member.reason = view->reasons[index];
-      if (view->failed_slots.contains(index)) member.state = MemberState::kFailed;
+      member.reason = state.get_reason();
+      if (state.is_in_state(ConnectionState::kFailed)) member.state = MemberState::kFailed;
     }
     if (!member.rebuild) continue;
     const uint32_t slot = member.incoming_address.empty() ? index : layout.get_incoming_slot();
@@ -341,6 +346,11 @@ SetStatus ActiveSet::get_status() const {
     rebuild.decoded_bytes = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).decoded_bytes.load() : 0;
     rebuild.bytes_per_second = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).bytes_per_second.load() : 0;
     if (rebuild.bytes_per_second != 0) rebuild.eta_seconds = walker_.get_progress(slot).eta_seconds;
+  }
+  for (const std::string& address : status.spare_addresses) {
+    const auto problem = view->spare_problems.find(address);
+    status.spares.push_back(problem == view->spare_problems.end() ? SpareStatus{.address = address}
+                                                                  : SpareStatus{address, false, problem->second});
   }
   status.destage_backlog_bytes = budget_.dirty_bytes + budget_.unsettled_bytes;
   status.bad_block_count = validity_.count_bad_blocks();

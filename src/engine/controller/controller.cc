@@ -273,31 +273,37 @@ Task<Status> Controller::delete_volume(std::string name) {
 
 Task<Status> Controller::replace_disk(uint32_t index, std::string address, ReplaceOptions options) {
   return implementation_->run_operation(Implementation::Requirement::kMembership, [=](const ActivePointer& active) {
-    return active->get_membership().replace_disk(index, address, options.force, options.accept_data_loss);
+    return active->get_membership().get_commands().replace_disk(index, address, options);
   });
 }
 
-Task<Status> Controller::set_disk_offline(uint32_t index) {
+Task<Status> Controller::cancel_replacement(uint32_t index) {
   return implementation_->run_operation(Implementation::Requirement::kService, [index](const ActivePointer& active) {
-    return active->get_membership().set_offline(index);
+    return active->get_membership().get_commands().cancel_replacement(index);
+  });
+}
+
+Task<Status> Controller::set_disk_offline(uint32_t index, bool needs_confirmation) {
+  return implementation_->run_operation(Implementation::Requirement::kService, [=](const ActivePointer& active) {
+    return active->get_membership().get_commands().set_offline(index, needs_confirmation);
   });
 }
 
 Task<Status> Controller::set_disk_online(uint32_t index, std::string address) {
   return implementation_->run_operation(Implementation::Requirement::kMembership, [=](const ActivePointer& active) {
-    return active->get_membership().set_online(index, address);
+    return active->get_membership().get_commands().set_online(index, address);
   });
 }
 
-Task<Status> Controller::add_spare(std::string address) {
-  return implementation_->run_operation(Implementation::Requirement::kService, [address](const ActivePointer& active) {
-    return active->get_membership().add_spare(address);
+Task<Status> Controller::add_spare(std::string address, bool force) {
+  return implementation_->run_operation(Implementation::Requirement::kService, [=](const ActivePointer& active) {
+    return active->get_membership().get_spares().add_spare(address, force);
   });
 }
 
 Task<Status> Controller::remove_spare(std::string address) {
   return implementation_->run_operation(Implementation::Requirement::kService, [address](const ActivePointer& active) {
-    return active->get_membership().remove_spare(address);
+    return active->get_membership().get_spares().remove_spare(address);
   });
 }
 
@@ -325,6 +331,12 @@ Task<Status> Controller::start_scrub(uint64_t unix_seconds) {
   return implementation_->run_operation(
       Implementation::Requirement::kService,
       [unix_seconds](const ActivePointer& active) { return active->get_walker().start_scrub(unix_seconds); });
+}
+
+Task<Status> Controller::cancel_scrub() {
+  return implementation_->run_operation(Implementation::Requirement::kService, [](const ActivePointer& active) {
+    return active->get_walker().cancel_scrub();
+  });
 }
 
 Task<Status> Controller::set_scrub_paused(bool is_paused) {

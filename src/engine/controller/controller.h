@@ -8,6 +8,7 @@
 #include "base/event.h"
 #include "engine/controller/set_status.h"
 #include "engine/disk/disk.h"
+#include "engine/membership/replace_options.h"
 #include "engine/volume/volume.h"
 
 namespace ecvol {
@@ -62,16 +63,17 @@ class Controller {
   // Gives up the damaged parts of the catalog. Extents whose volume's entry is lost become volumes "recovered-ID".
   Task<Status> restore_catalog();
 
-  struct ReplaceOptions {
-    bool force = false;             // Overwrites a disk that is not blank. A current member is always refused.
-    bool accept_data_loss = false;  // Gives up an unreachable member although some blocks cannot be decoded without it.
-  };
+  using ReplaceOptions = ecvol::ReplaceOptions;
   // Returns once the rebuild is durably started. A member that is in sync stays in service until its copy is complete.
   Task<Status> replace_disk(uint32_t index, std::string address, ReplaceOptions options);
-  Task<Status> set_disk_offline(uint32_t index);
+  // Ends the member's copy, or releases the disk onto which it is being rebuilt and leaves it without one.
+  Task<Status> cancel_replacement(uint32_t index);
+  // With `needs_confirmation`, refuses to give up the last redundancy.
+  Task<Status> set_disk_offline(uint32_t index, bool needs_confirmation = false);
   // `address` is empty, or a further address at which to look for the member.
   Task<Status> set_disk_online(uint32_t index, std::string address);
-  Task<Status> add_spare(std::string address);
+  // `force` overwrites a disk that is not blank.
+  Task<Status> add_spare(std::string address, bool force = false);
   Task<Status> remove_spare(std::string address);
 
   // Ends a recovery's wait for journal records that are, or may be, lost. Their writes and later ones are undone.
@@ -80,6 +82,7 @@ class Controller {
   Task<Status> set_rebuild_paused(bool is_paused);
   Status set_pacer_options(PacerOptions options);
   Task<Status> start_scrub(uint64_t unix_seconds);
+  Task<Status> cancel_scrub();
   Task<Status> set_scrub_paused(bool is_paused);
 
   Task<Result<std::vector<BadBlock>>> list_bad_blocks(size_t max_count);

@@ -45,6 +45,12 @@ struct MemberStatus {
   std::string incoming_address;  // Set while a working disk is copied; `rebuild` then describes the copy.
   std::optional<RebuildStatus> rebuild;
   uint64_t dirty_bytes = 0;
+  // As of the disk's last session with this controller. Each is empty where the kernel does not know it.
+  std::string model;
+  std::string serial_number;
+  std::string slot;
+  double latency_seconds = 0;  // The recent mean of small requests.
+  bool is_slow = false;        // Its latency has been far above the other members' for several seconds.
   // Since the disk joined the set.
   uint64_t media_error_count = 0;
   uint64_t checksum_error_count = 0;
@@ -52,6 +58,12 @@ struct MemberStatus {
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
   uint64_t disconnect_count = 0;
+};
+
+struct SpareStatus {
+  std::string address;
+  bool is_usable = true;  // False after a failed probe.
+  std::string reason;
 };
 
 struct ScrubStatus {
@@ -85,6 +97,7 @@ struct SetStatus {
   bool is_catalog_damaged = false;  // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
   std::vector<MemberStatus> members;
   std::vector<std::string> spare_addresses;
+  std::vector<SpareStatus> spares;  // Only the active controller probes them.
   ScrubStatus scrub;
   bool is_rebuild_paused = false;
   PacerOptions pacer;

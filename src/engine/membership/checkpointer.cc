@@ -213,7 +213,7 @@ Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, Disk
          !is_session_over()) {
     const std::shared_ptr<const Version> version = newest_;
     const Status status = co_await write_version(disk, superblock, *version, written.get(), renew_lease);
-    if (!status.ok()) sessions_.end_session(slot, session_id, get_message(status), disk.is_lost());
+    if (!status.ok()) sessions_.end_session(slot, session_id, get_message(status));
     if (!status.ok() || is_session_over()) break;
     record_confirmation(slot, *version);
     written = version;

@@ -66,7 +66,6 @@ Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offs
       co_await request.completed.wait_until(is_complete, get_time() + options_.timeout / kTimeoutSliceCount);
     }
     if (!is_complete()) {
-      has_timed_out_ = true;
       close();
       co_await request.completed.wait_until(is_complete);
       co_return make_error(ErrorCode::kUnavailable, "disk {}: no answer in {} s", address_,

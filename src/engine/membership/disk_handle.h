@@ -21,8 +21,7 @@ class DiskHandle {
   uint64_t get_size() const { return connection_->get_size(); }
   uint64_t get_reservation_key() const { return options_.reservation_key; }
   void set_timeout(Duration timeout) { options_.timeout = timeout; }
-  // Whether the connection was lost, and not closed for a timeout.
-  bool is_lost() const { return !has_timed_out_ && connection_->is_lost(); }
+  DriveIdentity get_drive_identity() const { return connection_->get_drive_identity(); }
   void close() { connection_->close(); }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);
@@ -52,7 +51,6 @@ class DiskHandle {
   std::unique_ptr<DiskConnection> connection_;
   std::string address_;
   DiskConnectOptions options_;
-  bool has_timed_out_ = false;
 };
 
 // Prefixes the message with the disk's address.

@@ -141,7 +141,6 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
     const uint64_t free_end = find_allocated_row(row, zero_sizer.get_row_count());
     const RowRange range = free_end >= get_window_range(row).end ? RowRange{row, free_end} : get_window_range(row);
     if (!co_await pipeline.wait_for_turn(range.end == free_end ? 0 : range.get_count() * kBlockSize)) break;
-    membership_.record_window_start(slot);
     auto fence = std::make_unique<RowLocks::Fence>(array_.locks, range);
     // An extent that is still free now has no destage until the fence is lifted.
     const bool is_free = find_allocated_row(row, range.get_count()) == range.end;
@@ -210,7 +209,6 @@ Task<bool> Walker::zero_dirty_free_rows(uint32_t slot) {
   for (RowRange run; !membership_.is_rebuild_paused();) {
     if (run.get_count() == 0) run = find_dirty_free_rows(slot, run.end, zero_sizer.get_row_count());
     if (run.get_count() == 0 || !co_await pipeline.wait_for_turn(0)) break;
-    if (validity_.get_cursor(slot) == context_.layout.get_row_count()) membership_.record_window_start(slot);
     // An extent that is still free now has no destage until the fence is lifted.
     const RowRange range{run.begin,
                          find_allocated_row(run.begin, std::min(run.get_count(), zero_sizer.get_row_count()))};
@@ -240,7 +238,6 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
   });
   for (std::vector<uint64_t> rows = list_marked_rows(slot, 0); !rows.empty();) {
     if (!co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) break;
-    if (validity_.get_cursor(slot) == context_.layout.get_row_count()) membership_.record_window_start(slot);
     const RowRange range{rows.front(), rows.back() + 1};
     std::vector<uint64_t> next_rows = list_marked_rows(slot, range.end);
     pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, range), std::move(rows), next_rows.empty());
@@ -259,7 +256,9 @@ Task<bool> Walker::advance_scrub() {
   const uint64_t row_count = context_.layout.get_row_count();
   ScrubRecord& scrub = membership_.get_scrub_record();
   const uint64_t first_row = scrub.cursor;
+  const auto is_cancelled = [this, count = cancelled_scrub_count_] { return cancelled_scrub_count_ != count; };
   WindowPipeline pipeline(array_, pacer_, workers_, std::nullopt, [&](const WindowPipeline::Window& window) {
+    if (is_cancelled()) return false;
     scrub.repaired_block_count += window.result.repaired_block_count;
     scrub.corrupt_row_count += window.result.corrupt_row_count;
     // A member that was missing has not been verified.
@@ -272,13 +271,14 @@ Task<bool> Walker::advance_scrub() {
     array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
     return true;
   });
-  for (uint64_t row = first_row; row < row_count && can_scrub();) {
+  for (uint64_t row = first_row; row < row_count && can_scrub() && !is_cancelled();) {
     const RowRange range = get_window_range(std::min(find_allocated_row(row, row_count), row_count - 1));
     if (!co_await pipeline.wait_for_turn(range.get_count() * kBlockSize)) break;
     pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, range), list_rows(range), false);
     row = range.end;
   }
   co_await pipeline.finish();
+  if (is_cancelled()) co_return true;
   if (scrub.cursor < row_count) co_return scrub.cursor != first_row;
   const std::optional<uint64_t> repaired_count = co_await scrub_regions_([this] { return can_scrub(); });
   if (!repaired_count) co_return false;
@@ -292,6 +292,7 @@ Task<bool> Walker::advance_scrub() {
     return true;
   };
   co_await context_.scope.wait_until(array_.sessions.changed, is_repaired, context_.get_io_deadline());
+  if (is_cancelled()) co_return true;
   scrub.is_started = false;
   scrub.is_paused = false;
   ++scrub.completed_count;
@@ -311,6 +312,18 @@ Task<Status> Walker::start_scrub(uint64_t unix_seconds) {
   if (!scrub.is_started)
     scrub = {.is_started = true, .completed_count = scrub.completed_count, .start_unix_seconds = unix_seconds};
   co_return co_await set_scrub_paused(false);
+}
+
+Task<Status> Walker::cancel_scrub() {
+  ScrubRecord& scrub = membership_.get_scrub_record();
+  if (!scrub.is_started) co_return make_error(ErrorCode::kFailedPrecondition, "no scrub is running or paused");
+  // An idle scrub whose cursor is short of the end was cancelled.
+  scrub.cursor = std::min(scrub.cursor, context_.layout.get_row_count() - 1);
+  scrub.is_started = scrub.is_paused = false;
+  ++cancelled_scrub_count_;
+  context_.emit_event(EventSeverity::kInfo, "scrub_cancelled", "the scrub is cancelled at row {} of {}", scrub.cursor,
+                      context_.layout.get_row_count());
+  co_return co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline());
 }
 
 Task<Status> Walker::set_scrub_paused(bool is_paused) {

@@ -28,6 +28,7 @@ class Walker {
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 
   Task<Status> start_scrub(uint64_t unix_seconds);
+  Task<Status> cancel_scrub();
   Task<Status> set_scrub_paused(bool is_paused);
 
  private:
@@ -56,6 +57,7 @@ class Walker {
   std::vector<std::unique_ptr<WindowWorker>> workers_;
   std::vector<RebuildProgress> progress_;
   std::vector<std::optional<uint64_t>> progress_generations_;
+  uint64_t cancelled_scrub_count_ = 0;
 };
 
 }  // namespace ecvol

@@ -27,7 +27,7 @@ Channels::Channels(Context& context, Sessions& sessions, DiskConnector& connecto
 Task<> Channels::run() {
   const Duration period = sessions_.pause_detector.get_period();
   while (true) {
-    const uint64_t ticket = sessions_.changed.get_ticket();
+    const uint64_t ticket = sessions_.session_changed.get_ticket();
     const bool is_stopped = context_.scope.is_stopped();
     for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
       report_bytes(slot);
@@ -36,7 +36,7 @@ Task<> Channels::run() {
     if (is_stopped) co_return;
     sessions_.pause_detector.record_heartbeat(get_time());
     const TimePoint deadline = get_time() + period;
-    co_await sessions_.changed.wait(ticket, deadline);
+    co_await sessions_.session_changed.wait(ticket, deadline);
     end_silent_sessions(get_time(), get_time() > deadline + period);
   }
 }
@@ -73,7 +73,7 @@ Task<> Channels::connect_channel(uint32_t slot, Session session) {
   Channel& channel = channels_[slot];
   if (channel.session_id != session.id) co_return;
   if (!connection.ok()) {
-    sessions_.end_session(slot, session.id, get_message(connection.status()), absl::IsUnavailable(connection.status()));
+    sessions_.end_session(slot, session.id, get_message(connection.status()));
     co_return;
   }
   channel.connection = *std::move(connection);
@@ -172,8 +172,7 @@ void Channels::finish_request(Request& request, const Status& status) {
     ++statistics.media_error_count;
     context_.counters.media_errors.add();
   } else {
-    sessions_.end_session(request.slot, request.session_id, get_message(status),
-                          channel.connection && channel.connection->is_lost());
+    sessions_.end_session(request.slot, request.session_id, get_message(status));
   }
   if (request.consumer_buffer.data() != nullptr) {
     if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));
@@ -227,7 +226,7 @@ void Channels::end_silent_sessions(TimePoint now, bool was_paused) {
     if (channel.requests.empty()) {
       // Otherwise the next request would end the session, possibly when another member is lost.
       if (channel.connection && channel.connection->is_lost())
-        sessions_.end_session(slot, channel.session_id, "the connection is lost", /*is_connection_lost=*/true);
+        sessions_.end_session(slot, channel.session_id, "the connection is lost");
     } else if (was_paused) {
       // The answers may be waiting in the socket.
       channel.progress_time = now;

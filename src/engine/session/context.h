@@ -9,6 +9,7 @@
 #include "base/scope.h"
 #include "engine/format/erasure_code.h"
 #include "engine/format/superblock.h"
+#include "engine/session/timeouts.h"
 
 namespace ecvol {
 
@@ -51,6 +52,7 @@ struct Context {
           Counters& shared_counters, EventHandler handler)
       : layout(set_layout),
         options(engine_options),
+        timeouts(options),
         term(controller_term),
         code(layout.data_count, layout.parity_count),
         counters(shared_counters),
@@ -71,6 +73,7 @@ struct Context {
 
   const Layout layout;
   const EngineOptions options;
+  const Timeouts timeouts;
   const uint64_t term;
   const ErasureCode code;
   Counters& counters;

@@ -20,6 +20,9 @@ class PauseDetector {
   // The paused time between `start_time` and `now`. It includes a pause that no heartbeat has ended yet, because the
   // timers of requests may run before the first heartbeat.
   Duration get_paused_duration(TimePoint start_time, TimePoint now) const;
+  Duration get_running_duration(TimePoint start_time, TimePoint now) const {
+    return now - start_time - get_paused_duration(start_time, now);
+  }
 
  private:
   struct Pause {

@@ -3,11 +3,12 @@
 namespace ecvol {
 
 Sessions::Sessions(Context& context, Validity& validity)
-    : pause_detector(context.options.absence_timeout / 4),
+    : pause_detector(context.timeouts.silence_check_interval),
       context_(context),
       validity_(validity),
       slots_(context.layout.get_slot_count()) {
   context.scope.watch(changed);
+  context.scope.watch(session_changed);
 }
 
 void Sessions::set_outage(bool is_outage) {
@@ -27,6 +28,7 @@ SessionId Sessions::start_session(uint32_t slot, Session session) {
   SessionId session_id = kNoSession;
   {
     const std::lock_guard lock(mutex_);
+    ECVOL_CHECK(get_session_id(slot) == kNoSession, slot, session.address);
     // Rows stop becoming dirty before any write of the session can start.
     validity_.set_connected(slot, true);
     slots_[slot].statistics.oldest_unsettled_time = kNoDeadline;
@@ -35,28 +37,30 @@ SessionId Sessions::start_session(uint32_t slot, Session session) {
     slots_[slot].session_id = last_session_id_;
     connected_slots_ |= BitMask::make_single(slot).bits;
   }
+  session_changed.notify_all();
   changed.notify_all();
   return session_id;
 }
 
-void Sessions::end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_connection_lost) {
+void Sessions::end_session(uint32_t slot, SessionId session_id, const std::string& reason) {
   {
     const std::lock_guard lock(mutex_);
     if (session_id == kNoSession || get_session_id(slot) != session_id) return;
     connected_slots_ &= ~BitMask::make_single(slot).bits;
     slots_[slot].session_id = kNoSession;
     slots_[slot].session = {};
-    slots_[slot].end_reason = {reason, is_connection_lost};
+    slots_[slot].end_reason = reason;
     validity_.set_connected(slot, false);
   }
   if (!context_.scope.is_stopped()) {
     ++slots_[slot].statistics.disconnect_count;
     context_.counters.disconnects.add();
   }
+  session_changed.notify_all();
   changed.notify_all();
 }
 
-Sessions::EndReason Sessions::get_end_reason(uint32_t slot) const {
+std::string Sessions::get_end_reason(uint32_t slot) const {
   const std::lock_guard lock(mutex_);
   return slots_[slot].end_reason;
 }

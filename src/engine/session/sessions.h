@@ -61,6 +61,11 @@ class Sessions {
   Session get_session(uint32_t slot) const;
   BitMask get_connected_members() const { return BitMask{connected_slots_.load()} & context_.layout.get_all_members(); }
   bool has_quorum() const { return get_connected_members().get_count() >= context_.layout.data_count; }
+  // Members that are disconnected or out of sync.
+  BitMask get_lost_members() const {
+    return out_of_sync_members.load() | (context_.layout.get_all_members() - get_connected_members());
+  }
+  bool has_excess_loss() const { return get_lost_members().get_count() > context_.layout.parity_count; }
   // Whether a request gives up waiting. While more than p members are lost it does so a quarter of the I/O timeout
   // before `deadline`, because the client's bound (P4) includes the transfer of payloads, which precedes the timeout.
   // A pause of the controller postpones `deadline` by its duration.
@@ -93,19 +98,18 @@ class Sessions {
   }
   // Returns the session's ID. Another thread may have ended the session by then.
   SessionId start_session(uint32_t slot, Session session);
-  struct EndReason {
-    std::string message;
-    bool is_connection_lost = false;  // Not for an error reply or a timeout.
-  };
   // Does nothing if the session has ended.
-  void end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_connection_lost = false);
-  EndReason get_end_reason(uint32_t slot) const;
+  void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
+  std::string get_end_reason(uint32_t slot) const;
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
   const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
 
   // Notified when a session starts or ends, when a change of membership is committed, and when repair work appears or
   // ends.
   Notifier changed;
+  // Notified only when a session starts or ends.
+  Notifier session_changed;
+  std::atomic<BitMask> out_of_sync_members;
   // Members that get journal fragments only if there are too few others.
   std::atomic<BitMask> avoided_members;
   std::atomic<IncomingCopy> incoming_copy;
@@ -117,14 +121,11 @@ class Sessions {
   struct alignas(64) Slot {
     std::atomic<SessionId> session_id = kNoSession;
     Session session;
-    EndReason end_reason;
+    std::string end_reason;
     alignas(64) SlotStatistics statistics;
   };
 
-  bool has_excess_loss() const {
-    return (get_connected_members() - avoided_members.load()).get_count() < context_.layout.data_count;
-  }
-  TimePoint get_outage_deadline(TimePoint deadline) const { return deadline - context_.options.io_timeout / 4; }
+  TimePoint get_outage_deadline(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
   TimePoint postpone_deadline(TimePoint deadline, TimePoint now) const {
     // The heartbeats end when the scope stops.
     if (now < get_outage_deadline(deadline) || context_.scope.is_stopped()) return deadline;

@@ -1,0 +1,69 @@
+#include "engine/membership/disk_claim.h"
+
+#include "engine/membership/disk_usage.h"
+
+namespace ecvol {
+namespace {
+
+// The checks come before the reservation, which would disturb the disk's owner, and are repeated under it.
+Task<Result<DiskHandle>> reserve_new_disk(MemberTable& table, std::string address, ClaimOptions options) {
+  const Duration timeout = table.context.options.absence_timeout;
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(table.connector, address, timeout);
+  if (!disk.ok()) co_return disk;
+  const Result<Superblock> checked = co_await disk->read_superblock();
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
+  // This controller itself writes its spares, and may have written the expendable disk until a moment ago.
+  const auto is_own_disk = [&](const Result<Superblock>& superblock) {
+    return superblock.ok() && superblock->set_uuid == table.set_uuid &&
+           (!superblock->has_checkpoint() || superblock->disk_uuid == options.expendable_uuid);
+  };
+  if (options.force && !is_own_disk(checked))
+    ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(table.connector, *disk, table.context.options.lease_duration));
+
+  disk = co_await DiskHandle::reserve(table.connector, address, timeout);
+  if (!disk.ok()) co_return disk;
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
+  if (!options.force) co_return disk;
+  const Result<Superblock> reserved = co_await disk->read_superblock();
+  if (reserved.ok() && !is_own_disk(reserved) && !(checked.ok() && encode_value(*checked) == encode_value(*reserved)))
+    co_return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being checked", address);
+  co_return disk;
+}
+
+}  // namespace
+
+Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions options) {
+  const Layout& layout = table.layout;
+  if (disk.get_size() < layout.get_required_disk_size()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "disk {} is too small: it has {} bytes, and the set needs {}",
+                         disk.get_address(), disk.get_size(), layout.get_required_disk_size());
+  }
+  const Result<Superblock> superblock = co_await disk.read_superblock();
+  if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
+  if (superblock.ok()) {
+    ECVOL_CO_RETURN_IF_ERROR(table.check_term(*superblock));
+    if (const std::optional<uint32_t> slot = table.find_slot(*superblock)) {
+      // The current disk may have taken the address of its older copy since the caller's probe.
+      const bool is_current = table.is_current_disk(table.state.slots[*slot], *superblock);
+      if (superblock->disk_uuid == options.expendable_uuid && (options.force || !is_current)) co_return Status{};
+      co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as member {}", disk.get_address(),
+                           *slot < layout.get_member_count() ? *slot : table.state.copied_member);
+    }
+  }
+  co_return options.force ? Status{} : co_await disk.check_blank(table.set_uuid);
+}
+
+Task<Result<Uuid>> claim_new_disk(MemberTable& table, std::string address, ClaimOptions options) {
+  ECVOL_CHECK(table.is_changing(), address);
+  Result<DiskHandle> disk = co_await reserve_new_disk(table, address, options);
+  if (!disk.ok()) co_return disk.status();
+  // The caller's failure budget must not count on a member that died a moment ago.
+  co_await table.confirm_sessions();
+  // A controller that has been deposed, and does not know it yet, must not overwrite its successor's new disk.
+  ECVOL_CO_RETURN_IF_ERROR(co_await table.checkpointer.commit_checkpoint(table.context.get_io_deadline()));
+  const Result<Superblock> superblock = co_await disk->claim_disk(table.set_uuid, table.layout);
+  if (!superblock.ok()) co_return superblock.status();
+  co_return superblock->disk_uuid;
+}
+
+}  // namespace ecvol

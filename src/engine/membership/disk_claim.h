@@ -1,0 +1,19 @@
+// Decides whether a disk may be overwritten (M6), and makes it a disk of the set.
+#pragma once
+
+#include "engine/membership/member_table.h"
+
+namespace ecvol {
+
+struct ClaimOptions {
+  bool force = false;  // Also a disk that is not blank, unless a running set uses it.
+  // This disk may be overwritten although it is a member: with `force`, or if it is an older copy.
+  std::optional<Uuid> expendable_uuid;
+};
+
+// Fails unless `options` allow the disk to be overwritten. Does not look for other running sets.
+Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions options);
+// Returns the disk's new UUID. The caller holds the change lock, and checks the failure budget afterwards.
+Task<Result<Uuid>> claim_new_disk(MemberTable& table, std::string address, ClaimOptions options);
+
+}  // namespace ecvol

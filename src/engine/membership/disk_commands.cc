@@ -1,0 +1,152 @@
+#include "engine/membership/disk_commands.h"
+
+#include "engine/membership/disk_claim.h"
+#include "engine/membership/member_connector.h"
+
+namespace ecvol {
+
+Status DiskCommands::check_member_index(uint32_t member) const {
+  if (member < table_.layout.get_member_count()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "member index {} is not between 0 and {}", member,
+                    table_.layout.get_member_count() - 1);
+}
+
+bool DiskCommands::is_working(uint32_t member) const {
+  return !table_.sessions.get_lost_members().contains(member);
+}
+
+Task<> DiskCommands::wait_for_session(uint32_t slot) {
+  co_await context_.scope.wait_until(
+      table_.sessions.changed, [&] { return !table_.get_member(slot).can_connect() || table_.has_session(slot); },
+      get_time() + context_.options.absence_timeout);
+}
+
+Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& options) const {
+  if (!is_working(member)) {
+    const Status status = table_.check_failure_budget(member);
+    if (status.ok() || (options.accept_data_loss && !table_.has_session(member))) return {};
+    return make_error(status.code(), "{}; bring one back, or give up an unreachable member with --accept-data-loss",
+                      get_message(status));
+  }
+  if (table_.has_copy() && !table_.is_being_copied(member)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "member {} is being copied; working disks are replaced one at a time",
+                      table_.state.copied_member);
+  }
+  const BitMask disconnected = table_.layout.get_all_members() - table_.sessions.get_connected_members();
+  if (options.needs_confirmation && !disconnected.is_empty()) {
+    const uint32_t other = *disconnected.begin();
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "member {} is working, and member {} is not: {}; replace member {} instead, or confirm with --yes",
+                      member, other, table_.get_member(other).get_reason(), other);
+  }
+  return {};
+}
+
+Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, ReplaceOptions options) {
+  ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  ECVOL_CO_RETURN_IF_ERROR(lock.status());
+  // A disk that died a moment ago may still look connected.
+  co_await table_.checkpointer.wait_until_settled(member, table_.sessions.get_session_id(member),
+                                                  table_.checkpointer.request_checkpoint(Urgency::kNow));
+  const DiskProbe probe = co_await probe_disk(table_, address);
+  const MemberRecord record = table_.state.slots[member];
+  const bool is_new_disk = table_.slots[member].was_claimed_automatically ||
+                           table_.validity.get_cursor(member) < table_.layout.get_row_count();
+  // The command is repeated, or the controller has claimed the disk by itself.
+  if (is_new_disk && !record.is_offline && probe.superblock.ok() && table_.is_current_disk(record, *probe.superblock))
+    co_return co_await commit_change();
+
+  ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));
+  ClaimOptions claim_options{.force = options.force};
+  if (options.force && !table_.has_session(member)) claim_options.expendable_uuid = record.disk_uuid;
+  const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, claim_options);
+  if (!disk_uuid.ok()) co_return disk_uuid.status();
+  ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));
+
+  if (table_.is_being_copied(member)) copier_.cancel_copy();
+  if (is_working(member)) {
+    copier_.start_copy(member, *disk_uuid, address);
+  } else {
+    if (!table_.check_failure_budget(member).ok()) {
+      // A member with lost fragments returns to sync only after the tails advance, and with more than p members lost
+      // the tails advance only after a member returns to sync.
+      for (MemberRecord& other : table_.state.slots) other.has_lost_fragments = false;
+      context_.emit_event(EventSeverity::kCritical, "data_loss_accepted",
+                          "member {} is given up; blocks that cannot be decoded without it become bad blocks", member);
+    }
+    table_.assign_disk(member, *disk_uuid, address);
+  }
+  context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is rebuilt onto {}", member, address);
+  ECVOL_CO_RETURN_IF_ERROR(co_await commit_change());
+  if (const std::optional<uint32_t> slot = table_.state.find_slot(*disk_uuid)) co_await wait_for_session(*slot);
+  co_return Status{};
+}
+
+Task<Status> DiskCommands::cancel_replacement(uint32_t member) {
+  ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  ECVOL_CO_RETURN_IF_ERROR(lock.status());
+  const MemberRecord& record = table_.state.slots[member];
+  if (table_.is_being_copied(member)) {
+    context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
+                        member, table_.state.slots.back().address);
+    copier_.cancel_copy();
+  } else if (record.is_rebuilding && !record.address.empty()) {
+    // The rebuilt rows may be what keeps the set readable without a member that died a moment ago.
+    co_await table_.confirm_sessions();
+    ECVOL_CO_RETURN_IF_ERROR(table_.check_failure_budget(member));
+    if (!record.is_rebuilding)
+      co_return make_error(ErrorCode::kFailedPrecondition, "the rebuild of member {} has finished", member);
+    context_.emit_event(EventSeverity::kWarning, "rebuild_cancelled",
+                        "the rebuild of member {} onto {} is cancelled, and the member has no disk", member,
+                        record.address);
+    table_.assign_disk(member, Uuid::generate(), "");
+  } else {
+    co_return make_error(ErrorCode::kFailedPrecondition, "member {} is neither being copied nor being rebuilt", member);
+  }
+  co_return co_await commit_change();
+}
+
+Task<Status> DiskCommands::set_offline(uint32_t member, bool needs_confirmation) {
+  ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  ECVOL_CO_RETURN_IF_ERROR(lock.status());
+  ECVOL_CO_RETURN_IF_ERROR(table_.check_failure_budget(member));
+  if (needs_confirmation && is_working(member) &&
+      table_.sessions.get_lost_members().get_count() + 1 == table_.layout.parity_count) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "without member {}, the set would tolerate no further disk failure; confirm with --yes", member);
+  }
+  table_.state.slots[member].is_offline = true;
+  table_.record_out_of_sync(member);
+  table_.get_member(member).set_offline(get_time());
+  table_.end_session(member, "taken offline");
+  table_.sessions.changed.notify_all();
+  context_.emit_event(EventSeverity::kWarning, "member_offline", "member {} is taken offline", member);
+  co_return co_await commit_change();
+}
+
+Task<Status> DiskCommands::set_online(uint32_t member, std::string address) {
+  ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
+  if (!address.empty()) {
+    const DiskProbe probe = co_await probe_disk(table_, address);
+    if (!probe.superblock.ok()) co_return probe.superblock.status();
+    if (table_.find_slot(*probe.superblock) != member)
+      co_return make_error(ErrorCode::kInvalidArgument, "disk {} is not member {}", address, member);
+    if (!table_.has_session(member)) table_.state.move_slot(member, address);
+  }
+  if (std::exchange(table_.state.slots[member].is_offline, false)) {
+    // No attempt to connect was made while the member was offline, so its timeouts start now.
+    table_.get_member(member).set_online(get_time());
+    table_.slots[member].absence_timer = {};
+  }
+  table_.sessions.changed.notify_all();
+  co_await context_.scope.wait_until(
+      table_.sessions.changed, [&] { return table_.has_session(member); },
+      get_time() + context_.options.absence_timeout);
+  co_return co_await commit_change();
+}
+
+}  // namespace ecvol

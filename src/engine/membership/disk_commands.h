@@ -1,0 +1,34 @@
+// The operator's changes to the members. Each returns once a checkpoint has committed it.
+#pragma once
+
+#include "engine/membership/member_copier.h"
+#include "engine/membership/replace_options.h"
+
+namespace ecvol {
+
+// Belongs to the control thread.
+class DiskCommands {
+ public:
+  DiskCommands(MemberTable& table, MemberCopier& copier) : table_(table), context_(table.context), copier_(copier) {}
+
+  Task<Status> replace_disk(uint32_t member, std::string address, ReplaceOptions options);
+  // Ends the member's copy, or releases the disk onto which it is being rebuilt and leaves it without one.
+  Task<Status> cancel_replacement(uint32_t member);
+  // With `needs_confirmation`, refuses to give up the last redundancy.
+  Task<Status> set_offline(uint32_t member, bool needs_confirmation);
+  Task<Status> set_online(uint32_t member, std::string address);
+
+ private:
+  Status check_member_index(uint32_t member) const;
+  bool is_working(uint32_t member) const;
+  Status check_replacement(uint32_t member, const ReplaceOptions& options) const;
+  Task<Status> commit_change() { return table_.checkpointer.commit_checkpoint(context_.get_io_deadline()); }
+  // So that the next status shows the disk at work.
+  Task<> wait_for_session(uint32_t slot);
+
+  MemberTable& table_;
+  Context& context_;
+  MemberCopier& copier_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,162 @@
+#include "engine/membership/member_copier.h"
+
+#include "engine/membership/member_connector.h"
+
+namespace ecvol {
+namespace {
+
+// Bounds the time for which a switch occupies the control thread. The rebuild repeats the rows beyond.
+constexpr size_t kMaxMovedMarkCount = 65536;
+
+}  // namespace
+
+MemberCopier::MemberCopier(MemberTable& table)
+    : table_(table),
+      context_(table.context),
+      sessions_(table.sessions),
+      validity_(table.validity),
+      checkpointer_(table.checkpointer),
+      incoming_slot_(table.layout.get_incoming_slot()) {
+  if (table_.has_copy()) sessions_.incoming_copy = IncomingCopy{++copy_serial_, table_.state.copied_member};
+}
+
+void MemberCopier::start_copy(uint32_t member, Uuid disk_uuid, std::string address) {
+  ECVOL_CHECK(!table_.has_copy(), member, table_.state.copied_member);
+  table_.state.slots.emplace_back();
+  table_.state.copied_member = member;
+  sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
+  table_.assign_disk(incoming_slot_, disk_uuid, std::move(address));
+}
+
+void MemberCopier::cancel_copy() {
+  table_.end_session(incoming_slot_, "the copy has ended");
+  sessions_.incoming_copy = IncomingCopy{};
+  validity_.set_omittable(incoming_slot_, false);
+  validity_.reset_slot(incoming_slot_, 0);
+  checkpointer_.forget_confirmations(incoming_slot_);
+  table_.get_member(incoming_slot_).vacate_slot();
+  table_.state.slots.resize(table_.layout.get_member_count());
+  checkpointer_.request_checkpoint(Urgency::kNow);
+  sessions_.changed.notify_all();
+}
+
+BitMask MemberCopier::get_retiring_members() const {
+  const bool is_at_end = table_.has_copy() && validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count();
+  return is_at_end ? BitMask::make_single(table_.state.copied_member) : BitMask{};
+}
+
+void MemberCopier::update_copy(bool may_switch) {
+  if (!table_.has_copy()) return;
+  const uint32_t member = table_.state.copied_member;
+  Member& target = table_.get_member(incoming_slot_);
+  if (table_.has_absence_expired(incoming_slot_, context_.timeouts.copy_target_timeout)) {
+    context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
+                        member, table_.state.slots[incoming_slot_].address, target.get_reason());
+    cancel_copy();
+    return;
+  }
+  // The switch disconnects the member for one checkpoint, which k others have to confirm (R3).
+  const BitMask others = sessions_.get_connected_members() - BitMask::make_single(member);
+  if (!may_switch || table_.is_changing() || !table_.has_session(incoming_slot_) ||
+      others.get_count() < table_.layout.data_count) {
+    return;
+  }
+  // Rows that need the source would wait for it without end, so the target takes over as a spare would.
+  const bool is_complete = validity_.try_finish_sync(incoming_slot_);
+  if (!is_complete && !table_.is_given_up(member)) return;
+  const bool is_drained = table_.journals.try_retire_member(member);
+  if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
+    target.record_out_of_sync(checkpointer_.request_checkpoint(Urgency::kNextInterval));
+    return;
+  }
+  switch_to_copy(!is_drained);
+  const std::string& address = table_.state.slots[member].address;
+  if (is_complete) {
+    context_.counters.completed_copies.add();
+    context_.emit_event(EventSeverity::kInfo, "copy_finished", "member {} is now {}; its previous disk can be removed",
+                        member, address);
+  } else {
+    context_.emit_event(EventSeverity::kInfo, "rebuild_started",
+                        "the source of the copy is given up, and member {} is rebuilt onto {}", member, address);
+  }
+}
+
+// Gives `member` the cursor and the dirty rows of the incoming slot. Neither omits a write meanwhile.
+void MemberCopier::move_validity(uint32_t member) {
+  validity_.set_omittable(member, false);
+  validity_.set_omittable(incoming_slot_, false);
+  uint64_t cursor = validity_.get_cursor(incoming_slot_);
+  std::vector<uint64_t> rows = validity_.list_marks(incoming_slot_, RowMark::kDirty, {0, cursor}, kMaxMovedMarkCount);
+  if (rows.size() == kMaxMovedMarkCount) {
+    cursor = rows.back();
+    rows.pop_back();
+  }
+  validity_.reset_slot(member, cursor);
+  for (const uint64_t row : rows) validity_.add_mark(member, RowMark::kDirty, row);
+}
+
+void MemberCopier::switch_to_copy(bool has_lost_fragments) {
+  const uint32_t member = table_.state.copied_member;
+  table_.end_session(member, "switching to the copy");
+  sessions_.get_statistics(member).assign_counts(sessions_.get_statistics(incoming_slot_));
+  MemberRecord& record = table_.state.slots[member];
+  const MemberRecord old_record = record;
+  const MemberRecord& copy = table_.state.slots[incoming_slot_];
+  record.disk_uuid = copy.disk_uuid;
+  record.address = copy.address;
+  record.confirmed = copy.confirmed;
+  record.is_offline = false;
+  MemberTable::Slot& slot = table_.slots[member];
+  if (has_lost_fragments) {
+    record.has_lost_fragments = true;
+    slot.lost_fragment_heads = table_.journals.get_heads();
+  }
+  checkpointer_.forget_confirmations(member);
+  move_validity(member);
+  record.is_rebuilding |= validity_.get_cursor(member) < table_.layout.get_row_count();
+  ECVOL_CHECK(record.is_out_of_sync || !record.is_rebuilding, member, validity_.get_cursor(member));
+
+  const uint64_t sequence = checkpointer_.request_switch_checkpoint();
+  slot.absence_timer = table_.slots[incoming_slot_].absence_timer;
+  slot.member.switch_to_copy(table_.get_member(incoming_slot_), sequence, get_time());
+  if (record.is_out_of_sync) slot.member.record_out_of_sync(sequence);
+  cancel_copy();
+  context_.scope.get_tasks().spawn(complete_switch(member, old_record, sequence));
+}
+
+// If another member fails during the switch to a copy, too few others may be left to commit checkpoint `sequence`, and
+// the member would count as a loss although both its disks work. Its old disk then gives the missing confirmation.
+Task<> MemberCopier::complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence) {
+  const Duration delay = context_.timeouts.switch_confirmation_delay;
+  const auto is_committed = [&] { return checkpointer_.is_committed(sequence); };
+  const auto is_blocked = [&] { return sessions_.get_connected_members().get_count() + 1 == table_.layout.data_count; };
+  // A member that hangs keeps its session for longer than a standby waits for a checkpoint.
+  co_await context_.scope.wait_until(
+      sessions_.changed, [&] { return is_committed() || is_blocked(); }, get_time() + delay);
+  while (!context_.scope.is_stopped() && !is_committed() &&
+         !(co_await confirm_switch(member, old_record, sequence)).ok()) {
+    co_await context_.scope.sleep_for(delay);
+  }
+}
+
+Task<Status> MemberCopier::confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence) {
+  const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
+    ECVOL_RETURN_IF_ERROR(superblock.status());
+    ECVOL_RETURN_IF_ERROR(table_.check_term(*superblock));
+    if (table_.is_current_disk(old_record, *superblock)) return {};
+    return make_error(ErrorCode::kUnavailable, "disk {} is not the old disk of member {}", old_record.address, member);
+  };
+  // The first check comes before the reservation, which would disturb the disk's owner.
+  const DiskProbe probe = co_await probe_disk(table_, old_record.address);
+  ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
+  if (checkpointer_.is_committed(sequence)) co_return Status{};
+  Result<DiskHandle> disk =
+      co_await DiskHandle::reserve(table_.connector, old_record.address, context_.options.absence_timeout);
+  if (!disk.ok()) co_return disk.status();
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  ECVOL_CO_RETURN_IF_ERROR(check_disk(superblock));
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
+  co_return co_await checkpointer_.write_to_old_disk(member, sequence, *disk, *std::move(superblock));
+}
+
+}  // namespace ecvol

@@ -1,0 +1,36 @@
+// Copies a working member onto the incoming slot, and then makes that disk the member.
+#pragma once
+
+#include "engine/membership/member_table.h"
+
+namespace ecvol {
+
+// Belongs to the control thread.
+class MemberCopier {
+ public:
+  explicit MemberCopier(MemberTable& table);
+
+  void start_copy(uint32_t member, Uuid disk_uuid, std::string address);
+  void cancel_copy();
+  // Cancels the copy if its target is given up. Otherwise switches to the target if `may_switch`, and the copy is
+  // complete or its source is given up.
+  void update_copy(bool may_switch);
+  // The source of a copy whose cursor is at the end. It should get no more journal fragments.
+  BitMask get_retiring_members() const;
+
+ private:
+  void switch_to_copy(bool has_lost_fragments);
+  void move_validity(uint32_t member);
+  Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
+  Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
+
+  MemberTable& table_;
+  Context& context_;
+  Sessions& sessions_;
+  Validity& validity_;
+  Checkpointer& checkpointer_;
+  const uint32_t incoming_slot_;
+  uint32_t copy_serial_ = 0;
+};
+
+}  // namespace ecvol

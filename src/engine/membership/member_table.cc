@@ -1,0 +1,156 @@
+#include "engine/membership/member_table.h"
+
+namespace ecvol {
+
+MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity& set_validity,
+                         Checkpointer& set_checkpointer, JournalTracker& set_journals, DiskConnector& disk_connector,
+                         const TakeoverResult& takeover)
+    : context(set_context),
+      layout(context.layout),
+      sessions(set_sessions),
+      validity(set_validity),
+      checkpointer(set_checkpointer),
+      journals(set_journals),
+      connector(disk_connector),
+      set_uuid(takeover.newest.set_uuid),
+      state(takeover.newest.checkpoint),
+      slots(layout.get_slot_count()) {
+  // The checkpoint that was read may be uncommitted. The first one of this term commits what it says.
+  constexpr uint64_t kFirstSequence = 1;
+  state.is_stopped = false;
+  for (uint32_t slot = 0; slot < state.slots.size(); ++slot) {
+    const MemberRecord& record = state.slots[slot];
+    Member& member = get_member(slot);
+    const bool is_observed = takeover.observed_members.contains(slot);
+    member.assign_disk(!is_observed && record.confirmed == CheckpointId{} ? kFirstSequence : 0, get_time());
+    if (!is_observed) member.presume_unreachable(get_time());
+    if (record.is_out_of_sync) member.record_out_of_sync(kFirstSequence);
+    if (record.is_offline) member.set_offline(get_time());
+    sessions.get_statistics(slot).media_error_count = record.media_error_count;
+    sessions.get_statistics(slot).checksum_error_count = record.checksum_error_count;
+  }
+  publish_out_of_sync_members();
+}
+
+std::optional<uint32_t> MemberTable::find_slot(const Superblock& superblock) const {
+  return superblock.set_uuid == set_uuid ? state.find_slot(superblock.disk_uuid) : std::nullopt;
+}
+
+bool MemberTable::is_current_disk(const MemberRecord& record, const Superblock& superblock) const {
+  return superblock.set_uuid == set_uuid && superblock.disk_uuid == record.disk_uuid &&
+         superblock.checkpoint.id >= record.confirmed;
+}
+
+Status MemberTable::check_term(const Superblock& superblock) {
+  if (superblock.set_uuid == set_uuid && superblock.promised_term > context.term) context.scope.stop();
+  return context.scope.is_stopped() ? context.make_wait_error("a disk's superblock") : Status{};
+}
+
+Status MemberTable::check_failure_budget(uint32_t member) const {
+  const uint32_t lost_count = (sessions.get_lost_members() | BitMask::make_single(member)).get_count();
+  if (lost_count <= layout.parity_count) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "without member {}, {} members would be absent or out of sync, and the set tolerates {}", member,
+                    lost_count, layout.parity_count);
+}
+
+bool MemberTable::has_absence_expired(uint32_t slot, Duration timeout) const {
+  const Member& member = get_member(slot);
+  return (member.is_in_state(ConnectionState::kUnreachable) || member.is_in_state(ConnectionState::kFailed)) &&
+         sessions.has_quorum() && slots[slot].absence_timer.get_absence() >= timeout;
+}
+
+bool MemberTable::is_given_up(uint32_t member) const {
+  return state.slots[member].is_out_of_sync && check_failure_budget(member).ok() &&
+         has_absence_expired(member, context.options.spare_timeout);
+}
+
+Task<Result<MemberTable::ChangeLock>> MemberTable::lock_changes() {
+  if (!co_await context.scope.wait_until(sessions.changed, [this] { return !is_changing_; }, context.get_io_deadline()))
+    co_return context.make_wait_error("another change of membership");
+  if (!sessions.has_quorum()) {
+    co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of membership needs {}",
+                         sessions.get_connected_members().get_count(), layout.data_count);
+  }
+  is_changing_ = true;
+  co_return ChangeLock(this, [](MemberTable* table) {
+    table->is_changing_ = false;
+    table->sessions.changed.notify_all();
+  });
+}
+
+Task<> MemberTable::confirm_sessions() {
+  const uint64_t sequence = checkpointer.request_checkpoint(Urgency::kNow);
+  for (const uint32_t member : sessions.get_connected_members())
+    co_await checkpointer.wait_until_settled(member, sessions.get_session_id(member), sequence);
+}
+
+void MemberTable::publish_out_of_sync_members() {
+  BitMask members;
+  for (const uint32_t member : layout.get_all_members()) {
+    const bool is_out_of_sync = state.slots[member].is_out_of_sync;
+    ECVOL_CHECK(is_out_of_sync == (get_member(member).get_sync_state() != SyncState::kInSync), member, is_out_of_sync);
+    if (is_out_of_sync) members.insert(member);
+  }
+  sessions.out_of_sync_members = members;
+}
+
+void MemberTable::record_out_of_sync(uint32_t slot) {
+  if (state.slots[slot].is_out_of_sync) return;
+  ECVOL_CHECK(slot == layout.get_incoming_slot() || can_record_absence(), slot, sessions.out_of_sync_members.load().bits);
+  state.slots[slot].is_out_of_sync = true;
+  get_member(slot).record_out_of_sync(checkpointer.request_checkpoint(Urgency::kNow));
+  publish_out_of_sync_members();
+}
+
+void MemberTable::record_in_sync(uint32_t slot) {
+  MemberRecord& record = state.slots[slot];
+  ECVOL_CHECK(validity.get_cursor(slot) == layout.get_row_count() && !record.has_lost_fragments, slot,
+              validity.get_cursor(slot), record.has_lost_fragments);
+  record.is_out_of_sync = record.is_rebuilding = false;
+  get_member(slot).set_sync_state(SyncState::kInSync);
+  publish_out_of_sync_members();
+  checkpointer.request_checkpoint(Urgency::kNow);
+}
+
+void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address) {
+  ECVOL_CHECK(is_changing_ && !state.find_slot(disk_uuid), slot, address);
+  end_session(slot, "the disk was replaced");
+  sessions.get_statistics(slot).assign_counts({});
+  std::erase(state.spare_addresses, address);
+  MemberRecord& record = state.slots[slot];
+  record = {.disk_uuid = disk_uuid,
+            .address = std::move(address),
+            .is_out_of_sync = record.is_out_of_sync,
+            .is_rebuilding = true,
+            .has_lost_fragments = slot != layout.get_incoming_slot()};
+  validity.reset_slot(slot, 0);
+  checkpointer.forget_confirmations(slot);
+  slots[slot] = {.member = get_member(slot), .lost_fragment_heads = journals.get_heads()};
+  get_member(slot).assign_disk(checkpointer.request_checkpoint(Urgency::kNow), get_time());
+  if (slot == layout.get_incoming_slot() || can_record_absence()) record_out_of_sync(slot);
+  if (!record.address.empty()) context.counters.replacements.add();
+  sessions.changed.notify_all();
+}
+
+bool MemberTable::activate_disks(uint64_t committed_sequence) {
+  bool has_activated = false;
+  for (uint32_t slot = 0; slot < state.slots.size(); ++slot) {
+    Member& member = get_member(slot);
+    if (member.can_connect() || member.is_in_state(ConnectionState::kOffline) ||
+        member.get_identity_sequence() > committed_sequence) {
+      continue;
+    }
+    // A member that is neither complete nor recorded as out of sync was given up while p others were recorded.
+    if (!state.slots[slot].is_out_of_sync && validity.get_cursor(slot) < layout.get_row_count()) continue;
+    member.activate_disk();
+    has_activated = true;
+  }
+  return has_activated;
+}
+
+void MemberTable::end_session(uint32_t slot, const std::string& reason) {
+  sessions.end_session(slot, sessions.get_session_id(slot), reason);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,93 @@
+// The state that the parts of the membership share, and the steps that change it.
+#pragma once
+
+#include "engine/membership/absence_timer.h"
+#include "engine/membership/checkpointer.h"
+#include "engine/membership/member.h"
+#include "engine/membership/takeover.h"
+
+namespace ecvol {
+
+// What the membership needs from the journals.
+class JournalTracker {
+ public:
+  virtual ~JournalTracker() = default;
+  virtual std::vector<JournalState> get_states() const = 0;
+  virtual JournalRegionState get_region_state() const = 0;
+  // For each journal, a sequence above every record that has a fragment.
+  virtual std::vector<uint64_t> get_heads() const = 0;
+  virtual void trim_journals(const std::vector<JournalState>& committed) = 0;
+  // If the member holds no untrimmed fragment, gives it none until its next session.
+  virtual bool try_retire_member(uint32_t member) = 0;
+};
+
+// Belongs to the control thread.
+class MemberTable {
+ public:
+  struct Slot {
+    Member member;
+    AbsenceTimer absence_timer;
+    std::vector<uint64_t> lost_fragment_heads;  // The record's has_lost_fragments ends when the tails pass these.
+    bool was_claimed_automatically = false;
+  };
+  // Held during a change of disks, which may take several round trips.
+  using ChangeLock = std::unique_ptr<MemberTable, void (*)(MemberTable*)>;
+
+  MemberTable(Context& set_context, Sessions& set_sessions, Validity& set_validity, Checkpointer& set_checkpointer,
+              JournalTracker& set_journals, DiskConnector& disk_connector, const TakeoverResult& takeover);
+
+  bool has_slot(uint32_t slot) const { return slot < state.slots.size(); }
+  bool has_copy() const { return has_slot(layout.get_incoming_slot()); }
+  bool is_being_copied(uint32_t member) const { return has_copy() && state.copied_member == member; }
+  bool has_session(uint32_t slot) const { return sessions.get_session_id(slot) != kNoSession; }
+  Member& get_member(uint32_t slot) { return slots.at(slot).member; }
+  const Member& get_member(uint32_t slot) const { return slots.at(slot).member; }
+
+  // The slot whose disk has `superblock`, or of whose disk it is a copy.
+  std::optional<uint32_t> find_slot(const Superblock& superblock) const;
+  // Whether `superblock` is of the disk of `record`, and not older than what that disk has confirmed (M2).
+  bool is_current_disk(const MemberRecord& record, const Superblock& superblock) const;
+  // Stops the controller if `superblock` has a higher term, even one that a failed takeover has left (M4).
+  Status check_term(const Superblock& superblock);
+  // Fails if the set could not do without `member`.
+  Status check_failure_budget(uint32_t member) const;
+  bool can_record_absence() const { return sessions.out_of_sync_members.load().get_count() < layout.parity_count; }
+  // Whether the slot's disk is disconnected, and its absence timer has reached `timeout`.
+  bool has_absence_expired(uint32_t slot, Duration timeout) const;
+  // Whether another disk may take the member over without the operator.
+  bool is_given_up(uint32_t member) const;
+
+  // Fails without a quorum, or after the I/O timeout.
+  Task<Result<ChangeLock>> lock_changes();
+  // Waits until every connected member has confirmed a new checkpoint or has lost its session.
+  Task<> confirm_sessions();
+  bool is_changing() const { return is_changing_; }
+
+  // Does nothing if the slot is recorded already.
+  void record_out_of_sync(uint32_t slot);
+  void record_in_sync(uint32_t slot);
+  // Gives the slot a disk that holds none of its rows.
+  void assign_disk(uint32_t slot, Uuid disk_uuid, std::string address);
+  // Lets every assigned disk connect that may. Returns whether there was one.
+  bool activate_disks(uint64_t committed_sequence);
+  void end_session(uint32_t slot, const std::string& reason);
+
+  Context& context;
+  const Layout& layout;
+  Sessions& sessions;
+  Validity& validity;
+  Checkpointer& checkpointer;
+  JournalTracker& journals;
+  DiskConnector& connector;
+  const Uuid set_uuid;
+
+  Checkpoint state;  // The content of the next checkpoint.
+  std::vector<Slot> slots;
+
+ private:
+  void publish_out_of_sync_members();
+
+  bool is_changing_ = false;
+};
+
+}  // namespace ecvol

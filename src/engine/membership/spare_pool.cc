@@ -1,0 +1,172 @@
+#include "engine/membership/spare_pool.h"
+
+#include <algorithm>
+
+#include "engine/membership/disk_claim.h"
+#include "engine/membership/member_connector.h"
+
+namespace ecvol {
+
+void SparePool::start() {
+  for (const std::string& address : table_.state.spare_addresses) watch_spare(address);
+  context_.scope.get_tasks().spawn(activate_spares());
+}
+
+bool SparePool::is_listed(const std::string& address) const {
+  return std::ranges::count(table_.state.spare_addresses, address) != 0;
+}
+
+std::map<std::string, std::string> SparePool::get_problems() const {
+  std::map<std::string, std::string> problems;
+  for (const auto& [address, spare] : spares_) {
+    if (!spare.problem.ok()) problems[address] = get_message(spare.problem);
+  }
+  return problems;
+}
+
+void SparePool::watch_spare(const std::string& address) {
+  if (spares_.emplace(address, Spare{}).second) context_.scope.get_tasks().spawn(keep_reserved(address));
+}
+
+Task<Status> SparePool::check_spare(std::string address) {
+  Result<DiskHandle> disk =
+      co_await DiskHandle::open_read_only(table_.connector, address, context_.options.absence_timeout);
+  if (!disk.ok()) co_return disk.status();
+  co_return co_await check_new_disk(table_, *disk, {});
+}
+
+Task<Result<SparePool::ReservedSpare>> SparePool::reserve_spare(std::string address) {
+  Result<DiskHandle> disk = co_await DiskHandle::reserve(table_.connector, address, context_.options.absence_timeout);
+  if (!disk.ok()) co_return disk.status();
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table_, *disk, {}));
+  // A disk that is claimed already keeps its UUID, which a later controller may have recorded as a member's.
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  if (absl::IsNotFound(superblock.status())) superblock = co_await disk->claim_disk(table_.set_uuid, table_.layout);
+  if (!superblock.ok()) co_return superblock.status();
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_superblock(*superblock));
+  co_return ReservedSpare{*std::move(disk), *std::move(superblock)};
+}
+
+Task<> SparePool::keep_reserved(std::string address) {
+  Spare& spare = spares_.at(address);
+  // Returns false if the disk is no longer a spare, or the controller stops.
+  const auto sleep_while_listed = [&](Duration duration) -> Task<bool> {
+    co_await context_.scope.wait_until(
+        table_.sessions.changed, [&] { return !is_listed(address); }, get_time() + duration);
+    co_return is_listed(address) && !context_.scope.is_stopped();
+  };
+  Duration delay{};
+  while (co_await sleep_while_listed(delay)) {
+    // A spare that hangs fails this check, and so never delays a change.
+    Result<ReservedSpare> reserved = make_error(ErrorCode::kUnknown, "spare {} is not reserved", address);
+    delay = context_.timeouts.spare_probe_interval;
+    if (const Status status = co_await check_spare(address); !status.ok()) {
+      reserved = status;
+    } else {
+      const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+      // Without the lease, the disk may be a successor's member by now.
+      if (!lock.ok() || !table_.checkpointer.has_lease() || !is_listed(address)) continue;
+      reserved = co_await reserve_spare(address);
+    }
+    if (!is_listed(address) || context_.scope.is_stopped()) break;
+    if (!reserved.ok() && spare.problem.ok()) {
+      context_.emit_event(EventSeverity::kWarning, "spare_failed", "spare {} is unusable: {}", address,
+                          get_message(reserved.status()));
+    }
+    spare.problem = reserved.status();
+    if (!reserved.ok()) {
+      delay = context_.timeouts.spare_retry_delay;
+      continue;
+    }
+    // A claim of the disk also ends these writes, so only the next reservation tells whether the spare has failed.
+    spare.disk_uuid = reserved->superblock.disk_uuid;
+    table_.sessions.changed.notify_all();
+    while (co_await sleep_while_listed(delay) &&
+           (co_await reserved->disk.write_superblock(reserved->superblock)).ok()) {
+    }
+    spare.disk_uuid.reset();
+  }
+  spares_.erase(address);
+}
+
+Task<Status> SparePool::add_spare(std::string address, bool force) {
+  const DiskProbe probe = co_await probe_disk(table_, address);
+  {
+    const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+    ECVOL_CO_RETURN_IF_ERROR(lock.status());
+    const auto is_same_disk = [&](const auto& entry) {
+      return probe.superblock.ok() && entry.second.disk_uuid == probe.superblock->disk_uuid;
+    };
+    if (is_listed(address) || std::ranges::any_of(spares_, is_same_disk))
+      co_return make_error(ErrorCode::kAlreadyExists, "disk {} is already a spare", address);
+    if (table_.state.spare_addresses.size() >= kMaxSpareCount) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "the set already has {} spares, which is the limit",
+                           kMaxSpareCount);
+    }
+    ECVOL_CO_RETURN_IF_ERROR((co_await claim_new_disk(table_, address, {.force = force})).status());
+    table_.state.spare_addresses.push_back(address);
+    watch_spare(address);
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
+  // So that the disk is reserved when the command returns.
+  const auto is_probed = [&] {
+    const auto spare = spares_.find(address);
+    return spare == spares_.end() || spare->second.disk_uuid || !spare->second.problem.ok();
+  };
+  co_await context_.scope.wait_until(table_.sessions.changed, is_probed, get_time() + context_.options.absence_timeout);
+  co_return Status{};
+}
+
+Task<Status> SparePool::remove_spare(std::string address) {
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  ECVOL_CO_RETURN_IF_ERROR(lock.status());
+  if (std::erase(table_.state.spare_addresses, address) == 0)
+    co_return make_error(ErrorCode::kNotFound, "disk {} is not a spare", address);
+  table_.sessions.changed.notify_all();
+  ECVOL_CO_RETURN_IF_ERROR(co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
+  if (!(co_await check_spare(address)).ok()) co_return Status{};
+  Result<ReservedSpare> reserved = co_await reserve_spare(address);
+  if (reserved.ok()) (co_await reserved->disk.write_zeroes(0, kStateLogOffset)).IgnoreError();
+  co_return Status{};
+}
+
+// The target of a copy takes the member over with its progress, whereas a spare would start from zero.
+bool SparePool::needs_spare(uint32_t member) const {
+  return !table_.is_being_copied(member) && table_.is_given_up(member);
+}
+
+Task<> SparePool::activate_spares() {
+  std::vector<std::string>& addresses = table_.state.spare_addresses;
+  const auto is_usable = [&](const std::string& address) { return !get_problems().contains(address); };
+  while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
+    for (const uint32_t member : table_.layout.get_all_members()) {
+      if (!needs_spare(member)) continue;
+      const auto usable = std::ranges::find_if(addresses, is_usable);
+      if (usable == addresses.end()) continue;
+      // The rotation gives the next attempt another spare.
+      const std::string address = *usable;
+      std::ranges::rotate(addresses, usable + 1);
+      const Status status = co_await activate_spare(member, address);
+      if (status.ok() || context_.scope.is_stopped()) continue;
+      context_.emit_event(EventSeverity::kWarning, "spare_failed", "spare {} cannot replace member {}: {}", address,
+                          member, get_message(status));
+      co_await context_.scope.sleep_for(context_.timeouts.spare_retry_delay);
+    }
+  }
+}
+
+// Does nothing if the member's disk returns, or the operator replaces it or removes the spare, in the meantime. A spare
+// that was claimed and not used holds no checkpoint, and stays a spare.
+Task<Status> SparePool::activate_spare(uint32_t member, std::string address) {
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  ECVOL_CO_RETURN_IF_ERROR(lock.status());
+  if (!needs_spare(member) || !is_listed(address)) co_return Status{};
+  const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {});
+  if (!disk_uuid.ok() || !needs_spare(member)) co_return disk_uuid.status();
+  table_.assign_disk(member, *disk_uuid, address);
+  context_.counters.spare_activations.add();
+  context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is rebuilt onto {}", member, address);
+  co_return Status{};
+}
+
+}  // namespace ecvol

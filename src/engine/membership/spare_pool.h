@@ -1,0 +1,51 @@
+// Keeps the spares reserved and probed, and gives them to members that are given up.
+//
+// A spare holds a superblock of the set without a checkpoint. The controller rewrites it as often as an idle member's,
+// which tests the disk and shows to other sets that it is in use.
+#pragma once
+
+#include <map>
+
+#include "engine/membership/member_table.h"
+
+namespace ecvol {
+
+// Belongs to the control thread.
+class SparePool {
+ public:
+  explicit SparePool(MemberTable& table) : table_(table), context_(table.context) {}
+  void start();
+
+  // `force` overwrites a disk that is not blank.
+  Task<Status> add_spare(std::string address, bool force);
+  // Makes the disk blank again if it is reachable.
+  Task<Status> remove_spare(std::string address);
+  // Why each spare that failed its last probe is unusable, by address.
+  std::map<std::string, std::string> get_problems() const;
+
+ private:
+  struct Spare {
+    Status problem;
+    std::optional<Uuid> disk_uuid;  // While it is reserved.
+  };
+  struct ReservedSpare {
+    DiskHandle disk;
+    Superblock superblock;
+  };
+
+  bool is_listed(const std::string& address) const;
+  void watch_spare(const std::string& address);
+  Task<> keep_reserved(std::string address);
+  // The caller holds the change lock, so that the reservation disturbs no claim of the same disk.
+  Task<Result<ReservedSpare>> reserve_spare(std::string address);
+  Task<Status> check_spare(std::string address);
+  bool needs_spare(uint32_t member) const;
+  Task<> activate_spares();
+  Task<Status> activate_spare(uint32_t member, std::string address);
+
+  MemberTable& table_;
+  Context& context_;
+  std::map<std::string, Spare> spares_;  // Has an entry while keep_reserved() runs for the address.
+};
+
+}  // namespace ecvol

@@ -1,0 +1,55 @@
+// The durations that sessions and the membership derive from the configured ones.
+#pragma once
+
+#include <algorithm>
+
+#include "engine/format/options.h"
+
+namespace ecvol {
+
+struct Timeouts {
+  explicit Timeouts(const EngineOptions& options)
+      : silence_check_interval(options.absence_timeout / 4),
+        stuck_request_timeout(4 * options.absence_timeout),
+        outage_margin(options.io_timeout / 4),
+        supervision_interval(options.absence_timeout / 4),
+        min_reconnect_delay(options.lease_duration / 64),
+        max_reconnect_delay(options.lease_duration / 4),
+        max_flapping_delay(options.absence_timeout + 2 * options.reconnect_grace),
+        stable_session_duration(4 * options.absence_timeout),
+        takeover_reconnect_timeout(options.lease_duration / 4),
+        max_responsive_lag(options.absence_timeout / 2),
+        eviction_lag(3 * options.absence_timeout / 2),
+        switch_confirmation_delay(options.lease_duration / 4),
+        copy_target_timeout(std::max(options.spare_timeout, options.absence_timeout)),
+        spare_poll_interval(std::clamp<Duration>(options.spare_timeout / 4, 10ms, 1s)),
+        spare_retry_delay(4 * options.absence_timeout),
+        spare_probe_interval(options.lease_duration / 5) {}
+
+  Duration silence_check_interval;
+  // For a request or a connection that a disk passes over while it answers later requests.
+  Duration stuck_request_timeout;
+  // In an outage a request fails this much early, because the client's bound (P4) includes the payload's transfer.
+  Duration outage_margin;
+  Duration supervision_interval;  // While every member is in sync.
+
+  Duration min_reconnect_delay;
+  Duration max_reconnect_delay;  // After failed attempts. A standby waits four times as long.
+  Duration max_flapping_delay;   // After short sessions. It exceeds the grace, so that the absence is recorded.
+  Duration stable_session_duration;  // A longer session resets the reconnect delay.
+  // Recovery waits this long for a member whose first attempt another standby may have preempted.
+  Duration takeover_reconnect_timeout;
+
+  // A member whose home writes lag by `eviction_lag` is left out if k others stay below `max_responsive_lag`.
+  Duration max_responsive_lag;
+  Duration eviction_lag;
+
+  Duration switch_confirmation_delay;  // Until the source of a copy is asked to confirm the switch.
+  Duration copy_target_timeout;        // The target needs time to connect, however short the spare timeout is.
+
+  Duration spare_poll_interval;
+  Duration spare_retry_delay;     // After a spare has failed a probe or a claim.
+  Duration spare_probe_interval;  // As often as an idle member is written, so that other sets see that it is in use.
+};
+
+}  // namespace ecvol
