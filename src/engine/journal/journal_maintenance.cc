@@ -104,12 +104,10 @@ Task<Status> JournalMaintenance::erase_segment(SessionId session_id, ClaimedSegm
   co_return result;
 }
 
-Task<Status> JournalMaintenance::scrub_segment(SessionId session_id, ClaimedSegment& claimed,
-                                               std::atomic<uint64_t>& damaged_count) {
+Task<Status> JournalMaintenance::scrub_segment(SessionId session_id, ClaimedSegment& claimed, uint64_t& damaged_count) {
   const SegmentMap map = space_.get_segment_map();
   BlockReader reader(context_, get_channels(claimed.member), claimed.member, session_id);
   std::vector<Block> blocks;
-  // One request at a time, so that the disk's other requests wait for no more than that.
   for (const ByteRange& range : map.list_ranges(claimed.segment)) {
     for (uint64_t done = 0; done < range.length; done += BlockReader::kMaxRequestBlockCount * kBlockSize) {
       Result<std::vector<Block>> more = co_await reader.read_range(
@@ -129,17 +127,15 @@ Task<Status> JournalMaintenance::scrub_segment(SessionId session_id, ClaimedSegm
 }
 
 Task<std::optional<uint64_t>> JournalMaintenance::scrub_regions(std::function<bool()> can_continue) {
-  std::atomic<uint64_t> damaged_count = 0;
-  std::vector<Task<bool>> jobs;
+  uint64_t damaged_count = 0;
   for (const uint32_t member : context_.layout.get_all_members()) {
     const Session session = sessions_.get_session(member);
-    const SegmentHandler handler = [this, session_id = session.id, &damaged_count](ClaimedSegment& claimed) {
-      return scrub_segment(session_id, claimed, damaged_count);
+    const SegmentHandler handler = [&](ClaimedSegment& claimed) {
+      return scrub_segment(session.id, claimed, damaged_count);
     };
-    jobs.push_back(run_job(member, session, SegmentJob::kScrub, handler, can_continue));
+    if (!co_await run_job(member, session, SegmentJob::kScrub, handler, can_continue)) co_return std::nullopt;
   }
-  if (std::ranges::count(co_await run_all(std::move(jobs)), false) != 0) co_return std::nullopt;
-  co_return damaged_count.load();
+  co_return damaged_count;
 }
 
 }  // namespace ecvol

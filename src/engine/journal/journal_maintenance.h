@@ -24,7 +24,8 @@ class JournalMaintenance {
   // Until the scope stops, erases each connected disk that is new or was not erased since the last request (J10). The
   // recovered journal states must be committed.
   void start();
-  // Reads every member's region, and zeroes the segments that are unreadable or differ from what this term wrote.
+  // Reads every member's region, and zeroes the segments that are unreadable or differ from what this term wrote. The
+  // whole set has one read in flight, so no pacer is needed to keep a shared link's queue short.
   // Returns the number of damaged blocks, or nothing if `can_continue` became false or a member lost its session.
   Task<std::optional<uint64_t>> scrub_regions(std::function<bool()> can_continue);
 
@@ -38,7 +39,7 @@ class JournalMaintenance {
                      std::function<bool()> can_continue);
   Task<> keep_erased(uint32_t member);
   Task<Status> erase_segment(SessionId session_id, ClaimedSegment& claimed);
-  Task<Status> scrub_segment(SessionId session_id, ClaimedSegment& claimed, std::atomic<uint64_t>& damaged_count);
+  Task<Status> scrub_segment(SessionId session_id, ClaimedSegment& claimed, uint64_t& damaged_count);
 
   Context& context_;
   Sessions& sessions_;
