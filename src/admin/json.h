@@ -52,12 +52,18 @@ NLOHMANN_JSON_SERIALIZE_ENUM(MemberState, {{MemberState::kFailed, "failed"},
 NLOHMANN_JSON_SERIALIZE_ENUM(ScrubState, {{ScrubState::kIdle, "idle"},
                                           {ScrubState::kRunning, "running"},
                                           {ScrubState::kPaused, "paused"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(ChecksumState, {{ChecksumState::kComplete, "complete"},
+                                             {ChecksumState::kLoading, "loading"},
+                                             {ChecksumState::kComputing, "computing"},
+                                             {ChecksumState::kRecomputing, "recomputing"},
+                                             {ChecksumState::kNoTable, "no_table"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(EventSeverity, {{EventSeverity::kCritical, "critical"},
                                              {EventSeverity::kWarning, "warning"},
                                              {EventSeverity::kInfo, "info"}})
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RebuildStatus, total_bytes, cursor_bytes, checkpoint_bytes, decoded_bytes,
                                    bytes_per_second, eta_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChecksumStatus, state, uncovered_bytes, missing_bytes, log_bytes, cached_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScrubStatus, state, total_bytes, cursor_bytes, completed_count, start_unix_seconds,
                                    repaired_block_count, corrupt_row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeInfo, name, size_bytes, allocated_bytes, open_count)

@@ -67,6 +67,26 @@ std::string format_members(const SetStatus& status) {
   return format_table(rows, "  ");
 }
 
+std::string format_checksum_status(const SetStatus& status) {
+  const ChecksumStatus& checksums = status.checksums;
+  const uint64_t total_bytes = status.scrub.total_bytes;
+  const std::string progress = format_progress(total_bytes - checksums.uncovered_bytes, total_bytes);
+  switch (checksums.state) {
+    case ChecksumState::kComplete:
+      return fmt::format("every block has one; {} cached", format_size(checksums.cached_bytes));
+    case ChecksumState::kLoading:
+      return "loading; reads are verified by parity";
+    case ChecksumState::kComputing:
+      return "being added, " + progress;
+    case ChecksumState::kRecomputing:
+      return "being recomputed after damage, " + progress;
+    case ChecksumState::kNoTable:
+      break;
+  }
+  if (checksums.missing_bytes == 0) return "none yet";
+  return fmt::format("none: their table needs {} more of free space", format_size(checksums.missing_bytes));
+}
+
 void append_resources(std::string& text, const SetStatus& status) {
   append_field(text, "redundancy",
                status.tolerated_failure_count == 0
@@ -78,6 +98,7 @@ void append_resources(std::string& text, const SetStatus& status) {
                   status.freeing_bytes > 0 ? fmt::format(", {} being freed", format_size(status.freeing_bytes)) : "",
                   format_count(status.volume_count, "volume")));
   append_field(text, "backlog", format_size(status.destage_backlog_bytes) + " to destage");
+  append_field(text, "checksums", format_checksum_status(status));
   append_field(text, "scrub", format_scrub_status(status.scrub));
 }
 

@@ -179,6 +179,7 @@ Result<Configuration> load_configuration(const ConfigurationSource& source) {
     assignments.push_back(*std::move(assignment));
   }
   Configuration configuration{.resources = source.default_resources};
+  configuration.engine.checksum_cache_size = source.memory_limit / 4 / kMiB * kMiB;
   for (const Assignment& assignment : assignments) ECVOL_RETURN_IF_ERROR(apply_assignment(configuration, assignment));
   if (!source.disks.empty()) configuration.disks = source.disks;
 

@@ -36,6 +36,7 @@ struct ConfigurationSource {
   std::vector<std::string> overrides;  // KEY=VALUE, applied after the file.
   std::vector<std::string> disks;      // If not empty, replaces the file's list.
   ResourceOptions default_resources;
+  uint64_t memory_limit = 0;  // The checksum cache takes up to a quarter of it by default.
 };
 
 // An error names the file and line, the key and the value.

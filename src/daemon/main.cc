@@ -6,6 +6,7 @@
 
 #include "admin/disk_arguments.h"
 #include "daemon/daemon.h"
+#include "daemon/memory_limit.h"
 
 namespace ecvol {
 namespace {
@@ -42,7 +43,7 @@ void add_options(CLI::App& app, ConfigurationSource& source) {
 }
 
 int run_program(int argument_count, char** arguments) {
-  ConfigurationSource source{.default_resources = choose_resources_for_machine()};
+  ConfigurationSource source{.default_resources = choose_resources_for_machine(), .memory_limit = read_memory_limit()};
   CLI::App app("Runs the controller of an erasure-coded set in the foreground, and serves its volumes over NBD.",
                "ecvold");
   app.set_version_flag("--version", "ecvold " ECVOL_VERSION);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "simulator/checksum_area.h"
+
 namespace ecvol::simulator {
 
 ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, uint64_t seed) {
@@ -40,9 +42,7 @@ Cluster::~Cluster() {
 }
 
 uint64_t Cluster::get_disk_size() const {
-  const Result<Layout> layout = compute_layout(options_.format, kGiB);
-  ECVOL_CHECK(layout.ok());
-  return layout->get_row_offset(0) + options_.stripe_area_size;
+  return compute_cluster_layout(options_).get_required_disk_size();
 }
 
 std::string Cluster::add_disk(uint64_t size) {

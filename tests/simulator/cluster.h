@@ -21,7 +21,7 @@ struct ClusterOptions {
   bool is_tracing = false;
   FormatOptions format;
   EngineOptions engine;
-  uint64_t stripe_area_size = 512 * kKiB;  // Bytes of one member.
+  uint64_t stripe_area_size = 512 * kKiB;  // Bytes of one member, without the checksum table.
   Duration disk_latency = 80us;
   // Instead of a random arrangement: one thread each for control and rebuild, foreground, and this many for destage.
   uint32_t separate_destage_thread_count = 0;
@@ -29,6 +29,12 @@ struct ClusterOptions {
 
 // A small set whose timeouts are a tenth of the defaults.
 ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, uint64_t seed = 1);
+
+// The set is like one of format version 1 until Cluster::upgrade_controllers().
+inline ClusterOptions remove_checksums(ClusterOptions options) {
+  options.format.checksum_table = options.engine.added_checksum_table = std::nullopt;
+  return options;
+}
 
 // One controller process.
 struct OpenVolume {
@@ -85,6 +91,8 @@ class Cluster {
   // Byte offsets and sizes on every member.
   const DiskDescription& get_layout() const { return layout_; }
 
+  // Lets the controllers that start from now on give the set a checksum table.
+  void upgrade_controllers(ChecksumTableOptions options) { options_.engine.added_checksum_table = options; }
   // An empty `addresses` selects every disk.
   Node& start_controller(std::vector<std::string> addresses = {});
   // From this instant, the process reaches no disk and its answers are void. Its requests in transit may still execute.
@@ -132,7 +140,7 @@ class Cluster {
   Task<> end_process(Node& node, StopMode mode, std::shared_ptr<Status> result);
   void add_engine_counters(const Node& node);
 
-  const ClusterOptions options_;
+  ClusterOptions options_;
   Scheduler scheduler_;
   std::optional<AbsenceCheck> absence_check_;
   std::deque<SimulatedDisk> disks_;

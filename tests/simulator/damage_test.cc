@@ -46,12 +46,19 @@ uint32_t find_parity_member(TestSet& set, VolumeModel& volume, Home home) {
 
 class DamageTest : public testing::Test {
  protected:
+  explicit DamageTest(ClusterOptions options = make_cluster_options(4, 2)) : set(options) {}
   DiskMedia& get_media(uint32_t distance = 0) { return set.get_disk(get_index(distance)).get_media(); }
   uint32_t get_index(uint32_t distance) const { return (home.member_index + distance) % 6; }
 
-  TestSet set{4, 2};
+  TestSet set;
   VolumeModel& volume = set.create_full_volume();
   const Home home = set.find_home(volume, kDamagedBlock);
+};
+
+// A set of format version 1 that has no space for a checksum table.
+class DamageWithoutChecksumsTest : public DamageTest {
+ protected:
+  DamageWithoutChecksumsTest() : DamageTest(remove_checksums(make_cluster_options(4, 2))) {}
 };
 
 TEST_F(DamageTest, ReadRepairsMediaError) {
@@ -118,7 +125,7 @@ TEST_F(DamageTest, RebuildContinuesPastUndecodableRow) {
   set.verify_set();
 }
 
-TEST_F(DamageTest, RebuildDoesNotCopyCorruptSurvivor) {
+TEST_F(DamageWithoutChecksumsTest, RebuildDoesNotCopyCorruptSurvivor) {
   get_media().corrupt_block(home.disk_block);
   set.remove_member(get_index(1));
   set.replace_member(get_index(1));
@@ -144,7 +151,7 @@ TEST_F(DamageTest, ScrubRepairsParityAndMediaErrors) {
   set.verify_set();
 }
 
-TEST_F(DamageTest, ScrubReportsCorruptDataAndOperatorPicksTheDecodedValue) {
+TEST_F(DamageWithoutChecksumsTest, ScrubReportsCorruptDataAndOperatorPicksTheDecodedValue) {
   get_media().corrupt_block(home.disk_block);
   set.complete_scrub();
   EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 1);
@@ -159,7 +166,7 @@ TEST_F(DamageTest, ScrubReportsCorruptDataAndOperatorPicksTheDecodedValue) {
   set.verify_set();
 }
 
-TEST_F(DamageTest, OperatorPicksTheStoredValueWhenTheParityIsStale) {
+TEST_F(DamageWithoutChecksumsTest, OperatorPicksTheStoredValueWhenTheParityIsStale) {
   // Both parities miss a write, so the syndrome blames the correct data block.
   std::vector<DiskImage> images;
   images.reserve(6);
@@ -179,7 +186,7 @@ TEST_F(DamageTest, OperatorPicksTheStoredValueWhenTheParityIsStale) {
   set.verify_set();
 }
 
-TEST_F(DamageTest, OverwriteClearsCorruptBlock) {
+TEST_F(DamageWithoutChecksumsTest, OverwriteClearsCorruptBlock) {
   get_media().corrupt_block(home.disk_block);
   set.complete_scrub();
   const Request partial_write{RequestType::kWrite, kDamagedBlock * kBlockSize, 512};
@@ -242,7 +249,7 @@ TEST(DataLossTest, AcceptingTheLossKeepsEveryDecodableBlock) {
 }
 
 TEST(ScrubTest, CorruptCatalogBlockIsWrittenAgain) {
-  TestSet set(3, 2);
+  TestSet set(remove_checksums(make_cluster_options(3, 2)));
   set.create_full_volume();
   // The first row holds the catalog's header on member 0.
   set.get_disk(0).get_media().corrupt_block(set.get_cluster().get_layout().stripe_area_offset / kBlockSize);
@@ -252,7 +259,7 @@ TEST(ScrubTest, CorruptCatalogBlockIsWrittenAgain) {
   set.verify_set();
 }
 
-TEST_F(DamageTest, ScrubWaitsForAMemberWhoseConnectionIsLost) {
+TEST_F(DamageWithoutChecksumsTest, ScrubWaitsForAMemberWhoseConnectionIsLost) {
   get_media().corrupt_block(home.disk_block);
   SimulatedDisk& other_disk = set.get_disk(get_index(1));
   bool is_reset = false;

@@ -47,6 +47,10 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
       {&FaultInjector::replace_working_disk, 3},
       {&FaultInjector::interrupt_long_copy, 2},
       {&FaultInjector::add_media_errors, 4},
+      {&FaultInjector::flip_bits, 4},
+      {&FaultInjector::lose_writes, 4},
+      {&FaultInjector::misdirect_writes, 4},
+      {&FaultInjector::upgrade_controllers, 8},
   };
   // Each run omits some fault types, so that the others meet more often.
   std::vector<FaultType> choices{kFaultTypes[0]};
@@ -58,12 +62,7 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
   for (const uint64_t end_count = injected_fault_count_ + fault_count; injected_fault_count_ < end_count;) {
     co_await sleep_for(random_.draw_duration({}, max_interval));
     if (faults_.get_task_count() >= max_concurrent_count) continue;
-    if (has_excess_faults_) {
-      add_excess_media_errors();
-    } else if (random_.draw_one_in(50)) {
-      co_await faults_.join();
-      co_await corrupt_block();
-    }
+    if (has_excess_faults_) add_excess_media_errors();
     co_await wait_for_disk_operations();
     monitor_.poll_status();
     faults_.spawn((this->*random_.draw_element(choices).inject)());

@@ -1,9 +1,9 @@
 // Injects overlapping random faults, and repairs the set as an operator would.
 //
 // Any number of transient faults may overlap. A fault that destroys data starts only while it leaves at most p members
-// lost (promise P1). While there is damage that the controller cannot have noticed (a media error, or a rollback to the
-// current checkpoint), that limit applies to transient faults too, since they would add to the loss.
-// One run in eight also has media errors without that limit, which make blocks bad.
+// lost (promise P1). While there is damage that the controller cannot have noticed (a media error, silent corruption,
+// or a rollback to the current checkpoint), that limit applies to transient faults too, since they would add to the
+// loss. One run in eight also has media errors without that limit, which make blocks bad.
 #pragma once
 
 #include "simulator/monitor.h"
@@ -84,9 +84,18 @@ class FaultInjector {
   Task<> interrupt_long_copy();
   Task<> add_media_errors();
   void add_excess_media_errors();
-  Task<> corrupt_block();
   Task<> complete_scrub();
   std::vector<uint64_t> get_written_home_blocks(SimulatedDisk& disk) const;
+
+  // silent_faults.cc
+  Disks select_disk_to_corrupt();
+  uint64_t draw_corruptible_block(SimulatedDisk& disk);
+  Task<> flip_bits();
+  Task<> lose_writes();
+  Task<> misdirect_writes();
+  Task<> disturb_writes(WriteFault::Kind kind, std::string name);
+  Task<> repair_corruption(SimulatedDisk& disk);
+  Task<> upgrade_controllers();
 
   Cluster& cluster_;
   Scheduler& scheduler_;

@@ -119,7 +119,7 @@ TEST_F(DeletedVolumeTest, IsErasedOnlyOnce) {
   set_.wait_until_destaged();
   uint64_t zeroing_count = 0;
   set_.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
-    if (operation.operation == DiskOperation::kWriteZeroes) ++zeroing_count;
+    if (operation.operation == DiskOperation::kWriteZeroes && !set_.is_in_stripe_area(operation)) ++zeroing_count;
   });
   set_.restart_controller();
   set_.run_for(200ms);

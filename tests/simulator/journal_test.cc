@@ -157,7 +157,7 @@ TEST(JournalTest, HomeWritesWaitForTheIntent) {
   });
   uint64_t home_write_count = 0;
   set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
-    if (operation.is_write() && set.is_in_stripe_area(operation)) ++home_write_count;
+    if (operation.is_write() && set.is_in_volume_area(operation)) ++home_write_count;
   });
   ASSERT_TRUE(set.write_blocks(volume, 0).ok());
   set.run_for(40ms);

@@ -220,7 +220,7 @@ TEST(MembershipTest, AbsentDiskCatchesUpOnOnlyTheRowsItMissed) {
   set.restart_controller();
   std::vector<uint64_t> written_blocks;
   set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
-    if (&disk != &set.get_disk(home.member_index) || !operation.is_write() || !set.is_in_stripe_area(operation)) return;
+    if (&disk != &set.get_disk(home.member_index) || !operation.is_write() || !set.is_in_volume_area(operation)) return;
     for (uint64_t index = 0; index < operation.block_count; ++index)
       written_blocks.push_back(operation.first_block + index);
   });

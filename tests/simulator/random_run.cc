@@ -43,7 +43,11 @@ ClusterOptions draw_options(uint64_t seed) {
   engine.pacer.max_bytes_per_second = random.draw_choice<uint64_t>({0, 2'000'000, 8'000'000});
   if (engine.pacer.max_bytes_per_second != 0) engine.pacer.min_bytes_per_second = engine.pacer.max_bytes_per_second;
   if (random.draw_one_in(kLargeRunInterval)) enlarge_disks(options, random.draw_choice<uint64_t>({8, 16, 32}));
-  return options;
+  format.checksum_table = {.block_row_count = random.draw_choice<uint32_t>({4, 16, UINT32_MAX}),
+                           .region_row_count = random.draw_choice<uint32_t>({2, 16}),
+                           .step_region_count = random.draw_choice<uint32_t>({4, 128})};
+  engine.checksum_cache_size = random.draw_choice<uint64_t>({0, 16 * kKiB, kGiB});
+  return options.stripe_area_size > 256 * kKiB && random.draw_one_in(6) ? remove_checksums(options) : options;
 }
 
 class RandomRun {

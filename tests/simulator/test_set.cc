@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "engine/journal/segment_map.h"
+#include "simulator/checksum_area.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -46,6 +47,10 @@ bool TestSet::is_in_stripe_area(const OperationInfo& operation) const {
   const uint64_t offset = operation.first_block * kBlockSize;
   return operation.operation != DiskOperation::kFlush && offset >= layout.stripe_area_offset &&
          offset < layout.stripe_area_offset + layout.stripe_area_size;
+}
+
+bool TestSet::is_in_volume_area(const OperationInfo& operation) const {
+  return is_in_stripe_area(operation) && operation.first_block < get_volume_area_end(cluster_);
 }
 
 bool TestSet::is_data_record_write(const OperationInfo& operation) const {
@@ -224,7 +229,8 @@ void TestSet::verify_set() {
 }
 
 ClusterOptions limit_rebuild_rate(ClusterOptions options, Duration duration) {
-  options.engine.pacer.max_bytes_per_second = static_cast<double>(options.stripe_area_size) / to_seconds(duration);
+  options.engine.pacer.max_bytes_per_second =
+      static_cast<double>(compute_cluster_layout(options).get_row_count() * kBlockSize) / to_seconds(duration);
   options.engine.pacer.min_bytes_per_second = options.engine.pacer.max_bytes_per_second;
   return options;
 }

@@ -29,6 +29,8 @@ class TestSet {
   SimulatedDisk& get_disk(uint32_t index) { return *member_disks_[index]; }
   std::vector<std::string> get_member_addresses();
   bool is_in_stripe_area(const OperationInfo& operation) const;
+  // The same, outside the checksum table.
+  bool is_in_volume_area(const OperationInfo& operation) const;
   // Whether `operation` writes a fragment of a tenant's or the catalog's data record.
   bool is_data_record_write(const OperationInfo& operation) const;
   // Sets the function of every disk that exists now.

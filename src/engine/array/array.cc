@@ -9,8 +9,10 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
       validity(shared_validity),
       checkpointer(shared_checkpointer),
       overlay(context.layout, validity),
+      checksums(context.layout, context.options.checksum_cache_size),
       extent_states_(context.layout.extent_count) {
   context.scope.watch(zeroed_);
+  context.scope.watch(checksum_queue.changed);
   // If the incoming disk has become the member, it needs these writes. Otherwise they are only repeated.
   const auto forward = [this](HomeWrites writes) {
     writes.copy = {};
@@ -32,8 +34,32 @@ bool Array::try_omit_parity(uint64_t row, uint32_t member) {
   return (copy.serial == 0 || copy.member != member) && validity.try_omit(member, {row, row + 1});
 }
 
-uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_settled) {
+uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled) {
   const uint64_t batch_id = ++last_batch_id_;
+  std::vector<HomeWrites> parts = publish_blocks(updates, batch_id, is_replayed);
+  // The entries change after the versions, so a reader that gets a new entry for an old block reads again.
+  std::vector<LogRecord> records;
+  if (checksums.exists()) {
+    records.reserve(updates.size());
+    for (const RowUpdate& update : updates) {
+      for (const auto& [position, block] : update.blocks) {
+        if (position >= context.layout.data_count) continue;
+        checksums.set_entry({update.row, position}, block.is_zero_block() ? 0 : compute_entry(block.data()), records);
+      }
+    }
+  }
+  distribute_writes(std::move(parts), std::move(records), std::move(on_settled));
+  return batch_id;
+}
+
+uint64_t Array::publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled) {
+  const uint64_t batch_id = ++last_batch_id_;
+  distribute_writes(publish_blocks(updates, batch_id, /*is_replayed=*/false), {}, std::move(on_settled));
+  return batch_id;
+}
+
+std::vector<HomeWrites> Array::publish_blocks(const std::vector<RowUpdate>& updates, uint64_t batch_id,
+                                              bool is_replayed) {
   std::vector<HomeWrites> parts(context.layout.get_member_count());
   for (uint32_t member = 0; member < parts.size(); ++member) {
     parts[member].member = member;
@@ -42,7 +68,7 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_
   }
   for (const RowUpdate& update : updates) overlay.prefetch_update(update);
   for (const RowUpdate& update : updates) {
-    overlay.publish_row(update, batch_id);
+    overlay.publish_row(update, batch_id, is_replayed);
     for (const PositionBlock& content : update.blocks) {
       if (!content.block) continue;
       parts[context.layout.get_member(update.row, content.position)].writes.push_back(
@@ -51,11 +77,10 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, Callback on_
     }
   }
   std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });
-  distribute_writes(std::move(parts), std::move(on_settled));
-  return batch_id;
+  return parts;
 }
 
-void Array::distribute_writes(std::vector<HomeWrites> parts, Callback on_settled) {
+void Array::distribute_writes(std::vector<HomeWrites> parts, std::vector<LogRecord> records, Callback on_settled) {
   struct Countdown {
     void finish_part() {
       if (remaining_count.fetch_sub(1) == 1) callback();
@@ -70,6 +95,10 @@ void Array::distribute_writes(std::vector<HomeWrites> parts, Callback on_settled
     part.on_settled = [countdown] { countdown->finish_part(); };
     post_writes(slot, std::move(part));
   };
+  if (!records.empty()) {
+    ++countdown->remaining_count;
+    checksum_queue.append_records(std::move(records), [countdown] { countdown->finish_part(); });
+  }
   const IncomingCopy copy = sessions.incoming_copy;
   for (HomeWrites& part : parts) {
     const uint32_t member = part.member;
@@ -92,17 +121,19 @@ void Array::post_writes(uint32_t slot, HomeWrites writes) {
 
 Task<> Array::zero_rows(std::vector<RowRange> ranges) {
   std::vector<HomeWrites> parts;
+  std::vector<LogRecord> records;
   for (const RowRange range : ranges) {
     // Windows that began while the extents were allocated end first. Later ones write zeros.
     RowLocks::Fence fence(locks, range);
     co_await fence.wait_until_exclusive();
+    if (checksums.exists()) checksums.clear_rows(range, records);
     for (const uint32_t member : context.layout.get_all_members()) {
       validity.clear_damage(member, range);
       parts.push_back({.member = member, .zeroed_rows = range});
     }
   }
   const auto is_settled = std::make_shared<std::atomic<bool>>(false);
-  distribute_writes(std::move(parts), [this, is_settled] {
+  distribute_writes(std::move(parts), std::move(records), [this, is_settled] {
     *is_settled = true;
     zeroed_.notify_all();
   });
@@ -119,6 +150,38 @@ void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, 
                        context.layout.get_row_offset(row));
   }
   sessions.changed.notify_all();
+}
+
+bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published) {
+  ECVOL_CHECK(!is_published || position >= context.layout.data_count);
+  const uint32_t member = context.layout.get_member(row, position);
+  if (get_extent_state(row / context.layout.get_extent_row_count()) != ExtentState::kAllocated ||
+      validity.get_invalid_members(row).contains(member) ||
+      !overlay.try_mark_invalid(row, position, version, RowMark::kBad, is_published)) {
+    return false;
+  }
+  // A wrong parity may have been carried to the incoming disk as well.
+  const uint32_t incoming = context.layout.get_incoming_slot();
+  if (sessions.incoming_copy.load().member == member && row < validity.get_cursor(incoming))
+    validity.add_mark(incoming, RowMark::kDirty, row);
+  const uint64_t error_count = ++sessions.get_statistics(member).checksum_error_count;
+  if (std::has_single_bit(error_count)) {
+    context.emit_event(EventSeverity::kWarning, "checksum_error",
+                       "member {} has a wrong {} block at offset {}, which is being repaired; it has had {} in all",
+                       member, position < context.layout.data_count ? "data" : "parity",
+                       context.layout.get_row_offset(row), error_count);
+  }
+  checkpointer.request_checkpoint(Urgency::kNextInterval);
+  sessions.changed.notify_all();
+  return true;
+}
+
+BitMask Array::get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const {
+  BitMask marked;
+  for (const uint32_t position : positions) {
+    if (validity.has_mark(context.layout.get_member(row, position), mark, row)) marked.insert(position);
+  }
+  return marked;
 }
 
 }  // namespace ecvol

@@ -4,8 +4,10 @@
 #include <memory>
 #include <vector>
 
+#include "engine/array/checksum_queue.h"
 #include "engine/array/home_writer.h"
 #include "engine/array/row_locks.h"
+#include "engine/checksum/checksum_table.h"
 
 namespace ecvol {
 
@@ -30,12 +32,19 @@ class Array {
   bool try_omit_parity(uint64_t row, uint32_t member);
   // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.
   // `on_settled` keeps `updates` alive, and is called on any executor. The rows stay in the overlay until its
-  // remove_rows() gets the returned id.
-  uint64_t publish_rows(const std::vector<RowUpdate>& updates, Callback on_settled);
+  // remove_rows() gets the returned id. They are settled only when their checksum entries are in the log, too (C1).
+  uint64_t publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled);
+  // The same for whole rows of the checksum table, which have neither an intent nor entries.
+  uint64_t publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled);
   // Zeroes rows of freeing extents on every member, and returns when that is settled or the scope stops.
   Task<> zero_rows(std::vector<RowRange> ranges);
   // Has the block repaired, unless it has changed since `version` or its session has ended.
   void report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id);
+  // The same for a block that was read and is wrong. `is_published` says that it came from the overlay: a
+  // read-modify-write carries an error of the old parity into the new one.
+  bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published);
+  // The positions among `positions` that have `mark`.
+  BitMask get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const;
 
   Context& context;
   Sessions& sessions;
@@ -43,9 +52,12 @@ class Array {
   Checkpointer& checkpointer;
   Overlay overlay;
   RowLocks locks;
+  ChecksumTable checksums;
+  ChecksumQueue checksum_queue;
 
  private:
-  void distribute_writes(std::vector<HomeWrites> parts, Callback on_settled);
+  std::vector<HomeWrites> publish_blocks(const std::vector<RowUpdate>& updates, uint64_t batch_id, bool is_replayed);
+  void distribute_writes(std::vector<HomeWrites> parts, std::vector<LogRecord> records, Callback on_settled);
   void post_writes(uint32_t slot, HomeWrites writes);
 
   std::vector<std::atomic<ExtentState>> extent_states_;

@@ -27,7 +27,7 @@ std::unique_ptr<Overlay::Node>& Overlay::Bucket::find_node(uint64_t row) {
   return *link;
 }
 
-void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id) {
+void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_replayed) {
   Bucket& bucket = get_bucket(update.row);
   const std::lock_guard lock(bucket.mutex);
   std::unique_ptr<Node>& node = bucket.find_node(update.row);
@@ -38,6 +38,7 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id) {
     if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);
     if (!content.block) continue;
     entries.push_back({content, batch_id});
+    if (is_replayed && content.position >= layout_.data_count) continue;
     validity_.clear_damage(layout_.get_member(update.row, content.position), {update.row, update.row + 1});
   }
 }
@@ -86,10 +87,12 @@ void Overlay::refresh_snapshot(RowSnapshot& snapshot) const {
     if (snapshot.present.contains(position) && snapshot.versions[position] != version) snapshot.present.erase(position);
     snapshot.versions[position] = version;
   }
+  snapshot.published = {};
   const Node* const node = bucket.find_node(snapshot.row).get();
   if (node == nullptr) return;
   for (const Entry& entry : node->entries) {
     snapshot.present.insert(entry.content.position);
+    snapshot.published.insert(entry.content.position);
     snapshot.blocks[entry.content.position] = entry.content.block;
   }
 }
@@ -104,12 +107,13 @@ absl::InlinedVector<PositionBlock, 3> Overlay::get_blocks(uint64_t row) const {
   return blocks;
 }
 
-bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark) {
+bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark,
+                               bool marks_published) {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
   const Node* const node = bucket.find_node(row).get();
   if ((version && bucket.get_version(position) != *version) ||
-      (node != nullptr && find_position(node->entries, position) != node->entries.end())) {
+      (!marks_published && node != nullptr && find_position(node->entries, position) != node->entries.end())) {
     return false;
   }
   validity_.add_mark(layout_.get_member(row, position), mark, row);

@@ -31,7 +31,8 @@ struct RowUpdate {
 // What a reader has of one row.
 struct RowSnapshot {
   uint64_t row = 0;
-  BitMask present;  // Positions.
+  BitMask present;    // Positions.
+  BitMask published;  // Those of them that the last refresh took from the overlay.
   std::array<Block, kMaxMemberCount> blocks;
   std::array<uint32_t, kMaxMemberCount> versions;
 };
@@ -41,8 +42,9 @@ class Overlay {
  public:
   Overlay(const Layout& layout, Validity& validity);
 
-  // `batch_id` identifies the entries for the two following methods.
-  void publish_row(const RowUpdate& update, uint64_t batch_id);
+  // `batch_id` identifies the entries for the two following methods. The new blocks lose their damage marks, except
+  // the parity of a replayed intent, which may have been found wrong since.
+  void publish_row(const RowUpdate& update, uint64_t batch_id, bool is_replayed = false);
   bool is_current(uint64_t row, uint32_t position, uint64_t batch_id) const;
   void remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id);
 
@@ -57,7 +59,9 @@ class Overlay {
 
   // Marks the stored block unless it has changed since `version`, or is about to be overwritten. A caller that holds
   // the row passes no version, because another row of the bucket may change it at any time.
-  bool try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark);
+  // With `marks_published`, the overlay's block is the wrong one, and is marked too.
+  bool try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark,
+                        bool marks_published = false);
   // Makes readers of the row start again.
   void invalidate_reads(uint64_t row);
 

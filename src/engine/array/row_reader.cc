@@ -1,5 +1,7 @@
 #include "engine/array/row_reader.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace ecvol {
@@ -13,24 +15,23 @@ constexpr int kHedgeDelayFactor = 4;
 // Shared with the disk requests, which outlive a read that was answered by decoding.
 class RowReader : public std::enable_shared_from_this<RowReader> {
  public:
-  RowReader(Array& array, Channels& channels, std::vector<RowRead> rows)
-      : array_(array), layout_(array.context.layout), channels_(channels), rows_(std::move(rows)) {}
+  RowReader(Array& array, Channels& channels, std::vector<RowRead> rows, RowReadOptions options)
+      : array_(array), layout_(array.context.layout), channels_(channels), options_(options), rows_(std::move(rows)) {}
 
-  Task<std::vector<RowRead>> run(RowReadOptions options) {
-    skips_lost_blocks_ = options.skips_lost_blocks;
+  Task<std::vector<RowRead>> run() {
     while (!array_.context.scope.is_stopped()) {
       const TimePoint now = get_time();
       ++round_;
       round_request_count_ = 0;
       const Outcome outcome = advance_rows(now);
-      const bool waits_for_members = options.waits_for_members && !array_.sessions.is_failing_fast();
+      const bool waits_for_members = options_.waits_for_members && !array_.sessions.is_failing_fast();
       if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !waits_for_members) ||
-          array_.sessions.try_expire_request(options.deadline, now)) {
+          array_.sessions.try_expire_request(options_.deadline, now)) {
         break;
       }
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
       co_await answered_.wait(answered_.get_ticket(),
-                              std::min(now + delay, array_.sessions.get_wake_time(options.deadline, now)));
+                              std::min(now + delay, array_.sessions.get_wake_time(options_.deadline, now)));
     }
     is_finished_ = true;
     co_return std::move(rows_);
@@ -71,42 +72,87 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     for (const RowRead& row : rows_) array_.overlay.prefetch_row(row.row);
     for (uint32_t index = 0; index < rows_.size(); ++index) {
       RowRead& row = rows_[index];
-      if (row.is_successful || try_finish_row(row)) continue;
-      if (!responsive) responsive = channels_.get_responsive_members(now, get_hedge_delay()) & connected;
+      if (row.is_successful) continue;
+      refresh_row(row);
       const BitMask invalid = array_.validity.get_invalid_members(row.row);
-      std::optional<BitMask> plan = plan_row(row, layout_.get_positions(row.row, *responsive - invalid));
-      if (!plan) plan = plan_around_late_members(row, layout_.get_positions(row.row, connected - invalid));
+      const BitMask readable = layout_.get_positions(row.row, connected - invalid);
+      const Outcome check_outcome = check_row(row, readable);
+      row.is_successful = check_outcome == Outcome::kComplete;
+      if (row.is_successful) continue;
+      if (!responsive) responsive = channels_.get_responsive_members(now, get_hedge_delay()) & connected;
+      std::optional<BitMask> plan;
+      if (check_outcome == Outcome::kReading && !row.needs_every_block) {
+        plan = plan_row(row, layout_.get_positions(row.row, *responsive - invalid));
+        if (!plan) plan = plan_around_late_members(row, readable);
+      } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
+        plan = readable - row.present;
+      }
+      row.is_damaged = !plan && is_row_damaged(row, connected, invalid);
+      if (row.is_damaged && options_.skips_damaged_rows) continue;
       outcome = std::max(outcome, plan ? Outcome::kReading : Outcome::kBlocked);
       if (!plan || (*plan - row.pending).is_empty()) continue;
       if (!row.pending.is_empty()) array_.context.counters.hedged_reads.add();
       for (const uint32_t position : *plan - row.pending) add_read(index, position);
     }
     for (auto& [member, run] : runs_) submit_run(member, std::move(run));
+    if (!missing_table_blocks_.empty()) {
+      ++round_request_count_;
+      array_.context.scope.get_tasks().spawn(
+          load_table_blocks(shared_from_this(), std::exchange(missing_table_blocks_, {}), round_));
+    }
     return outcome;
   }
 
-  bool try_finish_row(RowRead& row) {
+  void refresh_row(RowRead& row) {
     // Before the refresh: a write that clears the mark has then changed the version, too.
-    for (const uint32_t position : skips_lost_blocks_ ? row.first_choice : BitMask{}) {
-      if (array_.validity.has_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row))
-        row.lost.insert(position);
-    }
+    if (options_.skips_lost_blocks)
+      row.lost = row.lost | array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost);
     row.first_choice = row.first_choice - row.lost;
     array_.overlay.refresh_snapshot(row);
-    if (!row.present.contains_all(row.first_choice) &&
-        !(row.second_choice && row.present.contains_all(*row.second_choice))) {
-      if (row.present.get_count() < layout_.data_count) return false;
-      const BitMask sources = row.present.take_lowest(layout_.data_count);
-      const BitMask targets = row.first_choice - row.present;
-      CodewordBuffers buffers;
-      for (const uint32_t position : targets) row.blocks[position] = Block::allocate();
-      for (const uint32_t position : sources | targets) buffers[position] = row.blocks[position].data();
-      array_.context.code.compute_positions(kBlockSize, sources, buffers, targets, buffers);
-      row.present = row.present | targets;
-      array_.context.counters.decoded_reads.add();
+    if (!row.second_choice) return;
+    row.distrusted = array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost) |
+                     array_.get_marked_positions(row.row, row.first_choice & row.published, RowMark::kBad);
+  }
+
+  // Returns kReading if more blocks may complete the row.
+  Outcome check_row(RowRead& row, BitMask readable) {
+    if (row.has_choice(row.published - row.distrusted)) return Outcome::kComplete;
+    const BitMask positions = row.present.get_count() < layout_.data_count ? row.present : layout_.get_all_members();
+    RowChecksums checksums;
+    if (const auto id = array_.checksums.find_checksums(row.row, positions, table_blocks_, checksums)) {
+      if (is_table_unreachable_) return Outcome::kBlocked;
+      if (requested_table_blocks_.insert(id->index).second) missing_table_blocks_.push_back(*id);
+      row.needs_every_block = false;
+      return Outcome::kReading;
     }
-    row.is_successful = true;
-    return true;
+    // A check by parity reads a whole row, so only a tenant's read does not wait for the log to load.
+    if (checksums.check == RowCheck::kParity && array_.checksums.is_loading() && !options_.waits_for_members)
+      return Outcome::kBlocked;
+    return try_complete_row(array_, checksums, readable, row) ? Outcome::kComplete : Outcome::kReading;
+  }
+
+  // Whether a row that cannot be read has lost too many blocks for good, or has more wrong ones than at most p lost
+  // members leave parity for.
+  bool is_row_damaged(const RowRead& row, BitMask connected, BitMask invalid) const {
+    const BitMask valid = layout_.get_positions(row.row, layout_.get_all_members() - invalid) | row.published;
+    const BitMask bad = array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kBad);
+    return valid.get_count() < layout_.data_count ||
+           ((valid | bad) & layout_.get_positions(row.row, connected)).get_count() >= layout_.data_count;
+  }
+
+  static Task<> load_table_blocks(std::shared_ptr<RowReader> self, std::vector<TableBlockId> ids, uint64_t round) {
+    // The caller is still planning its round.
+    co_await yield_execution();
+    self->is_table_unreachable_ |=
+        !co_await read_table_blocks(self->array_, self->channels_, ids, self->options_, self->table_blocks_);
+    for (const TableBlockId& id : ids) self->requested_table_blocks_.erase(id.index);
+    self->finish_request(round);
+  }
+
+  void finish_request(uint64_t round) {
+    const bool is_round_answered = round == round_ && --round_request_count_ == 0;
+    const bool is_awaited_late_answer = round != round_ && round_request_count_ == 0;
+    if (is_round_answered || is_awaited_late_answer) answered_.notify_all();
   }
 
   // The fewest positions among `readable` that complete the row.
@@ -118,9 +164,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         best = missing;
       }
     };
-    consider(row.first_choice - row.present);
+    if ((row.first_choice & row.distrusted).is_empty()) consider(row.first_choice - row.present);
     if (row.second_choice) consider(*row.second_choice - row.present);
-    const uint32_t missing_count = layout_.data_count - row.present.get_count();
+    const uint32_t missing_count = layout_.data_count - std::min(layout_.data_count, row.present.get_count());
     const BitMask candidates = readable - row.present;
     if (candidates.get_count() >= missing_count) {
       const BitMask reused = (candidates & row.pending).take_lowest(missing_count);
@@ -159,9 +205,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
                       targets = std::move(run.targets)](const Status& status, MemberIo& io) {
                        if (self->is_finished_) return;
                        self->store_blocks(member, session_id, targets, status, io);
-                       const bool is_round_answered = round == self->round_ && --self->round_request_count_ == 0;
-                       const bool is_awaited_late_answer = round != self->round_ && self->round_request_count_ == 0;
-                       if (is_round_answered || is_awaited_late_answer) self->answered_.notify_all();
+                       self->finish_request(round);
                      });
   }
 
@@ -177,6 +221,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       }
       if (!status.ok() || row.is_successful || row.present.contains(position)) continue;
       row.present.insert(position);
+      row.verified.erase(position);
       row.blocks[position] = std::move(io.blocks[index]);
       row.versions[position] = targets[index].version;
     }
@@ -185,13 +230,17 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   Array& array_;
   const Layout& layout_;
   Channels& channels_;
+  const RowReadOptions options_;
   std::vector<RowRead> rows_;
+  TableBlocks table_blocks_;
+  absl::flat_hash_set<uint64_t> requested_table_blocks_;
+  std::vector<TableBlockId> missing_table_blocks_;  // Of this round.
+  bool is_table_unreachable_ = false;
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each member's open run in this round.
   size_t max_merged_count_ = kMaxMergedBlockCount;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
-  bool skips_lost_blocks_ = false;
   bool is_finished_ = false;
   Notifier answered_;
 };
@@ -200,8 +249,54 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
 Task<std::vector<RowRead>> read_rows(Array& array, Channels& channels, std::vector<RowRead> rows,
                                      RowReadOptions options) {
-  const auto reader = std::make_shared<RowReader>(array, channels, std::move(rows));
-  co_return co_await reader->run(options);
+  const auto reader = std::make_shared<RowReader>(array, channels, std::move(rows), options);
+  co_return co_await reader->run();
+}
+
+Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<TableBlockId> ids, RowReadOptions options,
+                             TableBlocks& blocks) {
+  std::ranges::sort(ids, {}, [](const TableBlockId& id) { return id.location.row; });
+  std::vector<RowRead> rows;
+  for (const TableBlockId& id : ids) {
+    if (rows.empty() || rows.back().row != id.location.row) rows.emplace_back().row = id.location.row;
+    rows.back().first_choice.insert(id.location.position);
+  }
+  array.context.counters.table_block_reads.add(ids.size());
+  rows = co_await read_rows(
+      array, channels, std::move(rows),
+      {.deadline = options.deadline, .waits_for_members = options.waits_for_members, .skips_damaged_rows = true});
+  bool is_complete = true;
+  auto row = rows.begin();
+  for (const TableBlockId& id : ids) {
+    if (row->row != id.location.row) ++row;
+    if (row->is_successful || row->is_damaged) {
+      blocks[id.index] = {id.stamp, row->is_successful ? row->blocks[id.location.position] : Block()};
+    } else {
+      is_complete = false;
+    }
+  }
+  co_return is_complete;
+}
+
+Task<std::vector<std::optional<RowChecksums>>> read_checksums(Array& array, Channels& channels,
+                                                              std::span<const uint64_t> rows) {
+  std::vector<std::optional<RowChecksums>> results(rows.size());
+  TableBlocks blocks;
+  // A merge may replace a block that was just read.
+  for (bool is_reachable = true;;) {
+    std::vector<TableBlockId> ids;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (results[index]) continue;
+      const std::optional<TableBlockId> id = array.checksums.find_checksums(
+          rows[index], array.context.layout.get_all_members(), blocks, results[index].emplace());
+      if (!id) continue;
+      results[index].reset();
+      if (ids.empty() || ids.back().index != id->index) ids.push_back(*id);
+    }
+    if (ids.empty() || !is_reachable) co_return results;
+    is_reachable = co_await read_table_blocks(array, channels, std::move(ids),
+                                              {.deadline = array.context.get_io_deadline()}, blocks);
+  }
 }
 
 }  // namespace ecvol

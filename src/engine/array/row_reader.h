@@ -1,31 +1,34 @@
-// Reads blocks of rows, around members that are invalid, disconnected or slow.
+// Reads and verifies blocks of rows, around members that are invalid, disconnected, slow or wrong.
 #pragma once
 
 #include <vector>
 
-#include "engine/array/array.h"
+#include "engine/array/row_read.h"
 
 namespace ecvol {
-
-struct RowRead : RowSnapshot {
-  // The read succeeds with all positions of either choice. The first may be decoded; the second is optional.
-  BitMask first_choice;
-  std::optional<BitMask> second_choice;
-  bool is_successful = false;
-  BitMask lost;     // Positions that `skips_lost_blocks` removed from the first choice.
-  BitMask pending;  // Internal: positions with an outstanding disk read.
-};
 
 struct RowReadOptions {
   TimePoint deadline;
   // A tenant waits for disks to return. A destage gives up at once, because it holds rows that a repair may need.
   bool waits_for_members = false;
   bool skips_lost_blocks = false;
+  bool skips_damaged_rows = false;  // Does not wait for those.
 };
 
-// Runs on the executor of `channels`. The reads of one member are sent as one scattered request. The blocks of a
-// successful row are one state of that row.
+// All run on the executor of `channels`.
+
+// The reads of one member are sent as one scattered request. The blocks of a successful row are one state of that row,
+// and its data blocks are verified (C2).
 Task<std::vector<RowRead>> read_rows(Array& array, Channels& channels, std::vector<RowRead> rows,
                                      RowReadOptions options);
+
+// Adds the blocks to `blocks`, a damaged one as null. Returns false if another one could not be read.
+Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<TableBlockId> ids, RowReadOptions options,
+                             TableBlocks& blocks);
+
+// The checksums of all data positions of `rows`, which the caller holds. Nothing is returned for a row whose table
+// block needs a member that is unreachable.
+Task<std::vector<std::optional<RowChecksums>>> read_checksums(Array& array, Channels& channels,
+                                                              std::span<const uint64_t> rows);
 
 }  // namespace ecvol

@@ -71,6 +71,7 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       journal_maintenance_(context_, sessions_, space_, checkpointer_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
              assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
+      checksum_store_(array_, helper_channels_, membership_.get_checksum_record()),
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
           [this] { return read_pacer_inputs(); }, [this] { return count_requests(); }),
@@ -139,11 +140,16 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   // Until then the previous controller may answer reads, so nothing may change (M4).
   if (takeover.old_lease_end_time > get_time())
     co_await context_.scope.sleep_for(takeover.old_lease_end_time - get_time());
+  checksum_store_.open_table();
   ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
+  checksum_store_.start(takeover.newest.checkpoint.is_stopped);
   membership_.start_service();
   journal_maintenance_.start();
   tasks.spawn(pacer_.run());
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
+  // A long log loads while the set serves, and reads are verified by parity until then.
+  co_await checksum_store_.wait_until_loaded(get_time() + context_.options.lease_duration / 4);
+  if (!array_.checksums.exists() && context_.options.added_checksum_table) tasks.spawn(add_checksum_table());
   is_serving_ = true;
   status_handler_();
   co_return Status{};
@@ -223,6 +229,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   for (Lane& lane : lanes_) starts.spawn(call_on(lane.get_executor(), [&lane] { lane.start(); }));
   co_await starts.join();
   catalog_ = std::make_unique<Catalog>(array_, space_, lanes_.front(), std::move(volume_lanes), set_uuid_);
+  catalog_->set_system_extents(membership_.get_checksum_record().geometry.extents);
   co_return Status{};
 }
 
@@ -230,13 +237,40 @@ Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
   // After a media error the catalog may need a slow member, which takes several round trips to connect and answer.
   Status status = co_await catalog_->load(get_time() + (has_slow_members ? 10 : 2) * context_.options.absence_timeout);
   // The walker waits for the first attempt, which tells it the free extents. It may be what makes the catalog readable.
-  walker_.start();
+  context_.scope.get_tasks().spawn(start_walker());
   while (!status.ok() && !context_.scope.is_stopped()) {
     set_recovery_problem("the catalog is unreadable: " + get_message(status));
     status = co_await catalog_->load(context_.get_io_deadline());
   }
   set_recovery_problem("");
   co_return status;
+}
+
+Task<> ActiveSet::start_walker() {
+  if (co_await checksum_store_.wait_until_loaded(kNoDeadline)) walker_.start();
+}
+
+// A set of format version 1 gets its table as soon as it has the space.
+Task<> ActiveSet::add_checksum_table() {
+  const Layout& layout = context_.layout;
+  ChecksumGeometry geometry = compute_checksum_geometry(layout, *context_.options.added_checksum_table);
+  const uint64_t extent_count = geometry.get_required_extent_count(layout);
+  do {
+    Result<std::vector<ExtentRun>> runs = catalog_->take_system_extents(extent_count, kMaxChecksumRunCount);
+    if (runs.ok()) {
+      missing_table_bytes_ = 0;
+      geometry.extents = *std::move(runs);
+      if ((co_await checksum_store_.create_table(std::move(geometry))).ok()) sessions_.changed.notify_all();
+      co_return;
+    }
+    // Free extents that are too scattered count as one missing extent.
+    const uint64_t free_count =
+        std::min(catalog_->get_totals().free_bytes / layout.get_extent_size(), extent_count - 1);
+    if (missing_table_bytes_.exchange((extent_count - free_count) * layout.get_extent_size()) == 0) {
+      context_.emit_event(EventSeverity::kWarning, "checksums_need_space", "blocks have no checksums yet: {}",
+                          get_message(runs.status()));
+    }
+  } while (co_await context_.scope.sleep_for(context_.options.absence_timeout));
 }
 
 void ActiveSet::set_recovery_problem(std::string problem) {
@@ -258,7 +292,9 @@ Task<Status> ActiveSet::drain() {
   if (!is_serving() || !sessions_.has_quorum()) {
     co_return absl::UnavailableError("the set is not in service, so the next start has to recover it");
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await catalog_->drain(get_time() + 4 * context_.options.io_timeout));
+  const TimePoint deadline = get_time() + 4 * context_.options.io_timeout;
+  ECVOL_CO_RETURN_IF_ERROR(co_await catalog_->drain(deadline));
+  if (!co_await checksum_store_.drain(deadline)) co_return context_.make_wait_error("the checksum log");
   co_return co_await membership_.record_clean_stop();
 }
 
@@ -307,6 +343,7 @@ SetStatus ActiveSet::get_status() const {
   Checkpoint checkpoint = view->current;
   checkpoint.id.term = context_.term;
   checkpoint.scrub = view->committed.scrub;
+  if (view->committed.checksums.geometry.exists()) checkpoint.checksums = view->committed.checksums;
   BitMask connected;
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     MemberRecord& record = checkpoint.slots[slot];
@@ -353,6 +390,9 @@ SetStatus ActiveSet::get_status() const {
                                                                   : SpareStatus{address, false, problem->second});
   }
   status.destage_backlog_bytes = budget_.dirty_bytes + budget_.unsettled_bytes;
+  status.checksums.missing_bytes = missing_table_bytes_;
+  if (array_.checksums.exists()) status.checksums.cached_bytes = array_.checksums.get_cached_bytes();
+  if (array_.checksums.exists() && array_.checksums.is_loading()) status.checksums.state = ChecksumState::kLoading;
   status.bad_block_count = validity_.count_bad_blocks();
   status.pacer_limit = status.is_rebuild_paused ? "paused" : pacer_.get_limit();
   if (is_serving()) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "engine/checksum_store/checksum_store.h"
 #include "engine/controller/controller.h"
 #include "engine/journal/journal_maintenance.h"
 #include "engine/rebuild/walker.h"
@@ -61,6 +62,8 @@ class ActiveSet {
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
   Task<Status> load_catalog(bool has_slow_members);
+  Task<> start_walker();
+  Task<> add_checksum_table();
   void set_recovery_problem(std::string problem);
   uint64_t count_requests() const;
   PacerInputs read_pacer_inputs() const;
@@ -84,6 +87,7 @@ class ActiveSet {
   JournalRecovery recovery_;
   JournalMaintenance journal_maintenance_;
   Array array_;
+  ChecksumStore checksum_store_;
   CacheBudget budget_;
   ReadBalancer read_balancer_{foreground_channels_.size()};
   std::deque<Lane> lanes_;
@@ -93,6 +97,7 @@ class ActiveSet {
 
   bool is_state_log_valid_ = false;
   std::atomic<bool> is_serving_ = false;
+  std::atomic<uint64_t> missing_table_bytes_ = 0;
   mutable std::mutex problem_mutex_;
   std::string recovery_problem_;
 };

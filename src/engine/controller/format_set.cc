@@ -85,6 +85,9 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   const DiskHandle& smallest = *std::ranges::min_element(*disks, {}, &DiskHandle::get_size);
   const Result<Layout> layout = compute_layout(options, smallest.get_size());
   if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());
+  const Result<ChecksumGeometry> checksums =
+      options.checksum_table ? place_checksum_table(*layout, *options.checksum_table) : ChecksumGeometry{};
+  if (!checksums.ok()) co_return add_disk_address(checksums.status(), smallest.get_address());
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
       *disks, [&](DiskHandle& disk) { return check_formattable(connector, disk, options.force); }));
   disks = co_await open_disks(connector, addresses, true);
@@ -105,6 +108,7 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
                         .promised_term = id.term,
                         .layout = *layout,
                         .checkpoint = {.id = id, .is_stopped = true}};
+  superblock.checkpoint.checksums.geometry = *checksums;
   superblock.checkpoint.journals.assign(4, {.term = id.term, .oldest_term = id.term});
   for (const std::string& address : addresses) {
     superblock.checkpoint.slots.push_back({Uuid::generate(), address, id, layout->get_row_count()});
@@ -116,7 +120,7 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
     for (int slot = 0; slot < 2; ++slot)
       ECVOL_CO_RETURN_IF_ERROR(co_await (*disks)[index].write_superblock(superblock));
   }
-  co_return FormatReport{superblock.set_uuid.to_string(), layout->get_capacity()};
+  co_return FormatReport{superblock.set_uuid.to_string(), checksums->get_remaining_capacity(*layout)};
 }
 
 }  // namespace ecvol

@@ -77,6 +77,16 @@ struct ScrubStatus {
   uint64_t corrupt_row_count = 0;
 };
 
+enum class ChecksumState : uint8_t { kComplete, kLoading, kComputing, kRecomputing, kNoTable };
+
+struct ChecksumStatus {
+  ChecksumState state = ChecksumState::kComplete;
+  uint64_t uncovered_bytes = 0;  // Of one member's stripe area, whose checksums are still to be computed.
+  uint64_t missing_bytes = 0;    // What free_bytes lacks for the table of a set that has none.
+  uint64_t log_bytes = 0;        // What a takeover loads.
+  uint64_t cached_bytes = 0;
+};
+
 struct SetStatus {
   SetState state = SetState::kStandby;
   std::string reason;      // Why the set is unavailable, recovering or standby.
@@ -99,6 +109,7 @@ struct SetStatus {
   std::vector<std::string> spare_addresses;
   std::vector<SpareStatus> spares;  // Only the active controller probes them.
   ScrubStatus scrub;
+  ChecksumStatus checksums;
   bool is_rebuild_paused = false;
   PacerOptions pacer;
   // What limits the rebuild rate: "disks", "latency", "backlog", "share", "floor", "cap" or "paused".

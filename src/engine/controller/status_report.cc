@@ -39,6 +39,16 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
   return member;
 }
 
+ChecksumStatus describe_checksums(const Layout& layout, const ChecksumRecord& record) {
+  if (!record.geometry.exists())
+    return {.state = ChecksumState::kNoTable, .uncovered_bytes = layout.get_row_count() * kBlockSize};
+  return {.state = record.uncovered_rows.get_count() == 0 ? ChecksumState::kComplete
+                   : record.was_damaged                   ? ChecksumState::kRecomputing
+                                                          : ChecksumState::kComputing,
+          .uncovered_bytes = record.uncovered_rows.get_count() * kBlockSize,
+          .log_bytes = (record.log_head - record.log_tail) * layout.data_count * kBlockSize};
+}
+
 }  // namespace
 
 SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const Checkpoint& checkpoint,
@@ -47,10 +57,11 @@ SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const 
                    .term = checkpoint.id.term,
                    .data_count = layout.data_count,
                    .parity_count = layout.parity_count,
-                   .capacity_bytes = layout.get_capacity(),
+                   .capacity_bytes = checkpoint.checksums.geometry.get_remaining_capacity(layout),
                    .extent_bytes = layout.get_extent_size(),
                    .spare_addresses = checkpoint.spare_addresses,
                    .is_rebuild_paused = checkpoint.is_rebuild_paused};
+  status.checksums = describe_checksums(layout, checkpoint.checksums);
   const ScrubRecord& scrub = checkpoint.scrub;
   status.scrub = {!scrub.is_started ? ScrubState::kIdle
                   : scrub.is_paused ? ScrubState::kPaused

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <vector>
 
 #include "engine/format/layout.h"
@@ -23,16 +22,14 @@ class ErasureCode {
   // Adds the contribution of one data block to the `parities` positions. Adding it again removes it.
   void add_to_parity(uint32_t data_position, const uint8_t* data, BitMask parities,
                      const CodewordBuffers& buffers) const;
-  // Adds the contribution of `position`, one of at least data_count `sources`, to sums that start as zeros. When every
-  // source is added, there is first one syndrome for each source beyond data_count, which is zero if the sources agree,
-  // and then the content of `target`.
-  void add_to_sums(size_t length, BitMask sources, std::optional<uint32_t> target, uint32_t position,
-                   const uint8_t* data, CodewordBuffers& sums) const;
+  // Adds the contribution of `position`, one of the data_count `sources`, to the `targets` positions of `sums`. Sums
+  // that start as zeros are the content of those positions once every source is added.
+  void add_to_sums(size_t length, BitMask sources, uint32_t position, const uint8_t* data, BitMask targets,
+                   const CodewordBuffers& sums) const;
 
  private:
   uint8_t* get_tables(BitMask sources, BitMask targets) const;
   std::vector<uint8_t> compute_coefficients(BitMask sources, BitMask targets) const;
-  std::vector<uint8_t> compute_sum_coefficients(BitMask sources, std::optional<uint32_t> target) const;
 
   uint32_t data_count_;
   uint32_t parity_count_;

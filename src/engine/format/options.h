@@ -1,10 +1,19 @@
 // Settings of a set and of its controller.
 #pragma once
 
+#include <optional>
+
 #include "base/buffer.h"
 #include "base/executor.h"
 
 namespace ecvol {
+
+// Fixed when the checksum table is created. Tests shrink these to make every limit reachable.
+struct ChecksumTableOptions {
+  uint32_t block_row_count = UINT32_MAX;  // Lowered to what fits a table block.
+  uint32_t region_row_count = 16;
+  uint32_t step_region_count = 128;
+};
 
 // Fixed when the set is created. Zero selects a value from the disk size.
 struct FormatOptions {
@@ -20,6 +29,7 @@ struct FormatOptions {
   uint64_t state_log_size = 0;
   uint64_t max_request_size = 32 * kMiB;
   uint32_t max_volume_count = 4096;
+  std::optional<ChecksumTableOptions> checksum_table = ChecksumTableOptions{};  // Without one, the first start adds it.
 };
 
 // May be changed while the controller runs.
@@ -44,6 +54,9 @@ struct EngineOptions {
   uint64_t max_dirty_bytes = 384 * kMiB;      // Acknowledged data that destage has not started on.
   uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
   uint64_t rebuild_window_size = 512 * kKiB;  // The most bytes of one member in a window.
+  uint64_t checksum_cache_size = kGiB;        // The daemon derives its default from the memory limit.
+  // For a set without a table. Tests remove it to make sets like those of format version 1.
+  std::optional<ChecksumTableOptions> added_checksum_table = ChecksumTableOptions{};
   PacerOptions pacer;
 };
 

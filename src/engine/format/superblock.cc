@@ -42,7 +42,7 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          lane_count >= 2 && lane_count <= layout.get_max_lane_count() &&
          checkpoint.state_log_length <= layout.get_state_log_size() &&
          checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
-         are_addresses_valid(checkpoint) &&
+         are_addresses_valid(checkpoint) && checkpoint.checksums.is_valid(layout) &&
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
 

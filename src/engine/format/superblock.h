@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/archive.h"
-#include "engine/format/layout.h"
+#include "engine/format/checksum_geometry.h"
 
 namespace ecvol {
 
@@ -110,12 +110,13 @@ struct Checkpoint {
   bool has_bad_blocks = false;  // The state log holds more than dirty rows.
   ScrubRecord scrub;
   std::vector<std::string> spare_addresses;
+  ChecksumRecord checksums;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
             self.copied_member, self.journals, self.state_log_length, self.state_log_crc, self.has_bad_blocks,
             self.scrub, self.spare_addresses);
-    if (archive.has_version(2)) archive(self.journal_region);
+    if (archive.has_version(2)) archive(self.journal_region, self.checksums);
   }
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
   // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.

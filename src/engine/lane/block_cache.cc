@@ -136,6 +136,13 @@ RowUpdate BlockCache::pick_blocks(uint64_t row, std::vector<uint64_t>& pins) {
   return update;
 }
 
+void BlockCache::copy_row(uint64_t row, std::vector<BlockWrite>& writes, std::vector<DirtyAccount*>& accounts) const {
+  for (const CachedBlock& cached : rows_.at(row).blocks) {
+    writes.push_back({layout_.get_address({row, cached.position}), cached.block});
+    accounts.push_back(cached.account);
+  }
+}
+
 void BlockCache::prefetch_rows(std::span<const uint64_t> rows) const {
   for (const uint64_t row : rows) rows_.prefetch(row);
   for (const uint64_t row : rows) {

@@ -53,6 +53,8 @@ class BlockCache {
   std::vector<uint64_t> take_rows(TimePoint dirty_before, TimePoint now, size_t max_row_count, size_t max_block_count);
   // The newest version of each of the row's blocks. Adds to `pins` the records that hold them, and pins those.
   RowUpdate pick_blocks(uint64_t row, std::vector<uint64_t>& pins);
+  // Appends the newest version of each of the row's blocks, and its account.
+  void copy_row(uint64_t row, std::vector<BlockWrite>& writes, std::vector<DirtyAccount*>& accounts) const;
   // Starts to load what return_row() needs for these taken rows.
   void prefetch_rows(std::span<const uint64_t> rows) const;
   // Drops the picked blocks if they were published. Otherwise the row is taken again at `retry_time`.

@@ -1,6 +1,7 @@
 #include "engine/lane/destager.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "engine/lane/parity_update.h"
 
@@ -23,7 +24,7 @@ size_t get_max_row_count(const Context& context) {
 }  // namespace
 
 Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-                   const WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor,
+                   WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor,
                    SegmentFloors floors, uint32_t lane, uint64_t intent_tail)
     : array_(array),
       context_(array.context),
@@ -127,23 +128,25 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]
                                  : intent_journal_.get_channels();
   co_await switch_to(channels.get_executor());
-  const std::vector<uint64_t> failed_rows = co_await add_parity(array_, channels, batch->updates);
+  const UnreadRows unread = co_await add_parity(array_, channels, batch->updates);
   std::optional<uint64_t> sequence;
   if (!batch->updates.empty()) {
     RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout);
     co_await switch_to(intent_journal_.get_executor());
     sequence = co_await intent_journal_.commit_record(std::move(intent), {.segment_floor = floors_.intent});
-    if (sequence) publish_batch(batch);
+    if (sequence) publish_batch(batch, /*is_replayed=*/false);
   }
   lock.reset();
   space_.release_reservation(reserved_block_count_);
 
   co_await switch_to(executor_);
   if (context_.scope.is_stopped()) co_return;
+  if (!unread.damaged_rows.empty() && !is_carrying_) co_await carry_rows(unread.damaged_rows);
   const TimePoint now = get_time();
   cache_.prefetch_rows(rows);
   for (const uint64_t row : rows) {
-    const bool is_failed = std::ranges::binary_search(failed_rows, row);
+    const bool is_failed = std::ranges::binary_search(unread.rows, row);
+    if (!is_failed) carried_rows_.erase(row);
     cache_.return_row(row, is_failed ? std::optional(now + kRetryDelay) : std::nullopt, now);
   }
   if (sequence) {
@@ -157,7 +160,22 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   wake_.notify_all();
 }
 
-void Destager::publish_batch(const std::shared_ptr<Batch>& batch) {
+// Their parity needs a member that is lost, or a repair. Meanwhile the rest of the journal must stay usable (P7).
+Task<> Destager::carry_rows(std::vector<uint64_t> rows) {
+  const TimePoint now = get_time();
+  std::erase_if(rows, [&](uint64_t row) {
+    const auto carried = carried_rows_.find(row);
+    return carried != carried_rows_.end() && now < carried->second + context_.options.absence_timeout / 8;
+  });
+  if (rows.empty()) co_return;
+  for (const uint64_t row : rows) carried_rows_[row] = now;
+  trimmed_.notify_all();
+  is_carrying_ = true;
+  co_await write_queue_.carry_rows(std::move(rows));
+  is_carrying_ = false;
+}
+
+void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replayed) {
   for (const RowUpdate& update : batch->updates) {
     for (const auto& [position, block] : update.blocks) {
       if (block) (position < context_.layout.data_count ? batch->data_bytes : batch->parity_bytes) += kBlockSize;
@@ -165,7 +183,7 @@ void Destager::publish_batch(const std::shared_ptr<Batch>& batch) {
   }
   budget_.unsettled_bytes += batch->data_bytes;
   budget_.journal_bytes += batch->parity_bytes;
-  batch->id = array_.publish_rows(batch->updates, [this, batch] {
+  batch->id = array_.publish_rows(batch->updates, is_replayed, [this, batch] {
     batch->is_settled = true;
     wake_.notify_all();
   });
@@ -179,7 +197,7 @@ void Destager::publish_recovered_rows(std::vector<RowUpdate> updates, uint64_t e
   // The intents may name any recovered data record (J2).
   batch->pins.push_back(cache_.get_tail());
   cache_.pin_record(cache_.get_tail());
-  publish_batch(batch);
+  publish_batch(batch, /*is_replayed=*/true);
   published_.emplace(intent_tail_, batch);
 }
 
@@ -216,12 +234,22 @@ Task<> Destager::release_batches(std::vector<std::shared_ptr<Batch>> batches) {
   }
 }
 
-Task<bool> Destager::wait_until_trimmed(TimePoint deadline) {
-  const uint64_t head = cache_.get_head();
+Task<bool> Destager::wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited) {
+  const auto has_carried_row = [&] {
+    return is_row_awaited ? std::ranges::any_of(std::views::keys(carried_rows_), is_row_awaited)
+                          : !carried_rows_.empty();
+  };
+  uint64_t head = cache_.get_head();
+  bool was_carried = false;
   ++trim_waiter_count_;
   wake_.notify_all();
   const bool is_trimmed = co_await context_.scope.wait_until(
-      trimmed_, [&] { return (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head; },
+      trimmed_,
+      [&] {
+        // The records that hold a carried row end at the head once it is published.
+        if (std::exchange(was_carried, has_carried_row()) || was_carried) head = cache_.get_head();
+        return !was_carried && (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head;
+      },
       deadline);
   --trim_waiter_count_;
   co_return is_trimmed;

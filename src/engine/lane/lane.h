@@ -47,7 +47,9 @@ class Lane {
   // For requests that start on this executor.
   SharedEntry& get_scope_entry() { return scope_entry_; }
   WriteQueue& get_write_queue() { return write_queue_; }
-  Task<bool> wait_until_trimmed(TimePoint deadline) { return destager_.wait_until_trimmed(deadline); }
+  Task<bool> wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited = nullptr) {
+    return destager_.wait_until_trimmed(deadline, std::move(is_row_awaited));
+  }
 
  private:
   void handle_commit();

@@ -52,7 +52,7 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
   encode_parity(context, update, context.layout.get_parity_positions(), buffers);
 }
 
-Task<std::vector<uint64_t>> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates) {
+Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates) {
   const Context& context = array.context;
   const Layout& layout = context.layout;
   std::vector<RowRead> reads;
@@ -82,10 +82,12 @@ Task<std::vector<uint64_t>> add_parity(Array& array, Channels& channels, std::ve
 
   reads = co_await read_rows(array, channels, std::move(reads), {.deadline = context.get_io_deadline()});
   std::vector<uint64_t> failed_rows;
+  std::vector<uint64_t> damaged_rows;
   uint64_t modified_count = 0;
   for (size_t index = 0; index < reads.size(); ++index) {
     if (!reads[index].is_successful) {
       failed_rows.push_back(reads[index].row);
+      if (reads[index].is_damaged) damaged_rows.push_back(reads[index].row);
     } else if (apply_read(context, *read_updates[index], reads[index])) {
       ++modified_count;
     }
@@ -95,7 +97,7 @@ Task<std::vector<uint64_t>> add_parity(Array& array, Channels& channels, std::ve
   context.counters.read_modify_write_rows.add(modified_count);
   context.counters.reconstruct_write_rows.add(reads.size() - failed_rows.size() - modified_count);
   context.counters.deferred_rows.add(failed_rows.size());
-  co_return failed_rows;
+  co_return UnreadRows{std::move(failed_rows), std::move(damaged_rows)};
 }
 
 }  // namespace ecvol

@@ -59,6 +59,15 @@ Task<> WriteQueue::run() {
     const uint64_t ticket = wake_.get_ticket();
     if (context_.scope.is_stopped()) break;
     const TimePoint now = get_time();
+    if (carry_request_) {
+      // A write that is in flight is not in the cache yet, and its block's old version must not follow it.
+      if (whole_record_count_ + part_count_ == 0) {
+        append_carried_rows();
+      } else {
+        co_await wake_.wait(ticket, now + kThrottlePollInterval);
+      }
+      continue;
+    }
     const TimePoint next_record_time =
         whole_record_time_ +
         context_.options.group_commit_delay * (budget_.is_overloaded(context_.options) ? kOverloadDelayFactor : 1);
@@ -140,6 +149,40 @@ bool WriteQueue::append_whole_record() {
   return true;
 }
 
+Task<> WriteQueue::carry_rows(std::vector<uint64_t> rows) {
+  if (context_.scope.is_stopped()) co_return;
+  ECVOL_CHECK(!carry_request_);
+  const auto request = carry_request_ = std::make_shared<WriteRequest>();
+  carried_rows_ = std::move(rows);
+  wake_.notify_all();
+  co_await request->finished.wait_until([&] { return request->is_finished(); });
+}
+
+void WriteQueue::append_carried_rows() {
+  const std::shared_ptr<WriteRequest> request = std::move(carry_request_);
+  std::vector<BlockWrite> writes;
+  std::vector<DirtyAccount*> accounts;
+  for (const uint64_t row : carried_rows_) cache_.copy_row(row, writes, accounts);
+  // The blocks may be what has filled the journal, so they use the space that tenants leave to the catalog.
+  const uint64_t reserved_count = 1 + record_limit_.payload_block_count;
+  size_t record_count = 0;
+  RecordSize size;
+  for (size_t end = 0; end < writes.size(); ++record_count)
+    end += measure_writes(std::span(writes).subspan(end), record_limit_, size);
+  if (!space_.try_reserve(record_count * reserved_count, floors_.catalog_admission)) {
+    request->state = WriteRequest::State::kAborted;
+    return request->finished.notify_all();
+  }
+  for (DirtyAccount* account : accounts) cache_.charge_account(*account, 1);
+  context_.counters.carried_blocks.add(writes.size());
+  submitted_.push_back(request);
+  for (size_t begin = 0, end = 0; begin < writes.size(); begin = end) {
+    end += measure_writes(std::span(writes).subspan(begin), record_limit_, size);
+    append_record({.writes = {writes.begin() + begin, writes.begin() + end}},
+                  {accounts.begin() + begin, accounts.begin() + end}, end == writes.size() ? 1 : 0, reserved_count);
+  }
+}
+
 void WriteQueue::start_large_request() {
   for (WriteStream* stream : streams_) {
     const std::span<const BlockWrite> writes = stream->requests.front()->writes;
@@ -219,6 +262,7 @@ void WriteQueue::abort_requests() {
     stream->requests.clear();
   }
   streams_.clear();
+  if (carry_request_) submitted_.push_back(std::move(carry_request_));
   for (const std::shared_ptr<WriteRequest>& request : submitted_) {
     request->state = WriteRequest::State::kAborted;
     request->finished.notify_all();

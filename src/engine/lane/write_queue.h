@@ -40,6 +40,9 @@ class WriteQueue {
   void enqueue_request(WriteStream& stream, std::shared_ptr<WriteRequest> request);
   // Fails once the request is submitted (J8).
   bool try_cancel_request(WriteStream& stream, const std::shared_ptr<WriteRequest>& request);
+  // Journals the cached blocks of `rows` again, so that the tail can pass the records that hold them. The rows are
+  // taken. It does nothing if the journal is full. One call is in progress at a time.
+  Task<> carry_rows(std::vector<uint64_t> rows);
   // Another thread for the per-byte work of a large request, or null if this one should do it.
   Channels* choose_helper();
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
@@ -57,6 +60,7 @@ class WriteQueue {
   // Each returns whether it appended a record.
   bool append_whole_record();
   bool append_request_part();
+  void append_carried_rows();
   void start_large_request();
   void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
                      uint64_t reserved_count);
@@ -77,8 +81,10 @@ class WriteQueue {
   std::deque<WriteStream*> streams_;
   std::deque<std::shared_ptr<WriteRequest>> submitted_;  // In commit order.
   std::optional<LargeRequest> large_request_;
-  size_t whole_record_count_ = 0;  // In flight.
-  size_t part_count_ = 0;          // In flight.
+  std::vector<uint64_t> carried_rows_;
+  std::shared_ptr<WriteRequest> carry_request_;  // Until it is submitted.
+  size_t whole_record_count_ = 0;                // In flight.
+  size_t part_count_ = 0;                        // In flight.
   size_t helped_count_ = 0;
   TimePoint whole_record_time_ = TimePoint::min();
   bool is_waiting_for_space_ = false;

@@ -44,6 +44,7 @@ class Membership {
   void set_recovery_blocked(bool is_blocked);
   // The caller requests a checkpoint for its changes.
   ScrubRecord& get_scrub_record() { return table_.state.scrub; }
+  ChecksumRecord& get_checksum_record() { return table_.state.checksums; }
   bool is_rebuild_paused() const { return table_.state.is_rebuild_paused; }
   Task<Status> set_rebuild_paused(bool is_paused);
   Task<Status> record_clean_stop();

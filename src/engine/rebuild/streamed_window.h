@@ -1,7 +1,8 @@
-// The fast path for a window of consecutive, allocated rows in which every row has the same valid members.
+// The fast path of a rebuild: a window of consecutive, allocated rows with checksums and the same valid members.
 //
-// It adds each part of a member's answer to the target's blocks and to the syndromes while that part is in the
-// processor's cache. Storing k + 1 answers first, and decoding them afterwards, is bound by memory bandwidth.
+// It reads k survivors, and passes over their bytes once, in pieces that stay in the processor's cache. A wrong
+// survivor makes a decoded data block wrong, so the check of that block covers them all (C2). Parity has no checksum,
+// so for a parity block every data block of the row is checked.
 #pragma once
 
 #include <vector>
@@ -13,8 +14,7 @@ namespace ecvol {
 class StreamedWindow {
  public:
   // `buffer` grows as needed.
-  StreamedWindow(Array& array, Channels& channels, RowRange rows, std::optional<WindowTarget> target,
-                 AlignedBuffer& buffer)
+  StreamedWindow(Array& array, Channels& channels, RowRange rows, WindowTarget target, AlignedBuffer& buffer)
       : array_(array),
         layout_(array.context.layout),
         channels_(channels),
@@ -22,7 +22,7 @@ class StreamedWindow {
         target_(target),
         buffer_(buffer) {}
 
-  // Returns nothing if the window needs the general path: rows differ, a read failed, or a syndrome is not zero.
+  // Returns nothing if the window needs the general path: rows differ, a read failed, or a block is wrong.
   Task<std::optional<WindowResult>> process();
 
  private:
@@ -31,21 +31,40 @@ class StreamedWindow {
     uint32_t member = 0;
     Block block;
   };
+  // Rows of one strip, in which the members keep their positions. The masks hold positions.
+  struct Piece {
+    RowRange rows;
+    BitMask sources;
+    BitMask sums;
+    BitMask checked;
+    CodewordBuffers buffers;  // Of the sums.
+  };
 
   bool prepare_sources();
+  Task<bool> load_checksums();
+  Task<bool> read_sources(bool is_streamed);
+  Piece get_piece(uint64_t first_row, uint64_t end_row) const;
+  void apply_patches(uint32_t member, uint64_t offset, MutableBytes part) const;
   void add_part(uint32_t member, uint64_t offset, MutableBytes part);
+  void check_blocks(RowRange rows, uint32_t position, const uint8_t* blocks);
+  void finish_pieces(bool is_streamed);
   uint64_t get_size() const { return rows_.get_count() * kBlockSize; }
+  uint8_t* get_source_area(uint32_t member) const {
+    return buffer_.data() + (layout_.parity_count + (sources_ & BitMask::make_prefix(member)).get_count()) * get_size();
+  }
 
   Array& array_;
   const Layout& layout_;
   Channels& channels_;
   const RowRange rows_;
-  const std::optional<WindowTarget> target_;
-  AlignedBuffer& buffer_;     // The syndromes, then the target's blocks.
-  uint64_t zeroed_size_ = 0;  // Of each sum.
-  BitMask sources_;           // Members.
+  const WindowTarget target_;
+  AlignedBuffer& buffer_;  // The target's blocks, p - 1 other sums, and the sources if they cannot be streamed.
+  uint64_t zeroed_end_row_ = rows_.begin;  // Of the sums.
+  BitMask sources_;                        // Members.
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   std::vector<Patch> patches_;  // Overlay blocks that replace what the disks return, in offset order.
+  std::vector<std::optional<RowChecksums>> checksums_;
+  bool has_wrong_block_ = false;
 };
 
 }  // namespace ecvol

@@ -20,6 +20,8 @@ std::vector<uint64_t> list_rows(RowRange range) {
   return rows;
 }
 
+}  // namespace
+
 // Chooses the length of write-zeroes requests. A device may write zeros instantly or at the speed of data, so the
 // length grows only while a request takes little more than the round trip, which the fastest request measures.
 class ZeroRangeSizer {
@@ -42,8 +44,6 @@ class ZeroRangeSizer {
   std::optional<Duration> round_trip_;
 };
 
-}  // namespace
-
 Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
                RegionScrub scrub_regions)
     : array_(array),
@@ -60,16 +60,18 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
 void Walker::start() {
   TaskGroup& tasks = context_.scope.get_tasks();
   for (uint32_t slot = 0; slot < progress_.size(); ++slot) {
-    tasks.spawn(run_passes(
-        [this, slot] {
-          return get_target(slot) && !membership_.is_rebuild_paused() &&
-                 validity_.get_cursor(slot) < context_.layout.get_row_count();
-        },
-        [this, slot] { return advance_cursor(slot); }));
+    tasks.spawn(
+        run_passes([this, slot] { return can_advance_cursor(slot); }, [this, slot] { return advance_cursor(slot); }));
     tasks.spawn(run_passes([this, slot] { return get_target(slot) && has_marked_rows(slot); },
                            [this, slot] { return repair_marked_rows(slot); }));
   }
   tasks.spawn(run_passes([this] { return can_scrub(); }, [this] { return advance_scrub(); }));
+  tasks.spawn(run_passes([this] { return can_compute_checksums(); }, [this] { return compute_checksums(); }));
+}
+
+bool Walker::can_advance_cursor(uint32_t slot) const {
+  return get_target(slot) && !membership_.is_rebuild_paused() &&
+         validity_.get_cursor(slot) < context_.layout.get_row_count();
 }
 
 std::optional<WindowTarget> Walker::get_target(uint32_t slot) const {
@@ -252,6 +254,37 @@ bool Walker::can_scrub() const {
   return scrub.is_started && !scrub.is_paused && membership_.get_lost_members().is_empty();
 }
 
+Task<bool> Walker::add_reading_window(WindowPipeline& pipeline, RowRange range) {
+  if (!co_await pipeline.wait_for_turn(range.get_count() * kBlockSize)) co_return false;
+  pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, range), list_rows(range), false);
+  co_return true;
+}
+
+Task<std::optional<uint64_t>> Walker::zero_free_rows(uint64_t first_row, ZeroRangeSizer& sizer) {
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
+  const uint64_t limit = std::min(context_.layout.get_row_count(), first_row + sizer.get_row_count());
+  uint64_t end = first_row;
+  while (end < limit && array_.get_extent_state(end / extent_row_count) == ExtentState::kFree)
+    end = std::min(limit, round_up(end + 1, extent_row_count));
+  if (end == first_row) co_return end;
+  // The extents are free now, so they have no destage until the fence is lifted.
+  RowLocks::Fence fence(array_.locks, {first_row, end});
+  co_await fence.wait_until_exclusive();
+  WindowWorker& worker = *workers_.front();
+  std::vector<Task<WindowResult>> writes;
+  for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
+    if (const std::optional<WindowTarget> target = get_target(slot)) {
+      writes.push_back(run_on(worker.get_executor(), worker.zero_range(fence, *target)));
+    } else if (slot != context_.layout.get_incoming_slot()) {
+      co_return std::nullopt;
+    }
+  }
+  const TimePoint start_time = get_time();
+  if (!std::ranges::all_of(co_await run_all(std::move(writes)), &WindowResult::is_successful)) co_return std::nullopt;
+  sizer.add_sample(end - first_row, get_time() - start_time);
+  co_return end;
+}
+
 Task<bool> Walker::advance_scrub() {
   const uint64_t row_count = context_.layout.get_row_count();
   ScrubRecord& scrub = membership_.get_scrub_record();
@@ -271,10 +304,19 @@ Task<bool> Walker::advance_scrub() {
     array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
     return true;
   });
+  ZeroRangeSizer zero_sizer(context_.options.rebuild_window_size / kBlockSize, context_.options.absence_timeout / 16);
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
   for (uint64_t row = first_row; row < row_count && can_scrub() && !is_cancelled();) {
-    const RowRange range = get_window_range(std::min(find_allocated_row(row, row_count), row_count - 1));
-    if (!co_await pipeline.wait_for_turn(range.get_count() * kBlockSize)) break;
-    pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, range), list_rows(range), false);
+    const std::optional<uint64_t> free_end = co_await zero_free_rows(row, zero_sizer);
+    if (!free_end) break;
+    // A window ends at the next free extent. One of a single zeroed row only moves the cursor.
+    RowRange range = get_window_range(row);
+    uint64_t end = round_up(row + 1, extent_row_count);
+    while (end < range.end && array_.get_extent_state(end / extent_row_count) != ExtentState::kFree)
+      end += extent_row_count;
+    range.end = std::min(range.end, end);
+    if (*free_end != row) range = {*free_end - 1, *free_end};
+    if (!co_await add_reading_window(pipeline, range)) break;
     row = range.end;
   }
   co_await pipeline.finish();

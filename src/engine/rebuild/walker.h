@@ -1,4 +1,4 @@
-// Chooses the windows of rebuild, catch-up, repair and scrub.
+// Chooses the windows of rebuild, catch-up, repair and scrub, and those that compute missing checksums.
 #pragma once
 
 #include <memory>
@@ -8,6 +8,8 @@
 #include "engine/rebuild/window_pipeline.h"
 
 namespace ecvol {
+
+class ZeroRangeSizer;
 
 // Readable from any thread.
 struct RebuildProgress {
@@ -41,6 +43,15 @@ class Walker {
   RowRange find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const;
   Task<bool> repair_marked_rows(uint32_t slot);
   Task<bool> advance_scrub();
+  // Zeroes the free extents from `first_row` on again, and returns their end. A scrub does not read them, but damage in
+  // one would stay there after its allocation.
+  Task<std::optional<uint64_t>> zero_free_rows(uint64_t first_row, ZeroRangeSizer& sizer);
+  Task<bool> add_reading_window(WindowPipeline& pipeline, RowRange range);
+  // checksum_walk.cc
+  bool can_compute_checksums() const;
+  Task<bool> compute_checksums();
+
+  bool can_advance_cursor(uint32_t slot) const;
   bool has_marked_rows(uint32_t slot) const;
   bool can_scrub() const;
   std::vector<uint64_t> list_marked_rows(uint32_t slot, uint64_t first_row) const;

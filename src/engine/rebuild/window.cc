@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/array/row_reader.h"
+
 namespace ecvol {
-namespace {
-// State log bytes per bad block, with room for the marks that accompany it.
-constexpr uint64_t kBadBlockLogSize = 32;
-}  // namespace
 
 Window::Window(Array& array, Channels& channels, std::span<const uint64_t> rows, std::optional<WindowTarget> target,
                AlignedBuffer& buffer)
@@ -26,7 +24,8 @@ Window::Window(Array& array, Channels& channels, std::span<const uint64_t> rows,
     }
     rows_.push_back({.row = row, .buffer_index = buffer_row_count_++, .is_allocated = is_allocated});
   }
-  const uint64_t size = (layout_.get_member_count() + 1 + layout_.parity_count) * kBlockSize * buffer_row_count_;
+  const uint64_t size =
+      ((layout_.get_member_count() + 1) * buffer_row_count_ + layout_.get_member_count()) * kBlockSize;
   if (buffer_.size() < size) buffer_ = AlignedBuffer::allocate_huge(size);
 }
 
@@ -46,9 +45,14 @@ Task<WindowResult> Window::process() {
   }
   TaskGroup reads;
   for (const uint32_t member : sources) reads.spawn(read_member(member, session_ids[member]));
+  reads.spawn(read_row_checksums());
   co_await reads.join();
   if (array_.context.scope.is_stopped()) co_return result_;
-  decode_rows();
+  for (Row& row : rows_) {
+    decode_row(row);
+    if (row.is_skipped) result_.skipped_rows.push_back(row.row);
+  }
+  if (!target_) set_entries();
 
   if (!damages_.empty()) {
     // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
@@ -103,107 +107,107 @@ CodewordBuffers Window::get_buffers(const Row& row) const {
   return buffers;
 }
 
-void Window::decode_rows() {
-  for (Row& row : rows_) {
-    for (const auto& [position, block] : row.overlay_blocks) {
-      std::memcpy(get_block(layout_.get_member(row.row, position), row.buffer_index), block.data(), kBlockSize);
-      row.published.insert(position);
-    }
-    row.available = row.available | row.published;
-  }
-  for (size_t index = 0; index < rows_.size();) {
-    Row& first = rows_[index];
-    size_t count = 1;
-    if (!first.is_allocated) {
-      std::memset(get_output(first), 0, kBlockSize);
-    } else if (first.available.get_count() < layout_.data_count) {
-      handle_undecodable_row(first);
-    } else {
-      // Within a strip the members keep their positions.
-      while (index + count < rows_.size() && rows_[index + count].row == first.row + count &&
-             rows_[index + count].row % layout_.strip_block_count != 0 &&
-             rows_[index + count].available == first.available) {
-        ++count;
-      }
-      if (!decode_run(first, count, first.available)) {
-        for (Row& row : std::span(rows_).subspan(index, count)) {
-          if (!decode_run(row, 1, row.available)) handle_mismatch(row);
-        }
-      }
-      result_.decoded_row_count += count;
-    }
-    index += count;
-  }
+// This follows the overlay's snapshot: a row of the table is in use before it leaves the overlay.
+Task<> Window::read_row_checksums() {
+  std::vector<uint64_t> rows;
   for (const Row& row : rows_) {
-    if (row.is_skipped) result_.skipped_rows.push_back(row.row);
+    if (row.is_allocated) rows.push_back(row.row);
+  }
+  const std::vector<std::optional<RowChecksums>> checksums = co_await read_checksums(array_, channels_, rows);
+  auto next = checksums.begin();
+  for (Row& row : rows_) {
+    if (!row.is_allocated) continue;
+    row.checksums = *next++;
+    result_.has_unreachable_member |= !row.checksums;
   }
 }
 
-bool Window::decode_run(const Row& first, size_t row_count, BitMask positions) {
-  const size_t length = row_count * kBlockSize;
-  const BitMask sources = positions.take_lowest(layout_.data_count);
-  const BitMask spares = positions - sources;
-  const CodewordBuffers inputs = get_buffers(first);
-  CodewordBuffers outputs;
-  uint32_t area = layout_.get_member_count();
-  for (const uint32_t position : spares) outputs[position] = get_block(++area, 0);
-  BitMask targets = spares;
-  if (target_) {
-    const uint32_t position = layout_.get_position(first.row, target_->member);
-    if (positions.contains(position)) {
-      std::memcpy(get_output(first), inputs[position], length);
-    } else {
-      targets.insert(position);
-      outputs[position] = get_output(first);
-    }
+RowEvidence Window::make_evidence(const Row& row) const {
+  return {row.row, get_buffers(row), row.available,
+          array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost)};
+}
+
+CodewordBuffers Window::get_decoding_buffers(const Row& row) const {
+  CodewordBuffers buffers;
+  for (const uint32_t position : layout_.get_all_members())
+    buffers[position] = get_block(layout_.get_member_count() + 1, position);
+  if (target_) buffers[layout_.get_position(row.row, target_->member)] = get_output(row);
+  return buffers;
+}
+
+void Window::accept_sources(Row& row, BitMask sources) {
+  row.sources = sources;
+  if (!target_) return;
+  const uint32_t position = layout_.get_position(row.row, target_->member);
+  if (sources.contains(position)) std::memcpy(get_output(row), get_buffers(row)[position], kBlockSize);
+}
+
+void Window::decode_row(Row& row) {
+  if (!row.is_allocated) {
+    std::memset(get_output(row), 0, kBlockSize);
+    return;
   }
-  array_.context.code.compute_positions(length, sources, inputs, targets, outputs);
-  for (const uint32_t position : spares) {
-    if (std::memcmp(outputs[position], inputs[position], length) != 0) return false;
+  for (const auto& [position, block] : row.overlay_blocks) {
+    std::memcpy(get_block(layout_.get_member(row.row, position), row.buffer_index), block.data(), kBlockSize);
+    row.published.insert(position);
   }
+  row.available = row.available | row.published;
+  if (!row.checksums || !row.checksums->can_verify() || !decode_by_checksums(row)) decode_by_parity(row);
+  result_.decoded_row_count += row.sources.is_empty() || row.is_skipped ? 0 : 1;
+}
+
+bool Window::decode_by_checksums(Row& row) {
+  RowEvidence evidence = make_evidence(row);
+  const BitMask corrupt = find_corrupt_blocks(layout_, *row.checksums, evidence, row.available - row.published);
+  report_corruption(row, corrupt);
+  evidence.available = row.available = row.available - corrupt;
+  const CodewordBuffers outputs = get_decoding_buffers(row);
+  const auto solve = [&] { return solve_row(layout_, array_.context.code, *row.checksums, evidence, outputs); };
+  std::optional<BitMask> sources = solve();
+  if (sources) {
+    report_corruption(row, find_differing_blocks(evidence, *sources, outputs));
+    accept_sources(row, *sources);
+    // The home writer is about to store the wrong parity, so the repair follows it.
+    const BitMask target = target_ ? BitMask::make_single(layout_.get_position(row.row, target_->member)) : BitMask{};
+    row.is_skipped = !(find_differing_blocks(evidence, *sources, outputs) & row.published & target).is_empty();
+    return true;
+  }
+
+  // An unreachable member may have the block that is needed (A5).
+  const BitMask unreachable = row.unreachable - row.published;
+  const bool is_beyond_repair =
+      unreachable.is_empty() || (row.available | unreachable).get_count() < layout_.data_count;
+  result_.corrupt_row_count += is_beyond_repair ? 1 : 0;
+  if (is_beyond_repair && row.checksums->check == RowCheck::kStamp) {
+    array_.checksums.discard_table_row(row.row);
+    array_.checksum_queue.changed.notify_all();
+    array_.context.emit_event(
+        EventSeverity::kCritical, "checksums_lost",
+        "the row at offset {} of the checksum table cannot be decoded; its checksums are recomputed",
+        layout_.get_row_offset(row.row));
+    row.checksums->check = RowCheck::kUnused;
+    return false;
+  }
+  if (!is_beyond_repair || row.available.get_count() < layout_.data_count) {
+    handle_undecodable_row(row);
+    return true;
+  }
+  // There are k blocks, and too many of them are wrong parities.
+  mark_lost(row, layout_.get_data_positions() - row.available);
+  evidence = make_evidence(row);
+  sources = solve();
+  damages_.push_back({row.row, find_differing_blocks(evidence, sources.value(), outputs)});
+  accept_sources(row, *sources);
+  array_.context.counters.corrupt_rows.add();
   return true;
 }
 
-void Window::handle_mismatch(Row& row) {
-  const Context& context = array_.context;
-  // An unreachable member may be what tells the wrong block from the others (A5).
-  const uint32_t locating_count = layout_.data_count + 2;
-  row.is_skipped =
-      row.available.get_count() < locating_count && (row.available | row.unreachable).get_count() >= locating_count;
-  if (row.is_skipped) return;
-  context.counters.corrupt_rows.add();
-  // With two spare parities, one wrong block is the only one whose removal makes the others agree.
-  for (const uint32_t position : row.available.get_count() >= locating_count ? row.available : BitMask{}) {
-    if (!decode_run(row, 1, row.available - BitMask::make_single(position))) continue;
-    // A published block is about to be written, and a later scrub finds the row again.
-    if (row.published.contains(position)) return;
-    const bool is_parity = position >= layout_.data_count;
-    if (!is_parity && !try_mark_lost(row, BitMask::make_single(position))) return;
-    mark_invalid(row.row, position, is_parity ? RowMark::kBad : RowMark::kBlamed);
-    ++(is_parity ? result_.repaired_block_count : result_.corrupt_row_count);
-    context.emit_event(is_parity ? EventSeverity::kWarning : EventSeverity::kCritical,
-                       is_parity ? "parity_repaired" : "corrupt_block", "member {} has a wrong {} block at offset {}",
-                       layout_.get_member(row.row, position), is_parity ? "parity" : "data",
-                       layout_.get_row_offset(row.row));
-    return;
+void Window::report_corruption(const Row& row, BitMask positions) {
+  for (const uint32_t position : positions) {
+    const bool is_published = row.published.contains(position);
+    if (is_published && position < layout_.data_count) continue;
+    if (array_.report_corruption(row.row, position, std::nullopt, is_published)) ++result_.repaired_block_count;
   }
-
-  // Any block may be the wrong one. All data reads as errors, and k blocks define a codeword that protects later
-  // writes.
-  row.is_skipped = !try_mark_lost(row, layout_.get_data_positions() - row.published);
-  if (row.is_skipped) return;
-  const BitMask published = row.published.take_lowest(layout_.data_count);
-  const BitMask sources =
-      published | (row.available - published).take_lowest(layout_.data_count - published.get_count());
-  decode_run(row, 1, sources);
-  BitMask bad_positions = layout_.get_all_members() - sources;
-  if (target_ && target_->slot == target_->member) bad_positions.erase(layout_.get_position(row.row, target_->member));
-  damages_.push_back({row.row, bad_positions});
-  ++result_.corrupt_row_count;
-  context.emit_event(
-      EventSeverity::kCritical, "corrupt_block",
-      "the row at offset {} does not match its parity, and too few members are left to tell which block is wrong",
-      layout_.get_row_offset(row.row));
 }
 
 void Window::handle_undecodable_row(Row& row) {
@@ -219,33 +223,30 @@ void Window::handle_undecodable_row(Row& row) {
   const BitMask known =
       row.published |
       layout_.get_positions(row.row, layout_.get_all_members() - array_.validity.get_invalid_members(row.row));
-  if (known.get_count() >= layout_.data_count || target_->slot != target_->member || known.contains(position) ||
-      !try_mark_lost(row, layout_.get_data_positions() - known)) {
-    return;
-  }
+  if (known.get_count() >= layout_.data_count || target_->slot != target_->member || known.contains(position)) return;
+  mark_lost(row, layout_.get_data_positions() - known);
   // Any k blocks define a codeword, so zeros in place of a lost block make the row decodable again.
   std::memset(get_output(row), 0, kBlockSize);
   row.is_skipped = false;
   damages_.push_back({row.row, {}});
   array_.context.counters.undecodable_rows.add();
-  if (damages_.size() == 1) {
-    array_.context.emit_event(EventSeverity::kCritical, "data_lost",
-                              "the row at offset {} has {} valid blocks and needs {}", layout_.get_row_offset(row.row),
-                              known.get_count(), layout_.data_count);
-  }
 }
 
-bool Window::try_mark_lost(const Row& row, BitMask positions) {
-  if ((array_.validity.count_bad_blocks() + positions.get_count()) * kBadBlockLogSize > layout_.get_state_log_size())
-    return false;
-  for (const uint32_t position : positions)
-    array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+void Window::mark_lost(const Row& row, BitMask positions) {
   // The row's codeword may change, so an incoming disk copies it again.
   const uint32_t incoming = layout_.get_incoming_slot();
   if (row.row < array_.validity.get_cursor(incoming)) array_.validity.add_mark(incoming, RowMark::kDirty, row.row);
+  if (!row.checksums || row.checksums->check != RowCheck::kUnused) {
+    for (const uint32_t position : positions)
+      array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+    if (!std::exchange(has_reported_loss_, true)) {
+      array_.context.emit_event(EventSeverity::kCritical, "data_lost",
+                                "{} data blocks of the row at offset {} cannot be determined, and read as errors",
+                                positions.get_count(), layout_.get_row_offset(row.row));
+    }
+  }
   array_.overlay.invalidate_reads(row.row);
   array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
-  return true;
 }
 
 void Window::mark_invalid(uint64_t row, uint32_t position, RowMark mark) {

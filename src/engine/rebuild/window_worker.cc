@@ -23,8 +23,8 @@ Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vecto
   }
   AlignedBuffer buffer = spare_buffers_.take_buffer(0);
   std::optional<WindowResult> result;
-  if (const RowRange range{rows.front(), rows.back() + 1}; range.get_count() == rows.size()) {
-    StreamedWindow window(array_, channels_, range, target, buffer);
+  if (const RowRange range{rows.front(), rows.back() + 1}; target && range.get_count() == rows.size()) {
+    StreamedWindow window(array_, channels_, range, *target, buffer);
     result = co_await window.process();
   }
   if (!result) {

@@ -17,6 +17,7 @@ struct WindowTarget {
 struct WindowResult {
   bool is_successful = false;
   bool has_unreachable_member = false;  // One of its valid blocks was not read.
+  bool are_entries_complete = true;     // Without a target: every uncovered row has got its entries.
   std::vector<uint64_t> skipped_rows;   // Not written: valid already, or not decodable until a member returns.
   uint64_t decoded_row_count = 0;
   uint64_t repaired_block_count = 0;  // On members other than the target; marked for their own repair.
@@ -33,8 +34,8 @@ class WindowWorker {
       : role(thread_role), array_(array), channels_(channels) {}
   Executor& get_executor() const { return channels_.get_executor(); }
 
-  // `rows` ascend and lie in the fence. Without a target, the rows are only verified. The writes are durable on
-  // success.
+  // `rows` ascend and lie in the fence. Without a target, the rows are verified, and those without checksum entries get
+  // them. The writes are durable on success.
   Task<WindowResult> process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
                                   std::optional<WindowTarget> target);
   Task<WindowResult> zero_range(RowLocks::Fence& fence, WindowTarget target);

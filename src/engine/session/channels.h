@@ -61,6 +61,9 @@ class Channels {
   Task<Status> execute(uint32_t slot, SessionId session_id, MemberIo io);
   Task<std::vector<Status>> execute_all(uint32_t slot, SessionId session_id, std::vector<MemberIo> ios);
 
+  bool can_stream_reads(uint32_t slot) const {
+    return channels_[slot].connection != nullptr && channels_[slot].connection->can_stream_reads();
+  }
   // Connected members that have not recently taken longer than `late_latency`.
   BitMask get_responsive_members(TimePoint now, Duration late_latency) const;
   // Any thread. The bytes that completed requests have read or written.

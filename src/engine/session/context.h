@@ -25,7 +25,8 @@ namespace ecvol {
   COUNTER(read_modify_write_rows) COUNTER(reconstruct_write_rows) COUNTER(full_rows) COUNTER(fenced_rows)              \
   COUNTER(deferred_rows) COUNTER(repeated_home_writes) COUNTER(omitted_home_writes) COUNTER(rebuilt_rows)              \
   COUNTER(zeroed_rows) COUNTER(caught_up_rows) COUNTER(scrubbed_rows) COUNTER(corrupt_rows) COUNTER(undecodable_rows)  \
-  COUNTER(allocated_extents) COUNTER(freed_extents) COUNTER(evictions)
+  COUNTER(allocated_extents) COUNTER(freed_extents) COUNTER(evictions) COUNTER(table_block_reads)                    \
+  COUNTER(checksum_log_rows) COUNTER(merged_regions) COUNTER(carried_blocks)
 // clang-format on
 
 // Thread-safe counts of events. Tenant paths add to them once per batch or on rare paths.

@@ -102,7 +102,7 @@ class Catalog {
   Task<> store_outdated_rows();
   Task<> repair_bad_blocks();
   Task<bool> repair_extent(uint32_t extent);
-  Task<bool> wait_until_trimmed(TimePoint deadline);
+  Task<bool> wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited = nullptr);
   Task<> free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume);
   Task<> zero_extents();
   Task<bool> commit_free_extents(std::vector<uint32_t> extents);

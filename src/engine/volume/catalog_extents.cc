@@ -146,11 +146,11 @@ Result<std::vector<ExtentRun>> Catalog::take_system_extents(uint64_t extent_coun
   return runs;
 }
 
-Task<bool> Catalog::wait_until_trimmed(TimePoint deadline) {
+Task<bool> Catalog::wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited) {
   std::vector<Task<bool>> waits;
-  waits.push_back(catalog_lane_.wait_until_trimmed(deadline));
+  waits.push_back(catalog_lane_.wait_until_trimmed(deadline, is_row_awaited));
   for (const VolumeLane& lane : volume_lanes_)
-    waits.push_back(run_on(lane.lane->get_executor(), lane.lane->wait_until_trimmed(deadline)));
+    waits.push_back(run_on(lane.lane->get_executor(), lane.lane->wait_until_trimmed(deadline, is_row_awaited)));
   co_return std::ranges::count(co_await run_all(std::move(waits)), false) == 0;
 }
 
@@ -158,8 +158,11 @@ Task<bool> Catalog::wait_until_trimmed(TimePoint deadline) {
 Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume) {
   freeing_extent_count_ += extents.size();
   if (volume) retired_volumes_.push_back(volume);
+  const auto is_freed = [&](uint64_t row) {
+    return std::ranges::count(extents, row / layout_.get_extent_row_count()) != 0;
+  };
   // A record that names an extent must not be replayed after the extent is zeroed.
-  if (!co_await wait_until_trimmed(kNoDeadline)) co_return;
+  if (!co_await wait_until_trimmed(kNoDeadline, is_freed)) co_return;
   journal_space_.request_erasure();
   if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
   std::erase(retired_volumes_, volume);

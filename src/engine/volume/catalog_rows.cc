@@ -24,8 +24,8 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
       if (array_.context.scope.is_stopped() || get_time() >= std::min(deadline, spare_deadline)) break;
       for (const uint32_t member : layout_.get_all_members()) submit_reads(member);
       if (is_decodable && std::ranges::max(request_counts_) == 0) break;
-      spare_deadline =
-          is_decodable ? std::min(spare_deadline, get_time() + array_.context.options.absence_timeout / 8) : kNoDeadline;
+      spare_deadline = is_decodable ? std::min(spare_deadline, get_time() + array_.context.options.absence_timeout / 8)
+                                    : kNoDeadline;
       co_await answered_.wait(ticket, std::min({deadline, spare_deadline, get_time() + kMemberPollInterval}));
     }
     co_return std::exchange(rows_, {});
@@ -40,20 +40,12 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
   // Returns whether every row has k blocks, or all that it can ever have.
   bool refresh_rows() {
     // The sessions are read before the validity: a disk that is replaced is invalid before its session starts.
-    for (const uint32_t member : layout_.get_all_members()) session_ids_[member] = array_.sessions.get_session_id(member);
+    for (const uint32_t member : layout_.get_all_members())
+      session_ids_[member] = array_.sessions.get_session_id(member);
     bool is_decodable = true;
     for (CatalogRow& row : rows_) {
-      row.lost = {};
-      for (const uint32_t position : layout_.get_data_positions()) {
-        if (array_.validity.has_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row))
-          row.lost.insert(position);
-      }
-      const auto overlay_blocks = array_.overlay.get_blocks(row.row);
+      row.lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
       array_.overlay.refresh_snapshot(row);
-      row.published = {};
-      for (const auto& [position, block] : overlay_blocks) {
-        if (row.present.contains(position) && row.blocks[position].data() == block.data()) row.published.insert(position);
-      }
       const BitMask valid_members = layout_.get_all_members() - array_.validity.get_invalid_members(row.row);
       row.unreachable = layout_.get_positions(row.row, valid_members) - row.present;
       is_decodable &= row.present.get_count() >= layout_.data_count || row.unreachable.is_empty();

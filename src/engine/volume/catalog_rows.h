@@ -9,7 +9,6 @@ namespace ecvol {
 
 // One state of a row. `present` has the positions that a disk or the overlay supplied; nothing is decoded.
 struct CatalogRow : RowSnapshot {
-  BitMask published;    // Positions from the overlay, which the journal's checksums have verified.
   BitMask lost;         // Positions with RowMark::kLost.
   BitMask unreachable;  // Positions that are missing, and that may be readable later.
 };

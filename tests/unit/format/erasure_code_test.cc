@@ -66,16 +66,15 @@ TEST_P(ErasureCodeTest, AccumulatesParityOneBlockAtATime) {
   EXPECT_TRUE(actual == expected);
 }
 
-TEST_P(ErasureCodeTest, SumsAreZeroSyndromesAndTheTarget) {
+TEST_P(ErasureCodeTest, SumsAreTheTarget) {
   for (const uint32_t target : positions) {
-    const BitMask sources = positions - BitMask::make_single(target);
+    const BitMask targets = BitMask::make_single(target);
+    const BitMask sources = (positions - targets).take_lowest(data_count);
     Codeword sums = make_zero_codeword();
-    CodewordBuffers buffers = get_buffers(sums);
-    for (const uint32_t source : sources) {
-      code.add_to_sums(kBlockSize, sources, target, source, expected[source].data(), buffers);
-    }
+    for (const uint32_t source : sources)
+      code.add_to_sums(kBlockSize, sources, source, expected[source].data(), targets, get_buffers(sums));
     Codeword expected_sums = make_zero_codeword();
-    expected_sums[parity_count - 1] = expected[target];
+    expected_sums[target] = expected[target];
     EXPECT_TRUE(sums == expected_sums) << "target=" << target;
   }
 }

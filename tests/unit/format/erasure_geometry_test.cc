@@ -143,26 +143,21 @@ RC_GTEST_PROP(ErasureGeometryTest, ReadModifyWriteEqualsEncoding, ()) {
   for (const uint32_t parity : parities) RC_ASSERT(row.contents[parity] == expected.contents[parity]);
 }
 
-RC_GTEST_PROP(ErasureGeometryTest, SumsHoldTheSyndromesAndTheTarget, (bool has_target, bool is_corrupt)) {
+// The rebuild relies on this to check k survivors through one decoded block.
+RC_GTEST_PROP(ErasureGeometryTest, EverySumIsWrongIfAndOnlyIfASourceIs, (bool is_corrupt)) {
   EncodedRow row = generate_row();
   BitMask sources = row.all;
-  for (uint32_t count = generate_between(0, (row.all - row.data).get_count()); count > 0; --count) {
-    sources.erase(generate_position(sources));
-  }
-  const uint32_t syndrome_count = sources.get_count() - row.data.get_count();
-  const std::optional<uint32_t> target =
-      has_target || syndrome_count == 0 ? std::optional(generate_position(row.all)) : std::nullopt;
-  is_corrupt &= syndrome_count > 0;
+  while (sources.get_count() > row.data.get_count()) sources.erase(generate_position(sources));
   if (is_corrupt) row.contents[generate_position(sources)][generate_below(kBlockSize)] ^= generate_between(1, 255);
 
   Codeword sums(kBlockSize);
   for (BitMask remaining = sources; !remaining.is_empty();) {
     const uint32_t position = generate_position(remaining);
     remaining.erase(position);
-    row.code.add_to_sums(kBlockSize, sources, target, position, row.buffers[position], sums.buffers);
+    row.code.add_to_sums(kBlockSize, sources, position, row.buffers[position], row.all - sources, sums.buffers);
   }
-  RC_ASSERT(std::ranges::all_of(std::span(sums.contents).first(syndrome_count), is_all_zero) == !is_corrupt);
-  if (target && !is_corrupt) RC_ASSERT(sums.contents[syndrome_count] == row.contents[*target]);
+  for (const uint32_t target : row.all - sources)
+    RC_ASSERT((sums.contents[target] != row.contents[target]) == is_corrupt);
 }
 
 }  // namespace

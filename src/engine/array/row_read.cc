@@ -1,0 +1,96 @@
+#include "engine/array/row_read.h"
+
+#include "engine/checksum/row_solver.h"
+
+namespace ecvol {
+namespace {
+
+// Holds the result of a decoding until it is accepted.
+class DecodedBlocks {
+ public:
+  explicit DecodedBlocks(BitMask positions) {
+    for (const uint32_t position : positions) buffers[position] = (blocks_[position] = Block::allocate()).data();
+  }
+  void move_to(RowRead& row, BitMask positions) {
+    for (const uint32_t position : positions) row.blocks[position] = std::move(blocks_[position]);
+    row.present = row.present | positions;
+  }
+
+  CodewordBuffers buffers;
+
+ private:
+  std::array<Block, kMaxMemberCount> blocks_;
+};
+
+RowEvidence make_evidence(const RowRead& row) {
+  RowEvidence evidence{.row = row.row, .available = row.present};
+  for (const uint32_t position : row.present) evidence.blocks[position] = row.blocks[position].data();
+  return evidence;
+}
+
+// Decodes from the lowest k blocks. With `compares_spares`, it fails unless the other blocks agree with those.
+bool try_decode_without_checksums(Array& array, RowRead& row, bool compares_spares) {
+  const RowEvidence evidence = make_evidence(row);
+  const BitMask sources = row.present.take_lowest(array.context.layout.data_count);
+  const BitMask missing = row.first_choice - row.present;
+  const BitMask targets = compares_spares ? missing | (row.present - sources) : missing;
+  DecodedBlocks decoded(targets);
+  array.context.code.compute_positions(kBlockSize, sources, evidence.blocks, targets, decoded.buffers);
+  if (compares_spares && !find_differing_blocks(evidence, sources, decoded.buffers).is_empty()) return false;
+  decoded.move_to(row, missing);
+  if (!missing.is_empty()) array.context.counters.decoded_reads.add();
+  return true;
+}
+
+bool try_complete_by_parity(Array& array, BitMask readable, RowRead& row) {
+  const Layout& layout = array.context.layout;
+  row.needs_every_block = true;
+  if (row.present.get_count() < layout.data_count || !row.present.contains_all(readable)) return false;
+  if (row.present.get_count() == layout.data_count) {
+    // Nothing can check these blocks. An error is better than one from a disk that has returned wrong bytes before.
+    if (array.checksums.is_loading()) return false;
+    for (const uint32_t position : row.present - row.published) {
+      if (array.sessions.get_statistics(layout.get_member(row.row, position)).checksum_error_count != 0) return false;
+    }
+  }
+  return try_decode_without_checksums(array, row, /*compares_spares=*/true);
+}
+
+bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowRead& row) {
+  const Layout& layout = array.context.layout;
+  RowEvidence evidence = make_evidence(row);
+  BitMask corrupt = find_corrupt_blocks(layout, checksums, evidence, row.present - row.published - row.verified);
+  if (!corrupt.is_empty()) corrupt = corrupt - array.get_marked_positions(row.row, corrupt, RowMark::kLost);
+  for (const uint32_t position : corrupt)
+    array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false);
+  evidence.available = row.verified = row.present = row.present - corrupt;
+  if (row.has_choice(row.present - row.distrusted)) return true;
+  if (row.present.get_count() < layout.data_count) return false;
+
+  evidence.lost = array.get_marked_positions(row.row, layout.get_data_positions(), RowMark::kLost);
+  DecodedBlocks decoded(layout.get_all_members() - ((row.present & layout.get_data_positions()) - evidence.lost));
+  const std::optional<BitMask> sources = solve_row(layout, array.context.code, checksums, evidence, decoded.buffers);
+  row.needs_every_block = !sources;
+  if (!sources) return false;
+  // Which block of a row with lost ones is wrong is decided under a fence.
+  for (const uint32_t position :
+       evidence.lost.is_empty() ? find_differing_blocks(evidence, *sources, decoded.buffers) : BitMask{}) {
+    array.report_corruption(row.row, position, row.versions[position], row.published.contains(position));
+  }
+  decoded.move_to(row, layout.get_all_members() - *sources);
+  array.context.counters.decoded_reads.add();
+  return true;
+}
+
+}  // namespace
+
+bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
+  if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, readable, row);
+  row.needs_every_block = false;
+  if (checksums.can_verify()) return try_complete_by_checksums(array, checksums, row);
+  row.distrusted = {};
+  return row.has_choice(row.present) || (row.present.get_count() >= array.context.layout.data_count &&
+                                         try_decode_without_checksums(array, row, /*compares_spares=*/false));
+}
+
+}  // namespace ecvol

@@ -1,0 +1,32 @@
+// One row of a read, and the rules by which its blocks are believed.
+#pragma once
+
+#include "engine/array/array.h"
+
+namespace ecvol {
+
+struct RowRead : RowSnapshot {
+  // The read succeeds with all positions of either choice. The first may be decoded; the second is optional.
+  BitMask first_choice;
+  std::optional<BitMask> second_choice;
+  bool is_successful = false;
+  bool is_damaged = false;  // It has failed, and not because more than p members are lost.
+  BitMask lost;             // Positions that `skips_lost_blocks` removed from the first choice.
+
+  // Internal.
+  BitMask pending;                 // Positions with an outstanding disk read.
+  BitMask verified;                // Present data blocks that have passed their check.
+  BitMask distrusted;              // Present blocks that may serve a decoding, and not a read-modify-write.
+  bool needs_every_block = false;  // The fewest blocks have not given a verified result.
+
+  bool has_choice(BitMask positions) const {
+    return positions.contains_all(first_choice) || (second_choice && positions.contains_all(*second_choice));
+  }
+};
+
+// Checks the blocks of `row`, drops and reports the wrong ones, and decodes what is missing. Returns whether the row is
+// complete. `checksums` were found after the row's last refresh, for all data positions if it has k blocks. `readable`
+// are its valid positions on connected members.
+bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row);
+
+}  // namespace ecvol

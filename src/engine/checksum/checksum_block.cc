@@ -1,0 +1,66 @@
+#include "engine/checksum/checksum_block.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/archive.h"
+
+namespace ecvol {
+namespace {
+
+struct BlockHeader {
+  uint32_t crc;
+  uint32_t term;
+  uint64_t serial;
+};
+static_assert(sizeof(BlockHeader) == kChecksumHeaderSize);
+
+BlockHeader read_header(const uint8_t* block) {
+  BlockHeader header;
+  std::memcpy(&header, block, sizeof(header));
+  return header;
+}
+
+uint32_t compute_stamped_crc(BlockLocation location, const uint8_t* block) {
+  const std::array<uint64_t, 2> prefix = {location.row, location.position};
+  return compute_crc32c(Bytes(block, kBlockSize).subspan(offsetof(BlockHeader, term)),
+                        compute_crc32c({reinterpret_cast<const uint8_t*>(prefix.data()), sizeof(prefix)}));
+}
+
+}  // namespace
+
+uint64_t LogRecord::get_region(uint64_t region_span) const {
+  if (get_kind() == Kind::kRegionStamp) return get_key() >> 32;
+  return (get_kind() == Kind::kEntry ? get_location().row : get_key()) / region_span;
+}
+
+uint32_t compute_entry(const uint8_t* block) {
+  static const uint32_t zero_crc = compute_crc32c(Block::get_zero_block().get_bytes());
+  return compute_crc32c({block, kBlockSize}) ^ zero_crc;
+}
+
+Block encode_stamped_block(BlockLocation location, Stamp stamp, Bytes payload) {
+  ECVOL_CHECK(payload.size() <= kBlockSize - kChecksumHeaderSize);
+  Block block = Block::allocate();
+  BlockHeader header{0, stamp.term, stamp.serial};
+  std::memcpy(block.data(), &header, sizeof(header));
+  std::fill(std::ranges::copy(payload, block.data() + sizeof(header)).out, block.data() + kBlockSize, 0);
+  header.crc = compute_stamped_crc(location, block.data());
+  std::memcpy(block.data(), &header, sizeof(header));
+  return block;
+}
+
+Stamp read_stamp(const uint8_t* block) {
+  const BlockHeader header = read_header(block);
+  return {header.term, header.serial};
+}
+
+bool RowChecksums::verify_block(BlockLocation location, const uint8_t* block) const {
+  if (check == RowCheck::kEntries) return compute_entry(block) == entries[location.position];
+  ECVOL_CHECK(check == RowCheck::kStamp);
+  const BlockHeader header = read_header(block);
+  return header.serial == stamp.serial && (stamp.is_empty() || header.term == stamp.term) &&
+         header.crc == compute_stamped_crc(location, block);
+}
+
+}  // namespace ecvol

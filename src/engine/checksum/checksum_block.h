@@ -1,0 +1,95 @@
+// The bytes of the checksum table and its log, and the check of one block. docs/format.md specifies them.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <vector>
+
+#include "engine/format/checksum_geometry.h"
+
+namespace ecvol {
+
+// Identifies one writing of a log row or of a region's copy, so that a lost write is found. It starts with the term,
+// because a controller that crashed may have used the same serial for other content.
+struct Stamp {
+  uint32_t term = 0;
+  uint64_t serial = 0;  // A log row's sequence. For a region, its lowest bit is the copy.
+
+  // A region with an empty stamp has never been written, and its entries are zero.
+  bool is_empty() const { return term == 0; }
+  uint32_t get_copy() const { return serial % 2; }
+  auto operator<=>(const Stamp&) const = default;
+};
+
+// A change of the table. Of several that concern one entry, the last one in the log counts.
+class LogRecord {
+ public:
+  enum class Kind : uint8_t { kPadding, kEntry, kClearedRows, kRegionStamp };
+
+  LogRecord() = default;
+  static LogRecord make_entry(BlockLocation location, uint32_t entry) {
+    return {Kind::kEntry, location.row * kMaxMemberCount + location.position, entry};
+  }
+  // The rows are in one region.
+  static LogRecord make_cleared_rows(RowRange rows) {
+    return {Kind::kClearedRows, rows.begin, static_cast<uint32_t>(rows.get_count())};
+  }
+  static LogRecord make_region_stamp(uint64_t region, Stamp stamp) {
+    return {Kind::kRegionStamp, region << 32 | stamp.serial, stamp.term};
+  }
+
+  Kind get_kind() const { return static_cast<Kind>(high_key_ >> 30); }
+  BlockLocation get_location() const {
+    return {get_key() / kMaxMemberCount, static_cast<uint32_t>(get_key() % kMaxMemberCount)};
+  }
+  uint32_t get_entry() const { return value_; }
+  RowRange get_rows() const { return {get_key(), get_key() + value_}; }
+  Stamp get_stamp() const { return {value_, low_key_}; }
+  // Any value for padding.
+  uint64_t get_region(uint64_t region_span) const;
+
+ private:
+  LogRecord(Kind kind, uint64_t key, uint32_t value)
+      : low_key_(static_cast<uint32_t>(key)),
+        high_key_(static_cast<uint32_t>(key >> 32) | static_cast<uint32_t>(kind) << 30),
+        value_(value) {}
+  uint64_t get_key() const { return uint64_t{high_key_ & ((1U << 30) - 1)} << 32 | low_key_; }
+
+  uint32_t low_key_ = 0;
+  uint32_t high_key_ = 0;
+  uint32_t value_ = 0;
+};
+static_assert(sizeof(LogRecord) == kLogRecordSize);
+
+// The table's entry for a data block. That of a zero block is 0, so free extents need none.
+uint32_t compute_entry(const uint8_t* block);
+
+// A block of the table or the log, with a header that binds `payload` to its location and its stamp.
+Block encode_stamped_block(BlockLocation location, Stamp stamp, Bytes payload);
+Stamp read_stamp(const uint8_t* block);
+template <typename Element>
+std::span<const Element> get_stamped_payload(const Block& block) {
+  return {reinterpret_cast<const Element*>(block.data() + kChecksumHeaderSize),
+          (kBlockSize - kChecksumHeaderSize) / sizeof(Element)};
+}
+
+// What tells whether the data blocks of a row are right.
+enum class RowCheck : uint8_t {
+  kNone,     // The row has never had entries: it is in a set of format version 1 that is gaining them.
+  kParity,   // Its entries are unknown, so only its parity can tell.
+  kEntries,  // Each block has an entry.
+  kStamp,    // It is a row of the table or the log, whose blocks check themselves.
+  kUnused,   // It is such a row that holds nothing, so any codeword is right.
+};
+
+struct RowChecksums {
+  bool can_verify() const { return check == RowCheck::kEntries || check == RowCheck::kStamp; }
+  // Needs can_verify().
+  bool verify_block(BlockLocation location, const uint8_t* block) const;
+
+  RowCheck check = RowCheck::kNone;
+  Stamp stamp;  // For kStamp. An empty one accepts every term with its serial.
+  std::array<uint32_t, kMaxMemberCount> entries;
+};
+
+}  // namespace ecvol

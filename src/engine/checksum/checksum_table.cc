@@ -1,0 +1,266 @@
+#include "engine/checksum/checksum_table.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+constexpr uint64_t kMaxShardCount = 1024;
+}  // namespace
+
+void ChecksumTable::create(const ChecksumRecord& record) {
+  ECVOL_CHECK(!exists() && record.geometry.exists());
+  geometry_ = record.geometry;
+  region_span_ = geometry_.get_region_span(layout_);
+  region_block_count_ = geometry_.get_region_block_count(layout_);
+  regions_ = std::vector<Region>(geometry_.get_region_count(layout_));
+  shards_ = std::vector<Shard>(std::min<uint64_t>(regions_.size(), kMaxShardCount));
+  shard_slot_count_ = std::min(divide_rounding_up(regions_.size(), shards_.size()) * region_block_count_,
+                               cache_size_ / (kBlockSize + sizeof(CacheSlot)) / shards_.size());
+  log_stamps_.resize(geometry_.log_row_count);
+  for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
+    set_log_stamp(sequence, Stamp{.serial = sequence});
+  uncovered_begin_ = record.uncovered_rows.begin;
+  uncovered_end_ = record.uncovered_rows.end;
+  was_damaged_ = record.was_damaged;
+  exists_ = true;
+}
+
+TableBlockId ChecksumTable::get_block_id(uint64_t block_index, Stamp stamp) const {
+  const uint64_t offset = block_index % region_block_count_;
+  const uint64_t table_row = geometry_.get_copy_table_row(layout_, block_index / region_block_count_, stamp.get_copy());
+  return {block_index,
+          stamp,
+          {geometry_.get_array_row(layout_, table_row + offset / layout_.data_count),
+           static_cast<uint32_t>(offset % layout_.data_count)}};
+}
+
+ChecksumTable::CacheSlot* ChecksumTable::find_slot(uint64_t block_index) {
+  if (shard_slot_count_ == 0) return nullptr;
+  const uint64_t region = block_index / region_block_count_;
+  std::vector<CacheSlot>& slots = get_shard(region).slots;
+  if (slots.empty()) slots.resize(shard_slot_count_);
+  return &slots[(region / shards_.size() * region_block_count_ + block_index % region_block_count_) % slots.size()];
+}
+
+void ChecksumTable::fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored) {
+  if (slot.entries == nullptr) {
+    slot.entries = std::make_unique<std::array<uint32_t, kMaxTableBlockEntryCount>>();
+    ++cached_block_count_;
+  }
+  slot.block_index = block_index;
+  std::ranges::copy(get_stamped_payload<uint32_t>(stored), slot.entries->begin());
+  const Region& region = regions_[block_index / region_block_count_];
+  const uint32_t first_index = get_index({block_index * geometry_.block_row_count, 0});
+  const auto entries = std::span(*slot.entries).first(geometry_.block_row_count * layout_.data_count);
+  if (region.frozen_changes) region.frozen_changes->apply_to(first_index, entries);
+  region.changes.apply_to(first_index, entries);
+}
+
+void ChecksumTable::find_stamp(uint64_t table_row, RowChecksums& checksums) const {
+  checksums.check = RowCheck::kUnused;
+  std::optional<Stamp> stamp;
+  if (table_row < geometry_.log_row_count) {
+    const std::lock_guard lock(mutex_);
+    stamp = log_stamps_[table_row];
+  } else {
+    const uint64_t copy_index = (table_row - geometry_.log_row_count) / geometry_.region_row_count;
+    stamp = get_region_stamp(copy_index % regions_.size());
+    if (stamp->is_empty() || stamp->get_copy() != copy_index / regions_.size()) return;
+  }
+  if (!stamp) return;
+  checksums.check = RowCheck::kStamp;
+  checksums.stamp = *stamp;
+}
+
+std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
+                                                          RowChecksums& checksums) {
+  checksums.check = RowCheck::kNone;
+  if (!exists()) return std::nullopt;
+  if (const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, row)) {
+    find_stamp(*table_row, checksums);
+    return std::nullopt;
+  }
+  const uint64_t block_index = row / geometry_.block_row_count;
+  const uint64_t region_index = row / region_span_;
+  // Rows are uncovered before their entries are given up, so the test follows the lock.
+  const std::lock_guard lock(get_shard(region_index).mutex);
+  const bool is_loaded = !is_loading();
+  const bool is_row_uncovered = is_uncovered(row);
+  if (is_row_uncovered && !was_damaged_) return std::nullopt;
+  checksums.check = RowCheck::kParity;
+  if (is_row_uncovered || !is_loaded) return std::nullopt;
+
+  const Region& region = regions_[region_index];
+  const size_t first_entry = row % geometry_.block_row_count * layout_.data_count;
+  CacheSlot* const slot = find_slot(block_index);
+  if (slot == nullptr || slot->block_index != block_index) {
+    const Block* stored = &Block::get_zero_block();
+    if (!region.stamp.is_empty()) {
+      const auto block = blocks.find(block_index);
+      if (block == blocks.end() || block->second.stamp != region.stamp) return get_block_id(block_index, region.stamp);
+      stored = &block->second.block;
+      if (!*stored) return std::nullopt;
+    }
+    if (slot == nullptr) {
+      for (const uint32_t position : positions& layout_.get_data_positions()) {
+        std::optional<uint32_t> entry = region.changes.find_entry(get_index({row, position}));
+        if (!entry && region.frozen_changes) entry = region.frozen_changes->find_entry(get_index({row, position}));
+        checksums.entries[position] = entry.value_or(get_stamped_payload<uint32_t>(*stored)[first_entry + position]);
+      }
+      checksums.check = RowCheck::kEntries;
+      return std::nullopt;
+    }
+    fill_slot(*slot, block_index, *stored);
+  }
+  std::copy_n(slot->entries->begin() + first_entry, layout_.data_count, checksums.entries.begin());
+  checksums.check = RowCheck::kEntries;
+  return std::nullopt;
+}
+
+void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {
+  records.push_back(LogRecord::make_entry(location, entry));
+  const uint64_t block_index = location.row / geometry_.block_row_count;
+  const uint64_t region = location.row / region_span_;
+  const std::lock_guard lock(get_shard(region).mutex);
+  regions_[region].changes.set_entry(get_index(location), entry);
+  if (CacheSlot* const slot = find_slot(block_index); slot != nullptr && slot->block_index == block_index)
+    (*slot->entries)[location.row % geometry_.block_row_count * layout_.data_count + location.position] = entry;
+}
+
+void ChecksumTable::clear_rows(RowRange rows, std::vector<LogRecord>& records) {
+  for (uint64_t row = rows.begin; row < rows.end;) {
+    const uint64_t region = row / region_span_;
+    const RowRange part{row, std::min(rows.end, (region + 1) * region_span_)};
+    records.push_back(LogRecord::make_cleared_rows(part));
+    const std::lock_guard lock(get_shard(region).mutex);
+    const uint32_t begin = get_index({row, 0});
+    regions_[region].changes.clear_range(begin, begin + part.get_count() * layout_.data_count);
+    while (row < part.end) {
+      const uint64_t block_index = row / geometry_.block_row_count;
+      const uint64_t end = std::min(part.end, (block_index + 1) * geometry_.block_row_count);
+      if (CacheSlot* const slot = find_slot(block_index); slot != nullptr && slot->block_index == block_index) {
+        std::fill_n(slot->entries->begin() + row % geometry_.block_row_count * layout_.data_count,
+                    (end - row) * layout_.data_count, 0);
+      }
+      row = end;
+    }
+  }
+}
+
+bool ChecksumTable::is_record_valid(const LogRecord& record) const {
+  const uint64_t region = record.get_region(region_span_);
+  if (region >= regions_.size()) return false;
+  if (record.get_kind() == LogRecord::Kind::kEntry) return record.get_location().position < layout_.data_count;
+  return record.get_kind() != LogRecord::Kind::kClearedRows || record.get_rows().end <= (region + 1) * region_span_;
+}
+
+void ChecksumTable::load_record(const LogRecord& record) {
+  const uint64_t region_index = record.get_region(region_span_);
+  Region& region = regions_[region_index];
+  const std::lock_guard lock(get_shard(region_index).mutex);
+  if (record.get_kind() == LogRecord::Kind::kEntry) {
+    region.changes.add_older_entry(get_index(record.get_location()), record.get_entry());
+  } else if (record.get_kind() == LogRecord::Kind::kClearedRows) {
+    const uint32_t begin = get_index({record.get_rows().begin, 0});
+    region.changes.add_older_cleared_range(begin, begin + record.get_rows().get_count() * layout_.data_count);
+  } else if (!std::exchange(region.is_stamp_loaded, true)) {
+    region.stamp = record.get_stamp();
+  }
+}
+
+void ChecksumTable::finish_load(bool is_complete) {
+  if (!is_complete) {
+    uncover_rows({0, layout_.get_row_count()});
+    for (uint64_t region = 0; region < regions_.size(); ++region) finish_merge(region, {});
+  }
+  is_loading_ = false;
+}
+
+void ChecksumTable::set_log_stamp(uint64_t sequence, std::optional<Stamp> stamp) {
+  const std::lock_guard lock(mutex_);
+  log_stamps_[sequence % log_stamps_.size()] = stamp;
+}
+
+Stamp ChecksumTable::get_region_stamp(uint64_t region) const {
+  const std::lock_guard lock(get_shard(region).mutex);
+  return regions_[region].stamp;
+}
+
+std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(uint64_t region_index,
+                                                                                size_t max_count) {
+  Region& region = regions_[region_index];
+  const std::lock_guard lock(get_shard(region_index).mutex);
+  ECVOL_CHECK(region.frozen_changes == nullptr);
+  if (region.stamp.is_empty()) region.changes.forget_cleared_ranges();
+  if (region.changes.has_cleared_ranges() || region.changes.get_entries().size() > max_count) {
+    region.frozen_changes = std::make_unique<RegionChanges>(std::exchange(region.changes, {}));
+    return std::nullopt;
+  }
+  std::vector<BlockLocation> locations;
+  for (const auto& [index, entry] : region.changes.get_entries())
+    locations.push_back({region_index * region_span_ + index / layout_.data_count, index % layout_.data_count});
+  // The order of a hash table differs between runs.
+  std::ranges::sort(locations, {}, [this](BlockLocation location) { return get_index(location); });
+  return locations;
+}
+
+std::optional<uint32_t> ChecksumTable::find_unfrozen_entry(BlockLocation location) const {
+  const uint64_t region = location.row / region_span_;
+  const std::lock_guard lock(get_shard(region).mutex);
+  return regions_[region].changes.find_entry(get_index(location));
+}
+
+void ChecksumTable::apply_frozen_changes(uint64_t region, std::span<uint32_t> entries) const {
+  // Only the merging task changes them, so it needs no lock.
+  regions_[region].frozen_changes->apply_to(0, entries);
+}
+
+void ChecksumTable::finish_merge(uint64_t region, Stamp stamp) {
+  std::unique_ptr<RegionChanges> merged_changes;
+  const std::lock_guard lock(get_shard(region).mutex);
+  regions_[region].stamp = stamp;
+  merged_changes = std::move(regions_[region].frozen_changes);
+}
+
+ChecksumTable::Coverage ChecksumTable::get_coverage() const {
+  const std::lock_guard lock(mutex_);
+  return {{uncovered_begin_, uncovered_end_}, was_damaged_, damage_count_};
+}
+
+bool ChecksumTable::try_cover_rows(RowRange rows, const Coverage& coverage) {
+  const std::lock_guard lock(mutex_);
+  if (coverage.damage_count != damage_count_ || rows.begin != uncovered_begin_) return false;
+  uncovered_begin_ = std::min<uint64_t>(rows.end, uncovered_end_);
+  return true;
+}
+
+void ChecksumTable::uncover_rows(RowRange rows) {
+  const std::lock_guard lock(mutex_);
+  rows.end = std::min(rows.end, layout_.get_row_count());
+  if (rows.begin >= rows.end) return;
+  ++damage_count_;
+  was_damaged_ = true;
+  if (uncovered_begin_ != uncovered_end_) {
+    rows = {std::min<uint64_t>(rows.begin, uncovered_begin_), std::max<uint64_t>(rows.end, uncovered_end_)};
+  }
+  uncovered_end_ = rows.end;
+  uncovered_begin_ = rows.begin;
+}
+
+void ChecksumTable::discard_table_row(uint64_t row) {
+  const uint64_t table_row = geometry_.find_table_row(layout_, row).value();
+  RowChecksums checksums;
+  find_stamp(table_row, checksums);
+  if (checksums.check == RowCheck::kUnused) return;
+  if (table_row < geometry_.log_row_count) {
+    set_log_stamp(table_row, std::nullopt);
+  } else {
+    const uint64_t region = (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
+    uncover_rows({region * region_span_, (region + 1) * region_span_});
+    const std::lock_guard lock(get_shard(region).mutex);
+    if (regions_[region].stamp == checksums.stamp) regions_[region].stamp = {};
+  }
+  needs_pass_ = true;
+}
+
+}  // namespace ecvol

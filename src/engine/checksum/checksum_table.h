@@ -1,0 +1,131 @@
+// The checksum table as the controller knows it: each region's stamp and changes, and a cache of its blocks.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/small_mutex.h"
+#include "engine/checksum/checksum_block.h"
+#include "engine/checksum/region_changes.h"
+
+namespace ecvol {
+
+// A block of a region's current copy.
+struct TableBlockId {
+  uint64_t index = 0;  // Counted over all regions.
+  Stamp stamp;
+  BlockLocation location;
+};
+
+// The table blocks that one reader has read, by index. A null block is unreadable.
+struct TableBlock {
+  Stamp stamp;
+  Block block;
+};
+using TableBlocks = absl::flat_hash_map<uint64_t, TableBlock>;
+
+// Thread-safe. It does no I/O. A method that changes entries appends the change to `records`, which the caller logs.
+class ChecksumTable {
+ public:
+  ChecksumTable(const Layout& layout, uint64_t cache_size) : layout_(layout), cache_size_(cache_size) {}
+  // Precedes every other method but exists() and find_checksums(). The table is loading until finish_load().
+  void create(const ChecksumRecord& record);
+  bool exists() const { return exists_.load(); }
+  const ChecksumGeometry& get_geometry() const { return geometry_; }
+  uint64_t get_cached_bytes() const { return cached_block_count_.load() * kBlockSize; }
+
+  // Fills `checksums` for `positions`, or returns the block that must first be added to `blocks`.
+  std::optional<TableBlockId> find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
+                                             RowChecksums& checksums);
+  // The caller holds the rows.
+  void set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records);
+  void clear_rows(RowRange rows, std::vector<LogRecord>& records);
+
+  // Loading. The log is applied from its head to its tail, and by one thread for each region.
+  bool is_loading() const { return is_loading_.load(); }
+  bool is_record_valid(const LogRecord& record) const;
+  void load_record(const LogRecord& record);
+  // Without `is_complete` every entry is unknown.
+  void finish_load(bool is_complete);
+
+  // The log. A row without a stamp is unused.
+  void set_log_stamp(uint64_t sequence, std::optional<Stamp> stamp);
+  // Whether a row was discarded since the last call. The log then needs a pass, which replaces its records.
+  bool take_pass_request() { return needs_pass_.exchange(false); }
+
+  // Merging, by one task.
+  Stamp get_region_stamp(uint64_t region) const;
+  // Returns the locations of the region's changes if there are at most `max_count` and they can be logged again.
+  // Otherwise it sets the changes aside for a merge.
+  std::optional<std::vector<BlockLocation>> list_or_freeze_changes(uint64_t region, size_t max_count);
+  std::optional<uint32_t> find_unfrozen_entry(BlockLocation location) const;
+  // `entries` has all of the region.
+  void apply_frozen_changes(uint64_t region, std::span<uint32_t> entries) const;
+  void finish_merge(uint64_t region, Stamp stamp);
+  TableBlockId get_block_id(uint64_t block_index, Stamp stamp) const;
+
+  // Rows without entries.
+  struct Coverage {
+    RowRange uncovered_rows;
+    bool was_damaged = false;
+    uint64_t damage_count = 0;
+  };
+  Coverage get_coverage() const;
+  // `rows` start the uncovered rows, and have got their entries. Fails if there was damage since `coverage`.
+  bool try_cover_rows(RowRange rows, const Coverage& coverage);
+  void uncover_rows(RowRange rows);
+  // Gives up a row of the table or the log that cannot be decoded, which makes it unused.
+  void discard_table_row(uint64_t row);
+
+ private:
+  struct Region {
+    Stamp stamp;
+    bool is_stamp_loaded = false;
+    RegionChanges changes;
+    std::unique_ptr<RegionChanges> frozen_changes;  // Older. They are being merged.
+  };
+  struct CacheSlot {
+    uint64_t block_index = UINT64_MAX;
+    std::unique_ptr<std::array<uint32_t, kMaxTableBlockEntryCount>> entries;  // With all changes.
+  };
+  // Guards every kShardCount-th region, and caches their blocks by direct mapping.
+  struct alignas(64) Shard {
+    SmallMutex mutex;
+    std::vector<CacheSlot> slots;
+  };
+
+  Shard& get_shard(uint64_t region) const { return shards_[region % shards_.size()]; }
+  uint32_t get_index(BlockLocation location) const {
+    return location.row % region_span_ * layout_.data_count + location.position;
+  }
+  // Null without a cache. The shard's mutex is held for these two.
+  CacheSlot* find_slot(uint64_t block_index);
+  void fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored);
+  bool is_uncovered(uint64_t row) const { return row < uncovered_end_.load() && row >= uncovered_begin_.load(); }
+  void find_stamp(uint64_t table_row, RowChecksums& checksums) const;
+
+  const Layout& layout_;
+  const uint64_t cache_size_;
+  ChecksumGeometry geometry_;
+  uint64_t region_span_ = 0;
+  uint64_t region_block_count_ = 0;
+  uint64_t shard_slot_count_ = 0;
+  std::atomic<bool> exists_ = false;
+  std::atomic<bool> is_loading_ = true;
+  std::vector<Region> regions_;
+  mutable std::vector<Shard> shards_;
+  std::atomic<uint64_t> cached_block_count_ = 0;
+
+  mutable std::mutex mutex_;  // For what follows. The atomics are read without it.
+  std::vector<std::optional<Stamp>> log_stamps_;
+  std::atomic<bool> needs_pass_ = false;
+  std::atomic<uint64_t> uncovered_begin_ = 0;
+  std::atomic<uint64_t> uncovered_end_ = 0;
+  std::atomic<bool> was_damaged_ = false;
+  uint64_t damage_count_ = 0;
+};
+
+}  // namespace ecvol

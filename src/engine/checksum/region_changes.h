@@ -1,0 +1,41 @@
+// The changes of one region of the checksum table that its current copy does not have.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace ecvol {
+
+// An index counts entries from the start of the region.
+class RegionChanges {
+ public:
+  bool has_cleared_ranges() const { return !cleared_ranges_.empty(); }
+  const absl::flat_hash_map<uint32_t, uint32_t>& get_entries() const { return entries_; }
+  std::optional<uint32_t> find_entry(uint32_t index) const;
+  // Applies the changes to the entries from `first_index` on.
+  void apply_to(uint32_t first_index, std::span<uint32_t> entries) const;
+
+  void set_entry(uint32_t index, uint32_t entry) { entries_[index] = entry; }
+  void clear_range(uint32_t begin, uint32_t end);
+  // These two add a change that is older than all others.
+  void add_older_entry(uint32_t index, uint32_t entry);
+  void add_older_cleared_range(uint32_t begin, uint32_t end);
+  // For a region whose stored entries are all zero.
+  void forget_cleared_ranges() { cleared_ranges_ = {}; }
+
+ private:
+  struct IndexRange {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
+
+  bool is_cleared(uint32_t index) const;
+
+  absl::flat_hash_map<uint32_t, uint32_t> entries_;  // Newer than the cleared ranges that hold them.
+  std::vector<IndexRange> cleared_ranges_;           // Disjoint, in ascending order.
+};
+
+}  // namespace ecvol

@@ -1,0 +1,47 @@
+#include "engine/checksum/row_solver.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace ecvol {
+
+BitMask find_corrupt_blocks(const Layout& layout, const RowChecksums& checksums, const RowEvidence& evidence,
+                            BitMask positions) {
+  BitMask corrupt;
+  for (const uint32_t position : (positions & layout.get_data_positions()) - evidence.lost) {
+    if (!checksums.verify_block({evidence.row, position}, evidence.blocks[position])) corrupt.insert(position);
+  }
+  return corrupt;
+}
+
+std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
+                                 const RowEvidence& evidence, const CodewordBuffers& outputs) {
+  if (evidence.available.get_count() < layout.data_count) return std::nullopt;
+  const BitMask verified = (evidence.available & layout.get_data_positions()) - evidence.lost;
+  const BitMask candidates = evidence.available - verified;
+  std::array<bool, kMaxMemberCount> choices{};
+  const auto is_chosen = std::span(choices).first(candidates.get_count());
+  std::ranges::fill(is_chosen.first(layout.data_count - verified.get_count()), true);
+  const RowEvidence decoded{.row = evidence.row, .blocks = outputs, .lost = evidence.lost};
+  do {
+    BitMask sources = verified;
+    auto choice = is_chosen.begin();
+    for (const uint32_t position : candidates) {
+      if (*choice++) sources.insert(position);
+    }
+    const BitMask targets = layout.get_all_members() - sources;
+    code.compute_positions(kBlockSize, sources, evidence.blocks, targets, outputs);
+    if (find_corrupt_blocks(layout, checksums, decoded, targets).is_empty()) return sources;
+  } while (std::ranges::prev_permutation(is_chosen).found);
+  return std::nullopt;
+}
+
+BitMask find_differing_blocks(const RowEvidence& evidence, BitMask sources, const CodewordBuffers& outputs) {
+  BitMask differing;
+  for (const uint32_t position : evidence.available - sources) {
+    if (std::memcmp(evidence.blocks[position], outputs[position], kBlockSize) != 0) differing.insert(position);
+  }
+  return differing;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,30 @@
+// Finds the right content of a row among blocks of which some may be wrong.
+#pragma once
+
+#include "engine/checksum/checksum_block.h"
+#include "engine/format/erasure_code.h"
+
+namespace ecvol {
+
+// All masks hold positions.
+struct RowEvidence {
+  uint64_t row = 0;
+  CodewordBuffers blocks;
+  BitMask available;  // Of `blocks`. It has no data block that failed its check.
+  BitMask lost;       // Data blocks without a known value. They are a part of the codeword, and nothing checks them.
+};
+
+// The data blocks among `positions` that fail their check.
+BitMask find_corrupt_blocks(const Layout& layout, const RowChecksums& checksums, const RowEvidence& evidence,
+                            BitMask positions);
+
+// Parity has no checksums, so this tries each choice of k blocks until every data block that it decodes passes its
+// check (C2). On success `outputs` has the content of every other position, which the caller has allocated unless it is
+// a data block that is available and not lost. Returns the chosen positions.
+std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
+                                 const RowEvidence& evidence, const CodewordBuffers& outputs);
+
+// The available blocks outside `sources` that differ from `outputs`.
+BitMask find_differing_blocks(const RowEvidence& evidence, BitMask sources, const CodewordBuffers& outputs);
+
+}  // namespace ecvol

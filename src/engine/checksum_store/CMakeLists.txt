@@ -1,0 +1,1 @@
+ecvol_add_library(checksum_store ecvol_array)

@@ -1,0 +1,156 @@
+#include "engine/checksum_store/checksum_log.h"
+
+#include <algorithm>
+
+#include "base/archive.h"
+
+namespace ecvol {
+
+ChecksumLog::ChecksumLog(Array& array, ChecksumRecord record, RecordHandler record_handler)
+    : array_(array),
+      layout_(array.context.layout),
+      geometry_(array.checksums.get_geometry()),
+      record_handler_(std::move(record_handler)),
+      row_record_count_(layout_.data_count * kLogBlockRecordCount),
+      record_(std::move(record)),
+      committed_head_(record_.log_head),
+      next_sequence_(record_.log_head) {}
+
+std::vector<uint64_t> ChecksumLog::list_window_rows() const {
+  std::vector<uint64_t> rows;
+  for (uint64_t sequence = record_.log_head; rows.size() < geometry_.get_log_window(); ++sequence)
+    rows.push_back(geometry_.get_array_row(layout_, sequence % geometry_.log_row_count));
+  return rows;
+}
+
+// The rest of a pass always has its rows, so a full log slows the destage and cannot deadlock.
+uint64_t ChecksumLog::count_free_rows() const {
+  const uint64_t remaining_step_count =
+      geometry_.get_step_count(layout_) - record_.next_region / geometry_.step_region_count;
+  const uint64_t unavailable_count = next_sequence_ - record_.log_tail + geometry_.get_log_window() +
+                                     remaining_step_count * geometry_.get_step_log_row_count(layout_);
+  return geometry_.log_row_count - std::min<uint64_t>(geometry_.log_row_count, unavailable_count);
+}
+
+ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
+  const ChecksumTable::Coverage coverage = array_.checksums.get_coverage();
+  record.uncovered_rows = coverage.uncovered_rows;
+  record.was_damaged = coverage.was_damaged && coverage.uncovered_rows.get_count() != 0;
+  return record;
+}
+
+std::vector<LogRecord> ChecksumLog::list_step_records(const PassStep& step) const {
+  std::vector<LogRecord> records = step.region_stamps;
+  for (const BlockLocation location : step.locations)
+    records.push_back(LogRecord::make_entry(location, array_.checksums.find_unfrozen_entry(location).value()));
+  ECVOL_CHECK(records.size() <= geometry_.get_step_log_row_count(layout_) * row_record_count_);
+  return records;
+}
+
+// Each write takes a row, so one starts only every few checkpoints. Behind a slow disk they become rarer, so that the
+// window lasts until the first is settled, and the log adds little to the time for which that disk holds the tails.
+TimePoint ChecksumLog::get_next_write_time() const {
+  if (writes_.empty()) return TimePoint::min();
+  return writes_.back().start_time + std::max(2 * array_.context.options.checkpoint_interval,
+                                              std::max(write_duration_, get_time() - writes_.front().start_time) / 4);
+}
+
+Task<> ChecksumLog::run() {
+  Notifier& changed = array_.checksum_queue.changed;
+  TaskGroup commits;
+  commits.spawn(commit_writes());
+  while (true) {
+    const uint64_t ticket = changed.get_ticket();
+    if (array_.context.scope.is_stopped() || is_closed_) break;
+    if (const TimePoint write_time = get_next_write_time(); get_time() < write_time) {
+      co_await changed.wait(ticket, write_time);
+    } else if (!co_await try_start_write()) {
+      co_await changed.wait(ticket);
+    }
+  }
+  has_started_last_write_ = true;
+  changed.notify_all();
+  co_await commits.join();
+}
+
+Task<bool> ChecksumLog::try_start_write() {
+  std::vector<LogRecord> records = step_ ? list_step_records(*step_) : std::vector<LogRecord>();
+  const uint64_t step_row_count = divide_rounding_up(records.size(), row_record_count_);
+  const uint64_t window_row_count = committed_head_ + geometry_.get_log_window() - next_sequence_;
+  if (step_row_count > window_row_count) co_return false;
+  std::vector<Callback> callbacks = array_.checksum_queue.take_records(
+      std::min(window_row_count, step_row_count + count_free_rows()) * row_record_count_ - records.size(), records);
+  const bool has_new_coverage = writes_.empty() && encode_value(add_coverage(record_)) != encode_value(record_);
+  if (!step_ && records.empty() && callbacks.empty() && !has_new_coverage) co_return false;
+
+  const Bytes payload(reinterpret_cast<const uint8_t*>(records.data()), records.size() * kLogRecordSize);
+  std::vector<RowUpdate> updates;
+  for (size_t index = 0; index < records.size(); index += row_record_count_, ++next_sequence_) {
+    updates.push_back(encode_table_row(array_.context,
+                                       geometry_.get_array_row(layout_, next_sequence_ % geometry_.log_row_count),
+                                       {static_cast<uint32_t>(array_.context.term), next_sequence_},
+                                       payload.subspan(index * kLogRecordSize), kLogBlockRecordCount * kLogRecordSize));
+  }
+  array_.context.counters.checksum_log_rows.add(updates.size());
+  Write& write = writes_.emplace_back(array_);
+  write.end_sequence = next_sequence_;
+  write.step = std::exchange(step_, std::nullopt);
+  write.callbacks = std::move(callbacks);
+  co_await write.rows.publish_rows(std::move(updates));
+  write.is_published = true;
+  array_.checksum_queue.changed.notify_all();
+  co_return true;
+}
+
+void ChecksumLog::advance_record(const Write& write) {
+  for (; record_.log_head < write.end_sequence; ++record_.log_head)
+    array_.checksums.set_log_stamp(record_.log_head,
+                                   Stamp{static_cast<uint32_t>(array_.context.term), record_.log_head});
+  if (write.step) {
+    record_.log_tail = write.step->log_tail;
+    record_.pass_head = write.step->pass_head;
+    record_.next_region = write.step->next_region;
+  }
+  record_ = add_coverage(std::move(record_));
+  ECVOL_CHECK(record_.is_valid(layout_), record_.log_tail, record_.log_head, record_.pass_head);
+  write_duration_ = get_time() - write.start_time;
+}
+
+Task<> ChecksumLog::commit_writes() {
+  const auto is_settled = [this](size_t index) {
+    return index < writes_.size() && writes_[index].is_published && writes_[index].rows.is_settled();
+  };
+  while (co_await array_.context.scope.wait_until(array_.checksum_queue.changed, [&] {
+    return is_settled(0) || (writes_.empty() && has_started_last_write_);
+  }) && !writes_.empty()) {
+    const uint64_t previous_tail = record_.log_tail;
+    size_t write_count = 0;
+    while (is_settled(write_count)) advance_record(writes_[write_count++]);
+    co_await record_handler_(record_);
+    for (size_t index = 0; index < write_count; ++index) {
+      for (Callback& callback : writes_[index].callbacks) callback();
+    }
+    if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok()) co_return;
+    committed_head_ = record_.log_head;
+    for (uint64_t sequence = previous_tail; sequence < record_.log_tail; ++sequence)
+      array_.checksums.set_log_stamp(sequence, std::nullopt);
+    for (; write_count > 0; --write_count, writes_.pop_front()) committed_step_count_ += writes_.front().step ? 1 : 0;
+    array_.checksum_queue.changed.notify_all();
+  }
+}
+
+Task<bool> ChecksumLog::commit_step(PassStep step) {
+  ECVOL_CHECK(!step_);
+  step_ = std::move(step);
+  array_.checksum_queue.changed.notify_all();
+  const uint64_t step_count = committed_step_count_;
+  co_return co_await array_.context.scope.wait_until(array_.checksum_queue.changed,
+                                                     [&] { return committed_step_count_ > step_count; });
+}
+
+void ChecksumLog::close() {
+  is_closed_ = true;
+  array_.checksum_queue.changed.notify_all();
+}
+
+}  // namespace ecvol

@@ -1,0 +1,94 @@
+#include "engine/checksum_store/checksum_store.h"
+
+#include "engine/checksum_store/log_loader.h"
+
+namespace ecvol {
+
+ChecksumStore::ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record)
+    : array_(array),
+      context_(array.context),
+      channels_(std::move(channels)),
+      control_executor_(Executor::get_current()),
+      record_(record) {
+  context_.scope.watch(progressed_);
+}
+
+void ChecksumStore::open_table() {
+  if (!record_.geometry.exists()) return;
+  is_loaded_ = false;
+  array_.checksums.create(record_);
+  log_.emplace(array_, record_,
+               [this](ChecksumRecord record) { return run_on(control_executor_, store_record(std::move(record))); });
+  merger_.emplace(array_, *channels_.front(), *log_);
+}
+
+Task<> ChecksumStore::store_record(ChecksumRecord record) {
+  record_ = std::move(record);
+  co_return;
+}
+
+void ChecksumStore::start(bool was_stopped_cleanly) {
+  if (!log_ || is_closed_) return;
+  is_running_ = true;
+  context_.scope.get_tasks().spawn_on(channels_.front()->get_executor(), run(was_stopped_cleanly));
+}
+
+Task<Status> ChecksumStore::create_table(ChecksumGeometry geometry) {
+  record_ = {.geometry = std::move(geometry), .uncovered_rows = {0, context_.layout.get_row_count()}};
+  ECVOL_CHECK(record_.is_valid(context_.layout));
+  ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(kNoDeadline));
+  open_table();
+  start(/*was_stopped_cleanly=*/true);
+  co_return Status{};
+}
+
+Task<> ChecksumStore::zero_rows(std::vector<uint64_t> rows, TableWrites& writes) {
+  std::vector<RowUpdate> updates;
+  updates.reserve(rows.size());
+  for (const uint64_t row : rows) updates.push_back(make_zero_row(context_.layout, row));
+  return writes.publish_rows(std::move(updates));
+}
+
+Task<> ChecksumStore::run(bool was_stopped_cleanly) {
+  const ChecksumRecord first_record = log_->get_record();
+  // Rows that a crash left half written hold nothing, but their parity must match their data (P5).
+  std::optional<TableWrites> zero_writes(std::in_place, array_);
+  if (!was_stopped_cleanly) co_await zero_rows(log_->list_window_rows(), *zero_writes);
+  TaskGroup log_task;
+  log_task.spawn(log_->run());
+
+  const bool is_complete = co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head);
+  if (!context_.scope.is_stopped()) {
+    array_.checksums.finish_load(is_complete);
+    merger_->mark_unwritten_extents_free();
+    if (!was_stopped_cleanly) co_await zero_rows(merger_->list_step_rows(), *zero_writes);
+    is_loaded_ = true;
+    progressed_.notify_all();
+    if (!is_complete) {
+      context_.emit_event(
+          EventSeverity::kCritical, "checksums_lost",
+          "the checksum log is damaged; reads are verified by parity until all checksums are recomputed");
+      co_await log_->commit_step({.log_tail = first_record.log_head});
+    }
+  }
+  if (co_await zero_writes->wait_until_settled()) {
+    zero_writes.reset();
+    co_await merger_->run();
+  }
+  log_->close();
+  co_await log_task.join();
+  is_running_ = false;
+  progressed_.notify_all();
+}
+
+Task<bool> ChecksumStore::wait_until_loaded(TimePoint deadline) {
+  return context_.scope.wait_until(progressed_, [this] { return is_loaded_.load(); }, deadline);
+}
+
+Task<bool> ChecksumStore::drain(TimePoint deadline) {
+  is_closed_ = true;
+  if (merger_) co_await call_on(channels_.front()->get_executor(), [this] { merger_->close(); });
+  co_return co_await context_.scope.wait_until(progressed_, [this] { return !is_running_; }, deadline);
+}
+
+}  // namespace ecvol

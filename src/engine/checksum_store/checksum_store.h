@@ -1,0 +1,45 @@
+// Keeps the checksum table on the disks during one term.
+#pragma once
+
+#include <optional>
+
+#include "engine/checksum_store/table_merger.h"
+
+namespace ecvol {
+
+// Belongs to the control thread. The log and the merges run on the executor of the first of `channels`.
+class ChecksumStore {
+ public:
+  // Every checkpoint carries `record`, which belongs to the control thread.
+  ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record);
+
+  // Opens the set's table, if it has one. This precedes the replay of the journals.
+  void open_table();
+  // Loads the log in the background. The previous controller's lease has ended.
+  void start(bool was_stopped_cleanly);
+  // Gives a set of format version 1 a table in the zeroed `geometry.extents`, with every row uncovered.
+  Task<Status> create_table(ChecksumGeometry geometry);
+  // Also true for a set without a table.
+  Task<bool> wait_until_loaded(TimePoint deadline);
+  // Ends all writes, so that no row is half written at a clean stop.
+  Task<bool> drain(TimePoint deadline);
+
+ private:
+  Task<> store_record(ChecksumRecord record);
+  Task<> run(bool was_stopped_cleanly);
+  Task<> zero_rows(std::vector<uint64_t> rows, TableWrites& writes);
+
+  Array& array_;
+  Context& context_;
+  const std::vector<Channels*> channels_;
+  Executor& control_executor_;
+  ChecksumRecord& record_;
+  std::optional<ChecksumLog> log_;
+  std::optional<TableMerger> merger_;
+  std::atomic<bool> is_loaded_ = true;
+  std::atomic<bool> is_running_ = false;
+  bool is_closed_ = false;
+  Notifier progressed_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,109 @@
+#include "engine/checksum_store/log_loader.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "engine/array/row_reader.h"
+
+namespace ecvol {
+namespace {
+
+// The rows that one thread reads at a time. Tenants' requests on that thread wait for their check.
+constexpr uint64_t kChunkRowCount = 32;
+
+// Some consecutive rows' records, the newest first, by the thread that applies them.
+using Chunk = std::vector<std::vector<LogRecord>>;
+
+class LogLoader {
+ public:
+  LogLoader(Array& array, std::vector<Channels*> channels)
+      : array_(array),
+        layout_(array.context.layout),
+        geometry_(array.checksums.get_geometry()),
+        channels_(std::move(channels)) {}
+
+  Task<bool> load_rows(uint64_t tail, uint64_t head) {
+    while (head > tail) {
+      std::vector<Chunk> chunks(channels_.size(), Chunk(channels_.size()));
+      std::vector<Task<bool>> reads;
+      for (size_t thread = 0; thread < channels_.size() && head > tail; ++thread) {
+        const uint64_t end = std::exchange(head, head - std::min(head - tail, kChunkRowCount));
+        reads.push_back(
+            run_on(channels_[thread]->get_executor(), read_chunk(*channels_[thread], head, end, chunks[thread])));
+      }
+      if (std::ranges::count(co_await run_all(std::move(reads)), false) != 0) co_return false;
+      TaskGroup applications;
+      for (size_t thread = 0; thread < channels_.size(); ++thread)
+        applications.spawn_on(channels_[thread]->get_executor(), apply_chunks(chunks, thread));
+      co_await applications.join();
+    }
+    co_return true;
+  }
+
+ private:
+  Task<bool> read_chunk(Channels& channels, uint64_t begin, uint64_t end, Chunk& chunk) {
+    std::vector<RowRead> rows(end - begin);
+    for (uint64_t sequence = begin; sequence < end; ++sequence) rows[sequence - begin] = make_read(sequence);
+    rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
+    const uint64_t region_span = geometry_.get_region_span(layout_);
+    for (uint64_t sequence = end; sequence-- > begin;) {
+      RowRead& row = rows[sequence - begin];
+      while (!row.is_successful || !record_term(sequence, row)) {
+        if (array_.context.scope.is_stopped()) co_return false;
+        const std::vector<RowRead> again = co_await read_rows(
+            array_, channels, {make_read(sequence)},
+            {.deadline = array_.context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
+        row = again.front();
+        if (row.is_successful) continue;
+        if (row.is_damaged || !co_await array_.context.scope.sleep_for(array_.context.options.reconnect_grace))
+          co_return false;
+      }
+      for (uint32_t position = layout_.data_count; position-- > 0;) {
+        for (const LogRecord& record : get_stamped_payload<LogRecord>(row.blocks[position]) | std::views::reverse) {
+          if (record.get_kind() == LogRecord::Kind::kPadding) continue;
+          if (!array_.checksums.is_record_valid(record)) co_return false;
+          chunk[record.get_region(region_span) % chunk.size()].push_back(record);
+        }
+      }
+    }
+    co_return true;
+  }
+
+  RowRead make_read(uint64_t sequence) const {
+    RowRead row;
+    row.row = geometry_.get_array_row(layout_, sequence % geometry_.log_row_count);
+    row.first_choice = layout_.get_data_positions();
+    return row;
+  }
+
+  // The row's term is not recorded, but fewer than k of its blocks can be stale, so the highest one is right. Returns
+  // whether all blocks have it.
+  bool record_term(uint64_t sequence, const RowRead& row) {
+    const auto [oldest, newest] =
+        std::ranges::minmax(std::span(row.blocks).first(layout_.data_count) |
+                            std::views::transform([](const Block& block) { return read_stamp(block.data()); }));
+    array_.checksums.set_log_stamp(sequence, newest);
+    return oldest == newest;
+  }
+
+  Task<> apply_chunks(const std::vector<Chunk>& chunks, size_t thread) {
+    for (const Chunk& chunk : chunks) {
+      for (const LogRecord& record : chunk[thread]) array_.checksums.load_record(record);
+      co_await yield_execution();
+    }
+  }
+
+  Array& array_;
+  const Layout& layout_;
+  const ChecksumGeometry& geometry_;
+  const std::vector<Channels*> channels_;
+};
+
+}  // namespace
+
+Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head) {
+  LogLoader loader(array, std::move(channels));
+  co_return co_await loader.load_rows(tail, head);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,85 @@
+#include "engine/format/checksum_geometry.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+// A longer log makes merges rarer. This length costs about 1 GiB of memory (journal/checksums.md).
+constexpr uint64_t kMaxLogSize = kGiB;
+constexpr uint32_t kMinLogRowCount = 32;
+
+}  // namespace
+
+uint64_t ChecksumGeometry::count_extents() const {
+  uint64_t count = 0;
+  for (const ExtentRun& run : extents) count += run.count;
+  return count;
+}
+
+uint64_t ChecksumGeometry::get_array_row(const Layout& layout, uint64_t table_row) const {
+  auto run = extents.begin();
+  for (; table_row >= run->count * layout.get_extent_row_count(); ++run)
+    table_row -= run->count * layout.get_extent_row_count();
+  return run->first * layout.get_extent_row_count() + table_row;
+}
+
+std::optional<uint64_t> ChecksumGeometry::find_table_row(const Layout& layout, uint64_t array_row) const {
+  uint64_t earlier_count = 0;
+  for (const ExtentRun& run : extents) {
+    const uint64_t first_row = run.first * layout.get_extent_row_count();
+    const uint64_t row_count = run.count * layout.get_extent_row_count();
+    if (array_row < first_row) break;
+    if (array_row - first_row < row_count) return earlier_count + array_row - first_row;
+    earlier_count += row_count;
+  }
+  return std::nullopt;
+}
+
+bool ChecksumRecord::is_valid(const Layout& layout) const {
+  if (!geometry.exists()) return true;
+  uint64_t next_extent = layout.get_first_volume_extent();
+  for (const ExtentRun& run : geometry.extents) {
+    if (run.first < next_extent || run.count == 0) return false;
+    next_extent = uint64_t{run.first} + run.count;
+  }
+  const auto is_in_range = [](uint64_t value, uint64_t maximum) { return value >= 1 && value <= maximum; };
+  return next_extent <= layout.extent_count && geometry.extents.size() <= kMaxChecksumRunCount &&
+         is_in_range(geometry.block_row_count, kMaxTableBlockEntryCount / layout.data_count) &&
+         is_in_range(geometry.region_row_count, 256) && is_in_range(geometry.step_region_count, kLogBlockRecordCount) &&
+         geometry.log_row_count >= kMinLogRowCount && geometry.get_step_log_row_count(layout) != 0 &&
+         geometry.count_extents() == geometry.get_required_extent_count(layout) && log_tail <= log_head &&
+         log_head - log_tail <= geometry.log_row_count - geometry.get_log_window() && pass_head <= log_head &&
+         (pass_head == 0 || pass_head >= log_tail) && next_region < geometry.get_region_count(layout) &&
+         uncovered_rows.begin <= uncovered_rows.end && uncovered_rows.end <= layout.get_row_count();
+}
+
+ChecksumGeometry compute_checksum_geometry(const Layout& layout, const ChecksumTableOptions& options) {
+  ChecksumGeometry geometry{
+      .block_row_count = std::min<uint32_t>(options.block_row_count, kMaxTableBlockEntryCount / layout.data_count),
+      .step_region_count = options.step_region_count};
+  const uint64_t table_row_count =
+      divide_rounding_up(layout.get_row_count(), uint64_t{geometry.block_row_count} * layout.data_count);
+  geometry.region_row_count = std::min<uint64_t>(options.region_row_count, table_row_count);
+  // The log is as large as the table. A small set gets more, because the log's window bounds the write rate.
+  const uint64_t preferred_row_count = std::max(table_row_count, std::min<uint64_t>(layout.get_row_count() / 64, 512));
+  geometry.log_row_count =
+      std::max<uint64_t>({std::min(preferred_row_count, kMaxLogSize / kBlockSize / layout.data_count),
+                          4 * geometry.get_step_count(layout), kMinLogRowCount});
+  return geometry;
+}
+
+Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const ChecksumTableOptions& options) {
+  ChecksumGeometry geometry = compute_checksum_geometry(layout, options);
+  const auto count = static_cast<uint32_t>(geometry.get_required_extent_count(layout));
+  if (layout.get_first_volume_extent() + count >= layout.extent_count) {
+    Layout smallest = layout;
+    smallest.extent_count = layout.get_first_volume_extent() + count + 1;
+    return make_error(ErrorCode::kInvalidArgument, "the disk is too small: a {}+{} set needs at least {} bytes",
+                      layout.data_count, layout.parity_count, smallest.get_required_disk_size());
+  }
+  geometry.extents = {{layout.extent_count - count, count}};
+  return geometry;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,88 @@
+// Where the checksum table and its log are, and how far both are written. docs/format.md specifies the bytes.
+//
+// The table has an entry for each data block of the array. It is divided into regions, and each region has two copies,
+// of which one is current. Changes are appended to a circular log. A pass merges them into the regions, a step at a
+// time, and then frees the log up to where the pass began.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "engine/format/layout.h"
+
+namespace ecvol {
+
+inline constexpr uint64_t kChecksumHeaderSize = 16;
+inline constexpr uint64_t kMaxTableBlockEntryCount = (kBlockSize - kChecksumHeaderSize) / sizeof(uint32_t);
+inline constexpr uint64_t kLogRecordSize = 12;
+inline constexpr uint64_t kLogBlockRecordCount = (kBlockSize - kChecksumHeaderSize) / kLogRecordSize;
+// Keeps the list within the superblock.
+inline constexpr size_t kMaxChecksumRunCount = 256;
+
+// Fixed when the table is created. A *table row* is an index in the concatenated rows of `extents`: the log comes
+// first, then the first copy of every region, then the second.
+struct ChecksumGeometry {
+  std::vector<ExtentRun> extents;  // In ascending order. Empty if the set has no table.
+  uint32_t block_row_count = 0;    // The array rows whose entries one table block holds.
+  uint32_t region_row_count = 0;
+  uint32_t step_region_count = 0;
+  uint32_t log_row_count = 0;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.extents, self.block_row_count, self.region_row_count, self.step_region_count, self.log_row_count);
+  }
+  bool exists() const { return !extents.empty(); }
+  uint64_t count_extents() const;
+  // What is left for volumes.
+  uint64_t get_remaining_capacity(const Layout& layout) const {
+    return layout.get_capacity() - count_extents() * layout.get_extent_size();
+  }
+  uint64_t get_region_block_count(const Layout& layout) const { return uint64_t{region_row_count} * layout.data_count; }
+  // The array rows whose entries one region holds.
+  uint64_t get_region_span(const Layout& layout) const { return get_region_block_count(layout) * block_row_count; }
+  uint64_t get_region_count(const Layout& layout) const {
+    return divide_rounding_up(layout.get_row_count(), get_region_span(layout));
+  }
+  uint64_t get_step_count(const Layout& layout) const {
+    return divide_rounding_up(get_region_count(layout), step_region_count);
+  }
+  uint64_t get_copy_table_row(const Layout& layout, uint64_t region, uint32_t copy) const {
+    return log_row_count + (copy * get_region_count(layout) + region) * region_row_count;
+  }
+  uint64_t get_required_extent_count(const Layout& layout) const {
+    return divide_rounding_up(get_copy_table_row(layout, 0, 2), layout.get_extent_row_count());
+  }
+  // The most log rows that are written beyond the committed head.
+  uint64_t get_log_window() const { return std::min(log_row_count / 8, 256U); }
+  // The most log rows that one step of a pass appends. A whole pass takes at most a quarter of the log.
+  uint64_t get_step_log_row_count(const Layout& layout) const {
+    return std::min(log_row_count / 4 / get_step_count(layout), get_log_window());
+  }
+
+  uint64_t get_array_row(const Layout& layout, uint64_t table_row) const;
+  std::optional<uint64_t> find_table_row(const Layout& layout, uint64_t array_row) const;
+};
+
+// A part of the checkpoint.
+struct ChecksumRecord {
+  ChecksumGeometry geometry;
+  uint64_t log_tail = 0;  // A log row's sequence. Its table row is the sequence modulo log_row_count.
+  uint64_t log_head = 0;
+  uint64_t pass_head = 0;    // log_head when the running pass began, and otherwise 0.
+  uint64_t next_region = 0;  // Of the running pass.
+  RowRange uncovered_rows;   // Their entries are still to be computed.
+  bool was_damaged = false;  // The uncovered rows had entries, which were lost.
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.geometry, self.log_tail, self.log_head, self.pass_head, self.next_region, self.uncovered_rows.begin,
+            self.uncovered_rows.end, self.was_damaged);
+  }
+  bool is_valid(const Layout& layout) const;
+};
+
+// The result has no extents yet.
+ChecksumGeometry compute_checksum_geometry(const Layout& layout, const ChecksumTableOptions& options);
+// The same for a new set, with the array's last extents.
+Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const ChecksumTableOptions& options);
+
+}  // namespace ecvol

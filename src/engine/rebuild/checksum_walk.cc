@@ -1,0 +1,63 @@
+// Computes the checksum entries of the rows that have none.
+#include <algorithm>
+
+#include "engine/rebuild/walker.h"
+
+namespace ecvol {
+namespace {
+// 12 MB. The walk waits for the log beyond this.
+constexpr uint64_t kMaxQueuedRecordCount = uint64_t{1} << 20;
+}  // namespace
+
+bool Walker::can_compute_checksums() const {
+  const ChecksumTable& table = array_.checksums;
+  if (!table.exists() || table.is_loading() || table.get_coverage().uncovered_rows.get_count() == 0) return false;
+  // Redundancy comes first.
+  for (const uint32_t member : context_.layout.get_all_members()) {
+    if (can_advance_cursor(member)) return false;
+  }
+  return true;
+}
+
+Task<bool> Walker::compute_checksums() {
+  ChecksumTable& table = array_.checksums;
+  ChecksumQueue& queue = array_.checksum_queue;
+  const ChecksumTable::Coverage coverage = table.get_coverage();
+  const RowRange uncovered = coverage.uncovered_rows;
+  uint64_t computed_end = uncovered.begin;
+  const auto unlogged_count = std::make_shared<std::atomic<uint64_t>>(0);
+  WindowPipeline pipeline(array_, pacer_, workers_, std::nullopt, [&](const WindowPipeline::Window& window) {
+    if (!window.result.are_entries_complete || context_.scope.is_stopped()) return false;
+    // Rows count as covered when their entries are in the log, so that a checkpoint may say so at any time (C4).
+    const RowRange rows{std::exchange(computed_end, window.fence->get_range().end), window.fence->get_range().end};
+    ++*unlogged_count;
+    queue.append_records({}, [&table, rows, coverage, unlogged_count] {
+      table.try_cover_rows(rows, coverage);
+      --*unlogged_count;
+    });
+    return true;
+  });
+  for (uint64_t row = uncovered.begin; row < uncovered.end && can_compute_checksums();) {
+    if (!co_await context_.scope.wait_until(queue.changed,
+                                            [&] { return queue.get_record_count() < kMaxQueuedRecordCount; }))
+      break;
+    // The last row is always in a window, whose completion covers the free rows before it.
+    if (const RowRange free_rows{row, find_allocated_row(row, uncovered.end - 1 - row)}; free_rows.get_count() != 0) {
+      RowLocks::Fence fence(array_.locks, free_rows);
+      co_await fence.wait_until_exclusive();
+      std::vector<LogRecord> records;
+      table.clear_rows({free_rows.begin, row = find_allocated_row(row, free_rows.get_count())}, records);
+      queue.append_records(std::move(records), nullptr);
+    }
+    const RowRange range{row, std::min(uncovered.end, get_window_range(row).end)};
+    if (!co_await add_reading_window(pipeline, range)) break;
+    row = range.end;
+  }
+  co_await pipeline.finish();
+  if (!co_await context_.scope.wait_until(queue.changed, [&] { return *unlogged_count == 0; })) co_return false;
+  if (table.get_coverage().uncovered_rows.get_count() == 0)
+    context_.emit_event(EventSeverity::kInfo, "checksums_complete", "every block has a checksum");
+  co_return computed_end != uncovered.begin;
+}
+
+}  // namespace ecvol

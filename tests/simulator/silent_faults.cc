@@ -1,0 +1,95 @@
+// Faults in which a disk returns wrong bytes and no error (promise P6).
+#include "simulator/checksum_area.h"
+#include "simulator/fault_injector.h"
+
+namespace ecvol::simulator {
+
+FaultInjector::Disks FaultInjector::select_disk_to_corrupt() {
+  // The promise begins when a set has all its checksums.
+  const ChecksumState state = monitor_.get_status().checksums.state;
+  if (has_excess_faults_ || (state != ChecksumState::kComplete && state != ChecksumState::kLoading)) return {};
+  if (!cluster_.get_options().format.checksum_table && state != ChecksumState::kComplete) return {};
+  Disks disks = select_disks(1, /*is_destructive=*/true);
+  // A scrub does not read the incoming disk of a copy.
+  if (!disks.empty() && !find_member_index(*disks[0])) release_disks(std::exchange(disks, {}));
+  if (!disks.empty()) ++latent_damage_count_;
+  return disks;
+}
+
+uint64_t FaultInjector::draw_corruptible_block(SimulatedDisk& disk) {
+  const DiskDescription& layout = cluster_.get_layout();
+  const std::vector<uint64_t> home_blocks = get_written_home_blocks(disk);
+  if (!home_blocks.empty() && random_.draw_one_in(2)) return random_.draw_element(home_blocks);
+  return (layout.stripe_area_offset + random_.draw_below(layout.stripe_area_size)) / kBlockSize;
+}
+
+Task<> FaultInjector::flip_bits() {
+  const Disks disks = select_disk_to_corrupt();
+  if (disks.empty()) co_return;
+  record_fault("flip_bits", disks);
+  for (uint64_t count = random_.draw_between(1, 60); count > 0; --count)
+    disks[0]->get_media().flip_bits(draw_corruptible_block(*disks[0]), random_.draw_choice<uint64_t>({1, 1, 3, 1000}));
+  co_await crash_controller_sometimes();
+  co_await sleep_for(draw_fault_duration());
+  co_await repair_corruption(*disks[0]);
+}
+
+Task<> FaultInjector::lose_writes() {
+  return disturb_writes(WriteFault::Kind::kLost, "lose_writes");
+}
+
+Task<> FaultInjector::misdirect_writes() {
+  return disturb_writes(WriteFault::Kind::kMisdirected, "misdirect_writes");
+}
+
+Task<> FaultInjector::disturb_writes(WriteFault::Kind kind, std::string name) {
+  const Disks disks = select_disk_to_corrupt();
+  if (disks.empty()) co_return;
+  record_fault(name, disks);
+  SimulatedDisk& disk = *disks[0];
+  const auto rarity = random_.draw_choice<uint64_t>({1, 3, 20});
+  disk.set_write_fault_function([&, kind, rarity](const OperationInfo&, uint64_t block) {
+    if (block * kBlockSize < cluster_.get_layout().stripe_area_offset) return WriteFault{};
+    return random_.draw_one_in(rarity) ? WriteFault{kind, draw_corruptible_block(disk)} : WriteFault{};
+  });
+  co_await sleep_for(draw_fault_duration());
+  co_await crash_controller_sometimes();
+  co_await sleep_for(draw_fault_duration());
+  disk.set_write_fault_function(nullptr);
+  co_await repair_corruption(disk);
+}
+
+// Ends the fault with a scrub, which must leave no wrong block in the rows of the catalog and the volumes.
+Task<> FaultInjector::repair_corruption(SimulatedDisk& disk) {
+  // A scrub takes the blocks of recent writes from memory.
+  workload_.suspend();
+  co_await wait_until([&] { return monitor_.get_status().freeing_bytes == 0; }, "the end of freeing");
+  co_await wait_until_destaged();
+  workload_.resume();
+  co_await complete_scrub();
+  const DiskDescription& layout = cluster_.get_layout();
+  // An unused row of the checksum table may keep its garbage, as a part of a valid codeword.
+  const uint64_t end_block = cluster_.get_options().format.checksum_table ? get_volume_area_end(cluster_) : 0;
+  const std::set<uint64_t>& damaged_blocks = disk.get_media().get_damaged_blocks();
+  co_await wait_until(
+      [&] {
+        // A misdirected block of zeros may have made a damaged block right again.
+        return !find_member_index(disk) || std::ranges::none_of(damaged_blocks, [&](uint64_t block) {
+          return block * kBlockSize >= layout.stripe_area_offset && block < end_block &&
+                 !is_all_zero({get_content(disk.get_media().get_block(block)), kBlockSize});
+        });
+      },
+      "the repair of the corrupt blocks of " + disk.get_name());
+  --latent_damage_count_;
+  release_disks({&disk});
+}
+
+// The set, which is like one of format version 1, is taken over by a release with checksums.
+Task<> FaultInjector::upgrade_controllers() {
+  if (cluster_.get_options().engine.added_checksum_table) co_return;
+  record_command("upgrade");
+  cluster_.upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
+  co_await crash_controller();
+}
+
+}  // namespace ecvol::simulator
