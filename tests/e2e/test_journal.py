@@ -3,8 +3,10 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from format_reader import BLOCK_SIZE
-from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
+from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, verify_pattern, wait_until, write_pattern
 
 POSTPONED_DESTAGE = "--controller-argument=--set=engine.destage_delay=1h"
 
@@ -62,8 +64,22 @@ def test_operator_gives_up_a_record_that_every_member_has_lost(start_cluster):
     verify_pattern(uri, 1, 3 * BLOCK_SIZE)
 
 
-def test_scrub_reads_the_whole_journal_region(cluster):
-    disk = cluster.disks[2]
-    description = json.loads(run_ecvol("examine", disk["uri"], "--json").stdout)
+@pytest.mark.parametrize("stop_verb", ["stop", "kill"])
+def test_unreadable_blocks_in_unused_segments_stop_nothing_and_are_repaired(start_cluster, stop_verb):
+    cluster = start_cluster("--extra-disks", 0, disk_size="64MiB")
+    uri = cluster.create_volume("db", "1MiB")
+    write_pattern(uri, 1, MIB)
+    cluster.run_verb(stop_verb, "controller0")
+    description = json.loads(run_ecvol("examine", cluster.disks[0]["uri"], "--json").stdout)
+    segment_size = 128 * 1024
+    offset = description["journal_offset"] + description["journal_size"] // segment_size // 2 * segment_size
+    for disk in cluster.disks[:3]:
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "media-error", offset, BLOCK_SIZE)
+    cluster.run_verb("restart", "controller0")
+    wait_until(lambda: cluster.get_status()["state"] == "healthy", "the recovery", 30)
+    verify_pattern(uri, 1, MIB)
     cluster.run_admin("scrub", "start", "--wait")
-    wait_until(lambda: cluster.get_status()["members"][2]["read_bytes"] >= description["journal_size"], "the reads", 5)
+    assert cluster.get_status()["scrub"]["repaired_block_count"] == 3
+    for disk in cluster.disks[:3]:
+        status = run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "status").stdout
+        assert "media_error_bytes=0" in status
