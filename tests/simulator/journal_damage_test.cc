@@ -185,6 +185,36 @@ INSTANTIATE_TEST_SUITE_P(AllKinds, FragmentDamageTest,
                          testing::Values(Damage::kUnreadableHeader, Damage::kCorruptHeader, Damage::kCorruptPayload,
                                          Damage::kLostWrite, Damage::kMisdirectedWrite));
 
+TEST(JournalDamageTest, PDisksThatCorruptTheirJournalsLoseNothingInACrashUnderLoad) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    TestSet set(make_cluster_options(4, 2, seed));
+    set.create_full_volume();
+    Random& random = set.get_scheduler().get_random();
+    const uint64_t first_block = set.get_cluster().get_layout().journal_offset / kBlockSize;
+    const uint64_t block_count = set.get_cluster().get_layout().journal_size / kBlockSize;
+    for (const uint32_t member : {seed % 6, (seed + 1 + seed / 6) % 6}) {
+      set.get_disk(member).set_write_fault_function([&](const OperationInfo&, uint64_t block) -> WriteFault {
+        if (block - first_block >= block_count || !random.draw_one_in(4)) return {};
+        if (random.draw_one_in(2)) return {WriteFault::Kind::kLost};
+        return {WriteFault::Kind::kMisdirected, first_block + random.draw_below(block_count)};
+      });
+    }
+    for (int crash = 0; crash < 3; ++crash) {
+      set.start_load(8, 200us);
+      set.run_for(random.draw_duration(5ms, 40ms));
+      set.crash_controller();
+      set.stop_load();
+      set.restart_controller();
+      set.verify_volumes();
+    }
+    for (uint32_t member = 0; member < 6; ++member) {
+      if (set.get_disk(member).get_media().get_damaged_blocks().empty())
+        EXPECT_EQ(count_checksum_errors(set, member), 0);
+    }
+    set.verify_set();
+  }
+}
+
 TEST(JournalDamageTest, ScrubUnderLoadRepairsEveryUnreadableBlockAndBlamesNoDisk) {
   TestSet set(3, 2);
   set.create_full_volume();
