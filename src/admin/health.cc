@@ -91,6 +91,14 @@ HealthReport assess_health(const SetStatus& status) {
       report.command_arguments = "bad-block list";
     }
   }
+  if (status.is_catalog_damaged) {
+    report.summary = "the catalog is damaged, so unmapped ranges fail and volumes cannot be changed; " + report.summary;
+    report.code = "CATALOG_DAMAGED";
+    report.severity = EventSeverity::kCritical;
+    report.action =
+        "Reconnect every absent member and restart the controller. If the damage remains, give up the damaged parts";
+    report.command_arguments = "catalog restore --accept-data-loss";
+  }
   return report;
 }
 

@@ -59,6 +59,20 @@ Result<uint64_t> parse_size(std::string_view text) {
   return static_cast<uint64_t>(value);
 }
 
+Result<uint64_t> parse_rate(std::string_view text) {
+  std::string size(absl::StripAsciiWhitespace(std::string(text)));
+  const bool has_suffix = size.ends_with("/s") || size.ends_with("/S");
+  if (has_suffix) size.resize(size.size() - 2);
+  if (has_suffix && size.size() >= 2 && size.back() == 'b' && absl::ascii_isupper(size[size.size() - 2])) {
+    return make_error(ErrorCode::kInvalidArgument, "rate '{}' may mean bits; give bytes per second, such as 500MB/s",
+                      text);
+  }
+  Result<uint64_t> rate = parse_size(size);
+  if (rate.ok()) return rate;
+  return make_error(ErrorCode::kInvalidArgument, "rate '{}' is not a whole number of bytes per second, such as 500MB/s",
+                    text);
+}
+
 Result<Duration> parse_duration(std::string_view text) {
   std::string normalized = absl::StrReplaceAll(normalize_text(text), {{" ", ""}, {"min", "m"}, {"µ", "u"}});
   if (!normalized.empty() && absl::ascii_isdigit(normalized.back())) normalized += 's';
@@ -79,6 +93,10 @@ std::string format_size(uint64_t byte_count) {
   size_t unit_index = 0;
   for (; value >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) value /= 1024;
   return fmt::format("{:.2f} {}", value, kUnits[unit_index]);
+}
+
+std::string format_size_with_bytes(uint64_t byte_count) {
+  return fmt::format("{} ({} bytes)", format_size(byte_count), byte_count);
 }
 
 }  // namespace ecvol

@@ -29,13 +29,8 @@ int run_application(int argument_count, char** arguments, const std::string& ver
 
   try {
     app.parse(argument_count, arguments);
-  } catch (const CLI::RequiredError& error) {
-    // A misspelled command or option is the cause, where CLI11 would only report what is missing.
-    const std::vector<std::string> unknown_words = app.remaining(/*recurse=*/true);
-    unknown_words.empty() ? app.exit(error) : app.exit(CLI::ExtrasError(unknown_words));
-    return kExitUsage;
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
+    return report_parse_error(app, error, std::span(arguments, argument_count));
   }
   return context.exit_code;
 }

@@ -1,5 +1,6 @@
 #include "cli/client_settings.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
 #include "cli/text.h"
@@ -18,6 +19,35 @@ std::string escape_xml(const std::string& value) {
   return absl::StrReplaceAll(value, {{"&", "&amp;"}, {"<", "&lt;"}, {"'", "&apos;"}});
 }
 
+// QEMU's option syntax joins the keys of nested objects with dots.
+std::string format_qemu_properties(const Json& object) {
+  std::vector<std::string> properties;
+  const Json leaves = object.flatten();
+  for (const auto& [pointer, value] : leaves.items()) {
+    std::string text = value.is_string() ? escape_qemu_value(value) : value.dump();
+    if (value.is_boolean()) text = value ? "on" : "off";
+    properties.push_back(absl::StrReplaceAll(pointer.substr(1), {{"/", "."}}) + "=" + text);
+  }
+  return absl::StrJoin(properties, ",");
+}
+
+std::vector<std::pair<std::string, std::string>> list_qemu_options(const ExportLocation& location) {
+  std::vector<std::pair<std::string, std::string>> options;
+  if (location.tls_mode != "none") {
+    const std::string user = location.tls_mode == "psk" ? ",username=" + escape_qemu_value(location.identity) : "";
+    options.emplace_back(
+        "-object", fmt::format("tls-creds-{},id=tls0,endpoint=client,dir=/etc/pki/qemu{}", location.tls_mode, user));
+  }
+  options.emplace_back("-blockdev", format_qemu_properties(describe_qemu_blockdev(location)));
+  // QEMU creates the devices in JSON syntax last. libvirt's are among them, and this one must not take their PCI slots.
+  options.emplace_back("-device", format_json({{"driver", "virtio-blk-pci"},
+                                               {"drive", location.node_name},
+                                               {"physical_block_size", 4096},
+                                               {"werror", "stop"},
+                                               {"rerror", "stop"}}));
+  return options;
+}
+
 }  // namespace
 
 std::string format_export_uri(const ExportLocation& location) {
@@ -25,22 +55,36 @@ std::string format_export_uri(const ExportLocation& location) {
                      location.export_name);
 }
 
+Json describe_qemu_blockdev(const ExportLocation& location) {
+  Json connection = {{"driver", "nbd"},
+                     {"node-name", location.node_name + "-nbd"},
+                     {"server",
+                      {{"type", "inet"},
+                       {"host", location.address.host},
+                       {"port", std::to_string(location.address.port)},
+                       {"keep-alive", true}}},
+                     {"export", location.export_name},
+                     {"reconnect-delay", kReconnectDelaySeconds}};
+  if (location.tls_mode != "none") connection["tls-creds"] = "tls0";
+  const Json mode = location.is_read_only ? Json{{"read-only", true}} : Json{{"discard", "unmap"}};
+  connection.update(mode);
+  Json disk = {{"driver", "raw"}, {"node-name", location.node_name}, {"file", connection}};
+  disk.update(mode);
+  return disk;
+}
+
 std::string format_qemu_arguments(const ExportLocation& location) {
-  std::string arguments;
-  if (location.tls_mode != "none") {
-    const std::string user = location.tls_mode == "psk" ? ",username=" + escape_qemu_value(location.identity) : "";
-    arguments = fmt::format("-object {} \\\n",
-                            quote_for_shell(fmt::format("tls-creds-{},id=tls0,endpoint=client,dir=/etc/pki/qemu{}",
-                                                        location.tls_mode, user)));
-  }
-  const std::string block_device = fmt::format(
-      "driver=nbd,node-name=disk0,server.type=inet,server.host={},server.port={},server.keep-alive=on,export={},"
-      "reconnect-delay={},{}{}",
-      escape_qemu_value(location.address.host), location.address.port, location.export_name, kReconnectDelaySeconds,
-      location.is_read_only ? "read-only=on" : "discard=unmap", location.tls_mode != "none" ? ",tls-creds=tls0" : "");
-  return fmt::format(
-      "{}-blockdev {} \\\n-device virtio-blk-pci,drive=disk0,physical_block_size=4096,werror=stop,rerror=stop",
-      arguments, quote_for_shell(block_device));
+  std::vector<std::string> lines;
+  for (const auto& [option, value] : list_qemu_options(location))
+    lines.push_back(option + " " + quote_for_shell(value));
+  return absl::StrJoin(lines, " \\\n");
+}
+
+std::string format_libvirt_command_line(const ExportLocation& location) {
+  std::string text = "<qemu:commandline xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>\n";
+  for (const auto& [option, value] : list_qemu_options(location))
+    text += fmt::format("  <qemu:arg value='{}'/>\n  <qemu:arg value='{}'/>\n", option, escape_xml(value));
+  return text + "</qemu:commandline>";
 }
 
 std::string format_libvirt_disk(const ExportLocation& location) {

@@ -1,9 +1,22 @@
 #include "cli/command.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/units.h"
 #include "command_line/parsed_option.h"
 
 namespace ecvol {
+namespace {
+
+// Whoever types a small number without a unit means MB/s or the like, and would stall the set.
+Result<uint64_t> parse_rate_argument(std::string_view text) {
+  constexpr uint64_t kMinPlainRate = 64 * 1024;
+  Result<uint64_t> rate = parse_rate(text);
+  if (!rate.ok() || *rate == 0 || *rate >= kMinPlainRate || std::ranges::any_of(text, absl::ascii_isalpha)) return rate;
+  return make_error(ErrorCode::kInvalidArgument, "rate '{0}' needs a unit, such as {1}MB/s or {1}B/s", text, *rate);
+}
+
+}  // namespace
 
 void CommandContext::print_result(const Json& document, const std::string& text) const {
   if (is_json || !text.empty()) fmt::print("{}\n", is_json ? format_json(document, 2) : text);
@@ -61,6 +74,19 @@ std::shared_ptr<Json> make_arguments() {
   return std::make_shared<Json>(Json::object());
 }
 
+int report_parse_error(const CLI::App& app, const CLI::ParseError& error, std::span<char* const> words) {
+  // A misspelled command or option is the cause, where CLI11 would only report what is missing.
+  const std::vector<std::string> unknown_words = app.remaining(/*recurse=*/true);
+  const CLI::ExtrasError extras_error(unknown_words);
+  const bool is_misspelled = dynamic_cast<const CLI::RequiredError*>(&error) != nullptr && !unknown_words.empty();
+  const CLI::ParseError& cause = is_misspelled ? extras_error : error;
+  if (app.exit(cause) == 0) return kExitSuccess;
+  // The callback of --json may not have run.
+  const CommandContext context{.is_json = std::ranges::count(words, std::string_view("--json")) != 0};
+  context.print_result(encode_error(absl::InvalidArgumentError(cause.what())), "");
+  return kExitUsage;
+}
+
 void add_common_options(CLI::App& command, CommandContext& context) {
   command.add_flag_callback("--json", [&context] { context.is_json = true; }, "Print the result as JSON");
   const auto store_timeout = [&context](Duration timeout) { context.timeout = std::max<Duration>(timeout, 1ms); };
@@ -78,6 +104,11 @@ CLI::Option* add_socket_option(CLI::App& command, CommandContext& context) {
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
                              const std::string& description) {
   return add_parsed_option(command, name, parse_size, std::move(store_value), description)->type_name("SIZE");
+}
+
+CLI::Option* add_rate_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
+                             const std::string& description) {
+  return add_parsed_option(command, name, parse_rate_argument, std::move(store_value), description)->type_name("RATE");
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, std::function<void(Duration)> store_value,

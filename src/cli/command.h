@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "admin/client.h"
@@ -61,10 +62,14 @@ CLI::Option* add_request_option(CLI::App& command, const std::string& name, std:
   return command.add_option_function<T>(name, [=](const T& value) { (*arguments)[key] = value; }, description);
 }
 
+// Prints what CLI11 reports, also as a document if `words` has --json, and returns the exit code.
+int report_parse_error(const CLI::App& app, const CLI::ParseError& error, std::span<char* const> words);
 void add_common_options(CLI::App& command, CommandContext& context);
 CLI::Option* add_socket_option(CLI::App& command, CommandContext& context);
 // Options in the syntax of base/units.h. A malformed value is a usage error.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
+                             const std::string& description);
+CLI::Option* add_rate_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, std::function<void(Duration)> store_value,
                                  const std::string& description);

@@ -66,13 +66,13 @@ void add_rebuild_set_command(CLI::App& group, CommandContext& context) {
   CLI::App& command =
       add_request_command(group, context,
                           {"set", "Change the pacing until the controller restarts; without options, show it",
-                           "ecvol rebuild set --floor 500MB --cap 2GB --latency-goal 2ms"},
+                           "ecvol rebuild set --floor 500MB/s --cap 2GB/s --latency-goal 2ms"},
                           "rebuild/set", arguments,
                           [](const Json& response) { return format_pacer_options(response.get<PacerOptions>()); });
-  add_size_option(
+  add_rate_option(
       command, "--floor", [=](uint64_t rate) { (*arguments)["min_bytes_per_second"] = rate; },
       "Bytes per second that the rebuild keeps under any load, if the hardware delivers them");
-  add_size_option(
+  add_rate_option(
       command, "--cap", [=](uint64_t rate) { (*arguments)["max_bytes_per_second"] = rate; },
       "Maximum bytes per second, which overrides the floor; 0 is unlimited");
   add_duration_option(

@@ -1,5 +1,6 @@
 #include "cli/volume_command.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include "cli/client_settings.h"
 #include "cli/text.h"
 #include "cli/volume_top_command.h"
+#include "command_line/parsed_option.h"
 
 namespace ecvol {
 namespace {
@@ -20,7 +22,16 @@ struct ShowOptions {
   std::string name;
   std::string address;
   std::string client_label;
+  std::string node_name = kDefaultNodeName;
 };
+
+// A size in decimal units, such as 1GB, is rarely whole blocks. A plain byte count stays exact, so that a forgotten
+// unit is refused.
+Result<uint64_t> parse_volume_size(std::string_view text) {
+  Result<uint64_t> size = parse_size(text);
+  if (!size.ok() || std::ranges::none_of(text, absl::ascii_isalpha)) return size;
+  return round_up(*size, kBlockSize);
+}
 
 std::string format_volume_list(const Json& response) {
   TableRows rows = {{"NAME", "SIZE", "ALLOCATED", "CONNECTIONS"}};
@@ -53,7 +64,8 @@ Result<ExportLocation> locate_export(const Json& volume, const ShowOptions& opti
                         .export_name = format_volume_address({volume.at("name"), volume.at("identity"), label}),
                         .tls_mode = volume.at("tls_mode"),
                         .identity = has_identity ? identity->at("name") : "IDENTITY",
-                        .is_read_only = (has_identity ? *identity : volume).at("is_read_only")};
+                        .is_read_only = (has_identity ? *identity : volume).at("is_read_only"),
+                        .node_name = options.node_name};
 }
 
 std::string format_volume(const Json& volume) {
@@ -62,8 +74,9 @@ std::string format_volume(const Json& volume) {
   TableRows rows = {{"name:", volume.at("name")},
                     {"size:", fmt::format("{}, {} allocated", format_size(volume.at("size_bytes")),
                                           format_size(volume.at("allocated_bytes")))},
-                    {"mode:", fmt::format("{}{}", volume.at("is_read_only") ? "read-only" : "read-write",
-                                          volume.at("is_single_writer") ? ", single writer" : "")},
+                    {"mode:", fmt::format("{}{}{}", volume.at("is_read_only") ? "read-only" : "read-write",
+                                          volume.at("is_single_writer") ? ", single writer" : "",
+                                          volume.at("is_protected") ? ", protected from deletion" : "")},
                     {"limits:", fmt::format("{} IOPS, {}", max_iops == 0 ? "unlimited" : std::to_string(max_iops),
                                             max_rate == 0 ? "unlimited bandwidth" : format_rate(max_rate))},
                     {"uri:", volume.at("uri")}};
@@ -79,8 +92,10 @@ std::string format_volume(const Json& volume) {
                                            connection.at("role").get<std::string>())});
   }
   const auto indent_lines = [](const std::string& text) { return "  " + absl::StrReplaceAll(text, {{"\n", "\n  "}}); };
-  return fmt::format("{}\n\nQEMU:\n{}\n\nlibvirt 9.2 or later:\n{}", format_table(rows),
-                     indent_lines(volume.at("qemu_arguments")), indent_lines(volume.at("libvirt_xml")));
+  return fmt::format(
+      "{}\n\nQEMU:\n{}\n\nlibvirt, inside <domain>:\n{}\n\nOr, with libvirt 9.2 or later, inside <devices>:\n{}",
+      format_table(rows), indent_lines(volume.at("qemu_arguments")), indent_lines(volume.at("libvirt_commandline_xml")),
+      indent_lines(volume.at("libvirt_xml")));
 }
 
 Status run_volume_show(const CommandContext& context, const ShowOptions& options) {
@@ -90,6 +105,8 @@ Status run_volume_show(const CommandContext& context, const ShowOptions& options
   ECVOL_RETURN_IF_ERROR(location.status());
   volume->update({{"uri", format_export_uri(*location)},
                   {"qemu_arguments", format_qemu_arguments(*location)},
+                  {"qemu_blockdev", describe_qemu_blockdev(*location)},
+                  {"libvirt_commandline_xml", format_libvirt_command_line(*location)},
                   {"libvirt_xml", format_libvirt_disk(*location)}});
   context.print_result(*volume, format_volume(*volume));
   return {};
@@ -103,7 +120,7 @@ void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& argumen
   add_switch("--single-writer,!--no-single-writer", "single_writer", "Let one client write at a time");
   add_request_option<uint64_t>(command, "--max-iops", arguments, "max_iops", "Requests per second; 0 is unlimited")
       ->check(CLI::NonNegativeNumber);
-  add_size_option(
+  add_rate_option(
       command, "--max-bandwidth", [=](uint64_t rate) { (*arguments)["max_bytes_per_second"] = rate; },
       "Bytes per second, such as 400MB; 0 is unlimited");
   add_request_option<std::string>(command, "--identities", arguments, "identities",
@@ -143,6 +160,21 @@ void add_bad_block_commands(CLI::App& app, CommandContext& context) {
       ->check(CLI::IsMember({"stored", "decoded"}));
 }
 
+void add_catalog_commands(CLI::App& app, CommandContext& context) {
+  const std::shared_ptr<Json> arguments = make_arguments();
+  add_request_command(
+      add_command_group(app, "catalog", "Restore a damaged list of volumes and their extents"), context,
+      {"restore", "Give up the damaged parts of the catalog", "ecvol catalog restore --accept-data-loss"},
+      "catalog/restore", arguments,
+      [](const Json&) {
+        return "Restored the catalog. Look for volumes named recovered-ID, and check the file systems.";
+      })
+      .add_flag_callback(
+          "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
+          "Ranges whose extent is unknown read as zeros afterwards")
+      ->required();
+}
+
 }  // namespace
 
 void add_volume_commands(CLI::App& app, CommandContext& context) {
@@ -161,7 +193,10 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   };
   const auto add_size = [&](CLI::App& command) {
     const auto store_size = [=](uint64_t size) { (*arguments)["size_bytes"] = size; };
-    add_size_option(command, "--size", store_size, "A multiple of 4 KiB, such as 20GiB")->required();
+    add_parsed_option(command, "--size", parse_volume_size, store_size,
+                      "Such as 20GiB or 20GB, which is rounded up to 4 KiB")
+        ->type_name("SIZE")
+        ->required();
   };
 
   CLI::App& create =
@@ -186,13 +221,24 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   show.add_option("NAME", show_options->name, "The volume's name")->required();
   show.add_option("--label", show_options->client_label,
                   "Names the client in the settings (default: random for a single-writer volume)");
+  show.add_option("--node-name", show_options->node_name, "Names the disk in the QEMU settings")->capture_default_str();
   show.add_option("--address", show_options->address, "The address that clients use, such as a proxy's")
       ->type_name("HOST:PORT");
 
   add_size(add_change_command({"resize", "Grow a volume", "ecvol volume resize db --size 40GiB"},
-                              "Resized volume {name} to {size}. Clients see the new size when they reopen it."));
+                              "Resized volume {name} to {size}. Clients see the new size on a new connection; "
+                              "vm-hosts.md has the steps for a running guest."));
   add_change_command({"delete", "Delete a volume that no client has open, and its data", "ecvol volume delete db"},
                      "Deleted volume {name}.");
+  add_request_option<std::string>(
+      add_change_command({"rename", "Rename a volume, also while it is open", "ecvol volume rename db db-old"},
+                         "Renamed volume {name}."),
+      "NEW_NAME", arguments, "new_name", "The configuration's rules for this name apply at once")
+      ->required();
+  add_change_command({"protect", "Make `volume delete` refuse a volume", "ecvol volume protect db"},
+                     "Volume {name} is protected from deletion.");
+  add_change_command({"unprotect", "Allow the deletion of a volume", "ecvol volume unprotect db"},
+                     "Volume {name} can be deleted.");
   CLI::App& evict = add_request_command(
       group, context,
       {"evict", "Disconnect a client and refuse its writes until it is readmitted", "ecvol volume evict db"},
@@ -207,6 +253,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       "--client", arguments, "client", "As `volume show` names it (default: all fenced clients)");
   add_volume_top_command(group, context);
   add_bad_block_commands(app, context);
+  add_catalog_commands(app, context);
 }
 
 }  // namespace ecvol

@@ -15,6 +15,12 @@ Result<Json> encode_result(const Result<T>& result) {
   return Json(*result);
 }
 
+// The configuration's rules match names, so the open connections get those of the new one.
+Task<Status> rename_volume(const AdminDependencies& dependencies, std::string name, std::string new_name) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await dependencies.controller.rename_volume(std::move(name), new_name));
+  co_return (co_await dependencies.export_provider.load_volume(new_name)).status();
+}
+
 }  // namespace
 
 AdminApi::AdminApi(AdminDependencies dependencies)
@@ -63,6 +69,27 @@ void AdminApi::add_volume_operations() {
   };
   operations_["volume/delete"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.delete_volume(arguments.read_value<std::string>("name")));
+  };
+  operations_["volume/rename"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, rename_volume(dependencies_, arguments.read_value<std::string>("name"),
+                                               arguments.read_value<std::string>("new_name")));
+  };
+  for (const bool is_protected : {true, false}) {
+    operations_[is_protected ? "volume/protect" : "volume/unprotect"] = [this,
+                                                                         is_protected](RequestArguments& arguments) {
+      const auto edit_attributes = [is_protected](VolumeInfo& volume) {
+        volume.attributes.erase(kProtectedAttribute);
+        if (is_protected) volume.attributes.emplace(kProtectedAttribute, "");
+        return Status();
+      };
+      return run_change(
+          arguments, controller_.update_volume_attributes(arguments.read_value<std::string>("name"), edit_attributes));
+    };
+  }
+  operations_["catalog/restore"] = [this](RequestArguments& arguments) -> Result<Json> {
+    if (arguments.read_value<bool>("accept_data_loss", false))
+      return run_change(arguments, controller_.restore_catalog());
+    return absl::InvalidArgumentError("argument 'accept_data_loss' must be true");
   };
   operations_["bad-block/list"] = [this](RequestArguments& arguments) {
     return encode_result(

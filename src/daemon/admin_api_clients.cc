@@ -145,6 +145,7 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
   }
   Json document = *volume;
   document.update({{"identity", volume->identity},
+                   {"is_protected", volume->attributes.contains(kProtectedAttribute)},
                    {"is_read_only", policy.is_read_only},
                    {"is_single_writer", policy.is_single_writer},
                    {"max_iops", policy.limits.max_iops},

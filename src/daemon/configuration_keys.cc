@@ -21,8 +21,8 @@ std::vector<Setting> bind_reloadable_settings(Configuration& configuration) {
       bind_setting("tls.required", tls.is_required, make_boolean_codec()),
       bind_setting("hook.program", configuration.hook.program, make_text_codec()),
       bind_setting("hook.timeout", configuration.hook.timeout, make_duration_codec(1ms, 1h)),
-      bind_setting("pacer.min_bytes_per_second", pacer.min_bytes_per_second, make_size_codec(0)),
-      bind_setting("pacer.max_bytes_per_second", pacer.max_bytes_per_second, make_size_codec(0)),
+      bind_setting("pacer.min_bytes_per_second", pacer.min_bytes_per_second, make_rate_codec()),
+      bind_setting("pacer.max_bytes_per_second", pacer.max_bytes_per_second, make_rate_codec()),
       bind_setting("pacer.latency_goal", pacer.latency_goal, make_duration_codec(1us, 1min)),
       bind_setting(std::string(kAnonymousKey), configuration.access.anonymous,
                    make_choice_codec<AnonymousAccess>({{"none", AnonymousAccess::kNone},
@@ -57,7 +57,6 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.group_commit_delay", engine.group_commit_delay, delay),
       bind_setting("engine.destage_delay", engine.destage_delay, make_duration_codec(0s, 1h)),
       bind_setting("engine.max_mirrored_block_count", engine.max_mirrored_block_count, make_count_codec(0, 8192)),
-      bind_setting("engine.destage_batch_row_count", engine.destage_batch_row_count, make_count_codec(1, 8192)),
       bind_setting("engine.max_dirty_bytes", engine.max_dirty_bytes, make_size_codec(kMiB)),
       bind_setting("engine.checksum_cache_size", engine.checksum_cache_size, make_size_codec(0)),
       bind_setting("engine.max_journal_bytes", engine.max_journal_bytes, make_size_codec(kMiB)),
@@ -95,7 +94,7 @@ std::vector<Setting> bind_rule_settings(const std::string& prefix, VolumeRule& r
   return {bind_setting(prefix + "read_only", rule.read_only, make_boolean_codec()),
           bind_setting(prefix + "single_writer", rule.single_writer, make_boolean_codec()),
           bind_setting(prefix + "max_iops", rule.max_iops, make_count_codec(0, 1'000'000'000)),
-          bind_setting(prefix + "max_bytes_per_second", rule.max_bytes_per_second, make_size_codec(0))};
+          bind_setting(prefix + "max_bytes_per_second", rule.max_bytes_per_second, make_rate_codec())};
 }
 
 }  // namespace ecvol

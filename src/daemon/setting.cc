@@ -68,6 +68,10 @@ Codec<uint64_t> make_size_codec(uint64_t minimum, uint64_t maximum) {
   return limit_range<uint64_t>({parse_size, format_exact_size}, minimum, maximum);
 }
 
+Codec<uint64_t> make_rate_codec() {
+  return {parse_rate, format_exact_size};
+}
+
 Codec<Duration> make_duration_codec(Duration minimum, Duration maximum) {
   const auto format_value = [](Duration value) { return format_json(absl::FormatDuration(absl::FromChrono(value))); };
   return limit_range<Duration>({parse_duration, format_value}, minimum, maximum);

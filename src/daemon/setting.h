@@ -34,6 +34,7 @@ Codec<std::string> make_address_codec(bool is_empty_allowed);
 Codec<bool> make_boolean_codec();
 Codec<uint64_t> make_count_codec(uint64_t minimum, uint64_t maximum);
 Codec<uint64_t> make_size_codec(uint64_t minimum, uint64_t maximum = std::numeric_limits<int64_t>::max());
+Codec<uint64_t> make_rate_codec();
 Codec<Duration> make_duration_codec(Duration minimum, Duration maximum);
 
 template <typename T>

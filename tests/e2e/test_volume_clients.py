@@ -198,4 +198,4 @@ def test_handshake_offers_fast_zero_and_block_sizes(cluster):
     assert client.pread(8192, 0) == bytes(4096) + b"\1" * 4096
     assert [client.get_block_size(kind) for kind in (nbd.SIZE_MINIMUM, nbd.SIZE_PREFERRED, nbd.SIZE_MAXIMUM)] == [
         1, 4096, 32 * MIB]
-    assert "physical_block_size=4096" in show_volume(cluster)["qemu_arguments"]
+    assert '"physical_block_size":4096' in show_volume(cluster)["qemu_arguments"]

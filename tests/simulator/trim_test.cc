@@ -57,6 +57,9 @@ TEST_F(TrimTest, SeveralRequestsReleaseAnExtentUnlessAWriteIntervenes) {
 }
 
 TEST_F(TrimTest, WriteAtAnyMomentOfTheReleaseIsKept) {
+  // The write is then in flight during several steps of the release.
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(1500us) : 0ns; });
   for (Duration delay = 0us; delay < 40ms; delay += 250us) {
     Results results{set.start_request(volume, {RequestType::kWriteZeroes, 0, extent_size})};
     set.run_for(delay);
@@ -66,6 +69,7 @@ TEST_F(TrimTest, WriteAtAnyMomentOfTheReleaseIsKept) {
     set.require_ok(set.read_blocks(volume, 0, 2));
   }
   EXPECT_GT(set.get_status().counters.at("freed_extents"), 0);
+  set.set_delay_function(nullptr);
   set.verify_set();
 }
 
@@ -125,18 +129,26 @@ TEST(TrimReadTest, SlowReadNeverSeesTheExtentsNextOwner) {
 
 TEST(TrimCrashTest, NextOwnerOfAReleasedExtentSurvivesACrash) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
-    TestSet set(3, 2, seed);
+    ClusterOptions options = make_cluster_options(3, 2, seed);
+    // A late fragment is not sent again.
+    options.engine.min_hedge_delay = 1s;
+    TestSet set(options);
     const uint64_t size = 2 * set.get_status().extent_bytes;
     VolumeModel& volume = set.create_volume("volume", size);
     VolumeModel& other = set.create_volume("other", size);
     set.fill_volume(volume);
-    // One late member keeps the zeros in the journal.
-    set.get_disk(seed % 5).set_delay_function([&](const OperationInfo& operation) {
-      return operation.is_write() && set.is_in_stripe_area(operation) ? Duration(20ms) : 0ns;
+    set.wait_until_destaged();
+    // The destage of the zeros is late, and that of the other volume's lane can overtake it.
+    const TimePoint end_time = set.get_scheduler().get_time() + 12ms;
+    set.set_delay_function([&](const OperationInfo& operation) {
+      const bool is_intent = operation.is_write() && operation.traffic_class == TrafficClass::kDestage &&
+                             !set.is_in_stripe_area(operation);
+      return is_intent && set.get_scheduler().get_time() < end_time ? Duration(70ms) : 0ns;
     });
     write_zeroes(set, volume, 0, size);
-    set.run_for(seed * 3ms);
+    set.run_for(15ms + seed * 3ms);
     set.require_ok(set.write_blocks(other, 1, size / kBlockSize - 2));
+    set.run_for(seed % 4 * 40ms);
     set.crash_and_discard_caches();
     set.set_delay_function(nullptr);
     set.restart_controller();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/units.h"
+
 namespace ecvol {
 namespace {
 
@@ -99,8 +101,9 @@ Result<Layout> compute_layout(const FormatOptions& options, uint64_t disk_size) 
   layout.extent_count = std::min<uint64_t>(stripe_count / layout.extent_stripe_count, UINT32_MAX);
   if (layout.extent_count <= layout.get_first_volume_extent()) {
     layout.extent_count = layout.get_first_volume_extent() + 1;
-    return make_error(ErrorCode::kInvalidArgument, "disk size {} is too small: a {}+{} set needs at least {} bytes",
-                      disk_size, options.data_count, options.parity_count, layout.get_required_disk_size());
+    return make_error(ErrorCode::kInvalidArgument, "disk size {} is too small: a {}+{} set needs at least {}",
+                      format_size(disk_size), options.data_count, options.parity_count,
+                      format_size_with_bytes(layout.get_required_disk_size()));
   }
   if (!layout.is_valid()) return make_range_error();
   return layout;

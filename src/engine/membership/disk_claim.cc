@@ -1,5 +1,6 @@
 #include "engine/membership/disk_claim.h"
 
+#include "base/units.h"
 #include "engine/membership/disk_usage.h"
 
 namespace ecvol {
@@ -35,8 +36,9 @@ Task<Result<DiskHandle>> reserve_new_disk(MemberTable& table, std::string addres
 Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions options) {
   const Layout& layout = table.layout;
   if (disk.get_size() < layout.get_required_disk_size()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "disk {} is too small: it has {} bytes, and the set needs {}",
-                         disk.get_address(), disk.get_size(), layout.get_required_disk_size());
+    co_return make_error(ErrorCode::kInvalidArgument, "disk {} is too small: it has {}, and the set needs {}",
+                         disk.get_address(), format_size_with_bytes(disk.get_size()),
+                         format_size_with_bytes(layout.get_required_disk_size()));
   }
   const Result<Superblock> superblock = co_await disk.read_superblock();
   if (absl::IsUnavailable(superblock.status())) co_return superblock.status();

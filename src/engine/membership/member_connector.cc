@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/units.h"
 #include "engine/membership/disk_claim.h"
 
 namespace ecvol {
@@ -250,8 +251,9 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
   };
   ECVOL_CO_RETURN_IF_ERROR(check_identity());
   if (disk->get_size() < table_.layout.get_required_disk_size()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {} bytes; the set needs {}", address,
-                         disk->get_size(), table_.layout.get_required_disk_size());
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {}; the set needs {}", address,
+                         format_size_with_bytes(disk->get_size()),
+                         format_size_with_bytes(table_.layout.get_required_disk_size()));
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
   ECVOL_CO_RETURN_IF_ERROR(check_identity());

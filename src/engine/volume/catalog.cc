@@ -102,9 +102,11 @@ Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, 
       zeroing_queues_(volume_lanes_.size()),
       identity_prefix_(set_uuid.to_string() + ":"),
       store_(array, catalog_lane),
-      services_{context_, array.sessions, array.checkpointer, [this](uint32_t volume_id, uint32_t volume_extent) {
+      services_{context_, array.sessions, array.checkpointer,
+                [this](uint32_t volume_id, uint32_t volume_extent) {
                   return run_on(catalog_lane_.get_executor(), allocate_extent(volume_id, volume_extent));
-                }, [this](uint32_t volume_id, std::vector<uint32_t> extents) {
+                },
+                [this](uint32_t volume_id, std::vector<uint32_t> extents) {
                   return run_on(catalog_lane_.get_executor(), release_extents(volume_id, std::move(extents)));
                 }} {
   context_.scope.watch(changed_);
@@ -116,7 +118,8 @@ void Catalog::add_entry(VolumeEntry volume) {
   const VolumeLane& lane = volume_lanes_[lane_index];
   volume_ids_[volume.name] = volume.id;
   Entry& entry = entries_[volume.id];
-  entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, zeroing_queues_[lane_index], volume.id, volume.size);
+  entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, zeroing_queues_[lane_index],
+                                              volume.id, volume.size);
   entry.volume = std::move(volume);
 }
 
@@ -134,7 +137,8 @@ Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
 
 void Catalog::update_totals() {
   const uint64_t unreserved_count = totals_.is_damaged ? 0 : count_unreserved_extents();
-  totals_.free_bytes = (unreserved_count - std::min(unreserved_count, freeing_extent_count_)) * layout_.get_extent_size();
+  totals_.free_bytes =
+      (unreserved_count - std::min(unreserved_count, freeing_extent_count_)) * layout_.get_extent_size();
   totals_.freeing_bytes = freeing_extent_count_ * layout_.get_extent_size();
   totals_.volume_count = volume_ids_.size();
   changed_.notify_all();
@@ -203,8 +207,8 @@ uint64_t Catalog::count_unreserved_extents() const {
 Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {
   if (extent_count <= count_unreserved_extents()) return {};
   const uint64_t extent_size = layout_.get_extent_size();
-  return make_error(ErrorCode::kResourceExhausted, "no space for a volume of {}: {} are free, which is {} too little", format_size(size),
-                    format_size(count_unreserved_extents() * extent_size),
+  return make_error(ErrorCode::kResourceExhausted, "no space for a volume of {}: {} are free, which is {} too little",
+                    format_size_with_bytes(size), format_size(count_unreserved_extents() * extent_size),
                     format_size((extent_count - count_unreserved_extents()) * extent_size));
 }
 
@@ -305,9 +309,8 @@ Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
   if (!entry.ok()) co_return entry.status();
   VolumeEntry volume = (*entry)->volume;
   if (size < volume.size) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "size {} ({} bytes) is less than the {} ({} bytes) of volume {}; volumes only grow", format_size(size), size, format_size(volume.size), volume.size,
- quote_name(name));
+    co_return make_error(ErrorCode::kInvalidArgument, "size {} is less than the {} of volume {}; volumes only grow",
+                         format_size_with_bytes(size), format_size_with_bytes(volume.size), quote_name(name));
   }
   ECVOL_CO_RETURN_IF_ERROR(check_space(count_added_extents(), size));
   volume.size = size;
@@ -388,7 +391,8 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const bool was_zeroing = freeing_extent_count_ != 0;
   if (!co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
   if (freeing_extent_count_ != 0) {
-    co_return make_error(ErrorCode::kUnavailable, "{} of deleted volumes are not zeroed yet", format_size(freeing_extent_count_ * layout_.get_extent_size()));
+    co_return make_error(ErrorCode::kUnavailable, "{} of deleted volumes are not zeroed yet",
+                         format_size(freeing_extent_count_ * layout_.get_extent_size()));
   }
   // Zeroing that ended during the first wait has added catalog records, which that wait did not cover.
   if (was_zeroing && !co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");

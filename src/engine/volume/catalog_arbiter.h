@@ -1,4 +1,4 @@
-// Chooses the content of a catalog block from its two copies and their parity (V3).
+// Chooses the content of a catalog block from its two copies and their parity (V4).
 #pragma once
 
 #include <vector>

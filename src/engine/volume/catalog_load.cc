@@ -1,4 +1,4 @@
-// Loads and verifies the catalog's blocks, and restores a damaged catalog (V3).
+// Loads and verifies the catalog's blocks, and restores a damaged catalog (V4).
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -24,10 +24,12 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
   is_header_lost_ = false;
   has_lost_volumes_ = false;
   table_.assign(layout_.get_extent_map_block() - 1, {});
-  extent_map_.assign(divide_rounding_up(layout_.extent_count, kExtentEntriesPerBlock), ExtentMapBlock(kExtentEntriesPerBlock));
+  extent_map_.assign(divide_rounding_up(layout_.extent_count, kExtentEntriesPerBlock),
+                     ExtentMapBlock(kExtentEntriesPerBlock));
   outdated_rows_.clear();
   const uint64_t stripe_block_count = uint64_t{layout_.strip_block_count} * layout_.data_count;
-  const uint64_t row_count = divide_rounding_up(layout_.get_catalog_block_count(), stripe_block_count) * layout_.strip_block_count;
+  const uint64_t row_count =
+      divide_rounding_up(layout_.get_catalog_block_count(), stripe_block_count) * layout_.strip_block_count;
   // A block leaves the cache once its destage is published, which a row that was read earlier does not show.
   std::map<uint64_t, Block> cached_blocks;
   for (uint64_t index = 0; index < layout_.get_catalog_block_count(); ++index) {
@@ -40,7 +42,8 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
     std::vector<uint64_t> numbers(2 * count);
     std::iota(numbers.begin(), numbers.begin() + count, first_row);
     std::iota(numbers.begin() + count, numbers.end(), first_row + get_second_copy_row());
-    const std::vector<CatalogRow> rows = co_await read_catalog_rows(array_, lane_.get_channels(), std::move(numbers), deadline);
+    const std::vector<CatalogRow> rows =
+        co_await read_catalog_rows(array_, lane_.get_channels(), std::move(numbers), deadline);
     for (uint64_t index = 0; index < count; ++index) {
       if (context_.scope.is_stopped()) co_return context_.make_wait_error("the catalog");
       ECVOL_CO_RETURN_IF_ERROR(load_row(rows[index], rows[count + index], cached_blocks));
@@ -58,7 +61,8 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
   co_return Status{};
 }
 
-Status CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second, const std::map<uint64_t, Block>& cached_blocks) {
+Status CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
+                              const std::map<uint64_t, Block>& cached_blocks) {
   const std::array copies = {RowDecodings(context_, first), RowDecodings(context_, second)};
   std::vector<Block> data;
   bool is_changing = false;
@@ -79,7 +83,8 @@ Status CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
     }
     // A member that returns, or the catch-up of one, may decide the content.
     const auto is_waiting = [&](const CatalogRow& row) {
-      return row.present.get_count() < layout_.data_count && !row.lost.contains(position) && !row.unreachable.is_empty();
+      return row.present.get_count() < layout_.data_count && !row.lost.contains(position) &&
+             !row.unreachable.is_empty();
     };
     if (!block && (is_waiting(first) || is_waiting(second)))
       return context_.make_wait_error(fmt::format("enough members to read block {} of the catalog", index));
@@ -188,14 +193,16 @@ void CatalogStore::check_extent_map() {
     const auto extents = volume_extents.find(owner.volume_id);
     if (extents == volume_extents.end()) {
       if (owner.volume_id <= header_.last_volume_id) continue;
-      record_damage(fmt::format("extent {} belongs to volume id {}, and the highest id is {}", extent, owner.volume_id, header_.last_volume_id));
+      record_damage(fmt::format("extent {} belongs to volume id {}, and the highest id is {}", extent, owner.volume_id,
+                                header_.last_volume_id));
       has_lost_volumes_ = true;
       is_header_lost_ = true;
     } else if (owner.volume_extent >= extents->second.size()) {
       record_damage(fmt::format("extent {} lies after the end of volume id {}", extent, owner.volume_id));
       forget_owner(extent);
     } else if (const uint32_t other = std::exchange(extents->second[owner.volume_extent], extent); other != 0) {
-      record_damage(fmt::format("extents {} and {} hold the same range of volume id {}", other, extent, owner.volume_id));
+      record_damage(
+          fmt::format("extents {} and {} hold the same range of volume id {}", other, extent, owner.volume_id));
       forget_owner(extent);
       forget_owner(other);
     }
@@ -216,7 +223,8 @@ Task<bool> CatalogStore::store_outdated_rows() {
 
 Task<bool> CatalogStore::restore_catalog() {
   std::map<uint32_t, uint32_t> extent_counts;  // Of the volumes that have extents and no entry.
-  uint32_t last_volume_id = std::max(header_.last_volume_id, table_indexes_.empty() ? 0 : table_indexes_.rbegin()->first);
+  uint32_t last_volume_id =
+      std::max(header_.last_volume_id, table_indexes_.empty() ? 0 : table_indexes_.rbegin()->first);
   for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
     const ExtentOwner owner = get_extent_owner(extent);
     if (owner.volume_id == ExtentOwner::kFree || owner.volume_id == ExtentOwner::kUnknown) continue;
@@ -224,7 +232,8 @@ Task<bool> CatalogStore::restore_catalog() {
     if (has_lost_volumes_ && !table_indexes_.contains(owner.volume_id))
       extent_counts[owner.volume_id] = std::max(extent_counts[owner.volume_id], owner.volume_extent + 1);
   }
-  header_.last_volume_id = std::min<uint64_t>(uint64_t{last_volume_id} + (is_header_lost_ ? kLostHeaderIdGap : 0), ExtentOwner::kUnknown - 1);
+  header_.last_volume_id = std::min<uint64_t>(uint64_t{last_volume_id} + (is_header_lost_ ? kLostHeaderIdGap : 0),
+                                              ExtentOwner::kUnknown - 1);
   // Without this flag, a crash could leave a table that is consistent and lacks the recovered volumes.
   header_.is_being_restored = true;
   damage_.clear();

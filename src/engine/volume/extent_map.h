@@ -39,7 +39,7 @@ class ExtentMap {
   void unmap_extent(uint64_t volume_extent);
 
   // A read takes the count before it looks up its addresses. If one of its extents is released meanwhile, the addresses
-  // may belong to another volume (V4).
+  // may belong to another volume (V5).
   uint64_t get_release_count() const { return release_count_; }
   bool is_released_since(RowRange blocks, uint64_t release_count) const;
 

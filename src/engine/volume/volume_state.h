@@ -28,12 +28,12 @@ struct VolumeServices {
   Checkpointer& checkpointer;
   // Commits the mapping of one of a volume's extents (V1).
   std::function<Task<Result<uint32_t>>(uint32_t volume_id, uint32_t volume_extent)> allocate_extent;
-  // Commits that a volume's extents are free. They are zero on every member, and no record names them (V4).
+  // Commits that a volume's extents are free. They are zero on every member, and no record names them (V5).
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
-  std::atomic<bool> is_closed = false;  // The controller answers no more requests.
-  std::atomic<bool> is_waiting_for_zeroing = false;  // Allocations are limited by the zeroing of deleted volumes.
+  std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
+  std::atomic<bool> is_waiting_for_zeroing = false;        // Allocations are limited by the zeroing of deleted volumes.
   alignas(64) std::atomic<uint64_t> dirty_zero_bytes = 0;  // Of the requests that have passed a zeroing queue.
   alignas(64) std::atomic<TimePoint> commit_time = TimePoint::min();  // Of a recent write to any volume.
 };
@@ -41,7 +41,8 @@ struct VolumeServices {
 // Belongs to the lane's executor, except for the methods that say otherwise.
 class VolumeState : public std::enable_shared_from_this<VolumeState> {
  public:
-  VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, ZeroingQueue& zeroing_queue, uint32_t id, uint64_t size);
+  VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, ZeroingQueue& zeroing_queue,
+              uint32_t id, uint64_t size);
   // Any thread.
   Executor& get_executor() const { return lane_.get_executor(); }
   uint64_t get_size() const { return size_.load(); }
@@ -117,7 +118,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   ExtentMap extent_map_;
   ZeroedExtents zeroed_extents_;
   WriteStream stream_;
-  WriteEntries entries_;                      // In arrival order.
+  WriteEntries entries_;  // In arrival order.
   uint64_t zeroing_round_ = 0;
   size_t unqueued_count_ = 0;
   size_t failed_count_ = 0;

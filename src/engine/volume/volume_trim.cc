@@ -1,4 +1,4 @@
-// Zero writes, and the release of the extents that they cover (V4).
+// Zero writes, and the release of the extents that they cover (V5).
 #include <algorithm>
 
 #include "engine/volume/volume_state.h"
@@ -46,7 +46,8 @@ Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, Ti
   co_return Status{};
 }
 
-Task<> VolumeState::charge_dirty_zeros([[maybe_unused]] std::shared_ptr<VolumeState> self, std::shared_ptr<WriteRequest> request) {
+Task<> VolumeState::charge_dirty_zeros([[maybe_unused]] std::shared_ptr<VolumeState> self,
+                                       std::shared_ptr<WriteRequest> request) {
   const uint64_t byte_count = request->writes.size() * kBlockSize;
   const uint64_t last_address = request->writes.back().address;
   services_.dirty_zero_bytes += byte_count;
@@ -77,7 +78,8 @@ void VolumeState::track_zeroed_extents(const WriteEntry& entry) {
     const RowRange extent_blocks{extent_map_.get_blocks(index).begin,
                                  std::min(extent_map_.get_blocks(index).end, get_size() / kBlockSize)};
     const uint64_t begin = std::max(extent_blocks.begin, entry.zeroed_blocks->begin);
-    zeroed_extents_.add_range(index, extent_blocks, {begin, std::max(begin, std::min(extent_blocks.end, entry.zeroed_blocks->end))});
+    zeroed_extents_.add_range(index, extent_blocks,
+                              {begin, std::max(begin, std::min(extent_blocks.end, entry.zeroed_blocks->end))});
   }
   if (zeroed_extents_.has_whole_extent() && !std::exchange(is_releasing_, true))
     context_.scope.get_tasks().spawn(release_zeroed_extents(shared_from_this()));

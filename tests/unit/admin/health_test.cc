@@ -46,6 +46,13 @@ TEST(HealthTest, BadBlocksAreCriticalButRedundancyIsRestoredFirst) {
   EXPECT_EQ(assess_health(status).command_arguments, "disk replace 2 NEW_DISK");
 }
 
+TEST(HealthTest, DamagedCatalogNamesTheCommandThatEndsIt) {
+  SetStatus status = make_healthy_status();
+  status.is_catalog_damaged = true;
+  EXPECT_EQ(assess_health(status).severity, EventSeverity::kCritical);
+  EXPECT_EQ(assess_health(status).command_arguments, "catalog restore --accept-data-loss");
+}
+
 TEST(JsonTest, StatusSurvivesRoundTrip) {
   const Json document = make_rebuilding_status();
   EXPECT_EQ(document["members"][3]["rebuild"]["checkpoint_bytes"], 1000 * kMiB);

@@ -26,6 +26,13 @@ TEST(UnitsTest, NamesAnInvalidSize) {
   }
 }
 
+TEST(UnitsTest, ParsesRatesInBytesAndRefusesBits) {
+  for (const char* text : {"500MB/s", "500 MB/s\r\n", "500mb/s", "500MB", "0.5GB/s", "500000000"})
+    EXPECT_EQ(parse_rate(text).value_or(0), 500'000'000) << text;
+  for (const char* text : {"500Mb/s", "500Mbit/s", "500Mbps", "500MB/min", "/s", ""})
+    EXPECT_THAT(get_message(parse_rate(text).status()), testing::HasSubstr(fmt::format("'{}'", text)));
+}
+
 TEST(UnitsTest, ParsesDurationsAsOperatorsTypeThem) {
   for (const char* text : {"90", "90s", "1.5m", "1.5 min", "1m30s", "90000 MS", "90000000µs", "90\r\n"}) {
     EXPECT_EQ(parse_duration(text).value_or(0s), 90s) << text;

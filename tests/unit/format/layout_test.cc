@@ -75,12 +75,12 @@ TEST(LayoutTest, NamesTheValueThatItRefuses) {
   EXPECT_THAT(get_error({.data_count = 31}), HasSubstr("data count 31"));
   EXPECT_THAT(get_error({.data_count = UINT32_MAX}), HasSubstr("data count 4294967295"));
   EXPECT_THAT(get_error({.strip_size = 5000}), HasSubstr("strip_size=5000"));
-  EXPECT_THAT(get_error({}, 0), HasSubstr("disk size 0 is too small"));
+  EXPECT_THAT(get_error({}, 0), HasSubstr("disk size 0 B is too small"));
 }
 
 TEST(LayoutTest, StatesTheExactMinimumDiskSize) {
   const std::string message = get_message(compute_layout({}, kMiB).status());
-  const uint64_t min_size = std::stoull(message.substr(message.find("at least ") + 9));
+  const uint64_t min_size = std::stoull(message.substr(message.find('(') + 1));
   EXPECT_TRUE(compute_layout({}, min_size).ok());
   EXPECT_FALSE(compute_layout({}, min_size - 1).ok());
 }

@@ -1,0 +1,124 @@
+"""The catalog on real processes: damage to its blocks, trims, and the commands that change a volume's entry."""
+
+import json
+from pathlib import Path
+
+import nbd
+import pytest
+
+from daemon_support import run_json
+from format_reader import BLOCK_SIZE, read_superblock
+from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
+
+MAP_BLOCK = 257
+
+
+def edit_catalog_block(cluster, index, copy, edit):
+    """Replaces a block of a stopped set by the result of `edit`, and returns the member that holds it."""
+    with open(cluster.disks[0]["file"], "rb") as disk:
+        state = read_superblock(disk.read(MIB))
+    strip = state.strip_block_count
+    extent_block_count = state.extent_stripe_count * state.data_count * strip
+    address = index + copy * -(-(MAP_BLOCK + -(-state.extent_count // 512)) // extent_block_count) * extent_block_count
+    row = address // (strip * state.data_count) * strip + address % strip
+    member = (address // strip % state.data_count + row // strip) % (state.data_count + state.parity_count)
+    journal_end = 8 + 2 * state.state_log_block_count + state.segment_count * state.segment_block_count
+    with Path(cluster.disks[member]["file"]).open("r+b") as disk:
+        disk.seek((-(-journal_end // strip) * strip + row) * BLOCK_SIZE)
+        block = bytearray(disk.read(BLOCK_SIZE))
+        disk.seek(-BLOCK_SIZE, 1)
+        disk.write(edit(block))
+    return member
+
+
+def start_controller(cluster):
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("healthy")
+
+
+def get_allocated_bytes(cluster):
+    return sum(volume["allocated_bytes"] for volume in run_json(cluster, "volume", "list"))
+
+
+@pytest.mark.parametrize("index", [1, MAP_BLOCK], ids=["volume_id", "extent_owner"])
+def test_flipped_bit_in_the_first_copy_loses_nothing(cluster, index):
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 7)
+    cluster.run_verb("stop", "controller0")
+
+    def flip_volume_id(block):
+        # A sealed block has a header of 28 bytes, and a sealed table then has its entry count.
+        body_offset = (29 if index == 1 else 28) if block.startswith(b"EVOLCTLG") else 0
+        block[block.index(1, body_offset)] ^= 4
+        return block
+
+    member = edit_catalog_block(cluster, index, 0, flip_volume_id)
+    start_controller(cluster)
+    verify_pattern(uri, 7)
+    assert cluster.get_status()["members"][member]["checksum_error_count"] > 0
+    cluster.check_parity()
+
+
+def test_volume_of_a_lost_table_block_is_restored_by_a_command(start_cluster):
+    cluster = start_cluster(data=2, parity=1)
+    write_pattern(cluster.create_volume("db", "8MiB"), 7)
+    cluster.run_verb("stop", "controller0")
+    # The neighbour in the row is damaged too, so that parity cannot decode the block.
+    for copy in (0, 1):
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 17, copy, lambda block: b"\xee" * BLOCK_SIZE)
+    start_controller(cluster)
+    health = run_json(cluster, "health", expected_status=None)
+    assert health["code"] == "CATALOG_DAMAGED"
+    cluster.run_admin("catalog", "restore", expected_status=2)
+    cluster.run_admin(*health["command_arguments"].split())
+    cluster.run_admin("volume", "rename", "recovered-1", "db")
+    verify_pattern(f"{cluster.uri}/db", 7)
+    assert not cluster.get_status()["is_catalog_damaged"]
+
+
+def test_rename_and_protection_survive_a_restart(cluster):
+    write_pattern(cluster.create_volume("old", "8MiB"), 3)
+    cluster.run_admin("volume", "protect", "old")
+    cluster.run_admin("volume", "rename", "old", "new")
+    start_controller(cluster)
+    verify_pattern(f"{cluster.uri}/new", 3)
+    assert run_json(cluster, "volume", "show", "new")["is_protected"]
+    assert "protected" in cluster.run_admin("volume", "delete", "new", expected_status=1).stderr
+    cluster.run_admin("volume", "unprotect", "new")
+    cluster.run_admin("volume", "delete", "new")
+
+
+def test_many_volumes_trim_at_once_and_lose_their_allocation(start_cluster):
+    cluster = start_cluster(disk_size="4GiB")
+    extent_bytes = cluster.get_status()["extent_bytes"]
+    handles = [nbd.NBD() for _ in range(24)]
+    for index, handle in enumerate(handles):
+        handle.connect_uri(cluster.create_volume(f"volume{index}", "64MiB"))
+        for offset in range(0, 64 * MIB, extent_bytes):
+            handle.aio_pwrite(b"\1" * BLOCK_SIZE, offset)
+    finish_requests(handles)
+    assert get_allocated_bytes(cluster) == len(handles) * 64 * MIB
+    cookies = [(handle, handle.aio_trim(32 * MIB, offset)) for handle in handles for offset in (0, 32 * MIB)]
+    finish_requests(handles)
+    assert all(handle.aio_command_completed(cookie) for handle, cookie in cookies)
+    wait_until(lambda: get_allocated_bytes(cluster) == 0, "the release of every extent")
+    assert handles[0].pread(MIB, 0) == bytes(MIB)
+    del cookies, handles, handle
+    cluster.check_parity()
+
+
+def finish_requests(handles):
+    for handle in handles:
+        while handle.aio_in_flight() > 0:
+            handle.poll(-1)
+
+
+def test_units_and_usage_errors(cluster):
+    cluster.run_admin("volume", "create", "db", "--size", "100MB")
+    assert run_json(cluster, "volume", "list")[0]["size_bytes"] == 100_003_840
+    assert "MiB are free" in cluster.run_admin("volume", "create", "big", "--size", "1TB", expected_status=1).stderr
+    assert run_json(cluster, "rebuild", "set", "--cap", "500MB/s")["max_bytes_per_second"] == 500_000_000
+    assert "needs a unit" in run_json(cluster, "rebuild", "set", "--cap", 500, expected_status=2)["error"]["message"]
+    for words in (["volume", "create", "db"], ["volum"], ["status", "--unknown"]):
+        assert json.loads(run_ecvol(*words, "--json", expected_status=2).stdout)["error"]["code"] == "INVALID_ARGUMENT"
