@@ -44,6 +44,17 @@ def test_run_measures_the_headline_and_removes_its_set(work_directory):
     assert list(work_directory.iterdir()) == [output_directory]
 
 
+@pytest.mark.parametrize("scenario, expected_metric", [
+    ("sata", "capacity_requests_per_second"), ("tls", "tls_rate_ratio"), ("low_rate", "controller_core_count")])
+def test_scenario_reports_its_metric_and_leaves_no_file(memory_directory, scenario, expected_metric):
+    output_directory = memory_directory / "output"
+    result = run_program(BENCH, "run", "--disk-size", "64MiB", "--volumes", 4, "--threads", 1, *SHORT_RUN,
+                         "--scenarios", scenario, "--json",
+                         "--parent-directory", memory_directory, "--output-directory", output_directory)
+    assert json.loads(result.stdout)["scenarios"][0]["metrics"][expected_metric]["median"] > 0
+    assert list(memory_directory.iterdir()) == [output_directory]
+
+
 def test_interrupted_run_removes_its_set(work_directory):
     command = [BENCH, "run", *TINY_SET, "--parent-directory", work_directory, "--output-directory",
                work_directory / "output", "--scenarios", "rebuild", "--writes-per-second", "100"]

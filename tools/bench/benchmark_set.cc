@@ -14,7 +14,6 @@
 namespace ecvol {
 namespace {
 
-constexpr Duration kStatusPollInterval = 5ms;
 constexpr Duration kStatusTimeout = 5min;
 constexpr double kVolumeCoverage = 0.9;
 
@@ -40,6 +39,7 @@ ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
                          .extra_disk_count = 1,
                          .has_standby = true,
                          .disk_size = setup.disk_size,
+                         .disk_backend = setup.disk_backend,
                          .disk_profile = setup.disk_profile,
                          .cpus = setup.set_cpus,
                          .disk_cpus = setup.disk_cpus,
@@ -117,20 +117,7 @@ LoadOptions BenchmarkSet::make_load_options() const {
 }
 
 Result<SetStatus> BenchmarkSet::wait_for_status(std::string_view goal, const StatusPredicate& predicate) const {
-  const TimePoint deadline = get_steady_time() + kStatusTimeout;
-  while (true) {
-    Result<SetStatus> status = get_admin().get_status();
-    if (status.ok() && predicate(*status)) return status;
-    if (!status.ok() && cluster_.get_node_status(get_controller()).state == NodeState::kStopped) {
-      return make_error(ErrorCode::kUnavailable, "{} exited while waiting for {}", get_controller().name, goal);
-    }
-    if (get_steady_time() > deadline) {
-      return make_error(ErrorCode::kDeadlineExceeded, "timed out after {}s waiting for {}; status: {}",
-                        to_seconds(kStatusTimeout), goal,
-                        status.ok() ? format_json(*status) : get_message(status.status()));
-    }
-    ECVOL_RETURN_IF_ERROR(sleep_interruptibly(kStatusPollInterval));
-  }
+  return ecvol::wait_for_status(cluster_, get_controller(), {goal, predicate, kStatusTimeout, check_not_interrupted});
 }
 
 Status BenchmarkSet::wait_until_healthy() const {
@@ -230,13 +217,10 @@ Status BenchmarkSet::create_volumes() const {
                       "use fewer volumes or larger disks",
                       setup_.volume_count, status->extent_bytes, status->free_bytes);
   }
-  for (uint32_t index = 0; index < setup_.volume_count; ++index) {
-    ECVOL_RETURN_IF_ERROR(check_not_interrupted());
-    // The sizes differ by at most one extent, and add up to `extent_count`.
-    const uint64_t volume_size = (extent_count + index) / setup_.volume_count * status->extent_bytes;
-    ECVOL_RETURN_IF_ERROR(get_admin().create_volume(make_volume_name(index), volume_size));
-  }
-  return {};
+  std::vector<std::string> names;
+  names.reserve(setup_.volume_count);
+  for (uint32_t index = 0; index < setup_.volume_count; ++index) names.push_back(make_volume_name(index));
+  return ecvol::create_volumes(get_admin(), names, extent_count, status->extent_bytes);
 }
 
 Status BenchmarkSet::attach_to_set(InitialContent initial_content) {

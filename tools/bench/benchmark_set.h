@@ -9,12 +9,10 @@
 #include "tools/bench/packet_count.h"
 #include "tools/bench/process_usage.h"
 #include "tools/bench/setup.h"
-#include "tools/cluster/local_cluster.h"
+#include "tools/cluster/set_operations.h"
 #include "tools/workload/load_generator.h"
 
 namespace ecvol {
-
-using StatusPredicate = std::function<bool(const SetStatus&)>;
 
 enum class SetKind : uint8_t {
   kTemporary,   // Preallocated and prefilled. The processes end with the benchmark.

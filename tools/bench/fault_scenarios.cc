@@ -72,7 +72,9 @@ Result<Measurement> measure_disk_outage(const ScenarioContext& context) {
   if (!session.ok()) return session.status();
   ECVOL_RETURN_IF_ERROR(run_outage(*context.set, **session, &LocalCluster::pause_node, &LocalCluster::resume_node));
   ECVOL_RETURN_IF_ERROR(sleep_interruptibly(context.setup.scenario_duration / 5));
-  ECVOL_RETURN_IF_ERROR(run_outage(*context.set, **session, &LocalCluster::cut_node, &LocalCluster::heal_node));
+  if (context.setup.disk_backend == DiskBackend::kNbd) {
+    ECVOL_RETURN_IF_ERROR(run_outage(*context.set, **session, &LocalCluster::cut_node, &LocalCluster::heal_node));
+  }
   Measurement measurement = (*session)->finish_load();
   measurement.add_latencies("", (*session)->get_statistics(Phase::kFault));
   measurement.promote_metric("max_ms", require_at_most(20));

@@ -18,6 +18,18 @@ void Measurement::add_latencies(const std::string& prefix, const RequestStatisti
   add_detail(prefix + "max_ms", get_worse_quantile_ms(statistics, 1));
 }
 
+double Measurement::get_value(std::string_view name) const {
+  const auto metric = std::ranges::find(metrics, name, &Metric::name);
+  ECVOL_CHECK(metric != metrics.end());
+  return metric->value;
+}
+
+double Measurement::count_cores(std::string_view group) const {
+  double core_count = 0;
+  for (const auto& [name, count] : core_counts) core_count += name.substr(0, name.find('/')) == group ? count : 0;
+  return core_count;
+}
+
 void Measurement::promote_metric(std::string_view name, std::optional<Target> target) {
   auto metric = std::ranges::find(metrics, name, &Metric::name);
   // A latency without any completed request misses every target.

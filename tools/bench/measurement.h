@@ -69,6 +69,10 @@ struct Measurement {
   }
   // Adds `prefix` + write_p50_ms, write_p99_ms, read_p99_ms, p999_ms and max_ms as details.
   void add_latencies(const std::string& prefix, const RequestStatistics& statistics);
+  // The metric must exist.
+  double get_value(std::string_view name) const;
+  // The sum of core_counts over the threads of one process group.
+  double count_cores(std::string_view group) const;
   // Turns the existing metric `name` into a result.
   void promote_metric(std::string_view name, std::optional<Target> target = std::nullopt);
 };

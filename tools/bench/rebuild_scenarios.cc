@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "tools/bench/cpu_gaps.h"
 #include "tools/bench/cursor_follower.h"
 #include "tools/bench/interruption.h"
 #include "tools/bench/load_session.h"
@@ -80,6 +81,10 @@ void add_tenant_metrics(Measurement& measurement, const LoadSession& session, co
   measurement.add_latencies("", rebuilding);
   measurement.add_detail("write_p99_ratio", to_seconds(rebuilding.writes.get_quantile(0.99)) /
                                                 to_seconds(healthy.writes.get_quantile(0.99)));
+  if (healthy.reads.get_count() > 0) {
+    measurement.add_detail("read_p99_ratio", to_seconds(rebuilding.reads.get_quantile(0.99)) /
+                                                 to_seconds(healthy.reads.get_quantile(0.99)));
+  }
   measurement.add_detail("worst_volume_p99_ms", worst_volume_p99_ms);
   const double healthy_backlog = session.get_mean_backlog_mib(Phase::kSteady);
   const double rebuilding_backlog = session.get_mean_backlog_mib(Phase::kFault);
@@ -97,6 +102,8 @@ void add_tenant_metrics(Measurement& measurement, const LoadSession& session, co
   measurement.promote_metric("write_p99_ms");
 }
 
+}  // namespace
+
 Result<Measurement> measure_rebuild(BenchmarkSet& set, std::vector<Workload> workloads, Duration healthy_duration,
                                     Duration cycle_duration) {
   const Result<std::unique_ptr<LoadSession>> session = LoadSession::start(set, std::move(workloads));
@@ -110,8 +117,6 @@ Result<Measurement> measure_rebuild(BenchmarkSet& set, std::vector<Workload> wor
   add_tenant_metrics(measurement, **session, *healthy_interval);
   return measurement;
 }
-
-}  // namespace
 
 Result<Measurement> measure_loaded_rebuild(const ScenarioContext& context) {
   const BenchmarkSetup& setup = context.setup;
@@ -150,7 +155,35 @@ Result<Measurement> measure_idle_rebuild(const ScenarioContext& context) {
 Result<Measurement> measure_traffic_shape(std::vector<Workload> workloads, const ScenarioContext& context) {
   for (Workload& workload : workloads) workload.requests_per_second *= context.setup.get_rate_scale();
   const Duration duration = context.setup.scenario_duration;
-  return measure_rebuild(*context.set, std::move(workloads), duration / 2, duration);
+  Result<Measurement> measurement = measure_rebuild(*context.set, std::move(workloads), duration / 2, duration);
+  if (!measurement.ok()) return measurement;
+  measurement->promote_metric(kHeadlineMetricName, require_at_least(1.5));
+  measurement->promote_metric("write_p99_ratio", require_at_most(2));
+  measurement->promote_metric("read_p99_ratio", require_at_most(2));
+  return measurement;
+}
+
+Result<Measurement> measure_saturated_rebuild(const ScenarioContext& context) {
+  const Result<Measurement> idle = measure_idle_rebuild(context);
+  if (!idle.ok()) return idle;
+  const Duration duration = context.setup.scenario_duration;
+  Result<Measurement> measurement =
+      measure_rebuild(*context.set, {make_sustained_load(*context.set)}, duration / 2, duration);
+  if (!measurement.ok()) return measurement;
+  measurement->add_result("idle_rate_ratio",
+                          measurement->get_value(kHeadlineMetricName) / idle->get_value(kHeadlineMetricName),
+                          require_at_least(0.25));
+  return measurement;
+}
+
+Result<Measurement> measure_cpu_gaps(const ScenarioContext& context) {
+  const BenchmarkSetup& setup = context.setup;
+  const Result<std::unique_ptr<CpuGaps>> gaps = CpuGaps::start(setup.set_cpus, setup.seed);
+  if (!gaps.ok()) return gaps.status();
+  Result<Measurement> measurement = measure_rebuild(*context.set, {setup.make_main_load(AccessPattern::kUniform)},
+                                                    setup.scenario_duration / 2, setup.scenario_duration);
+  if (measurement.ok()) measurement->promote_metric("write_p99_ms", require_at_most(5));
+  return measurement;
 }
 
 Result<Measurement> measure_cursor_writer(const ScenarioContext& context) {

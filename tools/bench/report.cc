@@ -45,25 +45,23 @@ std::vector<MetricSeries> collect_series(const ScenarioResult& result) {
     }
     std::vector<double> sorted = series.values;
     std::ranges::sort(sorted);
-    const bool is_higher_better = metric.name.ends_with("_per_second");
+    const bool is_higher_better = metric.target ? metric.target->is_minimum : metric.name.ends_with("_per_second");
     series.median.value = sorted[(sorted.size() - (is_higher_better ? 1 : 0)) / 2];
   }
   return all_series;
 }
 
 std::optional<Headline> find_headline(const BenchmarkReport& report) {
-  std::optional<Headline> headline;
+  const std::optional<double> rate = report.find_rebuild_rate(kHeadlineScenarioName);
+  if (!rate) return std::nullopt;
+  Headline headline{*rate, report.status.ok() && report.read_back_count > 0 && report.totals.failed_request_count == 0};
   for (const ScenarioResult& result : report.scenarios) {
     if (result.scenario_name != kHeadlineScenarioName) continue;
-    if (!headline)
-      headline = {HUGE_VAL,
-                  report.status.ok() && report.read_back_count > 0 && report.totals.failed_request_count == 0};
     for (const MetricSeries& series : collect_series(result)) {
-      if (series.median.name == kHeadlineMetricName) {
-        headline->gb_per_second = std::min(headline->gb_per_second, series.median.value);
-      } else if (series.is_missed()) {
-        headline->is_valid = false;
-      }
+      // The rate and the bytes written have targets, but are no limit of the tenants.
+      const bool is_tenant_limit =
+          series.median.name != kHeadlineMetricName && series.median.name != "write_amplification";
+      if (is_tenant_limit && series.is_missed()) headline.is_valid = false;
     }
   }
   return headline;
@@ -168,6 +166,9 @@ std::string format_summary_verdict(const BenchmarkReport& report) {
   text += fmt::format("missed_targets={} checked_blocks={} wrong_blocks={} failed_requests={} read_backs={}\n",
                       report.count_missed_targets(), report.totals.checked_block_count, report.totals.wrong_block_count,
                       report.totals.failed_request_count, report.read_back_count);
+  if (const std::optional<double> rate = report.find_rebuild_rate(kUncachedScenarioName)) {
+    text += fmt::format("without the checksum cache: {:.2f} GB/s\n", *rate);
+  }
   if (const std::optional<Headline> headline = find_headline(report)) {
     text += fmt::format("rebuild_gb_per_second={:.2f} is_valid={}\n", headline->gb_per_second, headline->is_valid);
   }
@@ -198,6 +199,19 @@ void BenchmarkReport::add_measurement(std::string_view scenario_name, std::strin
     result = scenarios.insert(result, {std::string(scenario_name), std::string(distribution), {}});
   }
   result->runs.push_back(std::move(measurement));
+}
+
+std::optional<double> BenchmarkReport::find_rebuild_rate(std::string_view scenario_name,
+                                                         std::string_view distribution) const {
+  std::optional<double> rate;
+  for (const ScenarioResult& result : scenarios) {
+    if (result.scenario_name != scenario_name || (!distribution.empty() && result.distribution != distribution))
+      continue;
+    for (const MetricSeries& series : collect_series(result)) {
+      if (series.median.name == kHeadlineMetricName) rate = std::min(rate.value_or(HUGE_VAL), series.median.value);
+    }
+  }
+  return rate;
 }
 
 size_t BenchmarkReport::count_missed_targets() const {

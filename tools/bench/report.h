@@ -27,6 +27,8 @@ struct BenchmarkReport {
   Status status;  // The error that ended the benchmark.
 
   void add_measurement(std::string_view scenario_name, std::string_view distribution, Measurement measurement);
+  // The median of a scenario's kHeadlineMetricName. An empty `distribution` selects the worse one.
+  std::optional<double> find_rebuild_rate(std::string_view scenario_name, std::string_view distribution = {}) const;
   size_t count_missed_targets() const;
 };
 

@@ -89,7 +89,9 @@ class BenchmarkRunner {
   Status run_scenario(const Scenario& scenario, const std::string& distribution) {
     if (set_) ECVOL_RETURN_IF_ERROR(set_->wait_until_idle());
     const AccessPattern pattern = distribution.empty() ? AccessPattern::kUniform : kPatternsByName.at(distribution);
-    Result<Measurement> measurement = scenario.measure({report_.setup, set_.get(), pattern, directory_});
+    Result<Measurement> measurement =
+        scenario.measure({report_.setup, set_.get(), pattern, directory_,
+                          report_.find_rebuild_rate(kHeadlineScenarioName, distribution)});
     if (!measurement.ok()) return measurement.status();
     report_.add_measurement(scenario.name, distribution, *std::move(measurement));
     if (scenario.set_usage != SetUsage::kShared) return {};

@@ -36,6 +36,18 @@ const std::vector<Workload> kUnalignedTraffic = {
      .sizes = {{512}},
      .alignment = 512}};
 
+// Guests that boot or scan together: the main load's writes, and all its reads in 50 ms of every second.
+const std::vector<Workload> kReadBurstTraffic = {
+    {.requests_per_second = 150'000, .write_fraction = 1},
+    {.requests_per_second = 50'000, .write_fraction = 0, .batch_size = 16, .duty_cycle = 0.05, .burst_period = 1s}};
+
+// The load at night.
+const std::vector<Workload> kLightTraffic = {{.requests_per_second = 5'400}};
+
+Scenario make_variant_scenario(std::string_view name, Result<Measurement> (*measure)(const ScenarioContext&)) {
+  return {.name = name, .measure = measure, .is_in_target_table = false, .set_usage = SetUsage::kOwn};
+}
+
 Scenario make_shape_scenario(std::string_view name, const std::vector<Workload>& workloads) {
   return {.name = name, .measure = std::bind_front(measure_traffic_shape, workloads), .is_in_target_table = false};
 }
@@ -52,6 +64,7 @@ const std::vector<Scenario>& list_scenarios() {
       {.name = "sustained", .measure = measure_sustained_writes},
       {.name = "sustained_degraded", .measure = measure_degraded_writes},
       {.name = "queue_depth_one", .measure = measure_queue_depth_one},
+      {.name = "low_rate", .measure = measure_low_rate},
       {.name = "sequential_write", .measure = measure_sequential_writes},
       {.name = "sequential_read", .measure = measure_sequential_reads},
       {.name = "bulk_writer", .measure = measure_bulk_writer, .is_in_target_table = false},
@@ -59,12 +72,27 @@ const std::vector<Scenario>& list_scenarios() {
       {.name = "overload", .measure = measure_overload, .is_in_target_table = false},
       {.name = "cursor_writer", .measure = measure_cursor_writer, .is_in_target_table = false},
       make_shape_scenario("bursts", kBurstTraffic),
+      make_shape_scenario("read_bursts", kReadBurstTraffic),
+      make_shape_scenario("light_load", kLightTraffic),
       make_shape_scenario("database", kDatabaseTraffic),
       make_shape_scenario("unaligned", kUnalignedTraffic),
       make_shape_scenario("mixed_sizes", kMixedSizeTraffic),
+      {.name = "saturated", .measure = measure_saturated_rebuild, .is_in_target_table = false},
+      {.name = "cpu_gaps", .measure = measure_cpu_gaps, .is_in_target_table = false},
       {.name = "controller_loss", .measure = measure_controller_loss, .has_distributions = true},
       {.name = "rebuild_crash", .measure = measure_rebuild_crash},
       {.name = "large_set", .measure = measure_large_set, .set_usage = SetUsage::kOwn},
+      {.name = kUncachedScenarioName,
+       .measure = measure_uncached_rebuild,
+       .has_distributions = true,
+       .is_in_target_table = false,
+       .set_usage = SetUsage::kOwn},
+      make_variant_scenario("eight_cpus", measure_small_machine),
+      make_variant_scenario("sata", measure_sata_disks),
+      make_variant_scenario("slow_link", measure_slow_link),
+      make_variant_scenario("local_devices", measure_local_devices),
+      make_variant_scenario("local_disk_hang", measure_local_disk_hang),
+      make_variant_scenario("tls", measure_tls),
   };
   return scenarios;
 }

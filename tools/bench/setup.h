@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/cluster/local_cluster.h"
 #include "tools/workload/workload.h"
 
 namespace ecvol {
@@ -17,6 +18,7 @@ inline constexpr uint32_t kMemberCount = kDataDiskCount + kParityDiskCount;
 struct BenchmarkSetup {
   std::filesystem::path parent_directory = "/dev/shm";
   uint64_t disk_size = 0;
+  DiskBackend disk_backend = DiskBackend::kNbd;
   std::string disk_profile = "nvme";
   uint32_t volume_count = 300;
   double writes_per_second = 0;                  // The main load adds one read for three writes.

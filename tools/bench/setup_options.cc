@@ -11,7 +11,7 @@ namespace ecvol {
 void add_set_options(CLI::App& command, BenchmarkSetup& setup) {
   add_size_option(command, "--disk-size", setup.disk_size, "Size of each disk [4 GiB, or less if memory is short]");
   command.add_option("--profile", setup.disk_profile, "Timing model of the disks")
-      ->check(CLI::IsMember({"nvme", "none"}))
+      ->check(CLI::IsMember({"nvme", "sata", "none"}))
       ->capture_default_str();
   command.add_option("--volumes", setup.volume_count, "Number of volumes, which cover 90% of the capacity")
       ->check(CLI::Range(2, 4000))

@@ -17,49 +17,11 @@ constexpr uint32_t kLargeSetVolumeCount = 1000;
 constexpr uint64_t kSparseBytesPerWrite = 10 * kBlockSize;
 constexpr const char* kBulkVolumeName = "bulk-writer";
 
-struct SteadyResult {
-  Measurement measurement;
-  std::vector<RequestStatistics> volumes;
-  // Tenant bytes, without the growth of the destage backlog: the cache may not hide the work.
-  double sustained_write_bytes_per_second = 0;
-  double read_bytes_per_second = 0;
-};
-
-Result<SteadyResult> run_steady_load(BenchmarkSet& set, std::vector<Workload> workloads, Duration duration) {
-  const Result<std::unique_ptr<LoadSession>> session = LoadSession::start(set, std::move(workloads));
-  if (!session.ok()) return session.status();
-  const Result<SteadyInterval> interval = (*session)->run_steady_phase(duration);
-  if (!interval.ok()) return interval.status();
-  SteadyResult result{(*session)->finish_load(), (*session)->get_volume_statistics(Phase::kSteady)};
-
-  const RequestStatistics statistics = sum_statistics(result.volumes);
-  const double backlog_growth = std::max(0.0, static_cast<double>(interval->last_status.destage_backlog_bytes) -
-                                                  static_cast<double>(interval->first_status.destage_backlog_bytes));
-  const double sustained_bytes = static_cast<double>(statistics.writes.byte_count) - backlog_growth;
-  result.sustained_write_bytes_per_second = sustained_bytes / to_seconds(interval->duration);
-  result.read_bytes_per_second = static_cast<double>(statistics.reads.byte_count) / to_seconds(interval->duration);
-
-  Measurement& measurement = result.measurement;
-  measurement.core_counts = interval->cpu_usage.get_core_counts();
-  measurement.add_latencies("", statistics);
-  if (statistics.writes.byte_count == 0) return result;
-  measurement.add_detail("backlog_mib", (*session)->get_mean_backlog_mib(Phase::kSteady));
-  measurement.add_detail("backlog_growth_mib", backlog_growth / kMiB);
-  measurement.add_detail("write_amplification",
-                         static_cast<double>(interval->count_disk_written_bytes()) / std::max(sustained_bytes, 1.0));
-  return result;
-}
-
 Result<Measurement> measure_write_rate(const ScenarioContext& context, const Workload& workload, Target target) {
   Result<SteadyResult> result = run_steady_load(*context.set, {workload}, context.setup.scenario_duration);
   if (!result.ok()) return result.status();
   result->measurement.add_result("writes_per_second", result->sustained_write_bytes_per_second / kBlockSize, target);
   return result->measurement;
-}
-
-Workload make_sustained_load(const BenchmarkSet& set) {
-  const auto queue_depth = static_cast<uint32_t>(divide_rounding_up(kSustainedRequestCount, set.get_volumes().size()));
-  return {.queue_depth = queue_depth, .write_fraction = 1};
 }
 
 Result<Measurement> measure_sequential_rate(const ScenarioContext& context, double write_fraction, Target target) {
@@ -107,6 +69,36 @@ double compute_mean(const std::vector<double>& values) {
 }
 
 }  // namespace
+
+Workload make_sustained_load(const BenchmarkSet& set) {
+  const auto queue_depth = static_cast<uint32_t>(divide_rounding_up(kSustainedRequestCount, set.get_volumes().size()));
+  return {.queue_depth = queue_depth, .write_fraction = 1};
+}
+
+Result<SteadyResult> run_steady_load(BenchmarkSet& set, std::vector<Workload> workloads, Duration duration) {
+  const Result<std::unique_ptr<LoadSession>> session = LoadSession::start(set, std::move(workloads));
+  if (!session.ok()) return session.status();
+  const Result<SteadyInterval> interval = (*session)->run_steady_phase(duration);
+  if (!interval.ok()) return interval.status();
+  SteadyResult result{(*session)->finish_load(), (*session)->get_volume_statistics(Phase::kSteady), interval->duration};
+
+  const RequestStatistics statistics = sum_statistics(result.volumes);
+  const double backlog_growth = std::max(0.0, static_cast<double>(interval->last_status.destage_backlog_bytes) -
+                                                  static_cast<double>(interval->first_status.destage_backlog_bytes));
+  const double sustained_bytes = static_cast<double>(statistics.writes.byte_count) - backlog_growth;
+  result.sustained_write_bytes_per_second = sustained_bytes / to_seconds(interval->duration);
+  result.read_bytes_per_second = static_cast<double>(statistics.reads.byte_count) / to_seconds(interval->duration);
+
+  Measurement& measurement = result.measurement;
+  measurement.core_counts = interval->cpu_usage.get_core_counts();
+  measurement.add_latencies("", statistics);
+  if (statistics.writes.byte_count == 0) return result;
+  measurement.add_detail("backlog_mib", (*session)->get_mean_backlog_mib(Phase::kSteady));
+  measurement.add_detail("backlog_growth_mib", backlog_growth / kMiB);
+  measurement.add_detail("write_amplification",
+                         static_cast<double>(interval->count_disk_written_bytes()) / std::max(sustained_bytes, 1.0));
+  return result;
+}
 
 Result<Measurement> measure_latency_floor(const ScenarioContext& context) {
   const BenchmarkSetup& setup = context.setup;
@@ -159,6 +151,15 @@ Result<Measurement> measure_queue_depth_one(const ScenarioContext& context) {
   if (!result.ok()) return result.status();
   result->measurement.promote_metric("write_p50_ms", require_at_most(0.1));
   return result->measurement;
+}
+
+Result<Measurement> measure_low_rate(const ScenarioContext& context) {
+  const Workload workload{.requests_per_second = 2'000, .write_fraction = 1, .volume_count = 1};
+  Result<SteadyResult> result = run_steady_load(*context.set, {workload}, context.setup.scenario_duration);
+  if (!result.ok()) return result.status();
+  Measurement& measurement = result->measurement;
+  measurement.add_result("controller_core_count", measurement.count_cores("controller"), require_at_most(0.3));
+  return measurement;
 }
 
 Result<Measurement> measure_sequential_writes(const ScenarioContext& context) {

@@ -120,9 +120,9 @@ Status verify_set(Testbed& testbed, history::Recorder& recorder, uint64_t seed) 
   recorder.read_back_volumes();
   ECVOL_RETURN_IF_ERROR(wait_for_healthy_set(testbed).status());
   ECVOL_RETURN_IF_ERROR(check_parity(testbed));
-  std::vector<Member> removed_members;
-  std::sample(testbed.get_members().begin(), testbed.get_members().end(), std::back_inserter(removed_members),
-              testbed.get_parity_count(), std::mt19937_64(seed));
+  std::vector<Member> removed_members = testbed.get_members();
+  Random(seed).shuffle_elements(removed_members);
+  removed_members.resize(testbed.get_parity_count());
   for (const Member& member : removed_members) {
     const ClusterNode& disk = testbed.get_disk(member.disk_indexes.back());
     testbed.log_message("remove " + disk.name);

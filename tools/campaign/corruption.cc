@@ -27,22 +27,22 @@ std::vector<Region> list_regions(const Layout& layout) {
           {"whole_disk", 0, layout.get_required_disk_size()}};
 }
 
-Region draw_region(const Layout& layout, std::mt19937_64& random) {
+Region draw_region(const Layout& layout, Random& random) {
   const std::vector<Region> regions = list_regions(layout);
   std::vector<uint32_t> weights(regions.size());
   std::ranges::transform(regions, weights.begin(), &Region::weight);
-  return regions[std::discrete_distribution<size_t>(weights.begin(), weights.end())(random)];
+  return regions[random.draw_weighted_index(weights)];
 }
 
-std::vector<std::string> draw_bit_rot(const Region& region, std::mt19937_64& random) {
-  const char* command = random() % 2 == 0 ? "garbage" : "flip-bits";
-  if (region.end - region.begin <= kSmallRegionSize && random() % 4 != 0) {
+std::vector<std::string> draw_bit_rot(const Region& region, Random& random) {
+  const char* command = random.draw_below(2) == 0 ? "garbage" : "flip-bits";
+  if (region.end - region.begin <= kSmallRegionSize && random.draw_below(4) != 0) {
     return {fmt::format("{} {} {}", command, region.begin, region.end - region.begin)};
   }
   std::vector<std::string> commands;
-  for (uint64_t count = 1 + random() % 40; count > 0; --count) {
-    const uint64_t offset = region.begin + random() % (region.end - region.begin) / kBlockSize * kBlockSize;
-    const uint64_t length = std::min(kBlockSize << random() % 10, region.end - offset);
+  for (uint64_t count = 1 + random.draw_below(40); count > 0; --count) {
+    const uint64_t offset = region.begin + random.draw_below(region.end - region.begin) / kBlockSize * kBlockSize;
+    const uint64_t length = std::min(kBlockSize << random.draw_below(10), region.end - offset);
     commands.push_back(fmt::format("{} {} {}", command, offset, length));
   }
   return commands;
@@ -50,17 +50,17 @@ std::vector<std::string> draw_bit_rot(const Region& region, std::mt19937_64& ran
 
 }  // namespace
 
-Corruption draw_corruption(const Layout& layout, std::mt19937_64& random) {
+Corruption draw_corruption(const Layout& layout, Random& random) {
   const Region region = draw_region(layout, random);
   Corruption corruption{.region_name = region.name, .may_damage_superblock = region.begin < kStateLogOffset};
-  const uint64_t kind = random() % 3;
+  const uint64_t kind = random.draw_below(3);
   if (kind == 0) {
     corruption.fault_name = "bit_rot";
     corruption.commands = draw_bit_rot(region, random);
   } else {
     corruption.fault_name = kind == 1 ? "lost_writes" : "misdirected_writes";
     corruption.commands = {fmt::format("{} {} {} {}", kind == 1 ? "lose-writes" : "misdirect-writes", region.begin,
-                                       region.end - region.begin, uint64_t{1} << random() % 12)};
+                                       region.end - region.begin, uint64_t{1} << random.draw_below(12))};
   }
   return corruption;
 }

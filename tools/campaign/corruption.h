@@ -1,11 +1,11 @@
 // Draws silent corruption for one region of a member, as commands for ecvol-disk's control socket.
 #pragma once
 
-#include <random>
 #include <string>
 #include <vector>
 
 #include "engine/format/layout.h"
+#include "tools/test_data/random.h"
 
 namespace ecvol::campaign {
 
@@ -16,6 +16,6 @@ struct Corruption {
   bool may_damage_superblock = false;
 };
 
-Corruption draw_corruption(const Layout& layout, std::mt19937_64& random);
+Corruption draw_corruption(const Layout& layout, Random& random);
 
 }  // namespace ecvol::campaign

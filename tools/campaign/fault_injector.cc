@@ -46,23 +46,19 @@ Status exchange_files(const fs::path& first, const fs::path& second) {
 FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, const CampaignOptions& options)
     : testbed_(testbed), recorder_(recorder), random_(options.seed), options_(options) {}
 
-uint64_t FaultInjector::draw_integer(uint64_t min_value, uint64_t max_value) {
-  return std::uniform_int_distribution<uint64_t>(min_value, max_value)(random_);
-}
-
 // Log-uniform over a factor of 100, so that both races and timeouts are reached.
 void FaultInjector::sleep_randomly(Duration max_duration) {
-  std::this_thread::sleep_for(max_duration * std::pow(0.01, std::uniform_real_distribution<>()(random_)));
+  std::this_thread::sleep_for(max_duration * std::pow(0.01, random_.draw_fraction()));
 }
 
 // Prefers suspects, which include the members that are rebuilding or catching up.
 size_t FaultInjector::draw_member() {
   const std::vector<Member>& members = testbed_.get_members();
   const size_t suspect_count = testbed_.count_suspects();
-  const bool needs_suspect =
-      (!may_exceed_parity_ && suspect_count >= testbed_.get_parity_count()) || (suspect_count > 0 && draw_chance(35));
+  const bool needs_suspect = (!may_exceed_parity_ && suspect_count >= testbed_.get_parity_count()) ||
+                             (suspect_count > 0 && random_.draw_chance(35));
   while (true) {
-    const size_t index = draw_integer(0, members.size() - 1);
+    const size_t index = random_.draw_between(0, members.size() - 1);
     if (members[index].is_suspect || !needs_suspect) return index;
   }
 }
@@ -73,7 +69,8 @@ const ClusterNode& FaultInjector::get_newest_disk(size_t member_index) {
 
 const ClusterNode& FaultInjector::draw_disk(size_t member_index) {
   const std::vector<size_t>& indexes = testbed_.get_members()[member_index].disk_indexes;
-  return testbed_.get_disk(draw_chance(50) ? indexes.back() : indexes[draw_integer(0, indexes.size() - 1)]);
+  return testbed_.get_disk(random_.draw_chance(50) ? indexes.back()
+                                                   : indexes[random_.draw_between(0, indexes.size() - 1)]);
 }
 
 bool FaultInjector::can_destroy_member(size_t member_index) {
@@ -88,16 +85,16 @@ fs::path FaultInjector::get_copy_path(size_t member_index) const {
 }
 
 Status FaultInjector::run_episode() {
-  may_exceed_parity_ = draw_chance(30);
+  may_exceed_parity_ = random_.draw_chance(30);
   has_paused_controller_ = false;
   has_scrub_ = false;
   has_media_errors_ = false;
   has_corruption_ = false;
   testbed_.log_message(may_exceed_parity_ ? "episode with any number of lost members" : "episode within p");
-  if (!options_.has_loop_devices && draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
+  if (!options_.has_loop_devices && random_.draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
   sleep_randomly(1s);
   if (options_.spare_timeout > Duration::zero()) ECVOL_RETURN_IF_ERROR(add_spare());
-  for (uint64_t count = draw_integer(4, 16); count > 0; --count) {
+  for (uint64_t count = random_.draw_between(4, 16); count > 0; --count) {
     detect_spare_activation();
     ECVOL_RETURN_IF_ERROR(run_step());
     sleep_randomly(2s);
@@ -107,10 +104,10 @@ Status FaultInjector::run_episode() {
 
 // With slower disks, a crash interrupts more requests, destages and recoveries. No member counts as lost.
 Status FaultInjector::add_base_latency() {
-  const uint64_t max_microseconds = draw_integer(500, 10'000);
+  const uint64_t max_microseconds = random_.draw_between(500, 10'000);
   testbed_.log_message(fmt::format("every disk takes up to {} us", max_microseconds));
   for (const ClusterNode& disk : testbed_.get_cluster().get_disks()) {
-    const std::string command = fmt::format("latency {}us", draw_integer(0, max_microseconds));
+    const std::string command = fmt::format("latency {}us", random_.draw_between(0, max_microseconds));
     ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, command).status());
   }
   return Status{};
@@ -121,7 +118,7 @@ Status FaultInjector::add_spare() {
   const Result<ActiveController> controller = testbed_.wait_for_active_controller(kTakeoverTimeout);
   if (!controller.ok()) return controller.status();
   ECVOL_RETURN_IF_ERROR(testbed_.add_spare(*controller));
-  if (testbed_.get_fault_counts().contains("spare_activation") && draw_chance(50)) return Status{};
+  if (testbed_.get_fault_counts().contains("spare_activation") && random_.draw_chance(50)) return Status{};
   ECVOL_RETURN_IF_ERROR(disconnect_random_disk());
   return wait_for_spare_activation();
 }
@@ -188,7 +185,7 @@ Status FaultInjector::run_step() {
     const uint32_t weight = may_exceed_parity_ ? action.weight_beyond_parity : action.weight_within_parity;
     weights.push_back(action.needs_nbd_disks && options_.has_loop_devices ? 0 : weight);
   }
-  return (this->*kActions[std::discrete_distribution<size_t>(weights.begin(), weights.end())(random_)].function)();
+  return (this->*kActions[random_.draw_weighted_index(weights)].function)();
 }
 
 Status FaultInjector::restore_node(const ClusterNode& node) {
@@ -198,7 +195,7 @@ Status FaultInjector::restore_node(const ClusterNode& node) {
 
 Status FaultInjector::restore_random_node() {
   const std::vector<ClusterNode> nodes = testbed_.list_faulty_nodes();
-  return nodes.empty() ? Status{} : restore_node(nodes[draw_integer(0, nodes.size() - 1)]);
+  return nodes.empty() ? Status{} : restore_node(nodes[random_.draw_between(0, nodes.size() - 1)]);
 }
 
 Status FaultInjector::clear_disk_faults() {
@@ -228,7 +225,7 @@ Status FaultInjector::finish_episode() {
   }
   ECVOL_RETURN_IF_ERROR(clear_disk_faults());
   // A later rebuild or scrub would overwrite the evidence of wrong parity.
-  if (!has_corruption_ && !draw_chance(25)) return Status{};
+  if (!has_corruption_ && !random_.draw_chance(25)) return Status{};
   ECVOL_RETURN_IF_ERROR(check_parity(testbed_));
   ECVOL_RETURN_IF_ERROR(start_controllers(testbed_));
   return wait_for_healthy_set(testbed_).status();
@@ -239,15 +236,16 @@ Status FaultInjector::disconnect_disk(size_t member_index) {
   const NodeFault previous_fault = testbed_.get_node_fault(disk);
   if (previous_fault == NodeFault::kKilled) return Status{};
   NodeFault fault = NodeFault::kKilled;
-  if (previous_fault == NodeFault::kNone && draw_chance(55))
-    fault = options_.has_loop_devices || draw_chance(50) ? NodeFault::kPaused : NodeFault::kCut;
+  if (previous_fault == NodeFault::kNone && random_.draw_chance(55))
+    fault = options_.has_loop_devices || random_.draw_chance(50) ? NodeFault::kPaused : NodeFault::kCut;
   testbed_.mark_member_faulty(member_index);
   const char* const loop_fault_name = fault == NodeFault::kKilled ? "unplug" : "hang";
   testbed_.log_fault(fmt::format("disk_{}", options_.has_loop_devices ? loop_fault_name : get_fault_name(fault)),
                      fmt::format("{} (member {})", disk.name, member_index));
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(disk, fault));
   if (options_.has_loop_devices) return Status{};
-  if (fault != NodeFault::kKilled || &disk != &get_newest_disk(member_index) || !draw_chance(50)) return Status{};
+  if (fault != NodeFault::kKilled || &disk != &get_newest_disk(member_index) || !random_.draw_chance(50))
+    return Status{};
   std::error_code error;
   fs::copy_file(disk.file_path, get_copy_path(member_index), fs::copy_options::overwrite_existing, error);
   copied_members_.insert(member_index);
@@ -257,16 +255,16 @@ Status FaultInjector::disconnect_disk(size_t member_index) {
 Status FaultInjector::disconnect_excess_disks() {
   std::vector<size_t> indexes(testbed_.get_members().size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::shuffle(indexes.begin(), indexes.end(), random_);
-  indexes.resize(draw_chance(70) ? testbed_.get_parity_count() + 1
-                                 : draw_integer(testbed_.get_parity_count() + 1, indexes.size()));
+  random_.shuffle_elements(indexes);
+  indexes.resize(random_.draw_chance(70) ? testbed_.get_parity_count() + 1
+                                         : random_.draw_between(testbed_.get_parity_count() + 1, indexes.size()));
   testbed_.log_message(fmt::format("{} members become unreachable", indexes.size()));
   for (const size_t index : indexes) {
     ECVOL_RETURN_IF_ERROR(disconnect_disk(index));
     sleep_randomly(200ms);
   }
   // Long enough for two rounds of requests to time out.
-  if (draw_chance(50)) std::this_thread::sleep_for(draw_integer(4, 10) * 1s);
+  if (random_.draw_chance(50)) std::this_thread::sleep_for(random_.draw_between(4, 10) * 1s);
   return Status{};
 }
 
@@ -276,7 +274,7 @@ Status FaultInjector::disconnect_disks_in_turn() {
   for (size_t count = 0; count <= testbed_.get_parity_count(); ++count) {
     const size_t index = (first_index + count) % testbed_.get_members().size();
     ECVOL_RETURN_IF_ERROR(disconnect_disk(index));
-    std::this_thread::sleep_for(draw_integer(100, 1500) * 1ms);
+    std::this_thread::sleep_for(random_.draw_between(100, 1500) * 1ms);
     ECVOL_RETURN_IF_ERROR(restore_node(get_newest_disk(index)));
   }
   return Status{};
@@ -286,7 +284,8 @@ Status FaultInjector::slow_disk() {
   const size_t member_index = draw_member();
   const ClusterNode& disk = draw_disk(member_index);
   if (testbed_.get_node_fault(disk) != NodeFault::kNone) return Status{};
-  const Duration latency = draw_chance(60) ? draw_integer(1, 50) * 1ms : draw_integer(50, 1500) * 1ms;
+  const Duration latency =
+      random_.draw_chance(60) ? random_.draw_between(1, 50) * 1ms : random_.draw_between(50, 1500) * 1ms;
   testbed_.mark_member_faulty(member_index);
   testbed_.log_fault("disk_latency", fmt::format("{} (member {}) {} ms", disk.name, member_index, latency / 1ms));
   return testbed_.set_node_fault(disk, NodeFault::kSlow, latency);
@@ -311,15 +310,15 @@ Status FaultInjector::add_media_errors() {
   has_media_errors_ = true;
   std::string ranges;
   const uint64_t disk_block_count = testbed_.get_cluster().get_options().disk_size / kBlockSize;
-  for (uint64_t count = draw_integer(1, 40); count > 0; --count) {
-    const uint64_t block_count = uint64_t{1} << draw_integer(0, 6);
-    const std::string range =
-        fmt::format(" {} {}", draw_integer(0, disk_block_count - block_count) * kBlockSize, block_count * kBlockSize);
+  for (uint64_t count = random_.draw_between(1, 40); count > 0; --count) {
+    const uint64_t block_count = uint64_t{1} << random_.draw_between(0, 6);
+    const std::string range = fmt::format(
+        " {} {}", random_.draw_between(0, disk_block_count - block_count) * kBlockSize, block_count * kBlockSize);
     ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, "media-error" + range).status());
     ranges += range;
   }
   testbed_.log_fault("media_errors", fmt::format("{} (member {}){}", disk.name, member_index, ranges));
-  return draw_chance(40) ? start_scrub() : Status{};
+  return random_.draw_chance(40) ? start_scrub() : Status{};
 }
 
 Status FaultInjector::corrupt_disk() {
@@ -351,10 +350,11 @@ Status FaultInjector::reset_disk(size_t member_index) {
 }
 
 Status FaultInjector::reset_random_disk() {
-  const size_t member_index = copied_members_.empty() || draw_chance(50) ? draw_member() : *copied_members_.begin();
+  const size_t member_index =
+      copied_members_.empty() || random_.draw_chance(50) ? draw_member() : *copied_members_.begin();
   if (!can_destroy_member(member_index)) return Status{};
   ECVOL_RETURN_IF_ERROR(reset_disk(member_index));
-  return draw_chance(70) ? restore_node(get_newest_disk(member_index)) : Status{};
+  return random_.draw_chance(70) ? restore_node(get_newest_disk(member_index)) : Status{};
 }
 
 // An older copy of a member appears at another address, and the member's own disk is then unreachable for a while.
@@ -409,7 +409,7 @@ Status FaultInjector::replace_dead_disk() {
 
 // The member does not become suspect, because the copy must never lower the redundancy.
 Status FaultInjector::replace_working_disk() {
-  const size_t member_index = draw_integer(0, testbed_.get_members().size() - 1);
+  const size_t member_index = random_.draw_between(0, testbed_.get_members().size() - 1);
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (!controller.ok()) return Status{};
   testbed_.add_suspects(controller->status);
@@ -421,7 +421,7 @@ Status FaultInjector::start_replacement(const char* fault_name, const ActiveCont
                                         size_t member_index) {
   testbed_.log_fault(fault_name, fmt::format("{} (member {})", get_newest_disk(member_index).name, member_index));
   // Otherwise the copy is later restored over the replacement, as the disk of a former member.
-  if (draw_chance(80)) copied_members_.erase(member_index);
+  if (random_.draw_chance(80)) copied_members_.erase(member_index);
   return replace_member(testbed_, controller, member_index);
 }
 
@@ -452,20 +452,20 @@ Status FaultInjector::disturb_controller(NodeFault fault) {
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (controller.ok()) testbed_.add_suspects(controller->status);
   const ClusterNode node =
-      controller.ok() ? controller->node : testbed_.get_cluster().get_controllers()[draw_integer(0, 1)];
+      controller.ok() ? controller->node : testbed_.get_cluster().get_controllers()[random_.draw_between(0, 1)];
   if (testbed_.get_node_fault(node) != NodeFault::kNone) return restore_node(node);
-  if (draw_chance(40)) {
-    recorder_.request_large_write(random_());
+  if (random_.draw_chance(40)) {
+    recorder_.request_large_write(random_.draw_bits());
     sleep_randomly(200ms);
   }
   has_paused_controller_ = has_paused_controller_ || fault == NodeFault::kPaused;
   testbed_.log_fault(fmt::format("{}_controller_{}", controller.ok() ? "active" : "inactive", get_fault_name(fault)),
                      node.name);
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, fault));
-  if (fault == NodeFault::kKilled && draw_chance(75)) ECVOL_RETURN_IF_ERROR(restore_node(node));
+  if (fault == NodeFault::kKilled && random_.draw_chance(75)) ECVOL_RETURN_IF_ERROR(restore_node(node));
   const bool can_take_over =
       testbed_.has_working_controller() && testbed_.count_suspects() <= testbed_.get_parity_count();
-  if (!can_take_over || !draw_chance(65)) return Status{};
+  if (!can_take_over || !random_.draw_chance(65)) return Status{};
   return testbed_.wait_for_active_controller(kTakeoverTimeout).status();
 }
 
@@ -475,14 +475,14 @@ Status FaultInjector::crash_during_recovery() {
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (!controller.ok()) return Status{};
   testbed_.add_suspects(controller->status);
-  recorder_.request_large_write(random_());
+  recorder_.request_large_write(random_.draw_bits());
   sleep_randomly(200ms);
   testbed_.log_fault("active_controller_kill", controller->node.name + " and the standby");
   for (const ClusterNode& node : nodes) ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, NodeFault::kKilled));
-  const ClusterNode& node = nodes[draw_integer(0, 1)];
+  const ClusterNode& node = nodes[random_.draw_between(0, 1)];
   const AdminClient client(node.socket_path, 1s);
-  for (uint64_t count = draw_integer(1, 3); count > 0; --count) {
-    if (draw_chance(50)) ECVOL_RETURN_IF_ERROR(disconnect_random_disk());
+  for (uint64_t count = random_.draw_between(1, 3); count > 0; --count) {
+    if (random_.draw_chance(50)) ECVOL_RETURN_IF_ERROR(disconnect_random_disk());
     ECVOL_RETURN_IF_ERROR(restore_node(node));
     const history::Timestamp deadline = testbed_.get_writer().get_time() + 3s;
     while (!client.get_status().value_or(SetStatus{}).is_active && testbed_.get_writer().get_time() < deadline) {
@@ -492,7 +492,7 @@ Status FaultInjector::crash_during_recovery() {
     const bool is_recovering = client.get_status().value_or(SetStatus{}).state == SetState::kRecovering;
     testbed_.log_fault(is_recovering ? "recovering_controller_kill" : "restarted_controller_kill", node.name);
     ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, NodeFault::kKilled));
-    if (draw_chance(50)) ECVOL_RETURN_IF_ERROR(restore_random_node());
+    if (random_.draw_chance(50)) ECVOL_RETURN_IF_ERROR(restore_random_node());
   }
   return restore_node(node);
 }
@@ -500,18 +500,19 @@ Status FaultInjector::crash_during_recovery() {
 // Kills every process at once, and may lose as many disks as P1 allows.
 Status FaultInjector::cut_power() {
   std::vector<size_t> lost_members;
-  for (uint64_t count = draw_integer(0, testbed_.get_parity_count() + 1); count > 0; --count) {
+  for (uint64_t count = random_.draw_between(0, testbed_.get_parity_count() + 1); count > 0; --count) {
     const size_t index = draw_member();
     if (!can_destroy_member(index)) continue;
     testbed_.mark_member_faulty(index);
     lost_members.push_back(index);
   }
-  recorder_.request_large_write(random_());
+  recorder_.request_large_write(random_.draw_bits());
   sleep_randomly(200ms);
   testbed_.log_fault("power_cut", "of every node");
   ECVOL_RETURN_IF_ERROR(testbed_.kill_all_nodes());
   for (const size_t index : lost_members) ECVOL_RETURN_IF_ERROR(reset_disk(index));
-  for (const size_t remaining_count = draw_integer(0, 2); testbed_.list_faulty_nodes().size() > remaining_count;) {
+  for (const size_t remaining_count = random_.draw_between(0, 2);
+       testbed_.list_faulty_nodes().size() > remaining_count;) {
     ECVOL_RETURN_IF_ERROR(restore_random_node());
     sleep_randomly(200ms);
   }

@@ -6,7 +6,6 @@
 // ends its episode.
 #pragma once
 
-#include <random>
 #include <set>
 
 #include "tools/campaign/options.h"
@@ -22,8 +21,6 @@ class FaultInjector {
   Status run_episode();
 
  private:
-  uint64_t draw_integer(uint64_t min_value, uint64_t max_value);
-  bool draw_chance(uint32_t percent) { return draw_integer(0, 99) < percent; }
   void sleep_randomly(Duration max_duration);
   size_t draw_member();
   const ClusterNode& draw_disk(size_t member_index);
@@ -68,7 +65,7 @@ class FaultInjector {
 
   Testbed& testbed_;
   history::Recorder& recorder_;
-  std::mt19937_64 random_;
+  Random random_;
   const CampaignOptions& options_;
   std::set<size_t> copied_members_;  // An older copy of their current disk exists.
   // Of the current episode.

@@ -1,11 +1,11 @@
 #include "tools/campaign/long_rebuild.h"
 
 #include <algorithm>
-#include <random>
 #include <thread>
 
 #include "tools/campaign/recovery.h"
 #include "tools/cluster/memory_usage.h"
+#include "tools/test_data/random.h"
 
 namespace ecvol::campaign {
 namespace {
@@ -81,13 +81,13 @@ class LongRebuild {
   Status crash_node() {
     const Result<ActiveController> controller = testbed_.wait_for_active_controller(kActivationTimeout);
     if (!controller.ok()) return controller.status();
-    const bool is_controller = !is_in_middle_half() && random_() % 3 != 0;
+    const bool is_controller = !is_in_middle_half() && random_.draw_below(3) != 0;
     const ClusterNode& node =
         is_controller ? controller->node : testbed_.get_disk(testbed_.get_members()[member_index_].disk_indexes.back());
     testbed_.log_fault(is_controller ? "active_controller_kill" : "disk_kill",
                        fmt::format("{} at checkpoint_bytes={}", node.name, rebuild_.checkpoint_bytes));
     ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, NodeFault::kKilled));
-    std::this_thread::sleep_for(random_() % 1500 * 1ms);
+    std::this_thread::sleep_for(random_.draw_below(1500) * 1ms);
     return testbed_.set_node_fault(node, NodeFault::kNone);
   }
 
@@ -113,7 +113,7 @@ class LongRebuild {
 
   Testbed& testbed_;
   const Duration duration_;
-  std::mt19937_64 random_;
+  Random random_;
   const size_t member_index_;
   Timestamp start_time_{};
   RebuildStatus rebuild_;

@@ -97,12 +97,10 @@ Result<SetStatus> scrub_set(Testbed& testbed) {
 
 Status check_parity(Testbed& testbed) {
   testbed.log_message("clean stop and ecvol check");
+  const Result<ActiveController> controller = testbed.wait_for_active_controller(kActivationTimeout);
+  if (!controller.ok()) return controller.status();
   ECVOL_RETURN_IF_ERROR(testbed.stop_controllers());
-  std::vector<std::string> arguments = {"check"};
-  for (const Member& member : testbed.get_members()) {
-    arguments.push_back(testbed.get_disk(member.disk_indexes.back()).get_uri());
-  }
-  return testbed.get_cluster().run_cli(arguments).status();
+  return ecvol::check_parity(testbed.get_cluster(), controller->status);
 }
 
 Status start_controllers(Testbed& testbed) {

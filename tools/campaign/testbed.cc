@@ -9,14 +9,8 @@
 #include "tools/checker/availability_checker.h"
 
 namespace ecvol::campaign {
-namespace {
 
 using history::Condition;
-
-constexpr Duration kStatusTimeout = 2s;
-constexpr Duration kOperationTimeout = 15s;
-
-}  // namespace
 
 Result<Layout> read_layout(const LocalCluster& cluster) {
   const std::filesystem::path& path = cluster.get_disks().front().file_path;
@@ -49,12 +43,6 @@ void Testbed::log_fault(const std::string& name, const std::string& details) {
 NodeFault Testbed::get_node_fault(const ClusterNode& node) const {
   const auto position = node_faults_.find(node.name);
   return position == node_faults_.end() ? NodeFault::kNone : position->second;
-}
-
-std::vector<ClusterNode> Testbed::list_nodes() const {
-  std::vector<ClusterNode> nodes = cluster_.get_disks();
-  nodes.insert(nodes.end(), cluster_.get_controllers().begin(), cluster_.get_controllers().end());
-  return nodes;
 }
 
 std::vector<ClusterNode> Testbed::list_faulty_nodes() const {
@@ -129,22 +117,6 @@ Status Testbed::check_processes() const {
     }
   }
   return Status{};
-}
-
-Result<ActiveController> Testbed::find_active_controller() const {
-  std::optional<ActiveController> active_controller;
-  std::string reasons;
-  for (const ClusterNode& node : cluster_.get_controllers()) {
-    if (cluster_.get_node_status(node).state != NodeState::kRunning) continue;
-    const Result<SetStatus> status = AdminClient(node.socket_path, kStatusTimeout).get_status();
-    if (!status.ok() || !status->is_active || status->state == SetState::kRecovering) {
-      reasons += fmt::format("; {}: {}", node.name, status.ok() ? status->reason : get_message(status.status()));
-    } else if (!active_controller || status->term > active_controller->status.term) {
-      active_controller = {node, AdminClient(node.socket_path, kOperationTimeout), *status};
-    }
-  }
-  if (!active_controller) return make_error(ErrorCode::kUnavailable, "no controller is active{}", reasons);
-  return *std::move(active_controller);
 }
 
 Result<ActiveController> Testbed::wait_for_active_controller(Duration timeout) const {

@@ -7,10 +7,9 @@
 #include <map>
 #include <optional>
 
-#include "admin/client.h"
 #include "engine/format/layout.h"
 #include "tools/checker/history_writer.h"
-#include "tools/cluster/local_cluster.h"
+#include "tools/cluster/set_operations.h"
 
 namespace ecvol::campaign {
 
@@ -23,12 +22,6 @@ struct Member {
   bool has_fault = false;   // An injected fault may have left it unreachable, stale or damaged.
   bool is_suspect = false;  // It has a fault, or the controller reported it as lost. That excuses no error.
   bool is_reset = false;    // Its superblocks were emptied, rolled back or corrupted, so it may need `disk replace`.
-};
-
-struct ActiveController {
-  ClusterNode node;
-  AdminClient client;
-  SetStatus status;
 };
 
 // The layout in the superblock of a cluster's first disk.
@@ -51,7 +44,7 @@ class Testbed {
   void log_fault(const std::string& name, const std::string& details);
 
   NodeFault get_node_fault(const ClusterNode& node) const;
-  std::vector<ClusterNode> list_nodes() const;
+  std::vector<ClusterNode> list_nodes() const { return cluster_.list_nodes(); }
   std::vector<ClusterNode> list_faulty_nodes() const;
   // A faulty node can only be killed or restored (kNone), and a controller only killed or paused.
   // `latency` is for kSlow.
@@ -62,8 +55,8 @@ class Testbed {
   // Fails if a process ended by itself.
   Status check_processes() const;
 
-  // The running controller with the highest term that has finished recovery. Thread-safe.
-  Result<ActiveController> find_active_controller() const;
+  // Thread-safe.
+  Result<ActiveController> find_active_controller() const { return ecvol::find_active_controller(cluster_); }
   Result<ActiveController> wait_for_active_controller(Duration timeout) const;
   bool has_working_controller() const;
 

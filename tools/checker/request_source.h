@@ -54,7 +54,7 @@ struct WorkloadOptions {
   uint64_t max_request_size = 32 * kMiB;
   Duration large_write_interval = 15s;  // Mean time between a volume's writes of up to max_request_size.
   // Mean time between a volume's connections that stall with a write in flight and are closed. Zero means never.
-  Duration stall_interval{};
+  Duration stall_interval = 3s;
 };
 
 Status validate_workload(const WorkloadOptions& options);

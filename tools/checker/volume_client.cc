@@ -113,8 +113,7 @@ void VolumeClient::maintain_connection(Connection& connection, TimePoint now) {
   if (!connection.session) {
     if (now < connection.connect_time) return;
     connection.id = ++last_connection_id_;
-    if (volume_index_ && options_.workload.stall_interval > Duration::zero())
-      writer_.append_event(ConnectEvent{*volume_index_, connection.id});
+    if (volume_index_) writer_.append_event(ConnectEvent{*volume_index_, connection.id});
     connection.session = std::make_unique<NbdSession>(options_.addresses[connection.address_index], name_);
     connection.should_stall = false;
     connection.stall_delay.reset();

@@ -12,6 +12,7 @@
 #include "admin/client.h"
 #include "io/file_descriptor.h"
 #include "tools/cluster/process.h"
+#include "tools/cluster/set_operations.h"
 #include "tools/cluster/text_file.h"
 #include "tools/disk_server/control_client.h"
 
@@ -97,24 +98,12 @@ NodeStatus LocalCluster::get_node_status(const ClusterNode& node) const {
 }
 
 Result<ClusterNode> LocalCluster::wait_for_active_controller(Duration timeout) const {
-  const ClusterNode* active_controller = nullptr;
+  Result<ActiveController> controller;
   ECVOL_RETURN_IF_ERROR(retry_until_ok(timeout, [&] {
-    std::string reasons;
-    uint64_t highest_term = 0;
-    for (const ClusterNode& node : controllers_) {
-      Result<SetStatus> set = make_not_running_error(node);
-      if (get_node_status(node).state == NodeState::kRunning) {
-        set = AdminClient(node.socket_path, kStatusTimeout).get_status();
-      }
-      if (set.ok() && set->is_active && set->state != SetState::kRecovering && set->term >= highest_term) {
-        highest_term = set->term;
-        active_controller = &node;
-      }
-      absl::StrAppend(&reasons, "; ", set.ok() ? node.name + ": " + set->reason : get_message(set.status()));
-    }
-    return active_controller ? Status() : make_error(ErrorCode::kUnavailable, "no controller is active{}", reasons);
+    controller = find_active_controller(*this);
+    return controller.status();
   }));
-  return *active_controller;
+  return controller->node;
 }
 
 std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) const {

@@ -13,7 +13,12 @@ namespace ecvol {
 enum class DiskProfile : uint8_t {
   kNone,  // Requests complete as soon as they have executed.
   kNvme,  // A 7.68 TB PCIe 4 drive.
+  kSata,  // A SATA solid-state drive.
 };
+
+// Occupies the first-in, first-out timeline `busy_until` for `occupancy`, from `arrival_time` at the earliest. Returns
+// the end of that interval. Thread-safe.
+TimePoint occupy_timeline(std::atomic<TimePoint>& busy_until, TimePoint arrival_time, Duration occupancy);
 
 // Thread-safe. All requests occupy one first-in, first-out timeline, and complete a fixed latency after they leave it.
 class DeviceTimeline {

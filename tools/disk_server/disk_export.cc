@@ -42,7 +42,17 @@ NbdExportProperties DiskExport::get_properties() const {
 }
 
 TimePoint DiskExport::start_request(DiskOperation operation, uint64_t length) {
-  return device_.timeline.add_request(operation, length, loop_.get_time()) + device_.faults.extra_latency.load();
+  const TimePoint now = loop_.get_time();
+  TimePoint time = now;
+  if (device_.link != nullptr && operation == DiskOperation::kWrite) {
+    time = device_.link->add_transfer(SharedLink::Direction::kToDisk, length, time);
+  }
+  // The device's timeline counts from now, so that a read does not wait for writes that are still on the link.
+  time += device_.timeline.add_request(operation, length, now) - now;
+  if (device_.link != nullptr && operation == DiskOperation::kRead) {
+    time = device_.link->add_transfer(SharedLink::Direction::kFromDisk, length, time);
+  }
+  return time + device_.faults.extra_latency.load();
 }
 
 Task<Status> DiskExport::finish_request(Status status, TimePoint completion_time, bool needs_sync) {

@@ -5,6 +5,7 @@
 #include "tools/disk_server/device_timeline.h"
 #include "tools/disk_server/fault_state.h"
 #include "tools/disk_server/reservation.h"
+#include "tools/disk_server/shared_link.h"
 #include "tools/disk_server/sync_worker.h"
 #include "tools/disk_server/volatile_cache.h"
 
@@ -19,6 +20,7 @@ struct DiskDevice {
   std::unique_ptr<BackingFile> file;
   std::unique_ptr<Reservation> reservation;
   std::unique_ptr<VolatileCache> volatile_cache;  // Null unless enabled.
+  std::unique_ptr<SharedLink> link;               // Null unless enabled.
   SyncWorker sync_worker;
   FaultState faults;
 };

@@ -50,6 +50,12 @@ Status DiskServer::open_device(const DiskServerOptions& options) {
       Reservation::open_file(get_reservation_path(options), device_->file->is_new());
   if (!reservation.ok()) return reservation.status();
   device_->reservation = std::move(*reservation);
+  if (!options.link_file_path.empty()) {
+    Result<std::unique_ptr<SharedLink>> link =
+        SharedLink::open_file(options.link_file_path, options.link_bytes_per_second);
+    if (!link.ok()) return link.status();
+    device_->link = std::move(*link);
+  }
   if (options.has_volatile_cache) device_->volatile_cache = std::make_unique<VolatileCache>(*device_->file);
   return options.preallocate ? device_->file->preallocate() : Status();
 }

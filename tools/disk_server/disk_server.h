@@ -16,6 +16,8 @@ struct DiskServerOptions {
   std::string listen_address;    // HOST:PORT.
   bool allow_remote = false;
   DiskProfile profile = DiskProfile::kNone;
+  std::string link_file_path;  // Empty for no shared link.
+  uint64_t link_bytes_per_second = 125'000'000;
   bool has_volatile_cache = false;
   bool preallocate = false;
   std::string control_socket_path;  // Empty for none.

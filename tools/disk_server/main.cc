@@ -40,8 +40,14 @@ void add_disk_options(CLI::App& app, DiskServerOptions& options) {
   app.add_option("--listen", options.listen_address, "Where to serve NBD")->type_name("HOST:PORT");
   app.add_flag("--allow-remote", options.allow_remote,
                "Listen on an address other than loopback; whoever can connect can read and write the disk");
-  add_choice_option(app, "--profile", options.profile, {{"none", DiskProfile::kNone}, {"nvme", DiskProfile::kNvme}},
+  add_choice_option(app, "--profile", options.profile,
+                    {{"none", DiskProfile::kNone}, {"nvme", DiskProfile::kNvme}, {"sata", DiskProfile::kSata}},
                     "Latency and throughput limits to inject (default: none)");
+  app.add_option("--link-file", options.link_file_path, "The disks that name this file share one modelled network link")
+      ->type_name("PATH");
+  bind_parsed_option(app, "--link-rate", parse_size, options.link_bytes_per_second,
+                     "Bytes per second of each direction of that link (default: 125MB, which is 1 Gbit/s)")
+      ->type_name("SIZE");
   app.add_flag("--volatile-cache", options.has_volatile_cache,
                "Killing the process loses or tears unflushed writes, as a power cut does");
   app.add_flag("--preallocate", options.preallocate, "Allocate the whole file before serving it");

@@ -90,7 +90,7 @@ void add_creation_options(CLI::App& group, ClusterOptions& options) {
       group, "--disk-size", [&options](uint64_t size) { options.disk_size = size; },
       "Size of each sparse disk file (default: 1GiB)");
   group.add_option("--profile", options.disk_profile, "Latency and throughput model of the disks")
-      ->check(CLI::IsMember({"none", "nvme"}))
+      ->check(CLI::IsMember({"none", "nvme", "sata"}))
       ->capture_default_str();
   group.add_flag("--volatile-cache", options.has_volatile_cache, "Killing a disk loses or tears its unflushed writes");
   group.add_flag("--standby", options.has_standby, "Also run a standby controller");

@@ -2,13 +2,11 @@
 
 #include <sys/sysinfo.h>
 
-#include <thread>
-
 #include "base/units.h"
 #include "cli/application.h"
 #include "io/event_loop.h"
 #include "io/socket.h"
-#include "tools/cluster/local_cluster.h"
+#include "tools/cluster/set_operations.h"
 #include "tools/workload/load_generator.h"
 
 namespace ecvol {
@@ -136,14 +134,13 @@ class Demo {
 
   // Prints the load's figures every second until `is_done` holds for a new status.
   Status watch_until(const std::function<bool()>& is_done) {
-    const TimePoint deadline = Clock::now() + get_step_timeout();
-    while (Clock::now() < deadline) {
-      ECVOL_RETURN_IF_ERROR(refresh_status());
+    const auto handle_status = [&](const SetStatus& status) {
+      set_ = status;
       if (Clock::now() - sample_time_ >= 1s) print_sample();
-      if (is_done()) return {};
-      std::this_thread::sleep_for(10ms);
-    }
-    return make_error(ErrorCode::kDeadlineExceeded, "the step timed out in state={}", get_name(set_.state));
+      return is_done();
+    };
+    return wait_for_status(*cluster_, get_controller(), {"the end of the step", handle_status, get_step_timeout()})
+        .status();
   }
 
   Status watch_for(Duration duration) {
@@ -176,9 +173,8 @@ class Demo {
     LoadOptions options{.address = get_controller().listen_address, .thread_count = plan_.thread_count};
     for (uint64_t index = 0; index < volume_count; ++index) {
       options.volume_names.push_back(fmt::format("volume{}", index));
-      const uint64_t volume_size = (extent_count + index) / volume_count * set_.extent_bytes;
-      ECVOL_RETURN_IF_ERROR(make_client().create_volume(options.volume_names.back(), volume_size));
     }
+    ECVOL_RETURN_IF_ERROR(create_volumes(make_client(), options.volume_names, extent_count, set_.extent_bytes));
     Result<std::unique_ptr<LoadGenerator>> generator = LoadGenerator::connect(options);
     if (!generator.ok()) return generator.status();
     generator_ = *std::move(generator);
@@ -243,9 +239,7 @@ class Demo {
   // The restart also empties the controller's cache, so the next step reads from the disks.
   Status check_parity() {
     ECVOL_RETURN_IF_ERROR(cluster_->stop_controllers());
-    std::vector<std::string> arguments = {"check"};
-    for (const MemberStatus& member : set_.members) arguments.push_back(member.address);
-    ECVOL_RETURN_IF_ERROR(cluster_->run_cli(arguments).status());
+    ECVOL_RETURN_IF_ERROR(ecvol::check_parity(*cluster_, set_));
     print_detail("every stripe is consistent");
     ECVOL_RETURN_IF_ERROR(cluster_->start_node(get_controller()));
     return cluster_->wait_for_active_controller(get_step_timeout()).status();

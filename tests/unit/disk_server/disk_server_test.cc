@@ -328,6 +328,16 @@ TEST_F(DiskServerTest, InjectsAndClearsLatencyAndLackOfSpace) {
   }
 }
 
+TEST(SharedLinkTest, DisksShareEachDirection) {
+  const TemporaryDirectory directory;
+  const auto first = SharedLink::open_file(directory.get_path("link"), 1'000'000).value();
+  const auto second = SharedLink::open_file(directory.get_path("link"), 1'000'000).value();
+  const TimePoint start(1s);
+  EXPECT_EQ(first->add_transfer(SharedLink::Direction::kToDisk, 1'000, start), start + 1ms);
+  EXPECT_EQ(second->add_transfer(SharedLink::Direction::kToDisk, 2'000, start), start + 3ms);
+  EXPECT_EQ(second->add_transfer(SharedLink::Direction::kFromDisk, 1'000, start), start + 1ms);
+}
+
 TEST(DeviceTimelineTest, FollowsTheDataSheet) {
   DeviceTimeline timeline(DiskProfile::kNvme);
   const TimePoint start{1s};
