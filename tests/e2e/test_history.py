@@ -20,7 +20,10 @@ WRITES_PER_CRASH = 100
 
 
 class DefectiveServer(socketserver.ThreadingTCPServer):
-    """Serves one volume from memory, and regularly closes a connection in the middle of a write."""
+    """Serves one volume from memory, and regularly closes a connection in the middle of a write.
+
+    A new connection ends the previous one, so that no write of a closed connection takes effect late.
+    """
 
     daemon_threads = True
 
@@ -30,6 +33,7 @@ class DefectiveServer(socketserver.ThreadingTCPServer):
         self.content = bytearray(VOLUME_SIZE)
         self.snapshot = bytes(VOLUME_SIZE)
         self.write_count = 0
+        self.connection_count = 0
         self.lock = threading.Lock()
 
     def read_bytes(self, offset, length):
@@ -43,6 +47,7 @@ class DefectiveServer(socketserver.ThreadingTCPServer):
                 self.content[:] = self.snapshot
             self.snapshot = bytes(self.content)
         crashes = self.write_count % WRITES_PER_CRASH == 0 or (self.defect != "stale" and 8192 <= len(data) <= 16384)
+        crashes = crashes and self.defect != "late"
         if crashes and self.defect == "torn":
             data = data[:len(data) // 1024 * 512]
         self.content[offset:offset + len(data)] = data
@@ -53,6 +58,7 @@ class DefectiveServer(socketserver.ThreadingTCPServer):
 class NbdHandler(socketserver.StreamRequestHandler):
     server: DefectiveServer
     disable_nagle_algorithm = True
+    connection_number = 0
 
     def receive_fields(self, layout):
         return struct.unpack(layout, self.rfile.read(struct.calcsize(layout)))
@@ -76,6 +82,8 @@ class NbdHandler(socketserver.StreamRequestHandler):
         _, _, command, cookie, offset, length = self.receive_fields(">IHHQQI")
         data = self.receive_fields(f"{length}s")[0] if command == NBD_CMD_WRITE else bytes(length)
         with self.server.lock:
+            if self.connection_number != self.server.connection_count and self.server.defect != "late":
+                raise ConnectionAbortedError
             if command == NBD_CMD_READ:
                 data = self.server.read_bytes(offset, length)
             elif command != NBD_CMD_TRIM or self.server.defect != "ignored_trim":
@@ -83,6 +91,9 @@ class NbdHandler(socketserver.StreamRequestHandler):
         self.wfile.write(struct.pack(">IIQ", 0x67446698, 0, cookie) + (data if command == NBD_CMD_READ else b""))
 
     def handle(self):
+        with self.server.lock:
+            self.server.connection_count += 1
+            self.connection_number = self.server.connection_count
         with suppress(ConnectionError, struct.error):
             self.negotiate_export()
             while True:
@@ -99,7 +110,7 @@ def run_server(defect):
 
 def record_history(path, port, *arguments, **keywords):
     return run_program(BENCH, "history", "record", path, "--address", f"127.0.0.1:{port}", "--volume", "a",
-                       *arguments, **keywords)
+                       "--connections", 1, *arguments, **keywords)
 
 
 @pytest.mark.parametrize("defect, expected_violation", [
@@ -115,6 +126,14 @@ def test_recorded_history_reveals_defect(tmp_path, defect, expected_violation):
     assert report["statistics"]["requests_disconnected"] > 0
     assert report["statistics"]["volume_read_backs"] == 1
     assert expected_violation is None or expected_violation in report["violation_counts"]
+
+
+def test_recorded_history_reveals_write_that_arrives_after_its_connection_was_closed(tmp_path):
+    with run_server("late") as server:
+        record_history(tmp_path / "history", server.server_address[1], "--duration", "5s", "--rate", 1000,
+                       "--max-request-size", "1MiB", "--stall-interval", "200ms")
+    result = run_program(BENCH, "history", "check", tmp_path / "history", "--json", expected_status=1)
+    assert "P2 late_write" in json.loads(result.stdout)["violation_counts"]
 
 
 def test_volume_with_data_is_refused_without_overwrite(tmp_path):
