@@ -85,7 +85,6 @@ const std::vector<Scenario>& list_scenarios() {
       {.name = kUncachedScenarioName,
        .measure = measure_uncached_rebuild,
        .has_distributions = true,
-       .is_in_target_table = false,
        .set_usage = SetUsage::kOwn},
       make_variant_scenario("eight_cpus", measure_small_machine),
       make_variant_scenario("sata", measure_sata_disks),

@@ -198,9 +198,9 @@ Result<CampaignReport> run_campaign(const CampaignOptions& options) {
   const fs::path history_path = options.directory / "history";
   const auto writer = history::HistoryWriter::create_file(history_path);
   if (!writer.ok()) return writer.status();
-  const Result<Layout> layout = read_layout(*cluster);
-  if (!layout.ok()) return layout.status();
-  Testbed testbed(*std::move(cluster), *layout, **writer);
+  const Result<Superblock> superblock = read_superblock(*cluster);
+  if (!superblock.ok()) return superblock.status();
+  Testbed testbed(*std::move(cluster), *superblock, **writer);
   // The nodes' logs use the wall clock.
   testbed.log_message(fmt::format("seed {}, at {}", options.seed,
                                   absl::FormatTime("%H:%M:%E3S UTC", absl::Now(), absl::UTCTimeZone())));

@@ -16,19 +16,24 @@ struct Region {
 };
 
 // Parity rotates over the members, so a region of rows holds both data and parity.
-std::vector<Region> list_regions(const Layout& layout) {
+std::vector<Region> list_regions(const Superblock& superblock) {
+  const Layout& layout = superblock.layout;
+  // The checksum table of a new set has the last extents.
+  const uint64_t table_extent = layout.extent_count - superblock.checkpoint.checksums.geometry.count_extents();
+  const uint64_t table_offset = layout.get_row_offset(table_extent * layout.get_extent_row_count());
   const uint64_t first_volume_offset =
       layout.get_row_offset(layout.get_first_volume_extent() * layout.get_extent_row_count());
   return {{"superblocks", 0, kStateLogOffset},
           {"state_log", kStateLogOffset, layout.get_segment_offset(0)},
           {"journal", layout.get_segment_offset(0), layout.get_row_offset(0), 2},
-          {"metadata_rows", layout.get_row_offset(0), first_volume_offset, 2},
-          {"volume_rows", first_volume_offset, layout.get_required_disk_size(), 4},
+          {"catalog", layout.get_row_offset(0), first_volume_offset, 2},
+          {"volume_rows", first_volume_offset, table_offset, 4},
+          {"checksum_table", table_offset, layout.get_required_disk_size(), 2},
           {"whole_disk", 0, layout.get_required_disk_size()}};
 }
 
-Region draw_region(const Layout& layout, Random& random) {
-  const std::vector<Region> regions = list_regions(layout);
+Region draw_region(const Superblock& superblock, Random& random) {
+  const std::vector<Region> regions = list_regions(superblock);
   std::vector<uint32_t> weights(regions.size());
   std::ranges::transform(regions, weights.begin(), &Region::weight);
   return regions[random.draw_weighted_index(weights)];
@@ -50,8 +55,8 @@ std::vector<std::string> draw_bit_rot(const Region& region, Random& random) {
 
 }  // namespace
 
-Corruption draw_corruption(const Layout& layout, Random& random) {
-  const Region region = draw_region(layout, random);
+Corruption draw_corruption(const Superblock& superblock, Random& random) {
+  const Region region = draw_region(superblock, random);
   Corruption corruption{.region_name = region.name, .may_damage_superblock = region.begin < kStateLogOffset};
   const uint64_t kind = random.draw_below(3);
   if (kind == 0) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/format/layout.h"
+#include "engine/format/superblock.h"
 #include "tools/test_data/random.h"
 
 namespace ecvol::campaign {
@@ -16,6 +16,7 @@ struct Corruption {
   bool may_damage_superblock = false;
 };
 
-Corruption draw_corruption(const Layout& layout, Random& random);
+// `superblock` tells where the regions are.
+Corruption draw_corruption(const Superblock& superblock, Random& random);
 
 }  // namespace ecvol::campaign

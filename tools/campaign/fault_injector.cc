@@ -326,7 +326,7 @@ Status FaultInjector::corrupt_disk() {
   const size_t member_index = draw_member();
   const ClusterNode& disk = get_newest_disk(member_index);
   if (testbed_.get_node_fault(disk) != NodeFault::kNone || !can_destroy_member(member_index)) return Status{};
-  const Corruption corruption = draw_corruption(testbed_.get_layout(), random_);
+  const Corruption corruption = draw_corruption(testbed_.get_first_superblock(), random_);
   testbed_.mark_member_faulty(member_index);
   if (corruption.may_damage_superblock) testbed_.mark_member_reset(member_index);
   has_corruption_ = true;

@@ -5,25 +5,24 @@
 #include <future>
 #include <thread>
 
-#include "engine/format/superblock.h"
 #include "tools/checker/availability_checker.h"
 
 namespace ecvol::campaign {
 
 using history::Condition;
 
-Result<Layout> read_layout(const LocalCluster& cluster) {
+Result<Superblock> read_superblock(const LocalCluster& cluster) {
   const std::filesystem::path& path = cluster.get_disks().front().file_path;
   std::vector<uint8_t> slots(kStateLogOffset);
   std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(slots.data()), std::ssize(slots));
-  const Result<Superblock> superblock = decode_superblock_slots(slots);
+  Result<Superblock> superblock = decode_superblock_slots(slots);
   if (!superblock.ok())
     return make_error(ErrorCode::kDataLoss, "{}: {}", path.string(), get_message(superblock.status()));
-  return superblock->layout;
+  return superblock;
 }
 
-Testbed::Testbed(LocalCluster cluster, const Layout& layout, history::HistoryWriter& writer)
-    : cluster_(std::move(cluster)), layout_(layout), writer_(writer) {
+Testbed::Testbed(LocalCluster cluster, Superblock superblock, history::HistoryWriter& writer)
+    : cluster_(std::move(cluster)), first_superblock_(std::move(superblock)), writer_(writer) {
   for (size_t index = 0; index < cluster_.get_options().data_count + get_parity_count(); ++index) {
     members_.push_back({.disk_indexes = {index}});
   }

@@ -7,7 +7,7 @@
 #include <map>
 #include <optional>
 
-#include "engine/format/layout.h"
+#include "engine/format/superblock.h"
 #include "tools/checker/history_writer.h"
 #include "tools/cluster/set_operations.h"
 
@@ -24,15 +24,15 @@ struct Member {
   bool is_reset = false;    // Its superblocks were emptied, rolled back or corrupted, so it may need `disk replace`.
 };
 
-// The layout in the superblock of a cluster's first disk.
-Result<Layout> read_layout(const LocalCluster& cluster);
+// Of a cluster's first disk.
+Result<Superblock> read_superblock(const LocalCluster& cluster);
 
 class Testbed {
  public:
-  Testbed(LocalCluster cluster, const Layout& layout, history::HistoryWriter& writer);
+  Testbed(LocalCluster cluster, Superblock superblock, history::HistoryWriter& writer);
 
   const LocalCluster& get_cluster() const { return cluster_; }
-  const Layout& get_layout() const { return layout_; }
+  const Superblock& get_first_superblock() const { return first_superblock_; }
   const ClusterNode& get_disk(size_t disk_index) const { return cluster_.get_disks()[disk_index]; }
   history::HistoryWriter& get_writer() const { return writer_; }
   uint32_t get_parity_count() const { return cluster_.get_options().parity_count; }
@@ -91,7 +91,7 @@ class Testbed {
   void record_condition(history::Condition condition, bool is_present);
 
   LocalCluster cluster_;
-  Layout layout_;
+  Superblock first_superblock_;  // From the start of the campaign.
   history::HistoryWriter& writer_;
   std::vector<Member> members_;
   std::optional<size_t> spare_disk_index_;
