@@ -133,7 +133,7 @@ NBD handshakes with the disks still count paused time; a handshake that times ou
 
 The 16 campaigns (seeds 9303 and 9501 to 9515) had no violation in 4,142 faults, 849 kills of the active controller, 5,201,463 reads and 5,106,265 writes.
 Their slowest reply took 4.51 s. The release streams on 10+2, 4+2 and 2+1 wrote 120, 125 and 90 GB under 106, 104 and 98 faults, with no violation and a
-slowest reply of 3.59 s. Of 200,000 simulator seeds, 199,999 passed. [The results](../docs/fault-campaign.md#results) list the other runs.
+slowest reply of 3.59 s. Of 200,000 simulator seeds, 199,999 passed. [The results](runs-of-version-1.0.0.md#fault-campaigns) list the other runs.
 No failed run was repeated, except to trace it. Two runs of the stream client were started
 again because the script had not passed the geometry to `ecvol format`. `scripts/mutate` detected all 40 mutations. Two checks failed.
 
@@ -379,7 +379,7 @@ probably overload, to which the campaign applies the bound although the [promise
 ### Takeover with a slow disk
 
 Seconds from the active controller's SIGKILL to the first successful write, under 500 requests per second. The rows with a slow
-disk in sync precede commit ac57941, since which recovery does not wait for that disk; [limits](../docs/limits.md#across-machines) has later times.
+disk in sync precede commit ac57941, since which recovery does not wait for that disk; [the later runs](runs-of-version-1.0.0.md#real-size-several-machines-and-a-fleet) have later times.
 
 | Commit | Set | Slow disk | One standby | Two standbys | One standby, and the killed controller restarts |
 |---|---|---|---|---|---|
