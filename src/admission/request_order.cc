@@ -14,9 +14,9 @@ constexpr size_t kMaxTransmissionCount = 64;
 constexpr Duration kFirstReservationDuration = 250ms;
 // For a client that has just answered, but too late.
 constexpr Duration kRepeatedReservationDuration = 2s;
-// The kernel reports no event for an acknowledgement.
-constexpr Duration kMinPollInterval = 20us;
-constexpr Duration kMaxPollInterval = 5ms;
+// The kernel reports no event for an acknowledgement. Thousands of connections may poll at once.
+constexpr Duration kMinPollInterval = 100us;
+constexpr Duration kMaxPollInterval = 20ms;
 
 static_assert(2 * size_t{OrderedConnection::kProxyStepCount} <= PeerTransport::kProbeCapacity);
 
@@ -119,6 +119,7 @@ Task<> OrderedConnection::confirm_connection(Confirmation confirmation, TimePoin
   const uint64_t start_position = transport_.get_sent_position();
   if (!is_direct) proxy_round_.reset();
   record_transmission();
+  bool has_probed = false;
   for (Duration interval = kMinPollInterval; !is_cancelled_ && get_time() < deadline;) {
     collect_acknowledgements();
     if (is_direct ? confirmed_sequence_ >= sequence : proxy_confirmed_sequence_ >= sequence || !proxy_round_) break;
@@ -126,9 +127,13 @@ Task<> OrderedConnection::confirm_connection(Confirmation confirmation, TimePoin
       transport_.send_probe();
       // Linux delays the acknowledgement of one small packet for 40 ms, but not that of two.
       if (is_direct) transport_.send_probe();
+      // Over loopback it has arrived already.
+      if (!std::exchange(has_probed, true)) continue;
     }
-    co_await sleep_for(interval);
-    interval = std::min(interval * 3 / 2, kMaxPollInterval);
+    const bool is_between_steps = !is_direct && !proxy_round_->position;
+    co_await sleep_until(
+        std::max(get_time() + interval, is_between_steps ? proxy_round_->next_step_time : TimePoint()));
+    interval = std::min(interval * 2, kMaxPollInterval);
   }
 }
 

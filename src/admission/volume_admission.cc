@@ -71,7 +71,15 @@ void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, boo
 
 void VolumeAdmission::add_waiter(Waiter waiter) {
   waiters_.push_back(waiter);
-  if (waiters_.size() == 1 && !is_resuming_) schedule_retry();
+  if (waiters_.size() == 1 && !has_timer_ && !is_resuming_) schedule_retry();
+}
+
+void VolumeAdmission::cancel_wait(const void* owner) {
+  const auto waiter = std::ranges::find(waiters_, owner, &Waiter::owner);
+  if (waiter == waiters_.end()) return;
+  Executor::get_current().post(waiter->handle);
+  waiters_.erase(waiter);
+  if (!waiters_.empty() && !has_timer_ && !is_resuming_) schedule_retry();
 }
 
 void VolumeAdmission::resume_waiters() {

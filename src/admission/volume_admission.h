@@ -60,15 +60,19 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   void set_limits(RateLimits limits) { limiter_.set_limits(limits); }
 
   bool try_admit(RequestDemand demand) { return waiters_.empty() && can_start(demand) && try_take_tokens(demand); }
-  auto wait_for_admission(RequestDemand demand) {
+  // `owner` identifies the caller for cancel_wait().
+  auto wait_for_admission(RequestDemand demand, const void* owner) {
     struct Awaiter : std::suspend_always {
       bool await_ready() const { return admission->try_admit(demand); }
-      void await_suspend(std::coroutine_handle<> handle) const { admission->add_waiter({handle, demand}); }
+      void await_suspend(std::coroutine_handle<> handle) const { admission->add_waiter({handle, demand, owner}); }
       VolumeAdmission* admission;
       RequestDemand demand;
+      const void* owner;
     };
-    return Awaiter{{}, this, demand};
+    return Awaiter{{}, this, demand, owner};
   }
+  // Resumes the waiting request of `owner`, if there is one, without admitting it.
+  void cancel_wait(const void* owner);
 
   // An admitted request counts from here on, so one that is never started needs no release.
   void start_request(RequestDemand demand);
@@ -79,6 +83,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   struct Waiter {
     std::coroutine_handle<> handle;
     RequestDemand demand;
+    const void* owner = nullptr;
   };
 
   AdmissionPool& get_pool(RequestDemand demand) { return demand.is_write() ? pools_->writes : pools_->reads; }

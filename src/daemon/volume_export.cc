@@ -20,8 +20,13 @@ Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   if (demand.is_write() && !grant_->may_write)
     ECVOL_CO_RETURN_IF_ERROR(co_await exported_volume_->acquire_write_access(grant_));
-  co_await request_path_.admission->wait_for_admission(demand);
+  if (!is_admission_cancelled_) co_await request_path_.admission->wait_for_admission(demand, this);
   co_return Status();
+}
+
+void VolumeExport::cancel_admission() {
+  is_admission_cancelled_ = true;
+  request_path_.admission->cancel_wait(this);
 }
 
 Status VolumeExport::check_grant() const {

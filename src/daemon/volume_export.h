@@ -26,6 +26,7 @@ class VolumeExport final : public NbdExport {
   void handle_close(NbdCloseCause cause) override;
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;
+  void cancel_admission() override;
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override;
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override;
@@ -43,6 +44,7 @@ class VolumeExport final : public NbdExport {
   const std::shared_ptr<AccessGrant> grant_;
   const ExportedVolume::RequestPath request_path_;
   NbdCloseCause close_cause_ = NbdCloseCause::kServer;
+  bool is_admission_cancelled_ = false;
 };
 
 }  // namespace ecvol

@@ -66,6 +66,8 @@ class NbdExport {
   // Every request but a flush passes one of these two before it starts. The connection is not read while it waits.
   virtual bool try_admit_request(RequestDemand /*demand*/) { return true; }
   virtual Task<Status> wait_for_admission(RequestDemand /*demand*/) { co_return Status(); }
+  // The waiting request will not start, and no other follows, so the wait may end at once.
+  virtual void cancel_admission() {}
 
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) = 0;

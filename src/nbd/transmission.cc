@@ -288,6 +288,7 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
 void Transmission::abandon_pending_request() {
   if (!is_start_pending_) return;
   is_abandoned_ = true;
+  session_.export_handle->cancel_admission();
   if (order_) order_->cancel_wait();
 }
 

@@ -1,6 +1,9 @@
 """Which clients reach a volume and write to it, its stored settings, and its statistics."""
 
+import json
 import shlex
+import shutil
+import socket
 import subprocess
 from contextlib import ExitStack
 
@@ -9,6 +12,9 @@ import pytest
 
 from daemon_support import fetch_url, list_event_types, run_json, start_configured_cluster
 from harness import MIB, run_program, verify_pattern, wait_until, write_pattern
+from raw_client import RawClient
+
+DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
 
 
 class QemuClient:
@@ -133,6 +139,45 @@ def test_volume_migrates_there_and_back(cluster, start_qemu, labels):
     assert source.write_value(3)
 
 
+def run_monitor_command(socket_path, command):
+    with socket.socket(socket.AF_UNIX) as monitor:
+        wait_until(lambda: monitor.connect_ex(str(socket_path)) == 0, "QEMU's monitor")
+        monitor.sendall(b'{"execute": "qmp_capabilities"}' + json.dumps(
+            {"execute": "human-monitor-command", "arguments": {"command-line": command}, "id": 1}).encode())
+        return next(reply["return"] for reply in map(json.loads, monitor.makefile()) if "id" in reply)
+
+
+@pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs qemu-system-x86")
+def test_virtual_machine_migrates_with_the_printed_settings(cluster, work_directory):
+    with ExitStack() as stack:
+        def start_machine(index, *arguments):
+            settings = show_volume(cluster, "--label", f"host{index % 2}")["qemu_arguments"].replace("\\\n", "")
+            process = stack.enter_context(subprocess.Popen(
+                ["qemu-system-x86_64", "-accel", "tcg", "-m", "16", "-nodefaults", "-display", "none", "-qmp",
+                 f"unix:{work_directory}/qmp{index},server,nowait", *shlex.split(settings), *arguments]))
+            stack.callback(process.kill)
+            return process
+
+        def write_value(index):
+            monitor_path = work_directory / f"qmp{index}"
+            wait_until(lambda: "running" in run_monitor_command(monitor_path, "info status"), "a running machine")
+            run_monitor_command(monitor_path, f'qemu-io -d {DEVICE_PATH} "write -P {index + 1} 0 4k"')
+            verify_pattern(f"{cluster.uri}/db", index + 1, 4096)
+
+        source = start_machine(0)
+        write_value(0)
+        for index in (1, 2):
+            address = f"unix:{work_directory}/migration{index}"
+            destination = start_machine(index, "-incoming", address)
+            run_monitor_command(work_directory / f"qmp{index}", "info status")
+            run_monitor_command(work_directory / f"qmp{index - 1}", f"migrate -d {address}")
+            write_value(index)
+            assert show_volume(cluster)["writer"] == f"127.0.0.1+host{index % 2}"
+            source.terminate()
+            wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the source")
+            source = destination
+
+
 def test_evicted_client_cannot_write_until_it_is_readmitted(cluster, start_qemu):
     assert "no recorded writer" in cluster.run_admin("volume", "evict", "db", expected_status=1).stderr
     client = start_qemu("--label", "vm1")
@@ -146,6 +191,16 @@ def test_evicted_client_cannot_write_until_it_is_readmitted(cluster, start_qemu)
     assert not client.write_value(3)
     cluster.run_admin("volume", "readmit", "db", "--client", "127.0.0.1+vm1")
     assert client.write_value(4)
+
+
+def test_eviction_discards_a_write_that_waits_for_the_rate_limit(cluster):
+    cluster.run_admin("volume", "set", "db", "--max-bandwidth", 1)
+    client = RawClient(f"{cluster.uri}/db")
+    client.write_range(0, b"\1" * 4096)
+    client.send_write(0, b"\2" * 4096)
+    cluster.run_admin("volume", "evict", "db")
+    cluster.run_admin("volume", "set", "db", "--reset")
+    verify_pattern(f"{cluster.uri}/db", 1, 4096)
 
 
 def test_stored_settings_apply_at_once_and_survive_a_takeover(start_cluster):

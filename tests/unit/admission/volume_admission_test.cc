@@ -36,7 +36,7 @@ class VolumeAdmissionTest : public testing::Test {
   }
 
   Task<> run_request(TestVolume& target, size_t index, RequestDemand demand) {
-    co_await target.admission->wait_for_admission(demand);
+    co_await target.admission->wait_for_admission(demand, &target);
     target.admission->start_request(demand);
     target.started_indexes.push_back(index);
     ++target.running_count;

@@ -1,0 +1,67 @@
+# Writes of abandoned connections
+
+## Problem
+
+A client closes a stalled socket, reconnects and writes the block again. The kernel still delivers the closed socket's data,
+and the old write overwrote the acknowledged one. The server discarded unstarted requests when it saw the end of a connection,
+but the end arrives after the data. A second form needs no network: a write is running on slow disks, its connection is lost,
+and two reads on a new connection return the old and then the new content.
+
+NBD has no session, so a replacement looks like one more connection of the same client, and it has no ping.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A new connection closes the older ones | It breaks clients with several connections, and two that reconnect close each other for ever. |
+| Close an older connection whose write overlaps a request of a newer one | It disconnects fio and `nbd-client` whenever two of their connections touch one block. |
+| Probe all older connections when one opens, and hold the new one until they answer | A dead host delays every new connection. It also misses a client that repeats a request on a connection that was already open, as Linux's driver does. |
+| Infer life from reused cookies | Only some clients reuse them. |
+| **Confirm the writer's own connection, and only when its write overlaps another's request** | Chosen. Only the doubtful write waits. |
+
+A closed socket answers new data with a reset. So if TCP acknowledges a byte that was sent after a request started, the client
+had not abandoned this connection when it sent that request, and either order is correct. Replies provide such bytes for free
+(`SIOCOUTQ`). When none is due, the server sends the first bytes of the next reply early. Six bytes are the same in every reply,
+if a session with structured replies gets a structured one next. QEMU 7.2 and libnbd accept that for writes too.
+
+Linux delays the acknowledgement of one small packet by up to 40 ms, and acknowledges two as soon as the application has read
+them, so a probe is two packets of one byte. A write reserves its range while it is being confirmed: otherwise a stream of
+overlapping requests would void every confirmation.
+
+## Proxies
+
+HAProxy acknowledges bytes itself. The first design sent three probes, 20 ms apart, once for each newer connection: the first makes
+the closed client reset HAProxy, the second fails in HAProxy, and the third is reset by it. That passed with a large socket buffer and
+**lost writes with a small one**: HAProxy 2.6 keeps its server socket open until it has flushed what it holds, and a server that holds a
+write back has stopped reading. The third probe now waits until the input, which is buffered meanwhile, has twice been seen to end at a
+request boundary.
+
+This part rests on time and is no proof. It is not applied between connections that both existed already, because it would add 40 ms
+to every overlap of a client with several connections.
+
+When HAProxy itself closes its sessions, it resets the server's socket (`SO_LINGER`), so a slow socket alone did not reproduce anything. A
+queue in the network did. The history recorder ran behind HAProxy across a veth pair with a token bucket, while all sessions were closed 50 times:
+
+| Link; queue; largest write | 1.0.0 | Now |
+|---|---|---|
+| 200 Mbit/s; 150 kB; 1 MiB | Reads saw old and then new content | No violation in 15,537 writes |
+| 1 Gbit/s; 4 MB; 8 MiB | The same, and torn writes | No violation in 55,002 writes |
+
+Neither run of 1.0.0 lost an acknowledged write. That was reproduced through HAProxy only with the client closing.
+
+## Cost
+
+A volume with one connection keeps a list of its running writes and nothing else. These are 4 KiB random writes by fio on a 4+2 set, one
+run of 3 s each, at a load average of 85 on 32 CPUs, so only large differences count. The new program also has checksums.
+
+| Connections × depth; range | 1.0.0: writes/s; p50 | Now |
+|---|---|---|
+| 1 × 64; 1 GiB | 24,900; 2.0 ms | 25,400; 1.9 ms |
+| 4 × 16; 1 GiB | 28,800; 1.9 ms | 24,500; 2.2 ms |
+| 4 × 16; 4 MiB | 48,900; 1.2 ms | 26,700; 2.1 ms |
+| 2 × 1; 8 KiB | 7,600; 0.22 ms | 7,300; 0.22 ms |
+
+Several deep connections on a very small range pay, because a connection is not read while its write is being confirmed.
+
+The kernel reports no event for an acknowledgement, so it is polled. The first intervals, 20 µs growing to 5 ms, let 8,000 connections with
+overlapping writes take 42 s for 512,000 writes. With 100 µs doubling to 20 ms they took 19 s.
