@@ -154,12 +154,12 @@ Task<bool> Catalog::wait_until_trimmed(TimePoint deadline, RowPredicate is_row_a
   co_return std::ranges::count(co_await run_all(std::move(waits)), false) == 0;
 }
 
-// The deletion of the extents' volume is committed (V2).
+// `extents` are sorted, and the deletion of their volume is committed (V2).
 Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume) {
   freeing_extent_count_ += extents.size();
   if (volume) retired_volumes_.push_back(volume);
   const auto is_freed = [&](uint64_t row) {
-    return std::ranges::count(extents, row / layout_.get_extent_row_count()) != 0;
+    return std::ranges::binary_search(extents, row / layout_.get_extent_row_count());
   };
   // A record that names an extent must not be replayed after the extent is zeroed.
   if (!co_await wait_until_trimmed(kNoDeadline, is_freed)) co_return;
