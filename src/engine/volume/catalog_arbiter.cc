@@ -92,7 +92,8 @@ BitMask RowDecodings::find_wrong_positions(const std::vector<Block>& data) const
   while (expected.size() < layout.get_member_count()) expected.push_back(Block::allocate());
   CodewordBuffers buffers{};
   for (const uint32_t position : layout.get_all_members()) buffers[position] = expected[position].data();
-  context_.code.compute_positions(kBlockSize, layout.get_data_positions(), buffers, layout.get_parity_positions(), buffers);
+  context_.code.compute_positions(kBlockSize, layout.get_data_positions(), buffers, layout.get_parity_positions(),
+                                  buffers);
   BitMask wrong_positions;
   for (const uint32_t position : row_.present) {
     if (!has_same_content(row_.blocks[position], expected[position])) wrong_positions.insert(position);

@@ -20,7 +20,9 @@ struct CatalogHeader {
   uint32_t last_volume_id = 0;
   bool are_all_blocks_sealed = false;  // No block of format version 1 is left.
   bool is_being_restored = false;      // The catalog counts as damaged.
-  static void visit_fields(auto& self, auto& archive) { archive(self.last_volume_id, self.are_all_blocks_sealed, self.is_being_restored); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.last_volume_id, self.are_all_blocks_sealed, self.is_being_restored);
+  }
 };
 
 struct VolumeEntry {

@@ -101,8 +101,9 @@ Task<> Catalog::commit_restoration() {
   load_unowned_extents();
   totals_.is_damaged = false;
   services_.is_map_complete = true;
-  context_.emit_event(EventSeverity::kWarning, "catalog_restored", "the catalog has {} volumes, and {} extents without an owner are being freed",
-                      entries_.size(), freeing_extent_count_);
+  context_.emit_event(EventSeverity::kWarning, "catalog_restored",
+                      "the catalog has {} volumes, and {} extents without an owner are being freed", entries_.size(),
+                      freeing_extent_count_);
 }
 
 }  // namespace ecvol

@@ -14,7 +14,8 @@ namespace ecvol {
 // Belongs to the executor of the catalog's lane. Blocks of zeros are an empty catalog.
 class CatalogStore {
  public:
-  CatalogStore(Array& array, Lane& lane) : array_(array), context_(array.context), layout_(context_.layout), lane_(lane) {}
+  CatalogStore(Array& array, Lane& lane)
+      : array_(array), context_(array.context), layout_(context_.layout), lane_(lane) {}
 
   // Fails if too few members are reachable, and may then be called again.
   Task<Status> load_blocks(TimePoint deadline);
@@ -73,7 +74,7 @@ class CatalogStore {
   bool is_header_lost_ = false;
   bool has_lost_volumes_ = false;
   std::set<uint64_t> outdated_rows_;  // Of the first copy.
-  uint64_t generation_ = 0;  // The highest of any block.
+  uint64_t generation_ = 0;           // The highest of any block.
   CatalogHeader header_;
   std::vector<VolumeTableBlock> table_;
   std::vector<size_t> remaining_sizes_;       // By table block.

@@ -15,7 +15,8 @@ constexpr size_t kLateConcurrentReadPartCount = 12;
 
 }  // namespace
 
-VolumeState::VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, ZeroingQueue& zeroing_queue, uint32_t id, uint64_t size)
+VolumeState::VolumeState(VolumeServices& services, Lane& lane, LatencyRecorders& latencies, ZeroingQueue& zeroing_queue,
+                         uint32_t id, uint64_t size)
     : services_(services),
       context_(services.context),
       lane_(lane),
@@ -45,7 +46,9 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
   if (services_.is_map_complete) return {};
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count()) return {};
-  return make_error(ErrorCode::kDataLoss, "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset, length);
+  return make_error(ErrorCode::kDataLoss,
+                    "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset,
+                    length);
 }
 
 Task<Status> VolumeState::confirm_authority(TimePoint deadline) {
@@ -149,14 +152,16 @@ Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint& deadline) {
     }
     const auto is_finished = [&] { return !extent_map_.has_state(blocks, pending_state); };
     while (!co_await services_.sessions.wait_for_request(changed_, is_finished, deadline)) {
-      if (services_.is_waiting_for_zeroing && services_.sessions.has_quorum() && !services_.sessions.is_failing_fast()) {
+      if (services_.is_waiting_for_zeroing && services_.sessions.has_quorum() &&
+          !services_.sessions.is_failing_fast()) {
         deadline = context_.get_io_deadline();
       } else if (!try_extend_deadline(deadline)) {
         co_return context_.make_wait_error("the allocation of an extent");
       }
     }
   }
-  if (extent_map_.has_state(blocks, State::kUnmapped)) co_return context_.make_wait_error("the allocation of an extent");
+  if (extent_map_.has_state(blocks, State::kUnmapped))
+    co_return context_.make_wait_error("the allocation of an extent");
   co_return Status{};
 }
 

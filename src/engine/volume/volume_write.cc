@@ -39,14 +39,17 @@ Task<Status> VolumeState::zero_padding_block(uint64_t block) {
 
 Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSource source,
                                       WriteEntries::iterator position) {
-  if (const Status status = source.is_padding ? check_range(0, 0, false) : check_range(offset, length, true); !status.ok()) co_return co_await confirm_error(status);
+  if (const Status status = source.is_padding ? check_range(0, 0, false) : check_range(offset, length, true);
+      !status.ok())
+    co_return co_await confirm_error(status);
   if (length == 0) co_return Status{};
   const TimePoint start_time = get_time();
   TimePoint deadline = start_time + context_.options.io_timeout;
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
   const bool is_zeros = source.data == nullptr && !source.is_stored_value;
-  const auto entry = entries_.insert(position, {.blocks = blocks, .kind = is_zeros ? WriteKind::kZeros : WriteKind::kData});
+  const auto entry =
+      entries_.insert(position, {.blocks = blocks, .kind = is_zeros ? WriteKind::kZeros : WriteKind::kData});
   if (is_zeros) ++zero_write_count_;
   ++unqueued_count_;
   absl::Cleanup removal = [&] { remove_entry(entry); };
@@ -83,8 +86,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     if (now - kCommitTimeResolution > services_.commit_time.load(std::memory_order_relaxed))
       services_.commit_time.store(now, std::memory_order_relaxed);
     if (is_zeros) entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
-    (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes)
-        .record_latency(now - start_time);
+    (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes).record_latency(now - start_time);
     co_return Status{};
   }
   if (!request->is_finished() && !lane_.get_write_queue().try_cancel_request(stream_, request)) {

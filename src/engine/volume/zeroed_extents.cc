@@ -34,8 +34,10 @@ void ZeroedExtents::add_range(uint64_t volume_extent, RowRange extent_blocks, Ro
 }
 
 void ZeroedExtents::forget_extents(RowRange volume_extents) {
-  partial_extents_.erase(partial_extents_.lower_bound(volume_extents.begin), partial_extents_.lower_bound(volume_extents.end));
-  whole_extents_.erase(whole_extents_.lower_bound(volume_extents.begin), whole_extents_.lower_bound(volume_extents.end));
+  partial_extents_.erase(partial_extents_.lower_bound(volume_extents.begin),
+                         partial_extents_.lower_bound(volume_extents.end));
+  whole_extents_.erase(whole_extents_.lower_bound(volume_extents.begin),
+                       whole_extents_.lower_bound(volume_extents.end));
 }
 
 std::vector<uint64_t> ZeroedExtents::take_whole_extents(uint64_t change_count) {
