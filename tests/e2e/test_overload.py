@@ -5,6 +5,7 @@ import json
 import resource
 import select
 import socket
+import time
 from contextlib import closing, suppress
 
 from daemon_support import list_event_types, run_json
@@ -31,12 +32,15 @@ def test_deep_queues_on_slow_disks_fail_nothing_and_do_not_block_a_light_tenant(
     clients = [RawClient(heavy_uri) for _ in range(32)]
     for disk in cluster.disks[:6]:
         run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "latency", "105ms")
+    start_time = time.monotonic()
     for client_index, client in enumerate(clients):
         client.socket.sendall(b"".join(encode_request(READ, (client_index * 64 + index) * 4096, 4096)
-                                       for index in range(64)) + encode_request(TRIM, 32 * MIB, 32 * MIB))
+                                       for index in range(64)) + encode_request(TRIM, (32 + client_index) * MIB, MIB))
     assert light_client.read_range(0, 4096) == b"\2" * 4096
     for client in clients:
         assert len(client.receive_bytes(65 * 16 + 64 * 4096).replace(b"\1", b"")) == 65 * 16
+    # The disks are slow, so the 2,048 reads reach them 256 at a time.
+    assert time.monotonic() - start_time > 7 * 0.105
     statistics = {volume["name"]: volume for volume in get_volume_statistics(cluster)}
     assert statistics["heavy"]["overloaded_seconds"] > 0 == statistics["light"]["overloaded_seconds"]
 

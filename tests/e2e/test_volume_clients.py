@@ -194,7 +194,7 @@ def test_evicted_client_cannot_write_until_it_is_readmitted(cluster, start_qemu)
 
 
 def test_eviction_discards_a_write_that_waits_for_the_rate_limit(cluster):
-    cluster.run_admin("volume", "set", "db", "--max-bandwidth", 1)
+    cluster.run_admin("volume", "set", "db", "--max-bandwidth", "1B/s")
     client = RawClient(f"{cluster.uri}/db")
     client.write_range(0, b"\1" * 4096)
     client.send_write(0, b"\2" * 4096)
