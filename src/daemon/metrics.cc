@@ -125,6 +125,13 @@ void add_background_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   for (const char* limit : {"disks", "latency", "backlog", "share", "floor", "cap", "paused"}) {
     metrics.add_sample(status.pacer_limit == limit, {{"limit", limit}});
   }
+  metrics.add_family("checksum_state", "1 for the current state of the checksums.");
+  metrics.add_state_samples(status.checksums.state,
+                            {ChecksumState::kComplete, ChecksumState::kLoading, ChecksumState::kComputing,
+                             ChecksumState::kRecomputing, ChecksumState::kNoTable});
+  metrics.add_scalar("checksum_uncovered_bytes", "Bytes of each member that have no checksums yet.",
+                     status.checksums.uncovered_bytes);
+  metrics.add_scalar("checksum_cached_bytes", "Memory of the checksum cache.", status.checksums.cached_bytes);
   const ScrubStatus& scrub = status.scrub;
   metrics.add_family("scrub_state", "1 for the scrub's current state.");
   metrics.add_state_samples(scrub.state, {ScrubState::kIdle, ScrubState::kRunning, ScrubState::kPaused});

@@ -76,6 +76,10 @@ def parse_superblock(body, version):
         spare_addresses=lambda: reader.read_list(reader.read_bytes))
     superblock.has_segment_table = version >= 2 and reader.read_int()
     superblock.erased_disks = reader.read_list(reader.read_int) if version >= 2 else []
+    if version >= 2:
+        superblock.checksums = reader.read_struct(
+            "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_head "
+            "next_region uncovered_begin uncovered_end was_damaged", extents=lambda: reader.read_list(read_pair))
     assert reader.read() == b""
     return superblock
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from checksum_reader import ChecksumReader
 from format_reader import BLOCK_SIZE, SetReader
 from harness import run_ecvol, wait_until
 from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, VERSION_1_ARCHIVE,
@@ -65,10 +66,31 @@ def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, stored_imag
     cluster.finish_rebuild()
     cluster.wait_for_state("healthy")
     assert list_different_blocks(read_volumes(cluster)) == []
+    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
     cluster.check_parity()
     # Without members 0 and 2, the rebuilt and the caught-up member are needed for every row.
     images = read_images(cluster)
     assert list_different_blocks(SetReader(images[1:2] + images[3:]).read_volumes()) == []
+    reader = ChecksumReader(SetReader(images))
+    assert reader.list_wrong_entries(range(0, reader.rows[0], 5)) == []
+
+
+def test_stored_set_gains_checksums_while_degraded_and_across_crashes(start_cluster, stored_images):
+    cluster = start_on_images(start_cluster, stored_images)
+    for _ in range(3):
+        cluster.run_verb("restart", "controller0")
+        cluster.wait_for_state("rebuilding")
+        cluster.run_verb("kill", "controller0")
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("rebuilding")
+    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
+    assert cluster.get_status()["state"] == "rebuilding"
+    assert list_different_blocks(read_volumes(cluster)) == []
+    cluster.run_admin("rebuild", "resume")
+    cluster.finish_rebuild()
+    cluster.run_admin("scrub", "start", "--wait")
+    assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == [0] * MEMBER_COUNT
+    assert list_different_blocks(read_volumes(cluster)) == []
 
 
 def test_documented_format_reads_the_stored_set(stored_images):

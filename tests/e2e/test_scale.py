@@ -13,6 +13,7 @@ import pytest
 from harness import MIB, Cluster, check_logs, run_ecvol, verify_pattern, wait_until, write_pattern
 
 BLOCK_SIZE = 4096
+CHECKSUM_LOG_SIZE = 1024 * MIB
 
 
 @pytest.fixture
@@ -43,7 +44,7 @@ def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_c
     cluster = sparse_cluster
     cluster.start_nodes("--extra-disks", 1, data=data, parity=parity, disk_size=disk_size)
     status = cluster.get_status()
-    assert status["capacity_bytes"] > 0.999 * data * disk_size
+    assert status["capacity_bytes"] > 0.997 * data * disk_size
     extent_size = status["extent_bytes"]
     volume_size = status["capacity_bytes"] // 2 // extent_size * extent_size
     offsets = [0, volume_size // 2 // BLOCK_SIZE * BLOCK_SIZE, volume_size - BLOCK_SIZE]
@@ -61,6 +62,7 @@ def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_c
     cluster.finish_rebuild()
     catalog_extent_count = 2
     allocated_row_count = (len(uris) * len(offsets) + catalog_extent_count) * extent_size // data // BLOCK_SIZE
+    allocated_row_count += CHECKSUM_LOG_SIZE // data // BLOCK_SIZE + extent_size // data // BLOCK_SIZE
     assert 0 < cluster.get_status()["counters"]["rebuilt_rows"] <= allocated_row_count
 
     for index in range(1, parity + 1):

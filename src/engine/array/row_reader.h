@@ -18,7 +18,7 @@ struct RowReadOptions {
 // All run on the executor of `channels`.
 
 // The reads of one member are sent as one scattered request. The blocks of a successful row are one state of that row,
-// and its data blocks are verified (C2).
+// and its data blocks are verified (K2).
 Task<std::vector<RowRead>> read_rows(Array& array, Channels& channels, std::vector<RowRead> rows,
                                      RowReadOptions options);
 

@@ -19,7 +19,7 @@ BitMask find_corrupt_blocks(const Layout& layout, const RowChecksums& checksums,
                             BitMask positions);
 
 // Parity has no checksums, so this tries each choice of k blocks until every data block that it decodes passes its
-// check (C2). On success `outputs` has the content of every other position, which the caller has allocated unless it is
+// check (K2). On success `outputs` has the content of every other position, which the caller has allocated unless it is
 // a data block that is available and not lost. Returns the chosen positions.
 std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
                                  const RowEvidence& evidence, const CodewordBuffers& outputs);

@@ -18,7 +18,7 @@ struct PassStep {
   uint64_t next_region = 0;
 };
 
-// Belongs to one executor. It writes only within a window beyond the committed head (C3).
+// Belongs to one executor. It writes only within a window beyond the committed head (K3).
 class ChecksumLog {
  public:
   // Has every later checkpoint carry the record.

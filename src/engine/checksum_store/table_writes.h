@@ -1,5 +1,5 @@
 // Writes whole rows of the checksum table or its log. They need no intent, because nothing reads a row until a
-// checkpoint says that it is written (C3).
+// checkpoint says that it is written (K3).
 #pragma once
 
 #include <memory>

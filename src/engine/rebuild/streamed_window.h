@@ -1,7 +1,7 @@
 // The fast path of a rebuild: a window of consecutive, allocated rows with checksums and the same valid members.
 //
 // It reads k survivors, and passes over their bytes once, in pieces that stay in the processor's cache. A wrong
-// survivor makes a decoded data block wrong, so the check of that block covers them all (C2). Parity has no checksum,
+// survivor makes a decoded data block wrong, so the check of that block covers them all (K2). Parity has no checksum,
 // so for a parity block every data block of the row is checked.
 #pragma once
 

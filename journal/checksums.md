@@ -1,0 +1,62 @@
+# Per-block checksums
+
+## Problem
+
+One flipped data bit was answered to the tenant, went into both parities at the next write of its row, and was copied by a rebuild.
+A rebuild that met it could only mark the whole row. Marks also stopped at a limit, after which the rebuild repeated one window for ever.
+
+## Where the checksums are
+
+| Option | Why not |
+|---|---|
+| Beside the block, or in pages on the same member | A disk that loses a write loses the checksum too |
+| Drive metadata (4096+8) | Common drives and NBD lack it |
+| A table updated in place | 150,000 uniform writes/s touch 150,000 table blocks/s, each with parity |
+| **A table with a log** | Chosen |
+
+## How the table is written
+
+| Option | Cost for each merged table block | Verdict |
+|---|---|---|
+| Through a lane, like the catalog | 1.25 journal + 1.2 home writes | The lane's tail would wait for the log, and the log for the lane's journal space. Rejected for that cycle. |
+| The log as a journal of its own | No home writes | A journal must be empty at a clean stop and before a replaced disk's fragments are forgotten, so it cannot hold minutes of changes |
+| **Whole rows without an intent, and two copies of each region** | 1.2 home writes | Chosen. It costs 0.2% of the capacity and not 0.1%. |
+
+The rows go through the overlay and the home writers, so absent members, copies and rebuild windows needed no new code. After a crash the
+rows that may have been in flight are zeroed, only so that `ecvol check` finds every row consistent.
+
+The intents did not have to change. Replay has each block's new content, and computes its entry again.
+
+A first plan had one generation for each region and merged every region in every pass. A light load fills the log with almost empty rows
+in twenty minutes, and would have rewritten 77 GB each time. A region with few changes is therefore logged again instead.
+
+Cells of 512 bytes were dropped for whole blocks, because the disk interface reads 4 KiB.
+
+A log for each region, loaded on demand, would bound the first request's wait after a takeover. Under uniform load every region is needed
+at once, so it only moves the wait. The single log is loaded by all rebuild threads, newest first, and reads are verified by parity meanwhile.
+
+## Wrong guesses
+
+- **One log write in flight is enough.** Behind a disk with 300 ms of latency it doubled the time for which the journal was held, and the
+  longest request of `ProgressTest.SlowDiskInSyncDoesNotDelayATakeover` rose to 2.4 s against a limit of 2 s. Writes are now pipelined in a window.
+- **The overlay is always right.** A read-modify-write carries an error of the old parity into the new one, and a row that is written
+  all the time never leaves the overlay, so a scrub could never repair it. A published parity can now be marked, and the next destage
+  then computes it from the data.
+- **A scrub can skip free extents.** Garbage in one stays there after the allocation. Reading them would make a scrub of an empty
+  7.68 TB set take an hour, so they are zeroed again.
+- **The walker can wait until a damaged log has been reset.** With data loss accepted, the reset's write waited for a member that waited
+  for the walker.
+- **One decoded block checks a rebuilt parity.** A write that a data member and a parity member both lost decodes correctly, and gives a
+  stale parity. For a parity target every data block is checked.
+
+## A block that cannot be destaged
+
+With two dead disks and an unreadable old block, the new parity cannot be computed. Declaring the row's other blocks lost would destroy
+what the disks may still bring back, and writing the data without parity fails if its own member is dead. The block is journaled again
+instead, every eighth of the absence timeout, until a disk returns or is replaced.
+
+## Rows of format version 1
+
+Verifying their reads by parity would multiply the reads by eleven for hours, and for ever in a full set, so they stay unverified until
+their checksums exist. A block that contradicts both parities is not repaired automatically there: version 1 could put the error of an
+overwritten block into both parities, and the repair would then destroy the right data.

@@ -1,0 +1,63 @@
+"""Reads the checksum table of a stopped set, following only docs/checksums.md."""
+
+import struct
+
+from format_reader import BLOCK_SIZE, ZERO_BLOCK, compute_crc, divide_rounding_up
+
+ENTRY, CLEARED_ROWS, REGION_STAMP = 1, 2, 3
+ZERO_CRC = compute_crc(ZERO_BLOCK)
+
+
+class ChecksumReader:
+    def __init__(self, set_reader):
+        self.set_reader, self.state, self.table = set_reader, set_reader.state, set_reader.state.checksums
+        self.extent_row_count = self.state.extent_stripe_count * self.state.strip_block_count
+        self.rows = [row for first, count in self.table.extents
+                     for row in range(first * self.extent_row_count, (first + count) * self.extent_row_count)]
+        self.entries, self.stamps = {}, {}
+        for sequence in range(self.table.log_tail, self.table.log_head):
+            for position in range(self.state.data_count):
+                (_, serial), payload = self.read_stamped_block(sequence % self.table.log_row_count, position)
+                assert serial == sequence
+                for word, value in struct.iter_unpack("<QI", payload):
+                    self.apply_record(word >> 62, word % 2**62, value)
+
+    def read_block(self, row, position):
+        stripe, block_index = divmod(row, self.state.strip_block_count)
+        return self.set_reader.read_block(
+            (stripe * self.state.data_count + position) * self.state.strip_block_count + block_index)
+
+    def read_stamped_block(self, table_row, position):
+        block = self.read_block(self.rows[table_row], position)
+        crc, term, serial = struct.unpack_from("<IIQ", block)
+        assert crc == compute_crc(struct.pack("<QQ", self.rows[table_row], position) + block[4:])
+        return (term, serial), block[16:BLOCK_SIZE]
+
+    def apply_record(self, kind, key, value):
+        if kind == ENTRY:
+            self.entries[divmod(key, 32)] = value
+        elif kind == CLEARED_ROWS:
+            self.entries.update({(row, position): 0 for row in range(key, key + value)
+                                 for position in range(self.state.data_count)})
+        elif kind == REGION_STAMP:
+            self.stamps[key >> 32] = value, key % 2**32
+
+    def read_entry(self, row, position):
+        if (row, position) in self.entries:
+            return self.entries[row, position]
+        data_count, table = self.state.data_count, self.table
+        block_index, row_index = divmod(row, table.block_row_count)
+        region, block_index = divmod(block_index, table.region_row_count * data_count)
+        if region not in self.stamps:
+            return 0
+        region_count = divide_rounding_up(self.state.extent_count * self.extent_row_count,
+                                          table.region_row_count * data_count * table.block_row_count)
+        first_row = table.log_row_count + (self.stamps[region][1] % 2 * region_count + region) * table.region_row_count
+        stamp, payload = self.read_stamped_block(first_row + block_index // data_count, block_index % data_count)
+        assert stamp == self.stamps[region]
+        return struct.unpack_from("<I", payload, 4 * (row_index * data_count + position))[0]
+
+    def list_wrong_entries(self, rows):
+        assert self.table.uncovered_begin == self.table.uncovered_end
+        return [(row, position) for row in rows if row not in self.rows for position in range(self.state.data_count)
+                if self.read_entry(row, position) != compute_crc(self.read_block(row, position)) ^ ZERO_CRC]

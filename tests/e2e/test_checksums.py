@@ -1,0 +1,179 @@
+"""Silent corruption and damage beyond the redundancy, on real processes."""
+
+import json
+import os
+import random
+from pathlib import Path
+
+import nbd
+import pytest
+
+from checksum_reader import ChecksumReader
+from format_reader import BLOCK_SIZE, SetReader
+from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, wait_until
+
+VOLUME_SIZE = 8 * MIB
+STRIP_SIZE = 64 * 1024
+CONTENT = random.Random(1).randbytes(VOLUME_SIZE)
+
+
+def connect_client(uri):
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    return client
+
+
+def examine_disk(cluster, index):
+    return json.loads(run_ecvol("examine", "--json", cluster.disks[index]["uri"]).stdout)
+
+
+class FilledSet:
+    """A 4+2 set whose volume holds `content`. The volume's first block is on member `index` at `offset`."""
+
+    def __init__(self, cluster):
+        self.cluster, self.content = cluster, bytearray(CONTENT)
+        self.uri = cluster.create_volume("db", VOLUME_SIZE)
+        self.write(0, CONTENT)
+        first_offset = examine_disk(cluster, 0)["stripe_area_offset"]
+        self.index, self.offset = next(
+            (index, offset) for index, disk in enumerate(cluster.disks)
+            if (offset := Path(disk["file"]).read_bytes().find(CONTENT[:STRIP_SIZE], first_offset)) >= 0)
+
+    def write(self, offset, data):
+        self.content[offset:offset + len(data)] = data
+        client = connect_client(self.uri)
+        client.pwrite(data, offset)
+        client.shutdown()
+        self.cluster.empty_cache()
+
+    def read_stored_block(self):
+        with open(self.cluster.disks[self.index]["file"], "rb") as file:
+            return os.pread(file.fileno(), BLOCK_SIZE, self.offset)
+
+    def overwrite_disk(self, data):
+        with open(self.cluster.disks[self.index]["file"], "r+b") as file:
+            os.pwrite(file.fileno(), data, self.offset)
+
+    def flip_bit(self):
+        self.overwrite_disk(bytes([self.read_stored_block()[0] ^ 1]))
+
+    def replace_member(self, distance):
+        index = (self.index + distance) % 6
+        self.cluster.run_verb("kill", f"disk{index}")
+        self.cluster.wait_for_state("degraded")
+        self.cluster.run_admin("disk", "replace", index, self.cluster.disks[5 + distance]["uri"])
+        self.cluster.run_admin("rebuild", "wait", "--timeout", 120)
+
+    def verify_content(self):
+        client = connect_client(self.uri)
+        is_equal = client.pread(VOLUME_SIZE, 0) == self.content
+        client.shutdown()
+        assert is_equal
+
+
+@pytest.fixture
+def filled_set(start_cluster):
+    return FilledSet(start_cluster("--extra-disks", 2, disk_size="64MiB"))
+
+
+def test_flipped_bit_is_read_right_repaired_and_counted(filled_set):
+    filled_set.flip_bit()
+    filled_set.verify_content()
+    wait_until(lambda: filled_set.read_stored_block() == CONTENT[:BLOCK_SIZE], "the repair")
+    counts = [member["checksum_error_count"] for member in filled_set.cluster.get_status()["members"]]
+    assert counts == [int(index == filled_set.index) for index in range(6)]
+
+
+@pytest.mark.parametrize("positions", [[0], [1, 2, 3]])
+def test_writes_to_a_row_do_not_spread_its_corrupt_block(filled_set, positions):
+    filled_set.flip_bit()
+    for position in positions:
+        filled_set.write(position * STRIP_SIZE, b"x" * BLOCK_SIZE)
+    filled_set.cluster.run_admin("scrub", "start", "--wait")
+    filled_set.replace_member(1)
+    filled_set.verify_content()
+    filled_set.cluster.check_parity()
+
+
+def test_rebuild_beside_a_corrupt_block_loses_nothing(filled_set):
+    filled_set.flip_bit()
+    filled_set.replace_member(1)
+    filled_set.verify_content()
+    assert filled_set.cluster.get_status()["bad_block_count"] == 0
+
+
+def test_scrub_repairs_a_member_whose_whole_stripe_area_is_garbage(start_cluster):
+    cluster = start_cluster(disk_size="64MiB")
+    size = cluster.get_status()["free_bytes"]
+    content = random.Random(2).randbytes(MIB)
+    client = connect_client(cluster.create_volume("db", size))
+    for offset in range(0, size, MIB):
+        client.pwrite(content, offset)
+    client.shutdown()
+    cluster.empty_cache()
+    layout = examine_disk(cluster, 2)
+    with open(cluster.disks[2]["file"], "r+b") as file:
+        os.pwrite(file.fileno(), os.urandom(layout["stripe_area_size"]), layout["stripe_area_offset"])
+    cluster.run_admin("scrub", "start", "--wait")
+    cluster.check_parity()
+
+
+def test_loss_of_any_size_is_recorded_and_the_rebuild_ends(start_cluster):
+    cluster = start_cluster("--extra-disks", 1, data=4, parity=1, disk_size="64MiB")
+    size = cluster.get_status()["free_bytes"]
+    client = connect_client(cluster.create_volume("db", size))
+    for offset in range(0, size, MIB):
+        client.pwrite(CONTENT[:MIB], offset)
+    client.shutdown()
+    cluster.empty_cache()
+    layout = examine_disk(cluster, 2)
+    with open(cluster.disks[2]["file"], "r+b") as file:
+        os.pwrite(file.fileno(), os.urandom(30 * MIB), layout["stripe_area_offset"] + 5 * MIB)
+    cluster.run_verb("kill", "disk0")
+    cluster.wait_for_state("degraded")
+    cluster.run_admin("disk", "replace", 0, cluster.disks[-1]["uri"])
+    cluster.run_admin("rebuild", "wait", "--timeout", 120)
+    # Each of the two members holds a data block in four of five rows.
+    assert cluster.get_status()["bad_block_count"] == 2 * 30 * MIB // BLOCK_SIZE * 4 // 5
+
+
+def test_write_that_cannot_be_destaged_stops_no_other_write(filled_set):
+    cluster = filled_set.cluster
+    other_uri = cluster.create_volume("other", 32 * MIB)
+    run_program(BIN_DIRECTORY / "ecvol-disk", "control", cluster.disks[filled_set.index]["socket"], "media-error",
+                filled_set.offset, BLOCK_SIZE)
+    dead_names = [f"disk{(filled_set.index + distance) % 6}" for distance in (1, 2)]
+    for name in dead_names:
+        cluster.run_verb("kill", name)
+    wait_until(lambda: cluster.get_status()["tolerated_failure_count"] == 0, "the loss of two members")
+    client, other_client = connect_client(filled_set.uri), connect_client(other_uri)
+    filled_set.content[:BLOCK_SIZE] = b"x" * BLOCK_SIZE
+    client.pwrite(b"x" * BLOCK_SIZE, 0)
+    # Several times the journal's size, in the lane of the stuck block and in another.
+    for count in range(200):
+        offset = (1 + count % 7) * MIB
+        client.pwrite(CONTENT[offset:offset + MIB], offset)
+        other_client.pwrite(CONTENT[:MIB], count % 32 * MIB)
+    assert client.pread(BLOCK_SIZE, 0) == b"x" * BLOCK_SIZE
+    client.shutdown()
+    other_client.shutdown()
+    for name in dead_names:
+        cluster.run_verb("restart", name)
+    cluster.wait_for_state("healthy")
+    cluster.empty_cache()
+    filled_set.verify_content()
+
+
+def test_documented_format_reads_the_merged_table_and_its_log(filled_set):
+    cluster = filled_set.cluster
+    client = connect_client(filled_set.uri)
+    while cluster.get_status()["counters"]["merged_regions"] < 2:
+        client.pwrite(CONTENT, 0)
+    client.pwrite(b"x" * BLOCK_SIZE, 0)
+    client.shutdown()
+    cluster.check_parity()
+    reader = ChecksumReader(SetReader([Path(disk["file"]).read_bytes() for disk in cluster.disks[:6]]))
+    assert reader.stamps and reader.entries
+    first_row = (filled_set.offset - reader.set_reader.stripe_area_offset) // BLOCK_SIZE
+    assert reader.list_wrong_entries(range(0, first_row + 600, 7)) == []
+    assert reader.list_wrong_entries([first_row]) == []
