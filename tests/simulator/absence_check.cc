@@ -85,6 +85,7 @@ void AbsenceCheck::check_absence(Term& term, const MemberRecord& record, const s
                                ? Duration{}
                                : term.disks[record.disk_uuid].absence + get_current_absence(term, record.disk_uuid);
   ++scheduler_.get_counters()["monitor.checked_absences"];
+  if (observer_) observer_(record, action);
   if (absence >= spare_timeout_) return;
   scheduler_.fail("P5: {} although disk {} has had no session for only {} s; spare_timeout is {} s", action,
                   record.address, to_seconds(absence), to_seconds(spare_timeout_));

@@ -13,7 +13,11 @@ namespace ecvol::simulator {
 
 class AbsenceCheck {
  public:
-  AbsenceCheck(Scheduler& scheduler, Duration spare_timeout) : scheduler_(scheduler), spare_timeout_(spare_timeout) {}
+  // Called for each disk that a controller gives up, with a description of that.
+  using Observer = std::function<void(const MemberRecord&, const std::string& action)>;
+
+  AbsenceCheck(Scheduler& scheduler, Duration spare_timeout, Observer observer)
+      : scheduler_(scheduler), spare_timeout_(spare_timeout), observer_(std::move(observer)) {}
 
   // `superblock` is the current content of the reserved disk.
   void record_reservation(uint64_t key, ReservationEvent event, const Result<Superblock>& superblock);
@@ -45,6 +49,7 @@ class AbsenceCheck {
 
   Scheduler& scheduler_;
   const Duration spare_timeout_;
+  const Observer observer_;
   std::map<uint64_t, Term> terms_;
   std::map<uint64_t, Session> sessions_;  // By reservation key.
   std::map<Uuid, TimePoint> claim_times_;

@@ -84,7 +84,9 @@ class Cluster {
   void add_observer(SimulatedDisk::Observer observer) { observers_.push_back(std::move(observer)); }
   void remove_last_observer() { observers_.pop_back(); }
   // Requires that no operator's command names the address of a spare as a replacement.
-  void enable_absence_check() { absence_check_.emplace(scheduler_, options_.engine.spare_timeout); }
+  void enable_absence_check(AbsenceCheck::Observer observer = nullptr) {
+    absence_check_.emplace(scheduler_, options_.engine.spare_timeout, std::move(observer));
+  }
 
   // Formats the first k + p disks.
   void format_disks();

@@ -39,6 +39,9 @@ class Monitor {
   // that left more than p members faulty or behind, or within the reply bound after either. The injected faults decide.
   // The status can only shorten an outage, by showing that a member has caught up.
   bool was_outage_since(TimePoint start_time);
+  // Fails the run unless injected faults have disturbed the disk for a total of the spare timeout since it was last in
+  // sync. Sessions that a controller loses by itself are no reason to give a disk up.
+  void check_given_up_disk(const MemberRecord& record, const std::string& action);
   // Permits the disk's rebuild to start again, because the disk has lost content.
   void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
 
@@ -55,6 +58,8 @@ class Monitor {
     bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
     TimePoint in_sync_time = kNoDeadline;
+    Duration disturbed_duration{};  // Since it was last in sync.
+    TimePoint reconnect_deadline;   // The latest fault disturbs it until then.
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };
   struct PromiseRead {
@@ -68,6 +73,7 @@ class Monitor {
   void check_failover_cause(const Node& node, uint64_t term);
   void check_status();
   void update_outage_time();
+  void add_disturbed_time();
   uint32_t count_members(const std::function<bool(SimulatedDisk&, const DiskState&)>& predicate) const;
 
   Cluster& cluster_;
@@ -80,6 +86,7 @@ class Monitor {
   uint32_t controller_fault_count_ = 0;
   TimePoint outage_end_time_;  // Includes the time in which service must resume.
   TimePoint poll_time_;
+  TimePoint disturbance_update_time_;
   PromiseRead failed_promise_read_;  // The last read of a promise that a failed takeover has left.
   TimePoint resumption_deadline_ = kNoDeadline;
 

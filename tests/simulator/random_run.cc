@@ -52,7 +52,9 @@ ClusterOptions draw_options(uint64_t seed) {
 
 class RandomRun {
  public:
-  explicit RandomRun(Cluster& cluster) : cluster_(cluster) {}
+  explicit RandomRun(Cluster& cluster) : cluster_(cluster) {
+    cluster.enable_absence_check(std::bind_front(&Monitor::check_given_up_disk, &monitor_));
+  }
 
   Task<> run() {
     cluster_.start_controller();
@@ -135,7 +137,6 @@ RunReport run_seed(uint64_t seed, bool is_tracing) {
   const std::string geometry = fmt::format("{}+{}", options.format.data_count, options.format.parity_count);
   scheduler.trace("geometry {}", geometry);
   cluster.format_disks();
-  cluster.enable_absence_check();
   const TimePoint start_time = scheduler.get_time();
   RandomRun run(cluster);
   scheduler.run_task(run.run(), 200s);

@@ -68,7 +68,7 @@ void add_campaign_command(CLI::App& app) {
       ->needs(loop_option)
       ->excludes(fault_option, rebuild_option);
   command.add_flag("--corruption,!--no-corruption", options.has_silent_corruption,
-                   "Inject bit rot, lost writes and misdirected writes");
+                   "Inject bit rot, lost writes and misdirected writes (the default)");
   command.add_option("--data", options.data_count, "Data disks")->capture_default_str();
   command.add_option("--parity", options.parity_count, "Parity disks")->capture_default_str();
   add_size_option(command, "--disk-size", options.disk_size, "Size of each disk");

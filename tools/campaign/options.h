@@ -23,7 +23,7 @@ struct CampaignOptions {
   // If not zero, the campaign is one loop device that hangs for this long, and `fault_count` is not used.
   Duration hang_duration{};
   bool has_loop_devices = false;  // The disks are local block devices that hang, fail and disappear.
-  bool has_silent_corruption = false;
+  bool has_silent_corruption = true;
   bool should_keep_files = false;  // They are always kept after a failure.
   std::vector<std::string> controller_arguments;
   history::WorkloadOptions workload;
