@@ -8,12 +8,18 @@ namespace ecvol {
 
 enum class EventSeverity : uint8_t { kInfo, kWarning, kCritical };
 
+// What a program has to react to. The event's type and message are only for people and logs.
+enum class EventEffect : uint8_t {
+  kNone,
+  kStateChange,  // The set's state or its tolerated failure count has changed.
+  kDeposition,   // Every open volume handle has become unusable.
+};
+
 struct Event {
   EventSeverity severity = EventSeverity::kInfo;
-  // A stable name, such as "member_absent". "state_changed" follows every change of the set's state or of its tolerated
-  // failure count, and "controller_deposed" means that every open volume handle has become unusable.
-  std::string type;
+  std::string type;  // A stable name, such as "member_absent".
   std::string message;
+  EventEffect effect = EventEffect::kNone;
 };
 
 // Called on any engine thread. It must not block, and may call Controller::get_status().

@@ -12,6 +12,8 @@ namespace ecvol {
 
 using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+struct BootClock;
+using BootTime = std::chrono::time_point<BootClock, Duration>;
 using Callback = absl::AnyInvocable<void()>;
 using TimerId = std::pair<TimePoint, uint64_t>;
 using namespace std::chrono_literals;
@@ -33,6 +35,8 @@ class Executor {
 
   // Monotonic time. All executors of one process share the clock.
   virtual TimePoint get_time() = 0;
+  // Monotonic time that, unlike get_time(), also advances while the machine is suspended.
+  virtual BootTime get_boot_time() { return BootTime(get_time().time_since_epoch()); }
   virtual uint64_t get_random() = 0;
   // Callbacks from one thread run in order, never inside post(). An executor polls for I/O between a callback and the
   // callbacks that it posts, so a coroutine that yields in a loop does not starve I/O.
@@ -44,6 +48,10 @@ class Executor {
 
 inline TimePoint get_time() {
   return Executor::get_current().get_time();
+}
+
+inline BootTime get_boot_time() {
+  return Executor::get_current().get_boot_time();
 }
 
 // Timers in deadline order, for Executor implementations.

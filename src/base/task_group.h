@@ -21,11 +21,11 @@ class TaskGroup {
   size_t get_task_count() const { return state_->task_count.load(); }
   Task<> join();
 
-  // Makes join() wait for the caller, as for a spawned task, until the result is destroyed. The caller keeps the
-  // group alive.
+  // Makes join() wait for the caller, as for a spawned task, until the result is destroyed. The result shares the
+  // state, because join() may return and the group may be destroyed before leave() has notified.
   [[nodiscard]] auto enter() {
     state_->task_count.fetch_add(1);
-    return absl::Cleanup([state = state_.get()] { state->leave(); });
+    return absl::Cleanup([state = state_] { state->leave(); });
   }
 
  private:

@@ -105,11 +105,44 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
   return {};
 }
 
+Status run_adopt(const CommandContext& context, const OfflineOptions& options) {
+  const Result<AdoptionReport> report = run_disk_operation<AdoptionReport>(
+      context, options.addresses, [](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
+        return adopt_set(connector, addresses);
+      });
+  ECVOL_RETURN_IF_ERROR(report.status());
+  context.print_result({{"set_uuid", report->set_uuid},
+                        {"member_count", report->member_count},
+                        {"found_member_count", report->found_member_count}},
+                       fmt::format("The disks are now set {}, with {} of its {} members.", report->set_uuid,
+                                   report->found_member_count, report->member_count));
+  return {};
+}
+
+std::string describe_role(const DiskDescription& disk) {
+  const uint32_t index = disk.member_index.value_or(0);
+  switch (disk.role) {
+    case DiskRole::kMember:
+      return fmt::format("member {}", index);
+    case DiskRole::kUnconfirmed:
+      return fmt::format("member {} when it was last written; too few other members answer to confirm that", index);
+    case DiskRole::kOutdated:
+      return fmt::format("an outdated copy of member {}", index);
+    case DiskRole::kRetired:
+      return "retired: it was replaced, and the set no longer uses it";
+    default:
+      return "claimed by the set, and not a member";
+  }
+}
+
 Json encode_description(const DiskDescription& disk) {
+  constexpr std::array kRoleNames = {"member", "unconfirmed", "outdated", "retired", "claimed"};
   return {{"format_version", disk.format_version},
+          {"role", kRoleNames.at(static_cast<size_t>(disk.role))},
           {"disk_uuid", disk.disk_uuid},
           {"member_index", disk.member_index ? Json(*disk.member_index) : Json()},
           {"promised_term", disk.promised_term},
+          {"checkpoint_term", disk.checkpoint_term},
           {"checkpoint_sequence", disk.checkpoint_sequence},
           {"is_stopped_cleanly", disk.is_stopped_cleanly},
           {"strip_size", disk.strip_size},
@@ -126,8 +159,8 @@ std::string format_description(const DiskDescription& disk) {
       {"format version:", std::to_string(disk.format_version)},
       {"set:", fmt::format("{} ({}+{})", set.set_uuid, set.data_count, set.parity_count)},
       {"disk:", disk.disk_uuid},
-      {"role:", disk.member_index ? fmt::format("member {}", *disk.member_index) : "not a member"},
-      {"checkpoint:", fmt::format("term {}, sequence {}", set.term, disk.checkpoint_sequence)},
+      {"role:", describe_role(disk)},
+      {"checkpoint:", fmt::format("term {}, sequence {}", disk.checkpoint_term, disk.checkpoint_sequence)},
       {"promised term:", std::to_string(disk.promised_term)},
       {"clean stop:", disk.is_stopped_cleanly ? "yes" : "no"},
       {"strip size:", format_size(disk.strip_size)},
@@ -191,6 +224,9 @@ void add_offline_commands(CLI::App& app, CommandContext& context) {
       app, context,
       {"check", "Compare all parity with its data, read-only, after a clean stop", "ecvol check /dev/nvme{1..12}n1"},
       [&context, options] { return run_check(context, *options); }));
+  add_disk_arguments(add_command(
+      app, context, {"adopt", "Make copies of a set's disks a set of their own", "ecvol adopt /dev/nvme{13..24}n1"},
+      [&context, options] { return run_adopt(context, *options); }));
   add_disk_arguments(add_command(app, context, {"examine", "Print one disk's superblock", "ecvol examine /dev/nvme1n1"},
                                  [&context, options] { return run_examine(context, *options); }))
       ->expected(1);

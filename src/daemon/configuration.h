@@ -22,7 +22,8 @@ struct Configuration {
   std::vector<std::string> disks;
   std::string listen_address = "127.0.0.1:10809";
   std::string socket_path = kDefaultAdminSocketPath;
-  std::string http_address;  // Empty disables the monitoring listener.
+  std::string state_directory;  // Empty selects the directory of the admin socket.
+  std::string http_address;     // Empty disables the monitoring listener.
   spdlog::level::level_enum log_level = spdlog::level::info;
   HookOptions hook;
   EngineOptions engine;

@@ -45,6 +45,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_list_setting("disks", configuration.disks),
       bind_setting("listen", configuration.listen_address, make_address_codec(/*is_empty_allowed=*/false)),
       bind_setting("socket", configuration.socket_path, make_text_codec()),
+      bind_setting("state_directory", configuration.state_directory, make_text_codec()),
       bind_setting("http_listen", configuration.http_address, make_address_codec(/*is_empty_allowed=*/true)),
 
       bind_setting("engine.io_timeout", engine.io_timeout, timeout),

@@ -11,6 +11,7 @@
 #include "daemon/admin_api.h"
 #include "daemon/health_monitor.h"
 #include "daemon/http_server.h"
+#include "daemon/known_set_file.h"
 #include "daemon/metrics.h"
 #include "daemon/service_notifier.h"
 #include "drivers/system/system_connector.h"
@@ -64,6 +65,12 @@ Result<Listener> listen_for_operators(const std::string& socket_path) {
   return listener;
 }
 
+std::filesystem::path get_known_set_path(const Configuration& configuration) {
+  std::filesystem::path path = std::filesystem::path(configuration.socket_path).replace_extension(".members.json");
+  if (configuration.state_directory.empty()) return path;
+  return configuration.state_directory / path.filename();
+}
+
 class Daemon {
  public:
   Daemon(ConfigurationSource source, Configuration configuration)
@@ -82,6 +89,7 @@ class Daemon {
   void start_admin_server(Listener listener, const SocketAddress& nbd_address);
   void handle_event(const Event& event);
   void check_health();
+  void store_known_set();
   void limit_connection_count(const SetStatus& status);
   void load_volumes_if_due(const SetStatus& status);
   NbdTlsOptions get_tls_options();
@@ -102,6 +110,7 @@ class Daemon {
   EventLog event_log_;
   HookRunner hook_runner_{configuration_.hook, event_log_};
   HealthMonitor health_monitor_{event_log_, hook_runner_, std::filesystem::absolute(configuration_.socket_path)};
+  KnownSetFile known_set_file_{get_known_set_path(configuration_), configuration_.disks};
   DaemonThreads threads_;
   SystemDiskConnector connector_;
   TaskGroup background_tasks_;
@@ -158,7 +167,7 @@ Status Daemon::start_services() {
                    monitoring_listener->socket ? "HTTP on " + format_address(monitoring_listener->address) + ", " : "",
                    executors.foreground.size(), executors.destage.size(), executors.rebuild.size())});
   pool_reserver_ = std::jthread(Block::reserve_pool, configuration_.resources.reserved_pool_bytes);
-  controller_->start();
+  controller_->start(known_set_file_.load());
   limit_connection_count(controller_->get_status());
   nbd_server_->add_listener(*std::move(nbd_listener));
   if (monitoring_listener->socket) {
@@ -227,14 +236,21 @@ void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_addr
 
 void Daemon::handle_event(const Event& event) {
   event_log_.record_event(event);
-  if (event.type == "state_changed") check_health();
-  if (event.type == "controller_deposed") {
+  if (event.effect == EventEffect::kStateChange) check_health();
+  if (event.effect == EventEffect::kDeposition) {
     background_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections());
   }
 }
 
 void Daemon::check_health() {
   if (!is_stopping_) health_monitor_.check_health([this] { return controller_->get_status(); });
+}
+
+void Daemon::store_known_set() {
+  const Status status = known_set_file_.update(controller_->get_known_set());
+  if (status.ok()) return;
+  event_log_.record_event({EventSeverity::kWarning, "member_addresses_not_stored",
+                           get_message(status) + "; keep a current member in `disks`, or set `state_directory`"});
 }
 
 NbdTlsOptions Daemon::get_tls_options() {
@@ -321,6 +337,7 @@ int Daemon::serve_until_signal() {
     limit_connection_count(status);
     load_volumes_if_due(status);
     const int signal_number = wait_for_signal(kTickInterval);
+    store_known_set();
     if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
     if (signal_number == SIGHUP) reload_configuration().IgnoreError();  // The outcome is in the event log.
   }

@@ -80,6 +80,11 @@ class EventLoop final : public Executor {
   void stop();
 
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
+  BootTime get_boot_time() override {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return BootTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  }
   uint64_t get_random() override { return random_generator_(); }
   // From another thread this costs a system call only if the loop is sleeping.
   void post(Callback callback) override;

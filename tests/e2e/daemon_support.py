@@ -35,10 +35,11 @@ def start_configured_cluster(start_cluster: Callable[..., Cluster], path: Path, 
 
 
 @contextmanager
-def run_daemon(socket_path: Path, *arguments: object, **variables: str) -> Iterator[subprocess.Popen[bytes]]:
-    """Runs ecvold on a free port, with `variables` in its environment, once its admin socket answers."""
+def run_daemon(socket_path: Path, *arguments: object, port: int = 0,
+               **variables: str) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs ecvold on `port` or a free one, with `variables` in its environment, once its admin socket answers."""
     log_path = socket_path.with_suffix(".log")
-    command = [BIN_DIRECTORY / "ecvold", "--listen", "127.0.0.1:0", "--socket", socket_path, *arguments]
+    command = [BIN_DIRECTORY / "ecvold", "--listen", f"127.0.0.1:{port}", "--socket", socket_path, *arguments]
     with log_path.open("ab") as log:
         process = subprocess.Popen([str(word) for word in command], stderr=log, env=os.environ | variables)
 

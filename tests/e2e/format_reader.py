@@ -8,8 +8,10 @@ from types import SimpleNamespace
 
 BLOCK_SIZE = 4096
 SLOT_SIZE = 16384
+BACKUP_OFFSET = 2**20
 ZERO_BLOCK = bytes(BLOCK_SIZE)
 DIRTY, BAD, BLAMED, LOST = range(4)
+ERASE, INSERT, INSERT_DATA = range(3)
 WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
 CRC_TABLE = [reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82f63b78, range(8), byte) for byte in range(256)]
 Record = tuple[SimpleNamespace, bytes]  # A header and the blocks after it.
@@ -70,7 +72,8 @@ def parse_superblock(body, version):
         "set_uuid disk_uuid write_count promised_term uses_second_log_half data_count parity_count strip_block_count "
         "extent_stripe_count extent_count segment_block_count segment_count state_log_block_count "
         "max_request_block_count max_volume_count id lease_nanoseconds is_stopped can_serve is_rebuild_paused slots "
-        "copied_member journals state_log_length state_log_crc has_bad_blocks scrub spare_addresses",
+        "copied_member journals state_log_length state_log_crc has_bad_blocks scrub spare_addresses"
+        + " state_log_snapshot_length" * (version >= 2),
         set_uuid=read_pair, disk_uuid=read_pair, id=read_pair, slots=lambda: reader.read_list(read_member),
         journals=lambda: reader.read_list(read_journal_state), scrub=lambda: reader.read_ints(7),
         spare_addresses=lambda: reader.read_list(reader.read_bytes))
@@ -80,13 +83,14 @@ def parse_superblock(body, version):
         superblock.checksums = reader.read_struct(
             "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_head "
             "next_region uncovered_begin uncovered_end was_damaged", extents=lambda: reader.read_list(read_pair))
+    superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     assert reader.read() == b""
     return superblock
 
 
 def read_superblock(image):
     superblocks = []
-    for offset in (0, SLOT_SIZE):
+    for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
             assert version in (1, 2) and flags == 0
@@ -112,7 +116,7 @@ def parse_bitmap(data):
         yield from (high_bits << 16 | value for value in values)
 
 
-def parse_state_log(log, slot_count):
+def parse_state_log(log, slot_count, holds_data):
     """Returns the sets of rows by (slot, mark)."""
     reader = FieldReader(log)
     marks: dict[tuple[int, int], set[int]] = defaultdict(set)
@@ -120,9 +124,9 @@ def parse_state_log(log, slot_count):
         for key, bitmap in reader.read_list(lambda: (reader.read_int(), reader.read_bytes())):
             marks[divmod(index, 4)].update(key << 24 | value for value in parse_bitmap(bitmap))
     while reader.tell() < len(log):
-        slot, mark, is_insertion, first_row, row_count = reader.read_ints(5)
-        rows = marks[slot, mark]
-        (rows.update if is_insertion else rows.difference_update)(range(first_row, first_row + row_count))
+        slot, mark, kind, first_row, row_count = reader.read_ints(5)
+        rows = (row for row in range(first_row, first_row + row_count) if kind != INSERT_DATA or holds_data(slot, row))
+        (marks[slot, mark].difference_update if kind == ERASE else marks[slot, mark].update)(rows)
     return marks
 
 
@@ -204,10 +208,12 @@ class SetReader:
         self.journal_offset = 2 * SLOT_SIZE + 2 * half_size
         self.journal_end = self.journal_offset + state.segment_count * self.segment_size
         self.stripe_area_offset = self.journal_end + -self.journal_end % (state.strip_block_count * BLOCK_SIZE)
-        logs = [image[2 * SLOT_SIZE + superblock.uses_second_log_half * half_size:][:state.state_log_length]
+        logs = [image[2 * SLOT_SIZE + (half_size if superblock.uses_second_log_half else
+                                       superblock.has_backup * BACKUP_OFFSET):][:state.state_log_length]
                 for superblock, image in self.members.values()]
-        self.marks = parse_state_log(next(log for log in logs if compute_crc(log) == state.state_log_crc),
-                                     self.member_count + 1)
+        self.marks = parse_state_log(
+            next(log for log in logs if compute_crc(log) == state.state_log_crc), self.member_count + 1,
+            lambda member, row: (member - row // state.strip_block_count) % self.member_count < state.data_count)
         self.journals = self.read_journals()
         self.versions = defaultdict(list)  # By address: (sequence, block) in commit order.
         # By row and position. None is an omitted parity.

@@ -1,8 +1,12 @@
 """Failover behind packaging/haproxy.cfg."""
 
 import subprocess
+import threading
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
+import nbd
 import pytest
 
 from harness import REPOSITORY, find_free_port, run_program, verify_pattern, wait_until
@@ -13,18 +17,64 @@ def cluster(start_cluster):
     return start_cluster("--standby")
 
 
-@pytest.fixture
-def proxy_port(cluster):
+@contextmanager
+def run_proxy(controllers):
     port = find_free_port()
     environment = {"ECVOL_LISTEN": f"127.0.0.1:{port}"}
-    for index, controller in enumerate(cluster.controllers):
+    for index, controller in enumerate(controllers):
         environment[f"ECVOL_NBD_{index}"] = urlsplit(controller["uri"]).netloc
         environment[f"ECVOL_HTTP_{index}"] = urlsplit(controller["http_url"]).netloc
     # -n lowers maxconn to what any user's descriptor limit allows.
     command = ["/usr/sbin/haproxy", "-db", "-n", "64", "-f", str(REPOSITORY / "packaging/haproxy.cfg")]
     with subprocess.Popen(command, env=environment) as proxy:
+        try:
+            yield port
+        finally:
+            proxy.kill()
+
+
+@pytest.fixture
+def proxy_port(cluster):
+    with run_proxy(cluster.controllers) as port:
         yield port
-        proxy.kill()
+
+
+class HealthCheckHandler(BaseHTTPRequestHandler):
+    """Answers as an active controller does. Behind a congested network, the answer does not arrive."""
+    is_congested = False
+    lost_count = 0
+    answered_count = 0
+
+    def do_GET(self):
+        if HealthCheckHandler.is_congested:
+            with suppress(ConnectionResetError):
+                self.rfile.read()
+            HealthCheckHandler.lost_count += 1
+        else:
+            self.send_response(200)
+            self.end_headers()
+            HealthCheckHandler.answered_count += 1
+
+
+def test_health_checks_that_time_out_close_no_session(cluster):
+    cluster.create_volume("volume", "16MiB")
+    with ThreadingHTTPServer(("127.0.0.1", 0), HealthCheckHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        active_controller = cluster.controllers[0] | {"http_url": f"http://127.0.0.1:{server.server_port}"}
+        with run_proxy([active_controller, cluster.controllers[1]]) as port:
+            uri = f"nbd://127.0.0.1:{port}/volume"
+            wait_until(lambda: HealthCheckHandler.answered_count >= 4, "the first checks")
+            handle = nbd.NBD()
+            wait_until(lambda: run_program("nbdinfo", uri, expected_status=None).returncode == 0, "HAProxy")
+            handle.connect_uri(uri)
+            HealthCheckHandler.is_congested = True
+            wait_until(lambda: HealthCheckHandler.lost_count >= 4, "lost checks")
+            handle.pwrite(b"a" * 4096, 0)
+            wait_until(lambda: run_program("nbdinfo", uri, expected_status=None).returncode == 0, "a new connection")
+            HealthCheckHandler.is_congested, HealthCheckHandler.answered_count = False, 0
+            wait_until(lambda: HealthCheckHandler.answered_count >= 4, "answered checks")
+            assert handle.pread(4096, 0) == b"a" * 4096
+        server.shutdown()
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "cut"])

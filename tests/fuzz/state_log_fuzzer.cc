@@ -4,6 +4,7 @@
 #include "engine/metadata/validity.h"
 #include "fuzz/fuzz_input.h"
 #include "unit/format/example_set.h"
+#include "unit/metadata/snapshot.h"
 
 namespace ecvol {
 namespace {
@@ -16,13 +17,12 @@ const Layout kLayout = make_layout(2, 1, 70 * kGiB);
 std::vector<uint8_t> make_log(uint64_t row_count, uint64_t stride) {
   Validity validity(kLayout);
   Checkpoint checkpoint;
-  Encoder log;
   for (uint64_t index = 0; index < row_count; ++index) validity.add_mark(0, RowMark::kDirty, index * stride);
   validity.add_mark(1, RowMark::kLost, kLayout.get_row_count() - 1);
-  validity.encode_state(checkpoint, log, true);
+  StateLog log = make_snapshot(kLayout, validity);
   validity.add_mark(0, RowMark::kDirty, 70);
-  validity.encode_state(checkpoint, log, false);
-  return std::move(log.get_bytes());
+  log.append_bytes(validity.take_changes(checkpoint));
+  return std::move(log.bytes);
 }
 
 std::vector<uint64_t> list_checked_marks(const Validity& validity, uint32_t slot, RowMark mark) {
@@ -39,10 +39,8 @@ void use_log(Bytes log) {
   Checkpoint checkpoint;
   Validity validity(kLayout);
   if (!validity.decode_state(checkpoint, log)) return;
-  Encoder snapshot;
-  validity.encode_state(checkpoint, snapshot, true);
   Validity copy(kLayout);
-  ECVOL_CHECK(copy.decode_state(checkpoint, snapshot.get_bytes()));
+  ECVOL_CHECK(copy.decode_state(checkpoint, make_snapshot(kLayout, validity).bytes));
   for (uint32_t slot = 0; slot < kLayout.get_slot_count(); ++slot) {
     for (const RowMark mark : kRowMarks) {
       ECVOL_CHECK(list_checked_marks(validity, slot, mark) == list_checked_marks(copy, slot, mark));

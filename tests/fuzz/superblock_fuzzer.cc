@@ -42,7 +42,8 @@ void use_superblock(Superblock superblock) {
   check_layout(layout);
   ECVOL_CHECK(checkpoint.slots.size() <= layout.get_slot_count());
   ECVOL_CHECK(TimePoint(24h) + Duration(checkpoint.lease_nanoseconds) >= TimePoint(24h));
-  ECVOL_CHECK(assemble_set({&superblock, nullptr, &superblock}).disk_by_member.size() <= 1);
+  ECVOL_CHECK(
+      assemble_set({{"first", &superblock}, {"second", nullptr}, {"third", &superblock}}).disk_by_member.size() <= 1);
   describe_checkpoint(superblock.set_uuid, layout, superblock.has_checkpoint() ? checkpoint : Checkpoint{},
                       layout.get_all_members());
   // A controller may find each disk at another address, and the superblock must still fit its slot.

@@ -7,7 +7,7 @@ namespace ecvol::simulator {
 namespace {
 
 bool is_superblock_write(const OperationInfo& operation) {
-  return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset;
+  return operation.is_write() && is_superblock_offset(operation.first_block * kBlockSize);
 }
 
 // Member `index` writes each superblock with a delay of `index` steps.
@@ -39,7 +39,8 @@ TEST(CheckpointTest, SlowMemberThatSkipsCheckpointsKeepsItsNewestSlot) {
   stagger_superblock_writes(set, 3ms);
   std::vector<uint64_t> written_blocks;
   set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
-    if (&disk == &set.get_disk(4) && is_superblock_write(operation)) written_blocks.push_back(operation.first_block);
+    if (&disk == &set.get_disk(4) && operation.is_write() && operation.first_block * kBlockSize < kSuperblockPairSize)
+      written_blocks.push_back(operation.first_block);
   });
   set.start_load();
   set.run_for(300ms);
@@ -55,9 +56,9 @@ TEST(CheckpointTest, ReplacementIsCommittedBeforeItIsUsed) {
   const std::string address = set.get_cluster().add_disk();
   std::optional<uint32_t> count_at_first_use;
   set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
-    // Claiming the disk writes only its superblock slots.
-    if (&disk != &set.get_cluster().get_disk(address) || !operation.is_write() || is_superblock_write(operation) ||
-        count_at_first_use) {
+    // Claiming the disk writes only its superblock slots, and zeros.
+    if (&disk != &set.get_cluster().get_disk(address) || operation.operation != DiskOperation::kWrite ||
+        is_superblock_write(operation) || count_at_first_use) {
       return;
     }
     count_at_first_use = count_checkpoints(set, [&](const Checkpoint& checkpoint) {
@@ -93,6 +94,23 @@ TEST(CheckpointTest, CutOffControllerAnswersNoReadFromItsCache) {
   ASSERT_TRUE(set.write_blocks(volume, 0).ok());
   Node& old_node = set.depose_controller();
   ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  set.select_node(old_node);
+  EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kUnavailable);
+}
+
+TEST(CheckpointTest, ControllerThatWasSuspendedAnswersNoReadFromItsCache) {
+  ClusterOptions options = make_cluster_options(3, 2);
+  options.engine.destage_delay = 2s;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  const TimePoint suspend_time = set.get_scheduler().get_time();
+  set.get_cluster().set_controller_paused(set.get_node(), true);
+  Node& old_node = set.depose_controller();
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  for (SimulatedExecutor* executor : old_node.executors)
+    executor->add_suspended_duration(set.get_scheduler().get_time() - suspend_time);
+  set.get_cluster().set_controller_paused(old_node, false);
   set.select_node(old_node);
   EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kUnavailable);
 }

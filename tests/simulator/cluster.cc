@@ -42,7 +42,7 @@ Cluster::~Cluster() {
 }
 
 uint64_t Cluster::get_disk_size() const {
-  return compute_cluster_layout(options_).get_required_disk_size();
+  return compute_cluster_layout(options_).get_required_disk_size() + kDiskEdgeSize;
 }
 
 std::string Cluster::add_disk(uint64_t size) {
@@ -60,6 +60,10 @@ std::string Cluster::add_disk(uint64_t size) {
     if (node.is_crashed) disk.ban_host(node.host);
   }
   return address_map_.emplace(fmt::format("nbd://{}:1", name), &disk).first->first;
+}
+
+std::string Cluster::add_alias(SimulatedDisk& disk) {
+  return address_map_.emplace(fmt::format("nbd://{}:2", disk.get_name()), &disk).first->first;
 }
 
 void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation) {
@@ -130,7 +134,7 @@ ControllerExecutors Cluster::create_executors(Node& node) {
   return {node.executors.front(), draw_executors(), draw_executors(), draw_executors()};
 }
 
-Node& Cluster::start_controller(std::vector<std::string> addresses) {
+Node& Cluster::start_controller(std::vector<std::string> addresses, KnownSet known_set) {
   if (addresses.empty()) addresses = get_all_addresses();
   scheduler_.get_random().shuffle_elements(addresses);
   Node& node = nodes_.emplace_back();
@@ -145,7 +149,7 @@ Node& Cluster::start_controller(std::vector<std::string> addresses) {
                                      events_.push_back(event);
                                    });
   scheduler_.trace("host {} starts", node.host);
-  node.controller->start();
+  node.controller->start(std::move(known_set));
   return node;
 }
 
@@ -249,11 +253,15 @@ void Cluster::check_duration(const Node& node, Duration duration, uint32_t timeo
 }
 
 Result<Superblock> read_superblock(SimulatedDisk& disk) {
-  std::vector<uint8_t> slots(kStateLogOffset);
-  for (uint64_t offset = 0; offset < slots.size(); offset += kBlockSize) {
-    std::memcpy(&slots[offset], get_content(disk.get_media().get_block(offset / kBlockSize)), kBlockSize);
-  }
-  return decode_superblock_slots(slots);
+  const auto read_slots = [&](uint64_t start) {
+    std::vector<uint8_t> slots(kSuperblockPairSize);
+    const uint64_t block_count = disk.get_media().get_block_count();
+    for (uint64_t offset = 0; offset < slots.size() && (start + offset) / kBlockSize < block_count;
+         offset += kBlockSize)
+      std::memcpy(&slots[offset], get_content(disk.get_media().get_block((start + offset) / kBlockSize)), kBlockSize);
+    return slots;
+  };
+  return decode_superblock_copies(read_slots(0), read_slots(kBackupSuperblockOffset));
 }
 
 std::string describe_status(const SetStatus& status) {

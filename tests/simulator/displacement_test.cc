@@ -435,7 +435,7 @@ TEST_P(FullDiskTest, CheckpointTimeoutsActivateTheSpareToo) {
   SimulatedDisk& disk = set_.replace_member(1);
   fill_under_load(disk);
   disk.set_delay_function([this](const OperationInfo& operation) {
-    const bool is_superblock = operation.first_block * kBlockSize < kStateLogOffset;
+    const bool is_superblock = is_superblock_offset(operation.first_block * kBlockSize);
     return operation.is_write() && !is_superblock ? 2 * options_.absence_timeout : Duration();
   });
   disk.set_full(false);

@@ -192,7 +192,8 @@ TEST(JournalTest, CopyOfDiskWithTheCurrentCheckpointMissesNoTrimmedWrite) {
   SimulatedDisk& disk = set.get_disk(set.find_home(volume, 0).member_index);
   // The other members commit checkpoints while this one flushes home writes and confirms none.
   disk.set_delay_function([](const OperationInfo& operation) {
-    return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset ? Duration(80ms) : Duration();
+    return operation.is_write() && is_superblock_offset(operation.first_block * kBlockSize) ? Duration(80ms)
+                                                                                            : Duration();
   });
   set.run_for(20ms);
   const DiskImage image = disk.get_media().copy_image();

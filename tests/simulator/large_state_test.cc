@@ -12,7 +12,7 @@ namespace ecvol::simulator {
 namespace {
 
 std::vector<uint8_t> read_state_log(SimulatedDisk& disk, const Superblock& superblock) {
-  const uint64_t offset = superblock.layout.get_state_log_offset(superblock.uses_second_log_half ? 1 : 0);
+  const uint64_t offset = superblock.get_state_log_offset();
   std::vector<uint8_t> log;
   while (log.size() < superblock.checkpoint.state_log_length) {
     const uint8_t* const content = get_content(disk.get_media().get_block((offset + log.size()) / kBlockSize));
@@ -52,7 +52,8 @@ class LargeStateLogTest : public testing::TestWithParam<uint64_t> {
                                                   {.set_uuid = set_uuid,
                                                    .disk_uuid = checkpoint_.slots[member].disk_uuid,
                                                    .promised_term = 1,
-                                                   .layout = context_.layout}));
+                                                   .layout = context_.layout,
+                                                   .has_backup = true}));
     }
   }
 
@@ -60,9 +61,9 @@ class LargeStateLogTest : public testing::TestWithParam<uint64_t> {
     context_.scope.stop();
     co_await context_.scope.get_tasks().join();
     handles_.clear();
+    takeover_.reset();
     co_await standby_.stop();
     co_await standby_tasks_.join();
-    takeover_.reset();
   }
 
   Task<bool> has_lease() { co_return checkpointer_.has_lease(); }
@@ -83,14 +84,16 @@ class LargeStateLogTest : public testing::TestWithParam<uint64_t> {
     add_dirty_rows(2'500'000);
   }
 
-  // Gives each member a new session, in which its superblock records a clean stop.
-  Task<> reconnect_stopped_disks() {
+  // Gives each member a new session. With `is_stopped`, its superblock records a clean stop and another log.
+  Task<> reconnect_disks(bool is_stopped) {
     for (const uint32_t member : context_.layout.get_all_members()) {
       sessions_.end_session(member, sessions_.get_session_id(member), "reconnecting");
+      checkpointer_.wake_writers();
       DiskHandle& handle =
           handles_.emplace_back(*co_await DiskHandle::reserve(connector_, checkpoint_.slots[member].address, 1s));
       Superblock superblock = *read_superblock(disks_[member]);
-      superblock.checkpoint.is_stopped = true;
+      superblock.checkpoint.is_stopped = is_stopped;
+      superblock.checkpoint.state_log_crc += is_stopped ? 1 : 0;
       context_.scope.get_tasks().spawn(
           checkpointer_.write_checkpoints(member, sessions_.start_session(member, {}), handle, superblock));
     }
@@ -113,7 +116,7 @@ class LargeStateLogTest : public testing::TestWithParam<uint64_t> {
   SimulatedConnector connector_{address_map_, 0};
   std::deque<DiskHandle> handles_;
   SimulatedConnector standby_connector_{address_map_, 1};
-  Standby standby_{context_.options, standby_connector_, {"nbd://disk0:1"}, [](auto&&...) {}};
+  Standby standby_{context_.options, standby_connector_, {.addresses = {"nbd://disk0:1"}}, [](auto&&...) {}};
   TaskGroup standby_tasks_;
   std::optional<TakeoverResult> takeover_;
 };
@@ -154,7 +157,7 @@ TEST_P(LargeStateLogTest, RenewedLeaseEndsBeforeTheSuccessorWrites) {
   disks_[1].set_observer([&](SimulatedDisk&, const OperationInfo& operation) {
     if (operation.block_count == kMiB / kBlockSize) ++part_count;
     is_repeated |=
-        part_count > GetParam() && operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset;
+        part_count > GetParam() && operation.is_write() && is_superblock_offset(operation.first_block * kBlockSize);
   });
   ASSERT_TRUE(scheduler_.run_until([&] { return is_repeated; }, 2s));
   // Disk 1 is the only one that both renews the lease and is reserved by the standby.
@@ -181,7 +184,7 @@ TEST_P(LargeStateLogTest, RenewedLeaseEndsBeforeTheSuccessorWrites) {
 TEST_P(LargeStateLogTest, RepeatedSuperblockOfACleanStopGivesNoLease) {
   start_slow_compaction();
   scheduler_.run_for(2s);
-  scheduler_.run_task(reconnect_stopped_disks());
+  scheduler_.run_task(reconnect_disks(/*is_stopped=*/true));
   scheduler_.run_for(context_.options.lease_duration);
   EXPECT_TRUE(read_superblock(disks_[0])->checkpoint.is_stopped);
   EXPECT_FALSE(scheduler_.run_task(has_lease()));
@@ -199,13 +202,17 @@ TEST_P(LargeStateLogTest, PowerLossDuringARepeatedSuperblockKeepsTheCheckpoint) 
     disk.set_observer([&, index](SimulatedDisk&, const OperationInfo& operation) {
       if (operation.block_count == kMiB / kBlockSize) ++part_counts[index];
       if (part_counts[index] != 1 + (GetParam() + index) % 4) return;
-      if (operation.first_block * kBlockSize >= kStateLogOffset) {
+      if (!is_superblock_offset(operation.first_block * kBlockSize)) {
         superblocks[index] = *read_superblock(disk);
         return;
       }
-      disk.get_media().write_block(operation.first_block, {}, UINT64_MAX, /*is_torn=*/false);
-      disk.get_media().flush_block(operation.first_block, UINT64_MAX);
       disk.power_off();
+      for (const uint64_t pair_offset : {uint64_t{0}, kBackupSuperblockOffset}) {
+        const uint64_t block =
+            pair_offset / kBlockSize + operation.first_block % (kBackupSuperblockOffset / kBlockSize);
+        disk.get_media().write_block(block, {}, UINT64_MAX, /*is_torn=*/false);
+        disk.get_media().flush_block(block, UINT64_MAX);
+      }
     });
   }
   scheduler_.run_for(2s);
@@ -217,6 +224,40 @@ TEST_P(LargeStateLogTest, PowerLossDuringARepeatedSuperblockKeepsTheCheckpoint) 
     EXPECT_EQ(superblock->promised_term, 1);
     EXPECT_EQ(compute_crc32c(read_state_log(disks_[index], *superblock)), superblock->checkpoint.state_log_crc);
   }
+}
+
+TEST_P(LargeStateLogTest, CheckpointsAreCommittedWhileACompactedLogIsWritten) {
+  start_slow_compaction();
+  scheduler_.run_for(3s);
+  const uint64_t snapshot_length = read_superblock(disks_[0])->checkpoint.state_log_snapshot_length;
+  for (int step = 0; read_superblock(disks_[0])->checkpoint.state_log_snapshot_length == snapshot_length; ++step) {
+    ASSERT_LT(step, 200);
+    add_dirty_rows(10'000);
+    // Each checkpoint waits for at most one part, of 256 ms.
+    ASSERT_TRUE(scheduler_.run_task(checkpointer_.commit_checkpoint(scheduler_.get_time() + 400ms)).ok());
+  }
+  scheduler_.run_for(1s);
+  const Superblock superblock = *read_superblock(disks_[1]);
+  Validity restored(context_.layout);
+  ASSERT_TRUE(restored.decode_state(superblock.checkpoint, read_state_log(disks_[1], superblock)));
+  EXPECT_EQ(restored.count_marks(0, RowMark::kDirty), validity_.count_marks(0, RowMark::kDirty));
+}
+
+TEST_P(LargeStateLogTest, ReconnectedDiskKeepsItsLogAndOnlyItsCorruptPartIsWritten) {
+  add_dirty_rows(2'500'000);
+  scheduler_.run_for(1s);
+  disks_[1].get_media().corrupt_block((read_superblock(disks_[1])->get_state_log_offset() + 2 * kMiB) / kBlockSize);
+  uint64_t part_count = 0;
+  disks_[1].set_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+    part_count += operation.is_write() && operation.block_count == kMiB / kBlockSize;
+  });
+  scheduler_.run_task(reconnect_disks(/*is_stopped=*/false));
+  scheduler_.run_for(1s);
+  disks_[1].set_observer({});
+  EXPECT_EQ(part_count, 1);
+  EXPECT_EQ(sessions_.get_statistics(1).checksum_error_count, 1);
+  const Superblock superblock = *read_superblock(disks_[1]);
+  EXPECT_EQ(compute_crc32c(read_state_log(disks_[1], superblock)), superblock.checkpoint.state_log_crc);
 }
 
 // Appends changes that leave the marks as they are.
@@ -234,8 +275,7 @@ Task<Status> extend_state_log(Cluster& cluster, SimulatedDisk& disk, uint64_t mi
   std::memcpy(buffer.data(), log.get_bytes().data(), buffer.size());
   Result<DiskHandle> handle = co_await DiskHandle::reserve(cluster.get_connector(), cluster.get_address(disk), 1s);
   ECVOL_CO_RETURN_IF_ERROR(handle.status());
-  ECVOL_CO_RETURN_IF_ERROR(co_await handle->write_bytes(
-      superblock.layout.get_state_log_offset(superblock.uses_second_log_half ? 1 : 0), buffer.get_bytes()));
+  ECVOL_CO_RETURN_IF_ERROR(co_await handle->write_bytes(superblock.get_state_log_offset(), buffer.get_bytes()));
   co_return co_await handle->write_superblock(superblock);
 }
 

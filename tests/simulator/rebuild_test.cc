@@ -365,7 +365,8 @@ TEST(RebuildTest, CatchUpClearsNoMarkOfARowThatItDidNotWrite) {
     // the home writer omits the zeroing and marks them dirty.
     set.get_node().executors[2]->set_post_delay(15ms);
     set.get_disk(0).set_delay_function([](const OperationInfo& operation) {
-      return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset ? Duration(20ms) : Duration();
+      return operation.is_write() && is_superblock_offset(operation.first_block * kBlockSize) ? Duration(20ms)
+                                                                                              : Duration();
     });
     set.get_node().open_volumes.clear();
     set.require_ok(set.call(set.get_controller().delete_volume(volume.name)));
@@ -384,7 +385,8 @@ TEST(RebuildTest, OldDiskConfirmsASwitchThatWasBuiltDuringALongStall) {
   set.replace_member(0);
   for (const uint32_t index : {1, 2}) {
     set.get_disk(index).set_delay_function([](const OperationInfo& operation) {
-      return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset ? Duration(3s) : Duration();
+      return operation.is_write() && is_superblock_offset(operation.first_block * kBlockSize) ? Duration(3s)
+                                                                                              : Duration();
     });
   }
   // More than 32 uncommitted checkpoints precede the one of the switch, and more than 32 follow it.

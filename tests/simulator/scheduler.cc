@@ -7,7 +7,11 @@
 namespace ecvol::simulator {
 
 TimePoint SimulatedExecutor::get_time() {
-  return scheduler_.get_time();
+  return scheduler_.get_time() - suspended_duration_;
+}
+
+BootTime SimulatedExecutor::get_boot_time() {
+  return BootTime(scheduler_.get_time().time_since_epoch());
 }
 
 uint64_t SimulatedExecutor::get_random() {

@@ -24,6 +24,7 @@ class SimulatedExecutor final : public Executor {
   explicit SimulatedExecutor(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   TimePoint get_time() override;
+  BootTime get_boot_time() override;
   uint64_t get_random() override;
   void post(Callback callback) override;
   TimerId start_timer(TimePoint deadline, Callback callback) override;
@@ -31,6 +32,8 @@ class SimulatedExecutor final : public Executor {
 
   // A paused executor runs nothing while time passes, like a thread of a stopped process.
   void set_paused(bool is_paused);
+  // Makes get_time() and the timers omit `duration` of the current pause, as on a machine that was suspended.
+  void add_suspended_duration(Duration duration) { suspended_duration_ += duration; }
   // Delays the callbacks of post() by `delay`, in their order, so that timers and disk completions run before them.
   void set_post_delay(Duration delay) { post_delay_ = delay; }
   // Like post(), but ignores the post delay.
@@ -44,6 +47,7 @@ class SimulatedExecutor final : public Executor {
   std::deque<Callback> callbacks_;
   std::deque<Callback> delayed_callbacks_;
   Duration post_delay_{};
+  Duration suspended_duration_{};
   TimerQueue timers_;
   TimePoint work_time_ = kNoDeadline;  // When the work that the pending wakeup serves became ready.
   uint64_t wakeup_serial_ = 0;

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/notifier.h"
-#include "engine/format/layout.h"
+#include "engine/format/metadata_layout.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -83,7 +83,7 @@ class SimulatedDisk::Connection final : public DiskConnection {
   bool is_lost() const override { return session_->is_closed; }
   void submit(DiskRequest& request) override {
     check_executor();
-    if (request.operation == DiskOperation::kWrite && request.offset >= kStateLogOffset &&
+    if (request.operation == DiskOperation::kWrite && !is_superblock_offset(request.offset) &&
         !std::exchange(has_session_, true)) {
       report_event(ReservationEvent::kSessionStart);
     }

@@ -35,15 +35,6 @@ std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
   }
   return assigned;
 }
-// Changes the disk's superblock five times in a lease, until `scope` stops or a request fails.
-Task<> repeat_promise(Scope& scope, DiskHandle& disk, uint64_t term, Duration lease_duration) {
-  // The caller waits for the last request, and the other disks are silent meanwhile.
-  disk.set_timeout(lease_duration / 4);
-  while (co_await scope.sleep_for(lease_duration / 5)) {
-    Result<Superblock> superblock = co_await disk.read_superblock();
-    if (!superblock.ok() || !(co_await disk.write_promise(*superblock, term)).ok()) co_return;
-  }
-}
 
 }  // namespace
 
@@ -100,19 +91,13 @@ std::vector<Channels*> ActiveSet::add_channels(const std::vector<Executor*>& exe
   return added;
 }
 
-// Decoding a long log can outlast the lease. Another standby would take the silence for a failure and preempt this
-// controller, which would then preempt it in turn, without end.
+// A long log is decoded on another thread, so that the takeover's heartbeats go on.
 Task<> ActiveSet::load_state_log(TakeoverResult& takeover) {
   const auto decode_log = [&] {
     is_state_log_valid_ = validity_.decode_state(takeover.newest.checkpoint, takeover.state_log);
   };
   if (takeover.state_log.size() <= kMaxShortStateLogLength) co_return decode_log();
-  Scope heartbeats;
-  for (DiskHandle& disk : takeover.reservations)
-    heartbeats.get_tasks().spawn(repeat_promise(heartbeats, disk, context_.term, context_.options.lease_duration));
   co_await call_on(*resources_.executors.destage.front(), decode_log);
-  heartbeats.stop();
-  co_await heartbeats.get_tasks().join();
 }
 
 Task<> ActiveSet::run(TakeoverResult takeover) {
@@ -133,10 +118,13 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   TaskGroup& tasks = context_.scope.get_tasks();
   for (Channels& channels : channels_) tasks.spawn_on(channels.get_executor(), channels.run());
   array_.start();
+  checkpointer_.continue_log(takeover.newest.checkpoint, std::move(takeover.state_log));
+  for (const auto& [member, errors] : takeover.errors_by_member) checkpointer_.record_errors(member, errors);
+  takeover.reservations->stop_heartbeats();
   membership_.start();
   Result<std::vector<RecoveredJournal>> journals = co_await read_journals(takeover.slow_members);
   if (!journals.ok()) co_return journals.status();
-  takeover.reservations.clear();
+  takeover.reservations.reset();
   // Until then the previous controller may answer reads, so nothing may change (M4).
   if (takeover.old_lease_end_time > get_time())
     co_await context_.scope.sleep_for(takeover.old_lease_end_time - get_time());
@@ -167,7 +155,9 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
   // recovery is about to reuse.
   while (!(co_await checkpointer_.commit_checkpoint(get_time() + 2 * context_.options.absence_timeout)).ok()) {
     if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
-    set_recovery_problem("too few members confirm a checkpoint");
+    // Members that are connected or still connecting are only slow, and would be as slow for a standby.
+    const BitMask members = sessions_.get_connected_members() | membership_.get_undecided_members();
+    if (members.get_count() < context_.layout.data_count) set_recovery_problem("too few members confirm a checkpoint");
   }
   while (true) {
     while (!is_ready_to_scan(slow_members) && !context_.scope.is_stopped()) {
@@ -405,6 +395,11 @@ SetStatus ActiveSet::get_status() const {
     const std::lock_guard lock(problem_mutex_);
     status.state = recovery_problem_.empty() ? SetState::kRecovering : SetState::kUnavailable;
     status.reason = recovery_problem_.empty() ? "replaying the journal" : "recovery is waiting: " + recovery_problem_;
+    if (recovery_problem_.empty()) {
+      status.outage_cause = OutageCause::kNone;
+    } else if (status.outage_cause == OutageCause::kNone) {
+      status.outage_cause = OutageCause::kRecoveryBlocked;
+    }
   }
   return status;
 }

@@ -6,18 +6,41 @@
 #include "engine/controller/status_report.h"
 
 namespace ecvol {
+namespace {
+
+constexpr uint32_t kMaxDisplacementFactor = 64;
+
+OutageCause get_outage_cause(Standby::Condition condition) {
+  switch (condition) {
+    case Standby::Condition::kNoSetFound:
+      return OutageCause::kNoSetFound;
+    case Standby::Condition::kTooFewMembers:
+      return OutageCause::kMembersLost;
+    case Standby::Condition::kCopiedSet:
+      return OutageCause::kCopiedSet;
+    case Standby::Condition::kTakeoverFailed:
+      return OutageCause::kTakeoverFailed;
+    default:
+      return OutageCause::kNone;
+  }
+}
+
+}  // namespace
 
 class Controller::Implementation {
  public:
   Implementation(const EngineOptions& options, ControllerExecutors executors, DiskConnector& connector,
                  std::vector<std::string> addresses, EventHandler event_handler)
       : resources(options, std::move(executors), connector),
-        addresses_(std::move(addresses)),
+        standby_options_{.addresses = std::move(addresses)},
         event_handler_(std::move(event_handler)) {
     standby_status_.reason = "looking for the disks";
   }
 
-  void start() { tasks_.spawn_on(*resources.executors.control, run()); }
+  void start(KnownSet known_set) {
+    standby_options_.known_set = std::move(known_set);
+    tasks_.spawn_on(*resources.executors.control, run());
+  }
 
   Task<Status> stop(StopMode mode) {
     is_stopping_ = true;
@@ -36,16 +59,24 @@ class Controller::Implementation {
     std::unique_lock lock(mutex_);
     const std::shared_ptr<ActiveSet> active = active_;
     SetStatus status = active ? SetStatus{} : standby_status_;
+    std::vector<DuplicateDisk> duplicate_disks = duplicate_disks_;
     lock.unlock();
     if (active) status = active->get_status();
+    status.duplicate_disks = std::move(duplicate_disks);
     if (active && active->get_context().scope.is_stopped()) {
       status.state = SetState::kStandby;
       status.reason = "the controller's term has ended";
       status.is_active = false;
+      status.outage_cause = OutageCause::kNone;
     }
     status.pacer = resources.pacer_settings.get_options();
     status.counters = resources.counters.get_values();
     return status;
+  }
+
+  KnownSet get_known_set() const {
+    const std::lock_guard lock(mutex_);
+    return known_set_;
   }
 
   enum class Requirement : uint8_t { kMembership, kService, kLease };
@@ -84,12 +115,12 @@ class Controller::Implementation {
 
   Task<> run() {
     while (!is_stopping_) {
-      standby_ = std::make_shared<Standby>(resources.options, resources.connector, addresses_,
+      standby_ = std::make_shared<Standby>(resources.options, resources.connector, standby_options_,
                                            std::bind_front(&Implementation::set_standby_status, this));
       std::optional<TakeoverResult> takeover = co_await standby_->wait_for_takeover();
       tasks_.spawn(stop_standby(std::exchange(standby_, nullptr)));
       if (!takeover || is_stopping_) break;
-      addresses_ = takeover->addresses;
+      standby_options_.addresses = takeover->addresses;
       co_await run_term(*std::move(takeover));
     }
   }
@@ -105,11 +136,43 @@ class Controller::Implementation {
     event_handler_({EventSeverity::kInfo, "controller_active",
                     fmt::format("this controller owns the set in term {}", takeover.term)});
     active->get_context().scope.get_tasks().spawn(report_deposition(active));
-    co_await active->run(std::move(takeover));
-    for (const MemberStatus& member : active->get_status().members) {
-      if (std::ranges::count(addresses_, member.address) == 0) addresses_.push_back(member.address);
+    for (const DuplicateDisk& duplicate : takeover.duplicates) {
+      const Uuid disk_uuid = takeover.newest.checkpoint.slots[duplicate.member_index].disk_uuid;
+      active->get_context().scope.get_tasks().spawn(report_duplicate(active, duplicate, disk_uuid));
     }
+    const bool has_displaced_controller = takeover.has_displaced_controller;
+    has_served_ = false;
+    co_await active->run(std::move(takeover));
+    // Two controllers that cannot serve would otherwise displace each other before either has finished its recovery.
+    uint32_t& factor = standby_options_.displacement_factor;
+    factor = has_served_ ? 1 : std::min(factor * (has_displaced_controller ? 2 : 1), kMaxDisplacementFactor);
+    for (const MemberStatus& member : active->get_status().members)
+      standby_options_.addresses.push_back(member.address);
     set_active(nullptr);
+  }
+
+  // Keeps `duplicate` in the status while it holds the superblock of `disk_uuid` and is not that member.
+  Task<> report_duplicate(std::shared_ptr<ActiveSet> active, DuplicateDisk duplicate, Uuid disk_uuid) {
+    Context& context = active->get_context();
+    while (co_await context.scope.sleep_for(4 * context.options.absence_timeout)) {
+      const Result<Superblock> superblock =
+          co_await probe_superblock(resources.connector, duplicate.address, context.options.absence_timeout);
+      // Another address of the member's own disk shows this term's promise.
+      const bool is_duplicate = superblock.ok() && superblock->disk_uuid == disk_uuid &&
+                                superblock->promised_term < context.term &&
+                                superblock->set_uuid.to_string() == active->get_status().set_uuid;
+      bool was_duplicate = false;
+      {
+        const std::lock_guard lock(mutex_);
+        was_duplicate = std::erase(duplicate_disks_, duplicate) != 0;
+        if (is_duplicate) duplicate_disks_.insert(std::ranges::lower_bound(duplicate_disks_, duplicate), duplicate);
+      }
+      if (is_duplicate && !was_duplicate) {
+        context.emit_event(EventSeverity::kWarning, "duplicate_disk", "disk {} is a copy of member {} and is not used",
+                           duplicate.address, duplicate.member_index);
+      }
+      if (!is_duplicate && !absl::IsUnavailable(superblock.status())) co_return;
+    }
   }
 
   Task<> report_deposition(std::shared_ptr<ActiveSet> active) {
@@ -117,13 +180,16 @@ class Controller::Implementation {
     if (is_stopping_) co_return;
     resources.counters.depositions.add();
     event_handler_({EventSeverity::kWarning, "controller_deposed",
-                    fmt::format("term {} has ended, and this controller is a standby", active->get_context().term)});
+                    fmt::format("term {} has ended, and this controller is a standby", active->get_context().term),
+                    EventEffect::kDeposition});
   }
 
   void set_active(std::shared_ptr<ActiveSet> active) {
     {
       const std::lock_guard lock(mutex_);
       active_.swap(active);
+      duplicate_disks_.clear();
+      standby_status_.outage_cause = OutageCause::kNone;
       standby_status_.state = SetState::kStandby;
       standby_status_.reason = "looking for the disks";
     }
@@ -137,18 +203,31 @@ class Controller::Implementation {
       const std::lock_guard lock(mutex_);
       if (newest != nullptr)
         standby_status_ = describe_checkpoint(newest->set_uuid, newest->layout, newest->checkpoint, reachable);
-      standby_status_.state = condition == Standby::Condition::kBlocked ? SetState::kUnavailable : SetState::kStandby;
+      standby_status_.outage_cause = get_outage_cause(condition);
+      standby_status_.state =
+          standby_status_.outage_cause == OutageCause::kNone ? SetState::kStandby : SetState::kUnavailable;
       standby_status_.reason = std::move(reason);
     }
     is_other_controller_active_ = condition == Standby::Condition::kOtherControllerActive;
     report_state();
   }
 
+  void update_known_set(const SetStatus& status) {
+    KnownSet known_set{.set_uuid = status.set_uuid};
+    for (const MemberStatus& member : status.members) {
+      if (active_ || standby_->is_trusted(member.address)) known_set.addresses.push_back(member.address);
+    }
+    const std::lock_guard lock(mutex_);
+    known_set_ = std::move(known_set);
+  }
+
   void report_state() {
     changed_.notify_all();
     if (is_stopping_) return;
     const SetStatus status = active_ ? active_->get_status() : standby_status_;
+    if (active_ || is_other_controller_active_) update_known_set(status);
     const bool counts_failures = status.state != SetState::kRecovering && status.state != SetState::kStandby;
+    has_served_ |= counts_failures && status.state != SetState::kUnavailable;
     const std::pair state(status.state, counts_failures ? status.tolerated_failure_count : 0);
     if (std::exchange(reported_state_, state) == state) return;
     EventSeverity severity = EventSeverity::kInfo;
@@ -159,18 +238,22 @@ class Controller::Implementation {
                     fmt::format("the set is {}: {}", get_state_name(status.state),
                                 status.reason.empty()
                                     ? fmt::format("it tolerates {} more disk failures", status.tolerated_failure_count)
-                                    : status.reason)});
+                                    : status.reason),
+                    EventEffect::kStateChange});
   }
 
-  // The control thread's, except that other threads read `active_` and `standby_status_` under the mutex.
-  std::vector<std::string> addresses_;
+  // The control thread's, except that other threads read the four fields after the mutex under it.
+  StandbyOptions standby_options_;
   const EventHandler event_handler_;
   mutable std::mutex mutex_;
   std::shared_ptr<ActiveSet> active_;
   SetStatus standby_status_;
+  std::vector<DuplicateDisk> duplicate_disks_;
+  KnownSet known_set_;
   std::shared_ptr<Standby> standby_;
   std::optional<std::pair<SetState, uint32_t>> reported_state_;
   bool is_other_controller_active_ = false;
+  bool has_served_ = false;  // In the running or the last term.
   bool is_stopping_ = false;
   Notifier changed_;
   TaskGroup tasks_;
@@ -195,8 +278,8 @@ Controller::Controller(EngineOptions options, ControllerExecutors executors, Dis
 
 Controller::~Controller() = default;
 
-void Controller::start() {
-  implementation_->start();
+void Controller::start(KnownSet known_set) {
+  implementation_->start(std::move(known_set));
 }
 
 Task<Status> Controller::stop(StopMode mode) {
@@ -205,6 +288,10 @@ Task<Status> Controller::stop(StopMode mode) {
 
 SetStatus Controller::get_status() const {
   return implementation_->get_status();
+}
+
+KnownSet Controller::get_known_set() const {
+  return implementation_->get_known_set();
 }
 
 LatencyStatus Controller::get_latencies() const {

@@ -36,14 +36,16 @@ class Controller {
   ~Controller();
 
   // Starts as a standby. A deposed controller becomes a standby again.
-  void start();
+  void start(KnownSet known_set = {});
   // Must complete before the controller is destroyed. Outstanding requests fail with kAborted. Returns an error if
   // kDrain could not record a clean stop.
   Task<Status> stop(StopMode mode);
 
-  // These two need no executor and answer from memory. The status reflects every completed operation.
+  // These three need no executor and answer from memory. The status reflects every completed operation.
   SetStatus get_status() const;
   LatencyStatus get_latencies() const;
+  // For start() of the next process. Empty until this controller has seen the set in service.
+  KnownSet get_known_set() const;
 
   // An existing volume is addressed by its name or by its identity.
   // Waits up to the I/O timeout while the controller starts or recovers.

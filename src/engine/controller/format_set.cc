@@ -46,7 +46,7 @@ Task<Status> check_still_reserved(DiskHandle& disk) {
 
 Task<Status> clear_disk(DiskHandle& disk, const Layout& layout, const std::function<void(uint64_t)>& add_progress) {
   // The old superblocks go first, so that an interrupted format leaves no set.
-  ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_zeroes(0, kStateLogOffset));
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk.erase_signatures());
   const uint64_t end = layout.get_required_disk_size();
   for (uint64_t offset = kStateLogOffset; offset < end;) {
     const uint64_t start = offset;
@@ -107,7 +107,8 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   Superblock superblock{.set_uuid = Uuid::generate(),
                         .promised_term = id.term,
                         .layout = *layout,
-                        .checkpoint = {.id = id, .is_stopped = true}};
+                        .checkpoint = {.id = id, .is_stopped = true},
+                        .has_backup = true};
   superblock.checkpoint.checksums.geometry = *checksums;
   superblock.checkpoint.journals.assign(4, {.term = id.term, .oldest_term = id.term});
   for (const std::string& address : addresses) {

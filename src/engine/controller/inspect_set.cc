@@ -50,15 +50,15 @@ Task<Result<OpenDisk>> open_with_superblock(DiskConnector& connector, std::strin
 // The members in index order, found at `addresses` or at the addresses that those disks record.
 Task<Result<std::vector<OpenDisk>>> open_stopped_set(DiskConnector& connector, std::vector<std::string> addresses) {
   std::deque<OpenDisk> disks;
-  std::vector<const Superblock*> superblocks;
+  std::vector<FoundDisk> found_disks;
   Status first_error;
   Assembly assembly;
   for (size_t index = 0; index < addresses.size(); ++index) {
     Result<OpenDisk> disk = co_await open_with_superblock(connector, addresses[index]);
     if (absl::IsUnimplemented(disk.status())) co_return disk.status();
     first_error.Update(disk.status());
-    if (disk.ok()) superblocks.push_back(&disks.emplace_back(*std::move(disk)).superblock);
-    assembly = assemble_set(superblocks);
+    if (disk.ok()) found_disks.push_back({addresses[index], &disks.emplace_back(*std::move(disk)).superblock});
+    assembly = assemble_set(found_disks);
     if (index + 1 < addresses.size() || assembly.newest == nullptr) continue;
     for (const uint32_t member : assembly.newest->layout.get_all_members()) {
       const std::string& address = assembly.newest->checkpoint.slots[member].address;
@@ -82,6 +82,30 @@ Task<Result<std::vector<OpenDisk>>> open_stopped_set(DiskConnector& connector, s
     members.push_back(std::move(disks[assembly.disk_by_member[member]]));
   }
   co_return members;
+}
+
+// The superblocks of the same set at the addresses that `superblock` records, except those of its own disk.
+Task<std::vector<Superblock>> read_other_members(DiskConnector& connector, const Superblock& superblock) {
+  std::vector<Task<Result<Superblock>>> probes;
+  for (const MemberRecord& record : superblock.checkpoint.slots) {
+    if (record.disk_uuid != superblock.disk_uuid)
+      probes.push_back(probe_superblock(connector, record.address, EngineOptions().absence_timeout));
+  }
+  std::vector<Superblock> others;
+  for (Result<Superblock>& other : co_await run_all(std::move(probes))) {
+    if (other.ok() && other->set_uuid == superblock.set_uuid && other->disk_uuid != superblock.disk_uuid)
+      others.push_back(*std::move(other));
+  }
+  co_return others;
+}
+
+DiskRole get_disk_role(const Superblock& superblock, const Checkpoint& newest, size_t other_member_count) {
+  if (!superblock.has_checkpoint()) return DiskRole::kClaimed;
+  const std::optional<uint32_t> slot = newest.find_slot(superblock.disk_uuid);
+  if (!slot) return DiskRole::kRetired;
+  if (superblock.checkpoint.id < newest.slots[*slot].confirmed) return DiskRole::kOutdated;
+  // With this disk they are p + 1, of which one holds the last committed checkpoint.
+  return other_member_count >= superblock.layout.parity_count ? DiskRole::kMember : DiskRole::kUnconfirmed;
 }
 
 }  // namespace
@@ -118,11 +142,18 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
 }
 
 Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string address) {
-  const Result<OpenDisk> disk = co_await open_with_superblock(connector, std::move(address));
+  Result<OpenDisk> disk = co_await open_with_superblock(connector, std::move(address));
   if (!disk.ok()) co_return disk.status();
-  const Superblock& superblock = disk->superblock;
+  const std::vector<Superblock> others = co_await read_other_members(connector, disk->superblock);
+  // A running controller has written newer checkpoints meanwhile.
+  const Result<Superblock> reread = co_await disk->disk.read_superblock();
+  if (!reread.ok()) co_return reread.status();
+  const Superblock& superblock = *reread;
   const Layout& layout = superblock.layout;
-  const Checkpoint& checkpoint = superblock.checkpoint;
+  Checkpoint checkpoint = superblock.checkpoint;
+  for (const Superblock& other : others) {
+    if (other.checkpoint.id > checkpoint.id) checkpoint = other.checkpoint;
+  }
   std::optional<uint32_t> member_index = checkpoint.find_slot(superblock.disk_uuid);
   if (member_index == layout.get_incoming_slot()) member_index = checkpoint.copied_member;
   BitMask present_slots = BitMask::make_prefix(layout.get_slot_count());
@@ -132,12 +163,14 @@ Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string
       present_slots.erase(slot);
   }
   co_return DiskDescription{
+      .role = get_disk_role(superblock, checkpoint, others.size()),
       .format_version = kFormatVersion,
       .disk_uuid = superblock.disk_uuid.to_string(),
       .member_index = member_index,
       .promised_term = superblock.promised_term,
-      .checkpoint_sequence = checkpoint.id.sequence,
-      .is_stopped_cleanly = checkpoint.is_stopped,
+      .checkpoint_term = superblock.checkpoint.id.term,
+      .checkpoint_sequence = superblock.checkpoint.id.sequence,
+      .is_stopped_cleanly = superblock.checkpoint.is_stopped,
       .strip_size = layout.strip_block_count * kBlockSize,
       .journal_offset = layout.get_segment_offset(0),
       .journal_size = layout.get_segment_offset(layout.segment_count) - layout.get_segment_offset(0),

@@ -34,11 +34,31 @@ struct CheckReport {
 Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::string> addresses,
                                     ProgressHandler progress_handler);
 
+struct AdoptionReport {
+  std::string set_uuid;
+  uint32_t member_count = 0;
+  uint32_t found_member_count = 0;
+};
+
+// Gives the disks, which are copies of at least k members of a stopped set, a new set UUID and makes them forget every
+// other address. It writes to no other disk, and can be repeated after an interruption.
+Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std::string> addresses);
+
+enum class DiskRole : uint8_t {
+  kMember,
+  kUnconfirmed,  // A member by its own superblock. Too few other disks answer to tell whether it still is.
+  kOutdated,     // An older copy of a member.
+  kRetired,
+  kClaimed,  // A spare, or a replacement that was never used.
+};
+
 struct DiskDescription {
+  DiskRole role = DiskRole::kMember;
   uint32_t format_version = 0;
   std::string disk_uuid;
   std::optional<uint32_t> member_index;
   uint64_t promised_term = 0;
+  uint64_t checkpoint_term = 0;
   uint64_t checkpoint_sequence = 0;
   bool is_stopped_cleanly = false;
   uint64_t strip_size = 0;
@@ -46,10 +66,10 @@ struct DiskDescription {
   uint64_t journal_size = 0;
   uint64_t stripe_area_offset = 0;
   uint64_t stripe_area_size = 0;
-  SetStatus set;  // As far as the disk's checkpoint records it.
+  SetStatus set;  // As far as the newest checkpoint that was found records it.
 };
 
-// Fails with kNotFound if the disk has no superblock.
+// Also reads the superblocks of the members that the disk records. Fails with kNotFound if it has no superblock.
 Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string address);
 
 }  // namespace ecvol

@@ -9,11 +9,14 @@
 
 #include "base/latency_histogram.h"
 #include "engine/format/options.h"
+#include "engine/membership/assembly.h"
 
 namespace ecvol {
 
 enum class SetState : uint8_t { kHealthy, kDegraded, kRebuilding, kUnavailable, kRecovering, kStandby };
 enum class MemberState : uint8_t { kInSync, kAbsent, kCatchingUp, kRebuilding, kFailed };
+// Why a set is unavailable.
+enum class OutageCause : uint8_t { kNone, kMembersLost, kNoSetFound, kCopiedSet, kTakeoverFailed, kRecoveryBlocked };
 enum class ScrubState : uint8_t { kIdle, kRunning, kPaused };
 
 // Indexed by SetState.
@@ -108,6 +111,8 @@ struct SetStatus {
   std::vector<MemberStatus> members;
   std::vector<std::string> spare_addresses;
   std::vector<SpareStatus> spares;  // Only the active controller probes them.
+  std::vector<DuplicateDisk> duplicate_disks;
+  OutageCause outage_cause = OutageCause::kNone;
   ScrubStatus scrub;
   ChecksumStatus checksums;
   bool is_rebuild_paused = false;

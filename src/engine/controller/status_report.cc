@@ -86,6 +86,7 @@ SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const 
   status.tolerated_failure_count = layout.parity_count - std::min(lost_count, layout.parity_count);
   if (lost_count > layout.parity_count) {
     status.state = SetState::kUnavailable;
+    status.outage_cause = OutageCause::kMembersLost;
     status.reason = fmt::format("{} members are unreachable or out of sync, and the set tolerates {}", lost_count,
                                 layout.parity_count);
   } else if (is_rebuilding) {

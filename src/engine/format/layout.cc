@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/units.h"
+#include "engine/format/metadata_layout.h"
 
 namespace ecvol {
 namespace {
@@ -79,8 +80,9 @@ Result<Layout> compute_layout(const FormatOptions& options, uint64_t disk_size) 
       .parity_count = options.parity_count,
       .strip_block_count = to_block_count(options.strip_size),
       .segment_block_count = to_block_count(segment_size),
-      .state_log_block_count = to_block_count(
-          choose(options.state_log_size, std::clamp(std::bit_floor(disk_size / 256), 256 * kKiB, 64 * kMiB))),
+      .state_log_block_count =
+          to_block_count(kDiskEdgeSize + choose(options.state_log_size,
+                                                std::clamp(std::bit_floor(disk_size / 256), 256 * kKiB, 64 * kMiB))),
       .max_request_block_count = to_block_count(options.max_request_size),
       .max_volume_count = options.max_volume_count,
   };
@@ -94,7 +96,8 @@ Result<Layout> compute_layout(const FormatOptions& options, uint64_t disk_size) 
   if (!are_unit_sizes_valid(layout)) return make_range_error();
   layout.segment_count =
       std::max(choose(options.segment_count, journal_size / segment_size), get_required_segment_count(layout, 2));
-  const uint64_t stripe_count = (disk_size - std::min(disk_size, layout.get_row_offset(0))) / options.strip_size;
+  const uint64_t stripe_count =
+      (disk_size - std::min(disk_size, layout.get_row_offset(0) + kDiskEdgeSize)) / options.strip_size;
   layout.extent_stripe_count =
       choose(options.extent_stripe_count,
              std::max<uint64_t>(4, std::bit_ceil(divide_rounding_up(stripe_count, kMaxDefaultExtentCount))));
@@ -103,7 +106,7 @@ Result<Layout> compute_layout(const FormatOptions& options, uint64_t disk_size) 
     layout.extent_count = layout.get_first_volume_extent() + 1;
     return make_error(ErrorCode::kInvalidArgument, "disk size {} is too small: a {}+{} set needs at least {}",
                       format_size(disk_size), options.data_count, options.parity_count,
-                      format_size_with_bytes(layout.get_required_disk_size()));
+                      format_size_with_bytes(layout.get_required_disk_size() + kDiskEdgeSize));
   }
   if (!layout.is_valid()) return make_range_error();
   return layout;

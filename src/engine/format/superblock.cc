@@ -41,6 +41,7 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          checkpoint.copied_member < layout.get_member_count() && checkpoint.journals.size() % 2 == 0 &&
          lane_count >= 2 && lane_count <= layout.get_max_lane_count() &&
          checkpoint.state_log_length <= layout.get_state_log_size() &&
+         checkpoint.state_log_snapshot_length <= checkpoint.state_log_length &&
          checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
          are_addresses_valid(checkpoint) && checkpoint.checksums.is_valid(layout) &&
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
@@ -63,8 +64,10 @@ Result<Superblock> decode_slot(Bytes slot) {
   }
   Superblock superblock;
   if (!decode_value(slot.subspan(sizeof(header), header.body_length), superblock, header.format_version) ||
-      !superblock.layout.is_valid() || !is_checkpoint_valid(superblock.checkpoint, superblock.layout)) {
-    return make_error(ErrorCode::kNotFound, "the superblock is malformed");
+      !superblock.layout.is_valid() || !is_checkpoint_valid(superblock.checkpoint, superblock.layout) ||
+      (superblock.has_backup && !can_hold_backup(superblock.layout))) {
+    return make_error(ErrorCode::kNotFound, "the superblock of format version {} has a field out of range",
+                      header.format_version);
   }
   return superblock;
 }
@@ -116,6 +119,28 @@ Result<Superblock> decode_superblock_slots(Bytes bytes) {
   if (absl::IsUnimplemented(first.status())) return first;
   if (absl::IsUnimplemented(second.status())) return second;
   return second.ok() && (!first.ok() || second->write_count > first->write_count) ? second : first;
+}
+
+Result<Superblock> decode_superblock_copies(Bytes primary, Bytes backup) {
+  Result<Superblock> first = decode_superblock_slots(primary);
+  if (absl::IsUnimplemented(first.status())) return first;
+  Result<Superblock> second = decode_superblock_slots(backup);
+  if (!first.ok() && absl::IsUnimplemented(second.status())) return second;
+  if (!second.ok() || !second->has_backup) return first;
+  // A backup with another UUID is left from the disk's previous use.
+  return !first.ok() || (second->disk_uuid == first->disk_uuid && second->write_count > first->write_count) ? second
+                                                                                                            : first;
+}
+
+uint32_t count_corrupt_slots(const Superblock& newest, Bytes primary, Bytes backup) {
+  const auto count_in_pair = [&](Bytes pair) -> uint32_t {
+    const uint32_t count = (decode_slot(pair.first(kSuperblockSlotSize)).ok() ? 0 : 1) +
+                           (decode_slot(pair.last(kSuperblockSlotSize)).ok() ? 0 : 1);
+    // A crash can tear one slot of each pair.
+    const bool is_stopped = newest.checkpoint.is_stopped && newest.promised_term == newest.checkpoint.id.term;
+    return count == 2 || is_stopped ? count : 0;
+  };
+  return count_in_pair(primary) + (newest.has_backup ? count_in_pair(backup) : 0);
 }
 
 }  // namespace ecvol

@@ -8,6 +8,7 @@
 
 #include "base/archive.h"
 #include "engine/format/checksum_geometry.h"
+#include "engine/format/metadata_layout.h"
 
 namespace ecvol {
 
@@ -107,6 +108,7 @@ struct Checkpoint {
   JournalRegionState journal_region;
   uint64_t state_log_length = 0;
   uint32_t state_log_crc = 0;
+  uint64_t state_log_snapshot_length = 0;
   bool has_bad_blocks = false;  // The state log holds more than dirty rows.
   ScrubRecord scrub;
   std::vector<std::string> spare_addresses;
@@ -116,7 +118,7 @@ struct Checkpoint {
     archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
             self.copied_member, self.journals, self.state_log_length, self.state_log_crc, self.has_bad_blocks,
             self.scrub, self.spare_addresses);
-    if (archive.has_version(2)) archive(self.journal_region, self.checksums);
+    if (archive.has_version(2)) archive(self.state_log_snapshot_length, self.journal_region, self.checksums);
   }
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
   // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
@@ -131,13 +133,17 @@ struct Superblock {
   bool uses_second_log_half = false;
   Layout layout;
   Checkpoint checkpoint;
+  bool has_backup = false;     // Each write also goes to the slots at kBackupSuperblockOffset (M7).
+  uint64_t promise_nonce = 0;  // Random for each promise, so that a disk and its copy differ after one.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.set_uuid, self.disk_uuid, self.write_count, self.promised_term, self.uses_second_log_half, self.layout,
             self.checkpoint);
+    if (archive.has_version(2)) archive(self.has_backup, self.promise_nonce);
   }
   bool has_checkpoint() const { return checkpoint.id != CheckpointId{}; }
   uint64_t get_slot_offset() const { return write_count % 2 * kSuperblockSlotSize; }
+  uint64_t get_state_log_offset() const { return locate_state_log(layout, uses_second_log_half, has_backup); }
 };
 
 // The result is padded to whole blocks. Without a checkpoint it fits one 512-byte sector.
@@ -145,5 +151,10 @@ AlignedBuffer encode_superblock(const Superblock& superblock);
 // Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
 // kUnimplemented if either has an unknown format version or feature flag.
 Result<Superblock> decode_superblock_slots(Bytes bytes);
+// The same for a disk's first slots and their backup.
+Result<Superblock> decode_superblock_copies(Bytes primary, Bytes backup);
+// Counts the slots among those that are invalid although no interrupted write can explain it. `newest` is the result
+// of decode_superblock_copies().
+uint32_t count_corrupt_slots(const Superblock& newest, Bytes primary, Bytes backup);
 
 }  // namespace ecvol

@@ -5,8 +5,8 @@
 #include <functional>
 #include <memory>
 
-#include "engine/membership/disk_handle.h"
-#include "engine/session/sessions.h"
+#include "engine/membership/metadata_writer.h"
+#include "engine/membership/state_log_keeper.h"
 
 namespace ecvol {
 
@@ -37,11 +37,20 @@ class Checkpointer {
   Task<bool> wait_until_settled(uint32_t slot, SessionId session_id, uint64_t sequence);
   // Makes everything done before this call durable (M1).
   Task<Status> commit_checkpoint(TimePoint deadline, Urgency urgency = Urgency::kNow);
-  bool has_lease() const { return get_time() < lease_end_time_.load(); }
+  bool has_lease() const { return get_boot_time() < lease_end_time_.load(); }
   Task<Status> wait_for_lease(TimePoint deadline);
 
   // The control thread.
+  // Before run(): `bytes` is the log of `checkpoint`, from which the marks were loaded.
+  void continue_log(const Checkpoint& checkpoint, std::vector<uint8_t> bytes) {
+    log_keeper_.continue_log(checkpoint, std::move(bytes));
+  }
   Task<> run(Hooks hooks);
+  // Reads the superblocks and the state log of every connected disk, and repairs and counts what is damaged. Returns
+  // the number of repaired blocks.
+  Task<uint64_t> scrub_metadata();
+  // Counts the errors against the slot's disk.
+  void record_errors(uint32_t slot, MetadataErrors errors);
   // Writes each new checkpoint to one disk until the session ends. `superblock` is the disk's newest.
   Task<> write_checkpoints(uint32_t slot, SessionId session_id, DiskHandle& disk, Superblock superblock);
   // Requests a checkpoint that stays available to write_to_old_disk() until it is committed. The next copy starts only
@@ -58,32 +67,27 @@ class Checkpointer {
   Task<Status> write_final_checkpoint(TimePoint deadline);
 
  private:
-  using LogBytes = std::vector<uint8_t>;
-  struct Version {
-    Checkpoint checkpoint;
-    std::shared_ptr<const LogBytes> log;  // Appended to by later versions; compaction starts a new one.
-    TimePoint build_time;
-  };
+  using Version = CheckpointVersion;
   struct Slot {
     std::atomic<uint64_t> confirmed_sequence = 0;
-    TimePoint lease_start_time = TimePoint::min();
+    BootTime lease_start_time = BootTime::min();
+    MetadataWriter* writer = nullptr;  // Of the running session, once it has written a checkpoint.
+    bool is_scrub_requested = false;
+    bool is_scrub_awaited = false;  // Until the requested scrub has ended.
     Notifier confirmed;
   };
 
-  void build_version();
-  void extend_log(Checkpoint& checkpoint);
-  void compact_log(Checkpoint& checkpoint);
-  // Advances `written_length`.
-  static Task<Status> write_log_part(DiskHandle& disk, uint64_t half_offset, const Version& version,
-                                     uint64_t& written_length);
-  Task<Status> write_version(DiskHandle& disk, Superblock& superblock, const Version& version, const Version* written,
-                             std::function<void(TimePoint)> on_heartbeat);
+  Task<> build_version();
+  bool is_next_log_staged() const;
+  bool has_background_work(const Slot& slot) const;
+  Task<Status> write_background_part(uint32_t slot);
   void record_confirmation(uint32_t slot, const Version& version);
   void update_commit_and_lease();
 
   Context& context_;
   Sessions& sessions_;
-  Validity& validity_;
+  StateLogKeeper log_keeper_;
+  const Duration heartbeat_interval_;
   Hooks hooks_;
   std::vector<Slot> slots_;
 
@@ -91,7 +95,8 @@ class Checkpointer {
   std::atomic<uint64_t> requested_sequence_ = 0;
   std::atomic<uint64_t> urgent_sequence_ = 0;
   std::atomic<uint64_t> committed_sequence_ = 0;
-  std::atomic<TimePoint> lease_end_time_ = TimePoint::min();
+  // The lease must also expire while this machine is suspended (M4).
+  std::atomic<BootTime> lease_end_time_ = BootTime::min();
   Notifier requested_;
   Notifier built_;
   Notifier progressed_;
@@ -99,9 +104,8 @@ class Checkpointer {
   std::shared_ptr<const Version> newest_;
   std::deque<std::shared_ptr<const Version>> uncommitted_;
   uint64_t switch_sequence_ = 0;  // Never evicted from `uncommitted_`.
-  std::shared_ptr<LogBytes> log_;
-  uint32_t log_crc_ = 0;
-  uint64_t snapshot_length_ = 0;
+  Duration commit_duration_{};    // Of the last checkpoint.
+  uint64_t repaired_block_count_ = 0;
   bool is_final_ = false;
 };
 

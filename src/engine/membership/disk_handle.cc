@@ -3,14 +3,18 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <cstring>
 
-#include "base/notifier.h"
+#include "base/task_group.h"
 
 namespace ecvol {
 namespace {
 
 // Partition tables, file systems and other arrays keep a signature this close to the start or the end.
 constexpr uint64_t kSignatureAreaSize = kMiB;
+// The farthest that libblkid looks: LUKS2's second header at 4 MiB, and a Promise RAID's 3087 sectors before the end.
+constexpr uint64_t kErasedStartSize = 4 * kMiB + 64 * kKiB;
+constexpr uint64_t kErasedEndSize = 2 * kMiB;
 // A timeout is a sequence of waits, so a pause of this process uses up one of them however long it lasts.
 constexpr int kTimeoutSliceCount = 10;
 
@@ -19,6 +23,8 @@ struct AwaitedRequest final : DiskRequest {
     result = std::move(status);
     completed.notify_all();
   }
+  void record_progress() override { elapsed_slice_count = 0; }
+  int elapsed_slice_count = 0;
   std::optional<Status> result;
   Notifier completed;
 };
@@ -62,7 +68,7 @@ Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offs
     if (data != nullptr) request.buffers = {&buffer, 1};
     connection_->submit(request);
     const auto is_complete = [&] { return request.result.has_value(); };
-    for (int index = 0; index < kTimeoutSliceCount && !is_complete(); ++index) {
+    while (request.elapsed_slice_count++ < kTimeoutSliceCount && !is_complete()) {
       co_await request.completed.wait_until(is_complete, get_time() + options_.timeout / kTimeoutSliceCount);
     }
     if (!is_complete()) {
@@ -88,29 +94,71 @@ Task<Status> DiskHandle::write_zeroes(uint64_t offset, uint64_t length) {
   return execute_requests(DiskOperation::kWriteZeroes, offset, length, nullptr);
 }
 
-Task<Result<Superblock>> DiskHandle::read_superblock() {
-  const AlignedBuffer slots(2 * kSuperblockSlotSize);
-  if (get_size() < slots.size()) co_return make_error(ErrorCode::kNotFound, "disk {}: no valid superblock", address_);
-  Status status = co_await read_bytes(0, slots.get_bytes());
-  if (absl::IsDataLoss(status)) {
-    // An unreadable block invalidates at most its own slot. The other slot then proves what it holds, and no more.
-    for (uint64_t offset = 0; offset < slots.size(); offset += kBlockSize) {
-      const MutableBytes block = slots.get_bytes().subspan(offset, kBlockSize);
-      const Status block_status = co_await read_bytes(offset, block);
-      if (!block_status.ok() && !absl::IsDataLoss(block_status)) co_return block_status;
-      if (!block_status.ok()) std::ranges::fill(block, 0);
-    }
-  } else if (!status.ok()) {
-    co_return status;
+Task<Result<uint64_t>> DiskHandle::read_slots(uint64_t offset, MutableBytes slots) {
+  if (offset + slots.size() > get_size()) {
+    std::ranges::fill(slots, 0);
+    co_return 0;
   }
-  Result<Superblock> superblock = decode_superblock_slots(slots.get_bytes());
-  if (!superblock.ok()) co_return add_disk_address(status.ok() ? superblock.status() : status, address_);
+  Status status = co_await read_bytes(offset, slots);
+  if (status.ok()) co_return 0;
+  if (!absl::IsDataLoss(status)) co_return status;
+  // An unreadable block invalidates at most its own slot. The other slots then prove what they hold, and no more.
+  uint64_t unreadable_count = 0;
+  for (uint64_t start = 0; start < slots.size(); start += kBlockSize) {
+    const MutableBytes block = slots.subspan(start, kBlockSize);
+    status = co_await read_bytes(offset + start, block);
+    if (status.ok()) continue;
+    if (!absl::IsDataLoss(status)) co_return status;
+    std::ranges::fill(block, 0);
+    ++unreadable_count;
+  }
+  co_return unreadable_count;
+}
+
+Task<Result<Superblock>> DiskHandle::read_superblock() {
+  const AlignedBuffer slots(2 * kSuperblockPairSize);
+  const MutableBytes primary = slots.get_bytes().first(kSuperblockPairSize);
+  const MutableBytes backup = slots.get_bytes().last(kSuperblockPairSize);
+  std::vector<Task<Result<uint64_t>>> reads;
+  reads.push_back(read_slots(0, primary));
+  reads.push_back(read_slots(kBackupSuperblockOffset, backup));
+  const std::vector<Result<uint64_t>> unreadable_counts = co_await run_all(std::move(reads));
+  for (const Result<uint64_t>& count : unreadable_counts) ECVOL_CO_RETURN_IF_ERROR(count.status());
+  Result<Superblock> superblock = decode_superblock_copies(primary, backup);
+  if (!superblock.ok() && *unreadable_counts[0] != 0)
+    co_return make_error(ErrorCode::kDataLoss, "disk {}: media error in the superblock", address_);
+  if (!superblock.ok()) co_return add_disk_address(superblock.status(), address_);
+  superblock_errors_ = {*unreadable_counts[0] + (superblock->has_backup ? *unreadable_counts[1] : 0)};
+  // A read without the reservation may overlap a write.
+  if (superblock_errors_.is_empty() && options_.access != DiskAccess::kReadOnly)
+    superblock_errors_.checksum_error_count = count_corrupt_slots(*superblock, primary, backup);
   co_return superblock;
 }
 
+Task<Result<MetadataErrors>> DiskHandle::verify_superblocks() {
+  MetadataErrors errors;
+  for (const auto& [offset, expected] : written_slots_) {
+    const AlignedBuffer stored(expected->size());
+    const Status status = co_await read_bytes(offset, stored.get_bytes());
+    if (!status.ok() && !absl::IsDataLoss(status)) co_return status;
+    if (!status.ok()) {
+      ++errors.media_error_count;
+    } else if (std::memcmp(stored.data(), expected->data(), stored.size()) != 0) {
+      ++errors.checksum_error_count;
+    }
+  }
+  co_return errors;
+}
+
 Task<Status> DiskHandle::store_superblock(const Superblock& superblock) {
-  const AlignedBuffer slot = encode_superblock(superblock);
-  co_return co_await write_bytes(superblock.get_slot_offset(), slot.get_bytes());
+  const auto slot = std::make_shared<const AlignedBuffer>(encode_superblock(superblock));
+  std::vector<Task<Status>> writes;
+  for (const uint64_t pair_offset : {uint64_t{0}, kBackupSuperblockOffset}) {
+    if (pair_offset != 0 && !superblock.has_backup) continue;
+    written_slots_[pair_offset + superblock.get_slot_offset()] = slot;
+    writes.push_back(write_bytes(pair_offset + superblock.get_slot_offset(), slot->get_bytes()));
+  }
+  co_return co_await run_all_checked(std::move(writes));
 }
 
 Task<Status> DiskHandle::write_superblock(Superblock& superblock) {
@@ -122,6 +170,7 @@ Task<Status> DiskHandle::write_promise(Superblock& superblock, uint64_t term) {
   // The slot that was read may be volatile, and then the other one is the only durable copy.
   ECVOL_CO_RETURN_IF_ERROR(co_await store_superblock(superblock));
   superblock.promised_term = term;
+  superblock.promise_nonce = Executor::get_current().get_random();
   co_return co_await write_superblock(superblock);
 }
 
@@ -149,13 +198,56 @@ Task<Status> DiskHandle::check_blank(Uuid set_uuid) {
   co_return Status{};
 }
 
+Task<Status> DiskHandle::erase_signatures() {
+  return erase_signatures_except({});
+}
+
+Task<Status> DiskHandle::erase_signatures_except(std::vector<uint64_t> kept_offsets) {
+  const uint64_t size = get_size() / kBlockSize * kBlockSize;
+  const uint64_t start_size = std::min(kErasedStartSize, size);
+  std::vector<Task<Status>> writes;
+  uint64_t offset = 0;
+  kept_offsets.push_back(start_size);
+  for (const uint64_t kept_offset : kept_offsets) {
+    writes.push_back(write_zeroes(offset, kept_offset - offset));
+    offset = kept_offset + kBlockSize;
+  }
+  const uint64_t end_size = std::min(kErasedEndSize, size - start_size);
+  writes.push_back(write_zeroes(size - end_size, end_size));
+  return run_all_checked(std::move(writes));
+}
+
 Task<Result<Superblock>> DiskHandle::claim_disk(Uuid set_uuid, Layout layout) {
   const Result<Superblock> previous = co_await read_superblock();
   if (absl::IsUnavailable(previous.status())) co_return previous.status();
-  Superblock superblock{.set_uuid = set_uuid, .disk_uuid = Uuid::generate(), .layout = layout};
+  Superblock superblock{
+      .set_uuid = set_uuid, .disk_uuid = Uuid::generate(), .layout = layout, .has_backup = can_hold_backup(layout)};
   superblock.write_count = previous.ok() ? previous->write_count : 0;
   for (int slot = 0; slot < 2; ++slot) ECVOL_CO_RETURN_IF_ERROR(co_await write_superblock(superblock));
+  std::vector<uint64_t> slot_offsets;
+  for (const auto& [offset, slot] : written_slots_) slot_offsets.push_back(offset);
+  ECVOL_CO_RETURN_IF_ERROR(co_await erase_signatures_except(std::move(slot_offsets)));
+  // The set writes only a prefix of each state log half, so the rest would keep the data of the disk's previous user.
+  const uint64_t end = layout.get_segment_offset(0);
+  for (uint64_t offset = kErasedStartSize; offset < end; offset += kErasedStartSize)
+    ECVOL_CO_RETURN_IF_ERROR(co_await write_zeroes(offset, std::min(kErasedStartSize, end - offset)));
   co_return superblock;
+}
+
+Task<Result<Superblock>> probe_superblock(DiskConnector& connector, std::string address, Duration timeout) {
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, std::move(address), timeout);
+  if (!disk.ok()) co_return disk.status();
+  co_return co_await disk->read_superblock();
+}
+
+Task<Result<ReservedDisk>> reserve_checked_disk(DiskConnector& connector, std::string address, Duration timeout,
+                                                std::function<Status(const Superblock&)> check) {
+  Result<DiskHandle> disk = co_await DiskHandle::reserve(connector, std::move(address), timeout);
+  if (!disk.ok()) co_return disk.status();
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  if (!superblock.ok()) co_return superblock.status();
+  ECVOL_CO_RETURN_IF_ERROR(check(*superblock));
+  co_return ReservedDisk{*std::move(disk), *std::move(superblock)};
 }
 
 }  // namespace ecvol

@@ -1,6 +1,8 @@
 // Sequential access to one disk, with a timeout on every request, for superblocks and offline operations.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -8,6 +10,19 @@
 #include "engine/format/superblock.h"
 
 namespace ecvol {
+
+// Damage that was found in a disk's superblocks or state log.
+struct MetadataErrors {
+  bool is_empty() const { return media_error_count == 0 && checksum_error_count == 0; }
+  MetadataErrors& operator+=(const MetadataErrors& other) {
+    media_error_count += other.media_error_count;
+    checksum_error_count += other.checksum_error_count;
+    return *this;
+  }
+
+  uint64_t media_error_count = 0;
+  uint64_t checksum_error_count = 0;
+};
 
 // Belongs to the executor that opened it. A timeout closes the connection.
 class DiskHandle {
@@ -31,6 +46,10 @@ class DiskHandle {
 
   // Fails with kNotFound if the disk has no superblock.
   Task<Result<Superblock>> read_superblock();
+  // What the last read_superblock() found besides a valid superblock. A promise repairs it.
+  MetadataErrors get_superblock_errors() const { return superblock_errors_; }
+  // Reads the slots that this handle has written, and compares them with what it wrote.
+  Task<Result<MetadataErrors>> verify_superblocks();
   // Increments write_count, which selects the disk's older slot (M1).
   Task<Status> write_superblock(Superblock& superblock);
   // Durably raises the promised term of `superblock`, which was just read from this disk, and keeps its checkpoint
@@ -39,19 +58,39 @@ class DiskHandle {
   // Fails with kFailedPrecondition unless the disk may be overwritten without an explicit request (M6). A disk that was
   // claimed for `set_uuid` and holds no checkpoint counts as blank.
   Task<Status> check_blank(Uuid set_uuid);
-  // Gives the disk an identity and no checkpoint. A crash leaves it either claimed or as it was.
+  // Zeroes the areas in which superblocks and the signatures of other software lie.
+  Task<Status> erase_signatures();
+  // Gives the disk an identity and no checkpoint, and erases other signatures. A crash leaves it either claimed or as
+  // it was.
   Task<Result<Superblock>> claim_disk(Uuid set_uuid, Layout layout);
 
  private:
   DiskHandle(std::unique_ptr<DiskConnection> connection, std::string address, DiskConnectOptions options)
       : connection_(std::move(connection)), address_(std::move(address)), options_(options) {}
   Task<Status> execute_requests(DiskOperation operation, uint64_t offset, uint64_t length, uint8_t* data);
+  // Returns the number of unreadable blocks, which are zeros in `slots`.
+  Task<Result<uint64_t>> read_slots(uint64_t offset, MutableBytes slots);
   Task<Status> store_superblock(const Superblock& superblock);
+  // The same as erase_signatures(), except for the blocks at the ascending `kept_offsets`.
+  Task<Status> erase_signatures_except(std::vector<uint64_t> kept_offsets);
 
   std::unique_ptr<DiskConnection> connection_;
   std::string address_;
   DiskConnectOptions options_;
+  MetadataErrors superblock_errors_;
+  std::map<uint64_t, std::shared_ptr<const AlignedBuffer>> written_slots_;  // By offset.
 };
+
+// Reads a superblock without disturbing the disk's owner.
+Task<Result<Superblock>> probe_superblock(DiskConnector& connector, std::string address, Duration timeout);
+
+struct ReservedDisk {
+  DiskHandle disk;
+  Superblock superblock;
+};
+// Reserves a disk whose probed superblock passed `check`, and repeats the check, because the disk may have changed.
+Task<Result<ReservedDisk>> reserve_checked_disk(DiskConnector& connector, std::string address, Duration timeout,
+                                                std::function<Status(const Superblock&)> check);
 
 // Prefixes the message with the disk's address.
 Status add_disk_address(const Status& status, const std::string& address);

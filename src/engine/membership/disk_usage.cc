@@ -12,6 +12,21 @@ constexpr Duration kMaxWatchDuration = 60s;
 // A controller writes five superblocks in a lease.
 constexpr int kReadCountPerLease = 5;
 
+// Whether the disk at `peer_address` shows a running controller that still counts on `superblock`'s disk. It does not
+// count on a disk that it has replaced, or on a copy of a member that it has written since.
+Task<bool> is_listed_by_running_peer(DiskConnector& connector, std::string peer_address, const Superblock& superblock,
+                                     Duration lease_duration) {
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, peer_address, lease_duration);
+  if (!disk.ok()) co_return false;
+  const Result<Superblock> peer = co_await disk->read_superblock();
+  if (!peer.ok() || peer->set_uuid != superblock.set_uuid || peer->checkpoint.is_stopped) co_return false;
+  const std::optional<uint32_t> slot = peer->checkpoint.find_slot(superblock.disk_uuid);
+  if (!slot || peer->checkpoint.slots[*slot].confirmed > superblock.checkpoint.id) co_return false;
+  co_return (co_await is_superblock_changing(*disk, lease_duration)).value_or(false);
+}
+
+}  // namespace
+
 // Compares bytes, so it also sees a controller of an unknown format version.
 Task<Result<bool>> is_superblock_changing(DiskHandle& disk, Duration lease_duration) {
   const AlignedBuffer first(2 * kSuperblockSlotSize);
@@ -27,21 +42,6 @@ Task<Result<bool>> is_superblock_changing(DiskHandle& disk, Duration lease_durat
   }
   co_return false;
 }
-
-// Whether the disk at `peer_address` shows a running controller that still counts on `superblock`'s disk. It does not
-// count on a disk that it has replaced, or on a copy of a member that it has written since.
-Task<bool> is_listed_by_running_peer(DiskConnector& connector, std::string peer_address, const Superblock& superblock,
-                                     Duration lease_duration) {
-  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, peer_address, lease_duration);
-  if (!disk.ok()) co_return false;
-  const Result<Superblock> peer = co_await disk->read_superblock();
-  if (!peer.ok() || peer->set_uuid != superblock.set_uuid || peer->checkpoint.is_stopped) co_return false;
-  const std::optional<uint32_t> slot = peer->checkpoint.find_slot(superblock.disk_uuid);
-  if (!slot || peer->checkpoint.slots[*slot].confirmed > superblock.checkpoint.id) co_return false;
-  co_return (co_await is_superblock_changing(*disk, lease_duration)).value_or(false);
-}
-
-}  // namespace
 
 Task<Status> check_disk_unused(DiskConnector& connector, DiskHandle& disk, Duration default_lease_duration) {
   const Result<Superblock> superblock = co_await disk.read_superblock();

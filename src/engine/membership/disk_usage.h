@@ -10,4 +10,7 @@ namespace ecvol {
 // states none, and reads the other disks that the superblock names. A blank disk passes at once.
 Task<Status> check_disk_unused(DiskConnector& connector, DiskHandle& disk, Duration default_lease_duration);
 
+// Whether a controller writes to the disk itself within `lease_duration`.
+Task<Result<bool>> is_superblock_changing(DiskHandle& disk, Duration lease_duration);
+
 }  // namespace ecvol

@@ -239,24 +239,22 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
   search.displacement_time.reset();
   search.found_address = "";
   ECVOL_CO_RETURN_IF_ERROR(table_.check_term(*probe.superblock));
-  Result<DiskHandle> disk = co_await DiskHandle::reserve(table_.connector, address, context_.options.absence_timeout);
-  if (!disk.ok()) co_return disk.status();
-  // The disk may have changed between the probe and the reservation.
-  Result<Superblock> superblock = co_await disk->read_superblock();
-  if (!superblock.ok()) co_return superblock.status();
-  const auto check_identity = [&]() -> Status {
-    ECVOL_RETURN_IF_ERROR(table_.check_term(*superblock));
-    if (!is_void(search) && table_.is_current_disk(table_.state.slots[slot], *superblock)) return {};
+  const auto check_identity = [&](const Superblock& current) -> Status {
+    ECVOL_RETURN_IF_ERROR(table_.check_term(current));
+    if (!is_void(search) && table_.is_current_disk(table_.state.slots[slot], current)) return {};
     return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being connected", address);
   };
-  ECVOL_CO_RETURN_IF_ERROR(check_identity());
-  if (disk->get_size() < table_.layout.get_required_disk_size()) {
+  Result<ReservedDisk> reserved =
+      co_await reserve_checked_disk(table_.connector, address, context_.options.absence_timeout, check_identity);
+  if (!reserved.ok()) co_return reserved.status();
+  auto& [disk, superblock] = *reserved;
+  if (disk.get_size() < table_.layout.get_required_disk_size()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {}; the set needs {}", address,
-                         format_size_with_bytes(disk->get_size()),
+                         format_size_with_bytes(disk.get_size()),
                          format_size_with_bytes(table_.layout.get_required_disk_size()));
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
-  ECVOL_CO_RETURN_IF_ERROR(check_identity());
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_promise(superblock, context_.term));
+  ECVOL_CO_RETURN_IF_ERROR(check_identity(superblock));
 
   if (table_.state.slots[slot].address != address) {
     context_.counters.moved_disks.add();
@@ -264,12 +262,12 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
                         table_.state.slots[slot].address, address);
     table_.state.move_slot(slot, address);
   }
-  table_.get_member(slot).start_session(disk->get_drive_identity());
+  table_.get_member(slot).start_session(disk.get_drive_identity());
   const SessionId session_id = sessions_.start_session(
-      slot, {.reservation_key = disk->get_reservation_key(), .address = address, .disk_uuid = superblock->disk_uuid});
+      slot, {.reservation_key = disk.get_reservation_key(), .address = address, .disk_uuid = superblock.disk_uuid});
   TaskGroup closing;
-  closing.spawn(close_after_session(search, session_id, *disk));
-  co_await table_.checkpointer.write_checkpoints(slot, session_id, *disk, *std::move(superblock));
+  closing.spawn(close_after_session(search, session_id, disk));
+  co_await table_.checkpointer.write_checkpoints(slot, session_id, disk, std::move(superblock));
   sessions_.end_session(slot, session_id, "the controller stopped");
   co_await closing.join();
   co_return Status{};

@@ -150,13 +150,11 @@ Task<Status> MemberCopier::confirm_switch(uint32_t member, const MemberRecord& o
   const DiskProbe probe = co_await probe_disk(table_, old_record.address);
   ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
   if (checkpointer_.is_committed(sequence)) co_return Status{};
-  Result<DiskHandle> disk =
-      co_await DiskHandle::reserve(table_.connector, old_record.address, context_.options.absence_timeout);
-  if (!disk.ok()) co_return disk.status();
-  Result<Superblock> superblock = co_await disk->read_superblock();
-  ECVOL_CO_RETURN_IF_ERROR(check_disk(superblock));
-  ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_promise(*superblock, context_.term));
-  co_return co_await checkpointer_.write_to_old_disk(member, sequence, *disk, *std::move(superblock));
+  Result<ReservedDisk> reserved =
+      co_await reserve_checked_disk(table_.connector, old_record.address, context_.options.absence_timeout, check_disk);
+  if (!reserved.ok()) co_return reserved.status();
+  ECVOL_CO_RETURN_IF_ERROR(co_await reserved->disk.write_promise(reserved->superblock, context_.term));
+  co_return co_await checkpointer_.write_to_old_disk(member, sequence, reserved->disk, std::move(reserved->superblock));
 }
 
 }  // namespace ecvol

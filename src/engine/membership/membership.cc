@@ -168,7 +168,15 @@ void Membership::evict_lagging_member() {
 
 Checkpoint Membership::build_checkpoint() {
   Checkpoint& state = table_.state;
-  if (sessions_.has_quorum() && !is_recovery_blocked_) serving_time_ = get_time();
+  // A standby relies on this verdict alone (M10). A member that is still connecting may be only slow.
+  BitMask lost_members;
+  for (const uint32_t index : context_.layout.get_all_members()) {
+    const Member& member = table_.get_member(index);
+    if (state.slots[index].is_out_of_sync || member.is_in_state(ConnectionState::kUnreachable) ||
+        member.is_in_state(ConnectionState::kFailed))
+      lost_members.insert(index);
+  }
+  if (lost_members.get_count() <= context_.layout.parity_count && !is_recovery_blocked_) serving_time_ = get_time();
   state.can_serve = get_time() - serving_time_ < context_.options.lease_duration;
   state.journals = table_.journals.get_states();
   state.journal_region = table_.journals.get_region_state();
@@ -197,7 +205,8 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
   bool is_changed = table_.activate_disks(committed_sequence_);
   for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
     Member& member = table_.get_member(slot);
-    if (member.get_sync_state() != SyncState::kRecording || member.get_record_sequence() > committed_sequence_) continue;
+    if (member.get_sync_state() != SyncState::kRecording || member.get_record_sequence() > committed_sequence_)
+      continue;
     member.set_sync_state(SyncState::kOmittable);
     validity_.set_omittable(slot, true);
     is_changed = true;

@@ -126,7 +126,7 @@ Task<Status> SparePool::remove_spare(std::string address) {
   ECVOL_CO_RETURN_IF_ERROR(co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
   if (!(co_await check_spare(address)).ok()) co_return Status{};
   Result<ReservedSpare> reserved = co_await reserve_spare(address);
-  if (reserved.ok()) (co_await reserved->disk.write_zeroes(0, kStateLogOffset)).IgnoreError();
+  if (reserved.ok()) (co_await reserved->disk.erase_signatures()).IgnoreError();
   co_return Status{};
 }
 

@@ -1,24 +1,18 @@
-// The standby's watch, and the steps that make it the only controller (M4, M5).
+// The standby: which disks it may write to (M9), when it takes over (M10), and the steps that make it the only
+// controller (M4, M5).
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "engine/membership/disk_handle.h"
+#include "engine/membership/reserved_disks.h"
 #include "engine/session/context.h"
 
 namespace ecvol {
-
-// The newest checkpoint among some disks, and which of those disks it vouches for.
-struct Assembly {
-  const Superblock* newest = nullptr;
-  std::map<uint32_t, size_t> disk_by_member;  // Indexes into the superblock list.
-};
-// Considers the set that most of `superblocks` belong to. Null entries are ignored.
-Assembly assemble_set(const std::vector<const Superblock*>& superblocks);
 
 struct TakeoverResult {
   uint64_t term = 0;
@@ -26,65 +20,86 @@ struct TakeoverResult {
   std::vector<uint8_t> state_log;
   BitMask observed_members;  // Were reachable and current a moment ago, so recovery waits for their sessions.
   BitMask slow_members;      // Those of them that recovery waits for only if it fails without them.
+  bool has_displaced_controller = false;  // The previous controller was running, and reported that it cannot serve.
   TimePoint old_lease_end_time;
-  std::vector<std::string> addresses;    // Every address that may hold a member.
-  std::vector<DiskHandle> reservations;  // Keep other processes off local devices until the sessions exist.
+  std::vector<std::string> addresses;  // Every address that may hold a member.
+  std::vector<DuplicateDisk> duplicates;
+  std::map<uint32_t, MetadataErrors> errors_by_member;
+  std::unique_ptr<ReservedDisks> reservations;  // Keep other processes off local devices until the sessions exist.
+};
+
+struct StandbyOptions {
+  std::vector<std::string> addresses;
+  KnownSet known_set;  // Used unless `addresses` hold another set.
+  // Multiplies the lease duration for which this standby must have been able to serve, before it takes over from a
+  // running controller that is not.
+  uint32_t displacement_factor = 1;
 };
 
 class Standby {
  public:
-  enum class Condition : uint8_t { kWaitingForLease, kOtherControllerActive, kBlocked };
+  enum class Condition : uint8_t {
+    kWaiting,
+    kOtherControllerActive,
+    // The set has no controller and cannot get this one.
+    kNoSetFound,
+    kTooFewMembers,
+    kCopiedSet,
+    kTakeoverFailed,
+  };
   // `newest` is null if no superblock is readable.
   using StatusHandler =
       std::function<void(const Superblock* newest, BitMask reachable, Condition condition, std::string reason)>;
 
-  Standby(const EngineOptions& options, DiskConnector& connector, std::vector<std::string> addresses,
+  Standby(const EngineOptions& options, DiskConnector& connector, StandbyOptions standby_options,
           StatusHandler status_handler);
   // Returns nothing after stop().
   Task<std::optional<TakeoverResult>> wait_for_takeover();
-  // Must complete before the standby is destroyed.
+  // Must complete before the standby is destroyed, and does so after the result's reservations have been released.
   Task<> stop();
+  // Whether a takeover may write to the disk at `address`.
+  bool is_trusted(const std::string& address) const { return trusted_addresses_.contains(address); }
 
  private:
-  struct Observation {
-    bool is_probed = false;
-    bool is_slow = false;
-    std::optional<Superblock> superblock;
-    Status error;
-    TimePoint first_read_time;
-    TimePoint read_time;
-    TimePoint change_time;  // Since then the superblock has not been written.
+  // The disks at the trusted addresses.
+  struct Survey {
+    std::vector<FoundDisk> disks;
+    Assembly assembly;
   };
-  struct Candidate {
-    Status error;
-    std::optional<DiskHandle> disk;
-    std::optional<Superblock> superblock;
-    TimePoint change_time;
+  // What the members' superblocks show of other controllers.
+  struct Activity {
+    BitMask reachable;
+    BitMask live;    // Also those that look like an older copy because they were read before the others.
+    BitMask slow;    // To read.
+    BitMask silent;  // Not written for a lease duration, or stopped cleanly.
+    bool is_controller_running = false;
+    bool has_heartbeat = false;  // Of a controller that can serve or is taking over.
+    bool is_settled = true;      // Every disk was observed for long enough to tell whether it is written.
   };
 
-  void watch_address(const std::string& address);
-  Task<> observe_disk(std::string address);
+  Survey survey_disks();
+  bool is_at_recorded_address(const Superblock& newest);
+  bool extend_trust(const Survey& survey);
+  // Returns whether a member's recorded address holds the same member as a trusted address does.
+  Task<bool> check_for_originals(const Survey& survey);
+  Activity assess_activity(const Survey& survey);
+  bool should_take_over(const Superblock& newest, const Activity& activity);
+  void report_missing_members(const Survey& survey, const Activity& activity);
   // Returns a suffix for a reason, which is empty if none of `addresses` has failed. An unknown format comes first.
-  std::string describe_first_error(const std::vector<std::string>& addresses) const;
-  // Returns the addresses to reserve, or none if it is not time to take over.
-  std::vector<std::string> evaluate_observations();
-  std::vector<std::string> choose_disks(const Assembly& assembly, const std::vector<std::string>& addresses);
-  Task<Candidate> reserve_disk(std::string address);
-  Task<Result<TakeoverResult>> take_over(std::vector<std::string> addresses);
-  // Fails unless k members have the promise (M5).
-  static Task<Status> write_promises(std::vector<Candidate>& candidates, const Assembly& assembly, uint64_t term);
-  Task<Status> load_state_log(std::vector<Candidate>& candidates, const Assembly& assembly,
-                              TakeoverResult& result) const;
+  std::string describe_first_error(const std::vector<std::string>& addresses);
+  Task<std::optional<TakeoverResult>> try_take_over();
+  std::vector<ReservedDisks::Disk> choose_disks(const Survey& survey, BitMask& slow_members);
+  Task<Result<TakeoverResult>> take_over(const Survey& survey, Activity activity);
 
   const EngineOptions& options_;
   DiskConnector& connector_;
-  std::vector<std::string> addresses_;
+  const StandbyOptions standby_options_;
   StatusHandler status_handler_;
-  std::map<std::string, Observation> observations_;
-  BitMask observed_members_;
-  BitMask slow_members_;
   Scope scope_;
-  Notifier observed_;
+  DiskObserver observer_;
+  // The given addresses, and those that they lead to. Others are only read.
+  std::set<std::string> trusted_addresses_;
+  std::optional<TimePoint> able_time_;  // Since when this standby reaches more than the running controller needs.
 };
 
 }  // namespace ecvol

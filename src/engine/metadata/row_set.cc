@@ -82,9 +82,10 @@ std::vector<uint64_t> RowSet::list_rows(RowRange range, size_t max_count) const 
   return rows;
 }
 
-void RowSet::encode(Encoder& encoder) {
-  encoder(bitmaps_.size());
-  for (auto& [key, bitmap] : bitmaps_) encoder(key, encode_bitmap(bitmap));
+std::optional<RowSet::Part> RowSet::copy_next_part(uint64_t row) const {
+  const auto entry = bitmaps_.lower_bound(divide_rounding_up(row, kBitmapSize));
+  if (entry == bitmaps_.end()) return std::nullopt;
+  return Part{entry->first, entry->second};
 }
 
 bool RowSet::decode(Decoder& decoder) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <roaring/roaring.hh>
 #include <vector>
 
@@ -12,6 +13,13 @@ namespace ecvol {
 
 class RowSet {
  public:
+  // One bitmap of the set.
+  struct Part {
+    uint64_t get_end_row() const { return (key + 1) * kBitmapSize; }
+    uint64_t key = 0;
+    Roaring bitmap;
+  };
+
   bool contains(uint64_t row) const;
   bool is_empty() const { return count_ == 0; }
   uint64_t get_count() const { return count_; }
@@ -22,7 +30,8 @@ class RowSet {
   // The first `max_count` rows in `range`.
   std::vector<uint64_t> list_rows(RowRange range, size_t max_count) const;
 
-  void encode(Encoder& encoder);
+  // Returns the first bitmap that starts at or after `row`.
+  std::optional<Part> copy_next_part(uint64_t row) const;
   [[nodiscard]] bool decode(Decoder& decoder);
 
  private:

@@ -32,6 +32,20 @@ class RowSetUpdater {
   std::vector<std::tuple<uint64_t, uint32_t, bool>> changes_;  // The row, the index in log order, and is_insertion.
 };
 
+// Calls `visit` for each run of rows in `range` in which `member` holds data.
+void visit_data_rows(const Layout& layout, uint32_t member, RowRange range, const auto& visit) {
+  for (uint64_t row = range.begin; row < range.end;) {
+    // The position falls by one with each stripe.
+    const uint32_t position = layout.get_position(row, member % layout.get_member_count());
+    const bool is_data = position < layout.data_count;
+    const uint64_t stripe_count = position + 1 - (is_data ? 0 : layout.data_count);
+    const uint64_t end =
+        std::min(range.end, (row / layout.strip_block_count + stripe_count) * layout.strip_block_count);
+    if (is_data) visit(RowRange{row, end});
+    row = end;
+  }
+}
+
 }  // namespace
 
 Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_slot_count()) {}
@@ -171,7 +185,14 @@ void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is
   Slot& state = slots_[slot];
   RowSet& rows = state.marks[to_index(mark)];
   if (!(is_insertion ? rows.insert_range(range) : rows.erase_range(range))) return;
-  state.changes.push_back({static_cast<uint8_t>(slot), mark, is_insertion, range.begin, range.get_count()});
+  const auto kind = is_insertion ? MarkChange::Kind::kInsert : MarkChange::Kind::kErase;
+  std::vector<MarkChange>& changes = state.changes[to_index(mark)];
+  if (!changes.empty() && changes.back().kind == kind &&
+      changes.back().first_row + changes.back().row_count == range.begin) {
+    changes.back().row_count += range.get_count();
+  } else {
+    changes.push_back({static_cast<uint8_t>(slot), mark, kind, range.begin, range.get_count()});
+  }
   const uint64_t previous_count = state.mark_counts[to_index(mark)].exchange(rows.get_count());
   if (previous_count == 0 || rows.is_empty()) update_summary(slot);
 }
@@ -186,23 +207,36 @@ void Validity::update_summary(uint32_t slot) {
   }
 }
 
-void Validity::encode_state(Checkpoint& checkpoint, Encoder& log, bool as_snapshot) {
+std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
+  Encoder log;
   checkpoint.has_bad_blocks = false;
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
     Slot& state = slots_[slot];
-    std::vector<Change> changes;
+    decltype(state.changes) changes;
     {
       const std::lock_guard lock(state.mutex);
       if (slot < checkpoint.slots.size()) checkpoint.slots[slot].cursor = state.cursor;
       for (const RowMark mark : kDamageMarks) checkpoint.has_bad_blocks |= count_marks(slot, mark) != 0;
       changes.swap(state.changes);
-      if (as_snapshot) {
-        for (RowSet& rows : state.marks) rows.encode(log);
-        continue;
-      }
     }
-    for (const Change& change : changes) log(change);
+    for (const std::vector<MarkChange>& changes_of_mark : changes) {
+      for (const MarkChange& change : changes_of_mark) log(change);
+    }
   }
+  return std::move(log.get_bytes());
+}
+
+std::optional<RowSet::Part> Validity::copy_next_part(uint32_t slot, RowMark mark, uint64_t row) const {
+  const std::lock_guard lock(slots_[slot].mutex);
+  return slots_[slot].marks[to_index(mark)].copy_next_part(row);
+}
+
+uint64_t Validity::count_damage_marks() const {
+  uint64_t count = 0;
+  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
+    for (const RowMark mark : kDamageMarks) count += count_marks(slot, mark);
+  }
+  return count;
 }
 
 bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
@@ -215,15 +249,24 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     }
   }
   while (!decoder.is_at_end()) {
-    Change change;
+    MarkChange change;
     decoder(change);
     if (!decoder.is_ok() || change.slot >= slots_.size() || to_index(change.mark) >= kRowMarks.size() ||
-        change.first_row > layout_.get_row_count() || change.row_count > layout_.get_row_count() - change.first_row) {
+        change.kind > MarkChange::Kind::kInsertData || change.first_row > layout_.get_row_count() ||
+        change.row_count > layout_.get_row_count() - change.first_row) {
       return false;
     }
     const size_t index = to_index(change.mark);
-    updaters[change.slot][index].add_change(
-        slots_[change.slot].marks[index], {change.first_row, change.first_row + change.row_count}, change.is_insertion);
+    const auto add_change = [&](RowRange range) {
+      updaters[change.slot][index].add_change(slots_[change.slot].marks[index], range,
+                                              change.kind != MarkChange::Kind::kErase);
+    };
+    const RowRange range{change.first_row, change.first_row + change.row_count};
+    if (change.kind == MarkChange::Kind::kInsertData) {
+      visit_data_rows(layout_, change.slot, range, add_change);
+    } else {
+      add_change(range);
+    }
   }
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
     Slot& state = slots_[slot];

@@ -19,6 +19,22 @@ enum class RowMark : uint8_t {
 };
 inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kBad, RowMark::kBlamed, RowMark::kLost};
 
+// An entry of the state log.
+struct MarkChange {
+  // kInsertData skips the rows in which the slot holds parity.
+  enum class Kind : uint8_t { kErase, kInsert, kInsertData };
+
+  uint8_t slot = 0;
+  RowMark mark = RowMark::kDirty;
+  Kind kind = Kind::kErase;
+  uint64_t first_row = 0;
+  uint64_t row_count = 0;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.slot, self.mark, self.kind, self.first_row, self.row_count);
+  }
+};
+
 // Thread-safe. Changes take effect in memory at once, and become durable with the next checkpoint.
 class Validity {
  public:
@@ -61,29 +77,23 @@ class Validity {
   // Starts again from `cursor`, with no marks but kLost.
   void reset_slot(uint32_t slot, uint64_t cursor);
 
-  // Stores the cursors in `checkpoint`, and appends to `log` the changes since the last call, or all marks.
-  void encode_state(Checkpoint& checkpoint, Encoder& log, bool as_snapshot);
+  // For the state log.
+  // Stores the cursors in `checkpoint`, and returns the encoded changes since the last call.
+  std::vector<uint8_t> take_changes(Checkpoint& checkpoint);
+  std::optional<RowSet::Part> copy_next_part(uint32_t slot, RowMark mark, uint64_t row) const;
+  // Counts every mark but kDirty.
+  uint64_t count_damage_marks() const;
   // Loads the cursors, and a log that starts with a snapshot. An empty log has no marks.
   [[nodiscard]] bool decode_state(const Checkpoint& checkpoint, Bytes log);
 
  private:
-  struct Change {
-    uint8_t slot = 0;
-    RowMark mark = RowMark::kDirty;
-    bool is_insertion = false;
-    uint64_t first_row = 0;
-    uint64_t row_count = 0;
-    static void visit_fields(auto& self, auto& archive) {
-      archive(self.slot, self.mark, self.is_insertion, self.first_row, self.row_count);
-    }
-  };
   struct alignas(64) Slot {
     std::atomic<uint64_t> cursor = 0;
     std::atomic<uint64_t> generation = 0;
     std::array<std::atomic<uint64_t>, kRowMarks.size()> mark_counts{};
     mutable std::mutex mutex;
     std::array<RowSet, kRowMarks.size()> marks;
-    std::vector<Change> changes;
+    std::array<std::vector<MarkChange>, kRowMarks.size()> changes;
     bool is_connected = false;
     std::atomic<bool> is_omittable = false;  // Written under the mutex.
     bool is_expendable = false;

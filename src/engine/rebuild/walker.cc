@@ -326,6 +326,8 @@ Task<bool> Walker::advance_scrub() {
   if (!repaired_count) co_return false;
   scrub.repaired_block_count += *repaired_count;
 
+  const uint64_t repaired_metadata_count = co_await array_.checkpointer.scrub_metadata();
+  scrub.repaired_block_count += repaired_metadata_count;
   // The scrub ends when its repairs have, unless they cannot be done.
   const auto is_repaired = [this] {
     for (const uint32_t member : context_.layout.get_all_members()) {

@@ -17,8 +17,9 @@ void check_layout(uint32_t data_count, uint32_t parity_count, uint64_t disk_size
   const Result<Layout> layout = compute_layout({.data_count = data_count, .parity_count = parity_count}, disk_size);
   ASSERT_TRUE(layout.ok()) << layout.status();
   EXPECT_LE(layout->get_segment_offset(layout->segment_count), layout->get_row_offset(0));
-  EXPECT_LE(layout->get_required_disk_size(), disk_size);
-  EXPECT_LT(disk_size - layout->get_required_disk_size(), layout->get_extent_row_count() * kBlockSize);
+  EXPECT_LE(layout->get_required_disk_size(), disk_size - kDiskEdgeSize);
+  EXPECT_TRUE(can_hold_backup(*layout));
+  EXPECT_LT(disk_size - kDiskEdgeSize - layout->get_required_disk_size(), layout->get_extent_row_count() * kBlockSize);
   EXPECT_LE(layout->extent_count, 1 << 20);
   EXPECT_GE(layout->get_catalog_extent_count() * layout->get_extent_block_count(), layout->get_catalog_block_count());
   EXPECT_LT(layout->get_capacity(), data_count * disk_size);

@@ -16,10 +16,22 @@ std::vector<uint64_t> list_all_rows(const RowSet& rows) {
   return rows.list_rows(kAllRows, SIZE_MAX);
 }
 
-RowSet copy_through_encoding(RowSet& rows) {
-  Encoder encoder;
-  rows.encode(encoder);
-  Decoder decoder(encoder.get_bytes());
+std::vector<uint8_t> encode_rows(const RowSet& rows) {
+  std::vector<uint8_t> bitmaps;
+  uint64_t bitmap_count = 0;
+  for (auto part = rows.copy_next_part(0); part; part = rows.copy_next_part(part->get_end_row()), ++bitmap_count) {
+    Encoder encoder;
+    encoder(part->key, encode_bitmap(part->bitmap));
+    std::ranges::copy(encoder.get_bytes(), std::back_inserter(bitmaps));
+  }
+  std::vector<uint8_t> bytes = encode_value(bitmap_count);
+  std::ranges::copy(bitmaps, std::back_inserter(bytes));
+  return bytes;
+}
+
+RowSet copy_through_encoding(const RowSet& rows) {
+  const std::vector<uint8_t> bytes = encode_rows(rows);
+  Decoder decoder(bytes);
   RowSet copy;
   EXPECT_TRUE(copy.decode(decoder) && decoder.is_at_end());
   EXPECT_EQ(copy.get_count(), rows.get_count());
@@ -103,9 +115,7 @@ TEST(RowSetTest, HoldsEveryRowOfTheLargestDiskCompactly) {
   ASSERT_TRUE(rows.erase_range({5, range.end - 5}));
   EXPECT_EQ(copy_through_encoding(rows).count_range(range), 10);
   ASSERT_TRUE(rows.insert_range(range));
-  Encoder encoder;
-  rows.encode(encoder);
-  EXPECT_LT(encoder.get_bytes().size(), 2 * kMiB);
+  EXPECT_LT(encode_rows(rows).size(), 2 * kMiB);
   EXPECT_EQ(copy_through_encoding(rows).count_range(range), range.end);
 }
 

@@ -2,6 +2,7 @@
 
 #include "unit/base/generators.h"
 #include "unit/format/example_set.h"
+#include "unit/metadata/snapshot.h"
 
 namespace ecvol {
 namespace {
@@ -40,15 +41,14 @@ RC_GTEST_PROP(ValidityTest, StateLogRestoresEveryMarkAndCursor, ()) {
   checkpoint.slots.emplace_back();
   Validity validity(kLayout);
   RC_ASSERT(validity.decode_state(checkpoint, {}));
-  Encoder log;
+  StateLog log;
   for (int step = 0; step < 10; ++step) {
     for (int count = 0; count < 8; ++count) apply_random_change(validity);
-    const bool as_snapshot = step == 0 || generate_below(5) == 0;
-    if (as_snapshot) log = {};
-    validity.encode_state(checkpoint, log, as_snapshot);
+    if (step == 0 || generate_below(5) == 0) log = make_snapshot(kLayout, validity);
+    log.append_bytes(validity.take_changes(checkpoint));
   }
   Validity restored(kLayout);
-  RC_ASSERT(restored.decode_state(checkpoint, log.get_bytes()));
+  RC_ASSERT(restored.decode_state(checkpoint, log.bytes));
   for (uint32_t slot = 0; slot < kLayout.get_slot_count(); ++slot) {
     RC_ASSERT(restored.get_cursor(slot) == validity.get_cursor(slot));
     for (const RowMark mark : kRowMarks) {
@@ -75,11 +75,11 @@ TEST(ValidityTest, RefusesAMarkBeyondTheLastRow) {
   for (const bool is_in_snapshot : {false, true}) {
     Validity validity(kLayout);
     Checkpoint checkpoint;
-    Encoder log;
-    if (!is_in_snapshot) validity.encode_state(checkpoint, log, true);
+    StateLog log = make_snapshot(kLayout, validity);
     validity.add_mark(0, RowMark::kBad, kAllRows.end);
-    validity.encode_state(checkpoint, log, is_in_snapshot);
-    EXPECT_FALSE(Validity(kLayout).decode_state(checkpoint, log.get_bytes()));
+    if (is_in_snapshot) log = make_snapshot(kLayout, validity);
+    log.append_bytes(validity.take_changes(checkpoint));
+    EXPECT_FALSE(Validity(kLayout).decode_state(checkpoint, log.bytes));
   }
 }
 

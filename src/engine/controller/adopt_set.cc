@@ -1,0 +1,92 @@
+// Makes copied disks a set of their own.
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "engine/controller/offline.h"
+#include "engine/membership/assembly.h"
+#include "engine/membership/disk_usage.h"
+
+namespace ecvol {
+namespace {
+
+Task<Result<Superblock>> read_unused_disk(DiskConnector& connector, std::string address) {
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, address, kOfflineConnectTimeout);
+  if (!disk.ok()) co_return disk.status();
+  Result<Superblock> superblock = co_await disk->read_superblock();
+  if (!superblock.ok()) co_return superblock;
+  // The originals may be in use, so only the disk itself is watched.
+  const Result<bool> is_in_use =
+      co_await is_superblock_changing(*disk, Duration(superblock->checkpoint.lease_nanoseconds));
+  if (!is_in_use.ok()) co_return is_in_use.status();
+  if (*is_in_use)
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use by a running controller", address);
+  co_return superblock;
+}
+
+Status check_assembly(const Assembly& assembly, const std::vector<FoundDisk>& disks) {
+  if (assembly.newest == nullptr) return make_error(ErrorCode::kNotFound, "no disk holds a checkpoint of a set");
+  if (!assembly.duplicates.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "disk {} and another listed disk are both member {}",
+                      assembly.duplicates.front().address, assembly.duplicates.front().member_index);
+  }
+  for (const FoundDisk& disk : disks) {
+    if (assembly.newest->checkpoint.find_slot(disk.superblock->disk_uuid)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "disk {} is not a member of the set on the other disks",
+                      disk.address);
+  }
+  const Layout& layout = assembly.newest->layout;
+  if (assembly.disk_by_member.size() >= layout.data_count) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "{} of {} members are listed and current, and {} are needed; copy the disks while the set is stopped",
+      assembly.disk_by_member.size(), layout.get_member_count(), layout.data_count);
+}
+
+// `superblock` was read from the disk before, and has its new UUID and addresses.
+Task<Status> rewrite_disk(DiskConnector& connector, std::string address, Superblock superblock) {
+  const auto check_unchanged = [&](const Superblock& current) {
+    const bool is_unchanged =
+        current.disk_uuid == superblock.disk_uuid && current.write_count == superblock.write_count;
+    return is_unchanged ? Status{} : make_error(ErrorCode::kAborted, "a controller has written to disk {}", address);
+  };
+  Result<ReservedDisk> reserved =
+      co_await reserve_checked_disk(connector, address, kOfflineConnectTimeout, check_unchanged);
+  if (!reserved.ok()) co_return reserved.status();
+  for (int slot = 0; slot < 2; ++slot) ECVOL_CO_RETURN_IF_ERROR(co_await reserved->disk.write_superblock(superblock));
+  co_return Status{};
+}
+
+}  // namespace
+
+Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std::string> addresses) {
+  std::vector<Task<Result<Superblock>>> reads;
+  reads.reserve(addresses.size());
+  for (const std::string& address : addresses) reads.push_back(read_unused_disk(connector, address));
+  std::vector<Result<Superblock>> superblocks = co_await run_all(std::move(reads));
+  // The disks keep their UUIDs, on which the journal's checksums depend. Those also tie the disks together after an
+  // interrupted run has given some of them another set UUID.
+  const Uuid set_uuid = Uuid::generate();
+  std::vector<FoundDisk> disks;
+  std::map<Uuid, std::string> address_by_uuid;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    ECVOL_CO_RETURN_IF_ERROR(superblocks[index].status());
+    superblocks[index]->set_uuid = set_uuid;
+    disks.push_back({addresses[index], &*superblocks[index]});
+    address_by_uuid[superblocks[index]->disk_uuid] = addresses[index];
+  }
+  const Assembly assembly = assemble_set(disks);
+  ECVOL_CO_RETURN_IF_ERROR(check_assembly(assembly, disks));
+
+  std::vector<Task<Status>> writes;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    Checkpoint& checkpoint = superblocks[index]->checkpoint;
+    for (MemberRecord& record : checkpoint.slots) record.address = address_by_uuid[record.disk_uuid];
+    checkpoint.spare_addresses.clear();
+    writes.push_back(rewrite_disk(connector, addresses[index], *superblocks[index]));
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(writes)));
+  co_return AdoptionReport{set_uuid.to_string(), assembly.newest->layout.get_member_count(),
+                           static_cast<uint32_t>(assembly.disk_by_member.size())};
+}
+
+}  // namespace ecvol

@@ -1,0 +1,43 @@
+// Decides which of some disks are the current members of a set (M2).
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "engine/format/superblock.h"
+
+namespace ecvol {
+
+struct FoundDisk {
+  std::string address;
+  const Superblock* superblock = nullptr;  // Null if it is unreadable.
+};
+
+// A disk with the identity of a member that is not used as that member.
+struct DuplicateDisk {
+  auto operator<=>(const DuplicateDisk&) const = default;
+
+  uint32_t member_index = 0;
+  std::string address;
+};
+
+// The members' addresses when a controller last saw the set. They are only a hint.
+struct KnownSet {
+  bool operator==(const KnownSet&) const = default;
+
+  std::string set_uuid;
+  std::vector<std::string> addresses;
+};
+
+struct Assembly {
+  const Superblock* newest = nullptr;
+  std::map<uint32_t, size_t> disk_by_member;  // Indexes into the list of disks.
+  std::vector<DuplicateDisk> duplicates;
+};
+
+// Considers the set that most of `disks` belong to, and its newest checkpoint below `id_limit`. Of several current
+// disks of one member, it takes the one at the recorded address, or else none: a partial copy has the same superblock.
+Assembly assemble_set(const std::vector<FoundDisk>& disks, CheckpointId id_limit = {UINT64_MAX, UINT64_MAX});
+
+}  // namespace ecvol

@@ -1,0 +1,98 @@
+#include "engine/membership/state_log_keeper.h"
+
+#include <algorithm>
+
+#include "engine/format/metadata_layout.h"
+
+namespace ecvol {
+namespace {
+
+// A takeover replays the changes one by one, at about 30 MB/s (journal/large-state-log.md).
+constexpr uint64_t kMaxChangesLength = 4 * kMiB;
+
+}  // namespace
+
+StateLogKeeper::StateLogKeeper(Context& context, Sessions& sessions, Validity& validity)
+    : context_(context), sessions_(sessions), validity_(validity), capacity_(get_state_log_capacity(context.layout)) {
+  context.scope.watch(compacted_);
+}
+
+void StateLogKeeper::continue_log(const Checkpoint& checkpoint, std::vector<uint8_t> bytes) {
+  if (bytes.size() <= kStateLogPartSize || bytes.size() > capacity_) return;
+  log_ = std::make_shared<StateLog>(std::move(bytes), checkpoint.state_log_crc, checkpoint.state_log_snapshot_length);
+}
+
+std::shared_ptr<const StateLog> StateLogKeeper::extend_log(Checkpoint& checkpoint, bool is_next_log_staged) {
+  collect_changes(checkpoint);
+  if (!compaction_changes_ && !next_log_ && should_compact()) {
+    context_.scope.get_tasks().spawn(compact_log());
+    // A short snapshot is complete by now, and may have reset a cursor.
+    collect_changes(checkpoint);
+  }
+  if (next_log_ && (is_next_log_staged || next_log_->snapshot_length <= kStateLogPartSize || !log_ ||
+                    log_->bytes.size() > log_->snapshot_length + 4 * kMaxChangesLength)) {
+    log_ = std::exchange(next_log_, nullptr);
+  }
+  if (!log_) return nullptr;
+  checkpoint.state_log_length = log_->bytes.size();
+  checkpoint.state_log_crc = log_->crc;
+  checkpoint.state_log_snapshot_length = log_->snapshot_length;
+  return log_;
+}
+
+void StateLogKeeper::collect_changes(Checkpoint& checkpoint) {
+  const std::vector<uint8_t> changes = validity_.take_changes(checkpoint);
+  if (compaction_changes_) compaction_changes_->insert(compaction_changes_->end(), changes.begin(), changes.end());
+  for (std::shared_ptr<StateLog>* log : {&log_, &next_log_}) {
+    if (!*log) continue;
+    // A burst of changes takes longer to write and to replay than the snapshot that replaces it.
+    if (changes.size() <= kMaxChangesLength && (*log)->bytes.size() + changes.size() <= capacity_) {
+      (*log)->append_bytes(changes);
+    } else {
+      log->reset();
+    }
+  }
+}
+
+bool StateLogKeeper::should_compact() const {
+  if (!log_ || (widened_mark_count_ && validity_.count_damage_marks() <= *widened_mark_count_ / 2)) return true;
+  // Half of the remaining capacity is left for the changes during the compaction.
+  return log_->bytes.size() - log_->snapshot_length >
+         std::min(kMaxChangesLength, (capacity_ - log_->snapshot_length) / 2);
+}
+
+Task<> StateLogKeeper::compact_log() {
+  compaction_changes_.emplace();
+  SnapshotBuilder builder(context_.layout, validity_, capacity_ * 3 / 4,
+                          std::bind_front(&StateLogKeeper::report_overflow, this));
+  std::optional<StateLog> snapshot;
+  while (!(snapshot = builder.encode_next_part())) {
+    if (!co_await context_.scope.sleep_for(1us)) co_return;
+  }
+  widened_mark_count_ = builder.has_widened_marks() ? std::optional(validity_.count_damage_marks()) : std::nullopt;
+  snapshot->append_bytes(*compaction_changes_);
+  if (snapshot->bytes.size() <= capacity_) next_log_ = std::make_shared<StateLog>(*std::move(snapshot));
+  compaction_changes_.reset();
+  if (std::exchange(has_compacted_, true) || log_) context_.counters.state_log_compactions.add();
+  compacted_.notify_all();
+}
+
+Task<> StateLogKeeper::wait_for_compaction() {
+  co_await context_.scope.wait_until(compacted_, [&] { return !compaction_changes_; });
+}
+
+void StateLogKeeper::report_overflow(uint32_t slot, RowMark mark) {
+  if (mark == RowMark::kDirty) {
+    context_.counters.state_log_overflows.add();
+    context_.emit_event(EventSeverity::kWarning, "state_log_overflow",
+                        "member {} missed more rows than the state log holds and will be rebuilt in full", slot);
+    sessions_.changed.notify_all();
+  } else if (!widened_mark_count_) {
+    context_.emit_event(EventSeverity::kCritical, "state_log_overflow",
+                        "the {} damaged blocks of member {} exceed the state log of {} bytes, so it records whole "
+                        "ranges; after a restart, the other blocks of those ranges count as damaged too",
+                        validity_.count_marks(slot, mark), slot, capacity_);
+  }
+}
+
+}  // namespace ecvol

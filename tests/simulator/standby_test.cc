@@ -1,0 +1,86 @@
+// A standby never lowers availability, and takes over when the controller cannot serve and it can.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// The parameter is the seed.
+class StandbyTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Between the lease duration and the absence timeout.
+  void slow_down(uint32_t member) {
+    set_.get_disk(member).set_delay_function([](const OperationInfo&) { return Duration(85ms); });
+  }
+
+  void start_rebuild(uint32_t member) {
+    set_.remove_member(member);
+    set_.replace_member(member);
+  }
+
+  void verify_standby_stays_passive() {
+    bool has_written = false;
+    set_.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+      has_written |= operation.host == standby_.host && operation.is_write();
+    });
+    const uint64_t term = set_.get_status().term;
+    set_.start_load(1, 50ms);
+    set_.run_for(2s);
+    set_.get_cluster().remove_last_observer();
+    ASSERT_FALSE(has_written);
+    EXPECT_EQ(set_.stop_load().error_count, 0);
+    EXPECT_EQ(set_.get_status().term, term);
+  }
+
+  TestSet set_{limit_rebuild_rate(make_cluster_options(4, 2, GetParam()), 20s)};
+  VolumeModel& volume_ = set_.create_full_volume();
+  Node& standby_ = set_.get_cluster().start_controller();
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StandbyTest, testing::Range<uint64_t>(0, 3));
+
+TEST_P(StandbyTest, LeavesAControllerWithTwoDeadDisksAndASlowOneAlone) {
+  for (const uint32_t member : {0, 1}) set_.remove_member(member);
+  slow_down(2);
+  verify_standby_stays_passive();
+}
+
+TEST_P(StandbyTest, LeavesAControllerWithThreeSlowDisksAlone) {
+  for (const uint32_t member : {0, 1, 2}) slow_down(member);
+  verify_standby_stays_passive();
+}
+
+TEST_P(StandbyTest, LeavesAControllerAloneThatIsCutOffFromAnotherDiskDuringARebuild) {
+  start_rebuild(0);
+  set_.run_for(100ms);
+  set_.get_disk(1).set_link_state(set_.get_node().host, LinkState::kCutOff);
+  set_.get_disk(2).set_link_state(standby_.host, LinkState::kCutOff);
+  verify_standby_stays_passive();
+}
+
+TEST_P(StandbyTest, TakesOverFromAControllerThatHasLostMoreThanItself) {
+  start_rebuild(0);
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).set_link_state(set_.get_node().host, LinkState::kCutOff);
+  set_.select_node(standby_);
+  set_.run_for(set_.get_cluster().get_options().engine.io_timeout);
+  ASSERT_TRUE(is_serving(set_.get_status()));
+  set_.verify_volumes();
+}
+
+TEST_P(StandbyTest, TwoStandbysTakeOverWithTwoDeadDisksAndASlowOne) {
+  for (const uint32_t member : {0, 1}) set_.remove_member(member);
+  set_.get_disk(2).set_delay_function(
+      [](const OperationInfo& operation) { return operation.is_write() ? Duration(85ms) : Duration(); });
+  Node& other_standby = set_.get_cluster().start_controller();
+  set_.run_for(30ms);
+  set_.crash_controller();
+  const auto is_served = [&] {
+    return is_serving(standby_.controller->get_status()) || is_serving(other_standby.controller->get_status());
+  };
+  for (int step = 0; step < 100 && !is_served(); ++step) set_.run_for(50ms);
+  EXPECT_TRUE(is_served());
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

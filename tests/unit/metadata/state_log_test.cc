@@ -1,0 +1,98 @@
+#include "engine/metadata/state_log.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/format/example_set.h"
+#include "unit/metadata/snapshot.h"
+
+namespace ecvol {
+namespace {
+
+class SnapshotBuilderTest : public testing::Test {
+ protected:
+  SnapshotBuilderTest() { ECVOL_CHECK(validity_.decode_state(checkpoint_, {})); }
+
+  void add_random_marks(uint32_t slot, RowMark mark, uint64_t count, uint64_t end_row) {
+    for (uint64_t index = 0; index < count; ++index) {
+      const uint64_t row = generator_() % end_row;
+      if (mark != RowMark::kLost || layout_.get_position(row, slot) < layout_.data_count)
+        validity_.add_mark(slot, mark, row);
+    }
+  }
+
+  std::vector<uint64_t> list_marks(const Validity& validity, uint32_t slot, RowMark mark) const {
+    return validity.list_marks(slot, mark, {0, layout_.get_row_count()}, SIZE_MAX);
+  }
+
+  void restore_log(StateLog log) {
+    log.append_bytes(validity_.take_changes(checkpoint_));
+    ASSERT_TRUE(restored_.decode_state(checkpoint_, log.bytes));
+  }
+
+  const Layout layout_ = make_layout(10, 2, 512 * kGiB);
+  Checkpoint checkpoint_ = make_superblock(layout_).checkpoint;
+  Validity validity_{layout_};
+  Validity restored_{layout_};
+  std::mt19937_64 generator_{1};
+};
+
+TEST_F(SnapshotBuilderTest, MarksMayChangeBetweenTheParts) {
+  add_random_marks(3, RowMark::kBad, 600'000, layout_.get_row_count());
+  validity_.take_changes(checkpoint_);
+  SnapshotBuilder builder(layout_, validity_, UINT64_MAX, nullptr);
+  std::optional<StateLog> log;
+  int part_count = 0;
+  for (; !(log = builder.encode_next_part()); ++part_count) {
+    add_random_marks(3, RowMark::kBad, 1000, layout_.get_row_count());
+    const uint64_t row = generator_() % (layout_.get_row_count() - 100'000);
+    validity_.clear_damage(3, {row, row + 100'000});
+  }
+  EXPECT_GE(part_count, 3);
+  restore_log(*log);
+  EXPECT_EQ(list_marks(restored_, 3, RowMark::kBad), list_marks(validity_, 3, RowMark::kBad));
+}
+
+TEST_F(SnapshotBuilderTest, GivesUpDirtyRowsBeforeItWidensDamage) {
+  add_random_marks(0, RowMark::kDirty, 1000, 60'000);
+  add_random_marks(1, RowMark::kLost, 2000, 60'000);
+  restore_log(make_snapshot(layout_, validity_, 5 * kKiB));
+  EXPECT_EQ(restored_.get_cursor(0), 0);
+  EXPECT_EQ(list_marks(restored_, 1, RowMark::kLost), list_marks(validity_, 1, RowMark::kLost));
+}
+
+TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDropped) {
+  for (const uint32_t member : layout_.get_all_members()) {
+    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
+  }
+  const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
+  EXPECT_LE(log.bytes.size(), 3 * kKiB);
+  restore_log(log);
+  for (const uint32_t member : layout_.get_all_members()) {
+    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) {
+      for (const uint64_t row : list_marks(validity_, member, mark)) ASSERT_TRUE(restored_.has_mark(member, mark, row));
+    }
+  }
+}
+
+TEST_F(SnapshotBuilderTest, LossOfWholeExtentsIsRecordedExactlyInLittleSpace) {
+  const uint64_t extent_row_count = layout_.get_extent_row_count();
+  for (uint64_t row = 0; row < 4000 * extent_row_count; ++row) {
+    if (row / extent_row_count % 100 != 7 && layout_.get_position(row, 5) < layout_.data_count)
+      validity_.add_mark(5, RowMark::kLost, row);
+  }
+  ASSERT_GT(make_snapshot(layout_, validity_).bytes.size(), 3 * kKiB);
+  restore_log(make_snapshot(layout_, validity_, 3 * kKiB));
+  EXPECT_EQ(list_marks(restored_, 5, RowMark::kLost), list_marks(validity_, 5, RowMark::kLost));
+}
+
+TEST_F(SnapshotBuilderTest, ChangesOfConsecutiveRowsAreMerged) {
+  for (uint64_t row = 0; row < 10'000; ++row) {
+    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) validity_.add_mark(2, mark, row);
+  }
+  EXPECT_LT(validity_.take_changes(checkpoint_).size(), 20);
+}
+
+}  // namespace
+}  // namespace ecvol
