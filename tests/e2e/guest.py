@@ -1,4 +1,4 @@
-"""A QEMU guest whose disks are NBD exports and whose serial console runs guest-init."""
+"""QEMU guests whose serial console runs guest-shell."""
 
 import re
 import subprocess
@@ -20,21 +20,16 @@ def format_drive(uri: str) -> str:
 
 
 class Guest:
-    """Boots from the first of `volume_uris`. Its network reaches only their NBD server, at NBD_PROXY_HOST."""
-
-    def __init__(self, directory: Path, volume_uris: list[str]) -> None:
+    def __init__(self, directory: Path, qemu_arguments: list[str]) -> None:
         directory.mkdir()
         self.console_path = directory / "console"
         self.second_serial_path = directory / "ttyS1"
         self.console_offset = 0
-        forward = f"tcp:{NBD_PROXY_HOST}:10809-cmd:socat STDIO TCP:{urlsplit(volume_uris[0]).netloc}"
-        command = ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", "1024", "-nodefaults", "-no-reboot",
-                   "-display", "none", "-serial", "stdio", "-serial", f"file:{self.second_serial_path}",
-                   "-nic", f"user,model=virtio-net-pci,restrict=on,guestfwd={forward}"]
-        for uri in volume_uris:
-            command += ["-drive", format_drive(uri)]
-        with self.console_path.open("wb") as console:
-            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=console, stderr=console, bufsize=0)
+        command = ["qemu-system-x86_64", "-nodefaults", "-display", "none", "-serial", "stdio",
+                   "-serial", f"file:{self.second_serial_path}", *qemu_arguments]
+        self.log_path = directory / "qemu.log"
+        with self.console_path.open("wb") as console, self.log_path.open("wb") as log:
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=console, stderr=log, bufsize=0)
 
     def read_console(self) -> str:
         return self.console_path.read_text(errors="replace")
@@ -42,7 +37,7 @@ class Guest:
     def wait_for_command(self, description: str) -> str:
         """Returns the output of the running command, or of the boot, and asserts that it succeeded."""
         def find_status() -> re.Match[str] | None:
-            assert self.process.poll() is None, f"QEMU ended:\n{self.read_console()}"
+            assert self.process.poll() is None, f"QEMU ended:\n{self.read_console()}{self.log_path.read_text()}"
             return STATUS_PATTERN.search(self.read_console(), self.console_offset)
 
         match = wait_until(find_status, description, timeout=600)
@@ -59,3 +54,15 @@ class Guest:
     def cut_power(self) -> None:
         self.process.kill()
         self.process.communicate()
+
+
+class VolumeGuest(Guest):
+    """Boots from the first of `volume_uris`. Its network reaches only their NBD server, at NBD_PROXY_HOST."""
+
+    def __init__(self, directory: Path, volume_uris: list[str]) -> None:
+        forward = f"tcp:{NBD_PROXY_HOST}:10809-cmd:socat STDIO TCP:{urlsplit(volume_uris[0]).netloc}"
+        arguments = ["-accel", "tcg", "-smp", "2", "-m", "1024", "-no-reboot",
+                     "-nic", f"user,model=virtio-net-pci,restrict=on,guestfwd={forward}"]
+        for uri in volume_uris:
+            arguments += ["-drive", format_drive(uri)]
+        super().__init__(directory, arguments)

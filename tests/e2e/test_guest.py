@@ -6,7 +6,7 @@ import re
 
 import pytest
 
-from guest import NBD_PROXY_HOST, Guest
+from guest import NBD_PROXY_HOST, Guest, VolumeGuest
 from harness import SLOW_REBUILD, run_program, wait_until
 
 pytestmark = pytest.mark.skipif("ECVOL_GUEST_IMAGE" not in os.environ, reason="run through scripts/test-vm")
@@ -32,7 +32,7 @@ def boot_guest(cluster, work_directory):
     guests: list[Guest] = []
 
     def boot_new_guest(*data_uris):
-        guests.append(Guest(work_directory / f"guest{len(guests)}", [root_uri, *data_uris]))
+        guests.append(VolumeGuest(work_directory / f"guest{len(guests)}", [root_uri, *data_uris]))
         guests[-1].wait_for_command("boot")
         return guests[-1]
 

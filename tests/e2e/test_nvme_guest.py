@@ -1,0 +1,172 @@
+"""The packaged ecvold with default settings on twelve emulated NVMe drives. Run through scripts/test-nvme."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import BIN_DIRECTORY, MIB, run_program, wait_until
+from nvme_guest import DRIVE_SIZE, SLOT_COUNT, DriveServer, NvmeGuest, get_drive_path
+
+pytestmark = pytest.mark.skipif("ECVOL_NVME_GUEST" not in os.environ, reason="run through scripts/test-nvme")
+
+MEMBER_COUNT = 12
+MEMBER_PATHS = [get_drive_path(index) for index in range(MEMBER_COUNT)]
+ECVOL = "ecvol --socket /run/ecvol/set.sock"
+TRACING = "/sys/kernel/tracing"
+VOLUME_NAMES = ["first", "second"]
+
+
+@pytest.fixture
+def servers(memory_directory):
+    started_servers = [DriveServer(memory_directory, index) for index in range(SLOT_COUNT)]
+    yield started_servers
+    for server in started_servers:
+        server.stop_process()
+
+
+@pytest.fixture
+def guest(memory_directory, servers):
+    started_guest = NvmeGuest(memory_directory, servers, MEMBER_COUNT)
+    try:
+        started_guest.wait_for_command("boot")
+        yield started_guest
+    finally:
+        started_guest.cut_power()
+        print(started_guest.second_serial_path.read_text(errors="replace")[-30000:])
+
+
+def get_status(guest):
+    """Empty while the controller does not answer."""
+    return json.loads(guest.run_command(f"{ECVOL} status --json 2>/dev/null || echo {{}}").split("\n{}")[0])
+
+
+def wait_for_state(guest, state):
+    wait_until(lambda: get_status(guest).get("state") == state, f"state={state}", timeout=300)
+
+
+def wait_until_unreachable(guest, index):
+    wait_until(lambda: not get_status(guest)["members"][index]["is_reachable"], f"the absence of member {index}")
+
+
+def get_disconnected_members(guest):
+    return {member["index"] for member in get_status(guest)["members"] if member["disconnect_count"] > 0}
+
+
+def install_set(guest):
+    guest.run_command("tar --extract --file /dev/vdb --directory /root && dpkg --install /root/*.deb")
+    guest.run_command(f"udevadm wait --timeout 120 {' '.join(MEMBER_PATHS)}")
+    assert set(guest.run_command("cat /sys/block/nvme*/queue/max_hw_sectors_kb").split()) == {"128"}
+    assert set(guest.run_command("cat /sys/block/nvme*/queue/logical_block_size").split()) == {"512", "4096"}
+
+    guest.run_command(f"cd {TRACING}/events/nvme/nvme_setup_cmd && echo 'opcode == 8 && qid > 0' >filter")
+    guest.run_command("echo 1 >enable")
+    guest.run_command(f"ecvol format --data 10 --parity 2 {' '.join(MEMBER_PATHS)} 2>&1 | cat")
+    guest.run_command("echo 0 >enable")
+    # 0x200 is the deallocate bit.
+    assert guest.run_command(f"grep -o 'ctrl=0x[0-9a-f]*' {TRACING}/trace | sort --unique") == "ctrl=0x200"
+
+    lines = [f"disks = {json.dumps(MEMBER_PATHS)}", 'listen = "0.0.0.0:10809"', 'access.anonymous = "all"']
+    guest.run_command("printf '%s\\n' " + " ".join(f"'{line}'" for line in lines) + " >/etc/ecvol/set.toml")
+    guest.run_command("systemctl enable --now ecvold@set")
+    wait_for_state(guest, "healthy")
+    for name in VOLUME_NAMES:
+        guest.run_command(f"{ECVOL} volume create {name} --size 32MiB")
+
+
+@contextlib.contextmanager
+def record_load(guest, history_path):
+    command = [BIN_DIRECTORY / "ecvol-bench", "history", "record", history_path, "--address", guest.nbd_address,
+               "--volume", ",".join(VOLUME_NAMES), "--fill", "--read-back", "--duration", "3600s", "--rate", "100",
+               "--max-request-size", "2MiB"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as recorder:
+        try:
+            assert recorder.stderr is not None
+            assert recorder.stderr.readline() == "The load is running.\n"
+            yield
+            recorder.send_signal(signal.SIGINT)
+            assert recorder.wait(600) == 0
+        finally:
+            recorder.kill()
+
+
+def trim_blocks(guest):
+    """Scattered trims, and long ones, on a volume of their own."""
+    guest.run_command(f"{ECVOL} volume create trimmed --size 64MiB")
+    commands = ["write 0 32M", *(f"aio_write -z -u {index * 8192} 4k" for index in range(1000)), "aio_flush",
+                "discard 16M 16M", "read -P 0 16M 16M"]
+    arguments = [word for command in commands for word in ("-c", command)]
+    run_program("qemu-io", "-f", "raw", "-d", "unmap", *arguments, f"nbd://{guest.nbd_address}/trimmed")
+    guest.run_command(f"{ECVOL} volume delete trimmed")
+    wait_until(lambda: get_status(guest)["freeing_bytes"] == 0, "the zeroing of the volume", timeout=300)
+    assert get_disconnected_members(guest) == set()
+
+
+def add_media_errors(guest, server, index):
+    # The stripes are at the end of the drive, and the volumes fill their first rows.
+    server.send_command("media-error", DRIVE_SIZE - get_status(guest)["scrub"]["total_bytes"] + 3 * MIB, MIB // 2)
+    guest.run_command(f"{ECVOL} scrub start --wait")
+    status = get_status(guest)
+    assert status["members"][index]["media_error_count"] > 0 and status["scrub"]["repaired_block_count"] > 0
+    assert get_disconnected_members(guest) == set()
+    server.send_command("clear")
+
+
+def throttle_drive(guest, index):
+    guest.set_iops_limit(index, 100)
+    time.sleep(10)
+    guest.set_iops_limit(index, 1)
+    wait_until_unreachable(guest, index)
+    assert get_disconnected_members(guest) == {index}
+    guest.run_command("timeout 60 systemctl restart ecvold@set")
+    wait_until(lambda: get_status(guest).get("state") in ("degraded", "rebuilding"), "the restart")
+    time.sleep(5)
+    guest.set_iops_limit(index, 0)
+    wait_for_state(guest, "healthy")
+
+
+def reset_drive_controller(guest, index):
+    guest.run_command(f"echo 1 >/sys/block/$(basename $(realpath {get_drive_path(index)}))/device/reset_controller")
+    time.sleep(3)
+    wait_for_state(guest, "healthy")
+
+
+def replace_drive(guest, index, new_index):
+    guest.unplug_drive(index)
+    wait_until_unreachable(guest, index)
+    guest.plug_drive(new_index)
+    guest.run_command(f"{ECVOL} disk replace {index} {get_drive_path(new_index)}")
+    guest.run_command(f"{ECVOL} rebuild wait --timeout 500")
+
+
+def reboot_guest(guest, is_clean):
+    if is_clean:
+        guest.run_command("systemd-run --quiet --on-active=1 systemctl reboot")
+    else:
+        guest.run_command("sync")
+        guest.send_monitor_command("system_reset")
+    guest.wait_for_command("reboot")
+    wait_for_state(guest, "healthy")
+    time.sleep(5)
+
+
+def test_set_keeps_its_promises_through_the_faults_of_nvme_drives(guest, servers, memory_directory):
+    history_path = memory_directory / "history"
+    install_set(guest)
+    with record_load(guest, history_path):
+        trim_blocks(guest)
+        add_media_errors(guest, servers[3], 3)
+        throttle_drive(guest, 4)
+        reset_drive_controller(guest, 7)
+        replace_drive(guest, 2, 13)
+        reboot_guest(guest, is_clean=True)
+        reboot_guest(guest, is_clean=False)
+
+    result = run_program(BIN_DIRECTORY / "ecvol-bench", "history", "check", history_path, "--proxy", "--within-parity")
+    print(result.stdout)
+    addresses = [member["address"] for member in get_status(guest)["members"]]
+    guest.run_command(f"systemctl stop ecvold@set && ecvol check {' '.join(addresses)}")
