@@ -143,8 +143,9 @@ Status LoopDisk::erase_content() {
   // A request that passed the capacity check before the unplugging may still reach the old file.
   if (file_) ECVOL_RETURN_IF_ERROR(check_result(unlink(file_path_.c_str()), "remove", file_path_));
   Result<FileDescriptor> file = create_file(file_path_, options_.size);
-  if (file.ok()) file_ = *std::move(file);
-  return file.status();
+  if (!file.ok()) return file.status();
+  file_ = *std::move(file);
+  return {};
 }
 
 }  // namespace ecvol

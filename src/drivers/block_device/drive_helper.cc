@@ -128,7 +128,7 @@ class DriveHelper {
       zero_pool_.post([channel, command, state, start, length = std::min(part_size, command.length - start)] {
         if (channel->is_cancelled) return;
         if (const int error = channel->zeroer->zero_range(command.offset + start, length)) state->error_number = error;
-        if ((state->remaining_length -= length) != 0) return;
+        if (state->remaining_length.fetch_sub(length) != length) return;
         // After a failed flush it is unknown which writes were lost, whatever its errno.
         if (state->error_number == 0 && command.force_unit_access && flush_device(*channel) != 0) {
           state->error_number = EIO;

@@ -255,7 +255,7 @@ TEST_P(BlockDeviceTest, ProcessExitsWhileADriveHangsAndTheDriveStaysReserved) {
   const pid_t child = fork();
   if (child == 0) {
     const std::unique_ptr<EventLoop> loop = EventLoop::create().value();
-    const auto future = start_with_future(*loop, exit_with_held_requests(*this));
+    start_with_future(*loop, exit_with_held_requests(*this));
     loop->run();
   }
   int wait_status = -1;

@@ -66,11 +66,13 @@ inline Task<int> read_value(DiskConnection& connection, uint64_t offset, uint64_
 }  // namespace ecvol
 
 // Defines a test whose body is a coroutine. The fixture's run_body() runs it on an executor.
+// NOLINTBEGIN(bugprone-macro-parentheses): `Fixture` is a type.
 #define ECVOL_COROUTINE_TEST_P(Fixture, Name) \
   struct Fixture##Name {                      \
-    static Task<> run(Fixture&);              \
+    static Task<> run_body(Fixture& test);    \
   };                                          \
   TEST_P(Fixture, Name) {                     \
-    run_body(Fixture##Name::run(*this));      \
+    run_body(Fixture##Name::run_body(*this)); \
   }                                           \
-  Task<> Fixture##Name::run(Fixture& test) /* NOLINT(bugprone-macro-parentheses): a type. */
+  Task<> Fixture##Name::run_body(Fixture& test)
+// NOLINTEND(bugprone-macro-parentheses)
