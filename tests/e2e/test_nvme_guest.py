@@ -156,6 +156,9 @@ def reboot_guest(guest, is_clean):
 
 def test_set_keeps_its_promises_through_the_faults_of_nvme_drives(guest, servers, memory_directory):
     history_path = memory_directory / "history"
+    # The final check finds what the format or the replacement has not zeroed.
+    for server in servers:
+        server.send_command("garbage", 8 * MIB, DRIVE_SIZE - 16 * MIB)
     install_set(guest)
     with record_load(guest, history_path):
         trim_blocks(guest)
@@ -168,5 +171,6 @@ def test_set_keeps_its_promises_through_the_faults_of_nvme_drives(guest, servers
 
     result = run_program(BIN_DIRECTORY / "ecvol-bench", "history", "check", history_path, "--proxy", "--within-parity")
     print(result.stdout)
+    assert "requests_with_error" not in result.stdout
     addresses = [member["address"] for member in get_status(guest)["members"]]
     guest.run_command(f"systemctl stop ecvold@set && ecvol check {' '.join(addresses)}")
