@@ -169,7 +169,12 @@ Task<> FaultInjector::add_media_errors() {
   co_await crash_controller_sometimes();
   co_await sleep_for(draw_fault_duration());
   co_await complete_scrub();
-  // The scrub does not read free extents or journal segments.
+  const DiskDescription& layout = cluster_.get_layout();
+  for (uint64_t offset = 0; offset < layout.journal_size && find_member_index(*disks[0]); offset += kBlockSize) {
+    if (media.has_media_error((layout.journal_offset + offset) / kBlockSize))
+      scheduler_.fail("J9: the scrub left a media error at journal offset {} of {}", offset, disks[0]->get_name());
+  }
+  // The scrub does not read free extents.
   media.clear_media_errors();
   --latent_damage_count_;
   release_disks(disks);

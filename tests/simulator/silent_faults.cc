@@ -18,6 +18,12 @@ FaultInjector::Disks FaultInjector::select_disk_to_corrupt() {
 
 uint64_t FaultInjector::draw_corruptible_block(SimulatedDisk& disk) {
   const DiskDescription& layout = cluster_.get_layout();
+  if (random_.draw_one_in(3)) {
+    // The first segments are used most, and the segment table is at the end.
+    const uint64_t distance = random_.draw_below(layout.journal_size / random_.draw_choice<uint64_t>({1, 8, 32}));
+    return (layout.journal_offset + (random_.draw_one_in(4) ? layout.journal_size - 1 - distance : distance)) /
+           kBlockSize;
+  }
   const std::vector<uint64_t> home_blocks = get_written_home_blocks(disk);
   if (!home_blocks.empty() && random_.draw_one_in(2)) return random_.draw_element(home_blocks);
   return (layout.stripe_area_offset + random_.draw_below(layout.stripe_area_size)) / kBlockSize;
@@ -49,7 +55,7 @@ Task<> FaultInjector::disturb_writes(WriteFault::Kind kind, std::string name) {
   SimulatedDisk& disk = *disks[0];
   const auto rarity = random_.draw_choice<uint64_t>({1, 3, 20});
   disk.set_write_fault_function([&, kind, rarity](const OperationInfo&, uint64_t block) {
-    if (block * kBlockSize < cluster_.get_layout().stripe_area_offset) return WriteFault{};
+    if (block * kBlockSize < cluster_.get_layout().journal_offset) return WriteFault{};
     return random_.draw_one_in(rarity) ? WriteFault{kind, draw_corruptible_block(disk)} : WriteFault{};
   });
   co_await sleep_for(draw_fault_duration());
