@@ -183,14 +183,18 @@ void WriteQueue::append_carried_rows() {
   }
 }
 
+size_t WriteQueue::count_part_writes(std::span<const BlockWrite> writes) const {
+  RecordSize size;
+  return std::min(measure_writes(writes, part_limit_, size), get_max_record_write_count(context_.layout));
+}
+
 void WriteQueue::start_large_request() {
   for (WriteStream* stream : streams_) {
     const std::span<const BlockWrite> writes = stream->requests.front()->writes;
-    RecordSize size;
-    if (measure_writes(writes, part_limit_, size) == writes.size() || !can_admit(*stream)) continue;
+    if (count_part_writes(writes) == writes.size() || !can_admit(*stream)) continue;
     LargeRequest request{.stream = stream};
     for (size_t end = 0; end < writes.size();)
-      request.part_ends.push_back(end += measure_writes(writes.subspan(end), part_limit_, size));
+      request.part_ends.push_back(end += count_part_writes(writes.subspan(end)));
     if (!try_reserve(request.part_ends.size() * context_.layout.get_request_part_journal_block_count())) return;
     cache_.charge_account(stream->account, writes.size());
     stream->requests.front()->state = WriteRequest::State::kSubmitted;

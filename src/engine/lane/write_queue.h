@@ -61,6 +61,8 @@ class WriteQueue {
   bool append_whole_record();
   bool append_request_part();
   void append_carried_rows();
+  // The length of the longest prefix of `writes` that fits one part of a large request.
+  size_t count_part_writes(std::span<const BlockWrite> writes) const;
   void start_large_request();
   void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
                      uint64_t reserved_count);
