@@ -136,8 +136,7 @@ Block fill_disk(SimulatedDisk& disk) {
 
 size_t count_copies(SimulatedDisk& disk, const Block& block, const DiskDescription& layout) {
   const DiskImage image = disk.get_media().copy_image();
-  const auto blocks =
-      std::span(image).first(layout.stripe_area_offset / kBlockSize).subspan(layout.journal_offset / kBlockSize);
+  const auto blocks = std::span(image).first(layout.stripe_area_offset / kBlockSize);
   return std::ranges::count_if(
       blocks, [&](const Block& stored) { return stored && std::ranges::equal(stored.get_bytes(), block.get_bytes()); });
 }

@@ -18,6 +18,11 @@ FaultInjector::Disks FaultInjector::select_disk_to_corrupt() {
 
 uint64_t FaultInjector::draw_corruptible_block(SimulatedDisk& disk) {
   const DiskDescription& layout = cluster_.get_layout();
+  if (random_.draw_one_in(6)) {
+    const Result<Superblock> superblock = read_superblock(disk);
+    if (superblock.ok() && random_.draw_one_in(2)) return superblock->get_state_log_offset() / kBlockSize;
+    return random_.draw_below(2) * kSuperblockSlotSize / kBlockSize;
+  }
   if (random_.draw_one_in(3)) {
     // The first segments are used most, and the segment table is at the end.
     const uint64_t distance = random_.draw_below(layout.journal_size / random_.draw_choice<uint64_t>({1, 8, 32}));
@@ -54,8 +59,7 @@ Task<> FaultInjector::disturb_writes(WriteFault::Kind kind, std::string name) {
   record_fault(name, disks);
   SimulatedDisk& disk = *disks[0];
   const auto rarity = random_.draw_choice<uint64_t>({1, 3, 20});
-  disk.set_write_fault_function([&, kind, rarity](const OperationInfo&, uint64_t block) {
-    if (block * kBlockSize < cluster_.get_layout().journal_offset) return WriteFault{};
+  disk.set_write_fault_function([&, kind, rarity](const OperationInfo&, uint64_t) {
     return random_.draw_one_in(rarity) ? WriteFault{kind, draw_corruptible_block(disk)} : WriteFault{};
   });
   co_await sleep_for(draw_fault_duration());
