@@ -60,3 +60,13 @@ instead, every eighth of the absence timeout, until a disk returns or is replace
 Verifying their reads by parity would multiply the reads by eleven for hours, and for ever in a full set, so they stay unverified until
 their checksums exist. A block that contradicts both parities is not repaired automatically there: version 1 could put the error of an
 overwritten block into both parities, and the repair would then destroy the right data.
+
+## When the table itself is lost beside p dead disks
+
+Nothing can then check a block. Three rules were tried:
+
+| Rule | Result |
+|---|---|
+| Believe every block | With one member full of garbage, the rebuild decoded garbage and the recomputation gave it checksums. An end-to-end test found this. |
+| Distrust a member that ever had a checksum error | One flipped bit in the log would turn three tenths of a set into errors |
+| **Distrust a member with wrong bytes in two rows** | Chosen. A damaged table block makes the reader check the rest of its region, so that the evidence exists before anything is believed. |

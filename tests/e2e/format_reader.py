@@ -82,7 +82,8 @@ def parse_superblock(body, version):
     if version >= 2:
         superblock.checksums = reader.read_struct(
             "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_head "
-            "next_region uncovered_begin uncovered_end was_damaged", extents=lambda: reader.read_list(read_pair))
+            "next_region uncovered_begin uncovered_end was_damaged distrusted_members",
+            extents=lambda: reader.read_list(read_pair))
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     assert reader.read() == b""
     return superblock

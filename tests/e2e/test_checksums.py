@@ -128,13 +128,13 @@ def test_loss_of_any_size_is_recorded_and_the_rebuild_ends(start_cluster):
     cluster.empty_cache()
     layout = examine_disk(cluster, 2)
     with open(cluster.disks[2]["file"], "r+b") as file:
-        os.pwrite(file.fileno(), os.urandom(30 * MIB), layout["stripe_area_offset"] + 5 * MIB)
+        os.pwrite(file.fileno(), os.urandom(15 * MIB), layout["stripe_area_offset"] + 5 * MIB)
     cluster.run_verb("kill", "disk0")
     cluster.wait_for_state("degraded")
     cluster.run_admin("disk", "replace", 0, cluster.disks[-1]["uri"])
     cluster.run_admin("rebuild", "wait", "--timeout", 120)
     # Each of the two members holds a data block in four of five rows.
-    assert cluster.get_status()["bad_block_count"] == 2 * 30 * MIB // BLOCK_SIZE * 4 // 5
+    assert cluster.get_status()["bad_block_count"] == 2 * 15 * MIB // BLOCK_SIZE * 4 // 5
 
 
 def test_write_that_cannot_be_destaged_stops_no_other_write(filled_set):

@@ -166,6 +166,20 @@ TEST_P(ChecksumTest, ScrubRepairsAWrongParityOfARowThatIsWrittenAllTheTime) {
   expect_no_loss();
 }
 
+TEST_P(ChecksumTest, CopyOfAMemberDoesNotInheritItsWrongParity) {
+  const uint32_t index = superblock.layout.get_member(home.disk_block - get_disk_block(0), 5);
+  DiskMedia& old_media = set.get_disk(index).get_media();
+  set.require_ok(set.get_controller().set_pacer_options({.max_bytes_per_second = 1'000'000}));
+  const std::string address = set.get_cluster().get_address(set.replace_member(index));
+  set.wait_until([&](const SetStatus& status) {
+    return status.members[index].rebuild && status.members[index].rebuild->checkpoint_bytes > (home.disk_block - get_disk_block(0)) * kBlockSize;
+  });
+  old_media.flip_bits(home.disk_block);
+  ASSERT_TRUE(set.write_blocks(volume, kDamagedBlock).ok());
+  set.wait_until([&](const SetStatus& status) { return status.members[index].address == address; });
+  expect_no_loss();
+}
+
 TEST_P(ChecksumTest, ThreeCorruptBlocksOfARowFailOnlyThemselves) {
   const uint64_t row = home.disk_block - get_disk_block(0);
   for (const uint32_t position : {0, 1, 2})
@@ -221,6 +235,48 @@ TEST_P(ChecksumTest, DestroyedTableOrLogLeavesTheDataReadableAndIsRecomputed) {
   }
   EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 1);
   expect_no_loss();
+}
+
+TEST_P(ChecksumTest, CorruptLogBlockBesideTwoDeadDisksLosesNoData) {
+  set.crash_controller();
+  const uint64_t table_row =
+      (read_superblock(set.get_disk(0))->checkpoint.checksums.log_head - 1) % geometry.log_row_count;
+  const uint64_t row = geometry.get_array_row(superblock.layout, table_row);
+  set.get_disk(superblock.layout.get_member(row, 0)).get_media().flip_bits(get_disk_block(row));
+  for (const uint32_t position : {1, 2}) set.get_disk(superblock.layout.get_member(row, position)).power_off();
+  set.restart_controller();
+  set.verify_volumes();
+  for (const uint32_t position : {1, 2}) set.replace_member(superblock.layout.get_member(row, position));
+  set.wait_for_state(SetState::kHealthy);
+  wait_for_checksums(set);
+  EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  expect_no_loss();
+}
+
+TEST(LargeDamageTest, MemberOfGarbageBesideTwoDeadDisksGivesNoWrongAnswer) {
+  for (uint32_t index = 0; index < 2 * kMemberCount; ++index) {
+    TestSet set(make_table_options(0, index));
+    VolumeModel& volume = set.create_full_volume();
+    while (get_counter(set, "merged_regions") < 8) set.fill_volume(volume);
+    set.wait_until_destaged();
+    const Layout layout = read_superblock(set.get_disk(0))->layout;
+    for (uint64_t row = layout.get_first_volume_extent() * layout.get_extent_row_count(); row < layout.get_row_count();
+         ++row)
+      set.get_disk(index % kMemberCount).get_media().corrupt_block(layout.get_row_offset(row) / kBlockSize);
+    for (const uint32_t distance : {1, 3}) set.remove_member((index + distance) % kMemberCount);
+    if (index >= kMemberCount) set.restart_controller();
+    for (const uint32_t distance : {1, 3})
+      set.replace_member((index + distance) % kMemberCount, {.accept_data_loss = true});
+    set.run_for(50ms);
+    set.restart_controller();
+    set.wait_for_state(SetState::kHealthy);
+    wait_for_checksums(set);
+    // The tenant fails the run at a wrong answer.
+    uint64_t read_count = 0;
+    for (uint64_t block = 0; block < volume.size / kBlockSize; ++block)
+      read_count += set.read_blocks(volume, block).ok() ? 1 : 0;
+    EXPECT_GT(read_count, 0);
+  }
 }
 
 TEST_P(ChecksumTest, ReadIsVerifiedWhileTheLogLoads) {

@@ -160,10 +160,7 @@ bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uin
       !overlay.try_mark_invalid(row, position, version, RowMark::kBad, is_published)) {
     return false;
   }
-  // A wrong parity may have been carried to the incoming disk as well.
-  const uint32_t incoming = context.layout.get_incoming_slot();
-  if (sessions.incoming_copy.load().member == member && row < validity.get_cursor(incoming))
-    validity.add_mark(incoming, RowMark::kDirty, row);
+  checksums.suspect_member(member, row);
   const uint64_t error_count = ++sessions.get_statistics(member).checksum_error_count;
   if (std::has_single_bit(error_count)) {
     context.emit_event(EventSeverity::kWarning, "checksum_error",

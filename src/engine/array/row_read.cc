@@ -47,11 +47,10 @@ bool try_complete_by_parity(Array& array, BitMask readable, RowRead& row) {
   row.needs_every_block = true;
   if (row.present.get_count() < layout.data_count || !row.present.contains_all(readable)) return false;
   if (row.present.get_count() == layout.data_count) {
-    // Nothing can check these blocks. An error is better than one from a disk that has returned wrong bytes before.
+    // Nothing can check these blocks.
     if (array.checksums.is_loading()) return false;
-    for (const uint32_t position : row.present - row.published) {
-      if (array.sessions.get_statistics(layout.get_member(row.row, position)).checksum_error_count != 0) return false;
-    }
+    const BitMask distrusted = layout.get_positions(row.row, array.checksums.get_distrusted_members()) - row.published;
+    if (!(row.present & distrusted).is_empty()) return row.has_choice(row.present - distrusted);
   }
   return try_decode_without_checksums(array, row, /*compares_spares=*/true);
 }
@@ -71,7 +70,15 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   DecodedBlocks decoded(layout.get_all_members() - ((row.present & layout.get_data_positions()) - evidence.lost));
   const std::optional<BitMask> sources = solve_row(layout, array.context.code, checksums, evidence, decoded.buffers);
   row.needs_every_block = !sources;
-  if (!sources) return false;
+  if (!sources) {
+    // A row of the table does not change under its reader, so one of these parities is wrong.
+    for (const uint32_t position : checksums.check == RowCheck::kStamp
+                                       ? (row.present - row.published) & layout.get_parity_positions()
+                                       : BitMask{}) {
+      array.checksums.suspect_member(layout.get_member(row.row, position), row.row);
+    }
+    return false;
+  }
   // Which block of a row with lost ones is wrong is decided under a fence.
   for (const uint32_t position :
        evidence.lost.is_empty() ? find_differing_blocks(evidence, *sources, decoded.buffers) : BitMask{}) {

@@ -78,6 +78,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       const BitMask readable = layout_.get_positions(row.row, connected - invalid);
       const Outcome check_outcome = check_row(row, readable);
       row.is_successful = check_outcome == Outcome::kComplete;
+      row.is_damaged = false;
       if (row.is_successful) continue;
       if (!responsive) responsive = channels_.get_responsive_members(now, get_hedge_delay()) & connected;
       std::optional<BitMask> plan;
@@ -112,6 +113,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     if (!row.second_choice) return;
     row.distrusted = array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost) |
                      array_.get_marked_positions(row.row, row.first_choice & row.published, RowMark::kBad);
+    // A read-modify-write would carry an error of the copied member's parity to the incoming disk (P6).
+    if (const IncomingCopy copy = array_.sessions.incoming_copy; copy.serial != 0) {
+      row.distrusted = row.distrusted | (layout_.get_positions(row.row, BitMask::make_single(copy.member)) &
+                                         layout_.get_parity_positions());
+    }
   }
 
   // Returns kReading if more blocks may complete the row.
@@ -245,6 +251,21 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   Notifier answered_;
 };
 
+// Reads the rest of a damaged row's region. That tells one bad block from a member that returns wrong bytes everywhere,
+// before blocks without entries are believed.
+Task<> survey_region(Array& array, Channels& channels, uint64_t damaged_row) {
+  const Layout& layout = array.context.layout;
+  const ChecksumGeometry& geometry = array.checksums.get_geometry();
+  const uint64_t table_row = geometry.find_table_row(layout, damaged_row).value();
+  const uint64_t first_row = table_row - (table_row - geometry.log_row_count) % geometry.region_row_count;
+  std::vector<RowRead> rows(geometry.region_row_count);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    rows[index].row = geometry.get_array_row(layout, first_row + index);
+    rows[index].first_choice = layout.get_data_positions();
+  }
+  co_await read_rows(array, channels, std::move(rows), {.deadline = array.context.get_io_deadline()});
+}
+
 }  // namespace
 
 Task<std::vector<RowRead>> read_rows(Array& array, Channels& channels, std::vector<RowRead> rows,
@@ -265,6 +286,8 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
   rows = co_await read_rows(
       array, channels, std::move(rows),
       {.deadline = options.deadline, .waits_for_members = options.waits_for_members, .skips_damaged_rows = true});
+  if (const auto damaged = std::ranges::find(rows, true, &RowRead::is_damaged); damaged != rows.end())
+    co_await survey_region(array, channels, damaged->row);
   bool is_complete = true;
   auto row = rows.begin();
   for (const TableBlockId& id : ids) {

@@ -22,6 +22,7 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   uncovered_begin_ = record.uncovered_rows.begin;
   uncovered_end_ = record.uncovered_rows.end;
   was_damaged_ = record.was_damaged;
+  distrusted_members_ |= record.distrusted_members.bits;
   exists_ = true;
 }
 
@@ -245,6 +246,12 @@ void ChecksumTable::uncover_rows(RowRange rows) {
   }
   uncovered_end_ = rows.end;
   uncovered_begin_ = rows.begin;
+}
+
+void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(suspected_rows_[member], row).value_or(row) != row)
+    distrusted_members_ |= BitMask::make_single(member).bits;
 }
 
 void ChecksumTable::discard_table_row(uint64_t row) {

@@ -80,6 +80,11 @@ class ChecksumTable {
   // Gives up a row of the table or the log that cannot be decoded, which makes it unused.
   void discard_table_row(uint64_t row);
 
+  // A member that has returned wrong bytes in two rows is distrusted: where neither an entry nor a spare parity can
+  // check its blocks, they count as wrong. One such row may be the very damage that has cost the entries.
+  void suspect_member(uint32_t member, uint64_t row);
+  BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
+
  private:
   struct Region {
     Stamp stamp;
@@ -126,6 +131,8 @@ class ChecksumTable {
   std::atomic<uint64_t> uncovered_end_ = 0;
   std::atomic<bool> was_damaged_ = false;
   uint64_t damage_count_ = 0;
+  std::array<std::optional<uint64_t>, kMaxMemberCount> suspected_rows_;
+  std::atomic<uint64_t> distrusted_members_ = 0;
 };
 
 }  // namespace ecvol

@@ -167,9 +167,11 @@ bool Window::decode_by_checksums(Row& row) {
   if (sources) {
     report_corruption(row, find_differing_blocks(evidence, *sources, outputs));
     accept_sources(row, *sources);
-    // The home writer is about to store the wrong parity, so the repair follows it.
+    // The home writer is about to store the overlay's block, so a repair follows it (A4).
     const BitMask target = target_ ? BitMask::make_single(layout_.get_position(row.row, target_->member)) : BitMask{};
-    row.is_skipped = !(find_differing_blocks(evidence, *sources, outputs) & row.published & target).is_empty();
+    row.is_skipped = !(target & row.published).is_empty() &&
+                     (array_.validity.has_mark(target_->slot, RowMark::kBad, row.row) ||
+                      !(find_differing_blocks(evidence, *sources, outputs) & target).is_empty());
     return true;
   }
 

@@ -60,6 +60,8 @@ class Window {
 
   // window_parity.cc: rows without checksums.
   void decode_by_parity(Row& row);
+  // For a row that has lost its entries and has no spare parity.
+  void reject_distrusted_blocks(Row& row);
   // Returns whether `positions` agree. Either way the target's block is decoded from the lowest k.
   bool try_decode_from(Row& row, BitMask positions);
   bool try_locate_wrong_block(Row& row);

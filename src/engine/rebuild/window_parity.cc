@@ -38,9 +38,22 @@ bool Window::try_locate_wrong_block(Row& row) {
   return false;
 }
 
+void Window::reject_distrusted_blocks(Row& row) {
+  const BitMask distrusted =
+      layout_.get_positions(row.row, array_.checksums.get_distrusted_members()) & (row.available - row.published);
+  if (row.available.get_count() > layout_.data_count || distrusted.is_empty() ||
+      (row.checksums && row.checksums->check != RowCheck::kParity)) {
+    return;
+  }
+  row.is_skipped = !row.checksums || !row.unreachable.is_empty();
+  if (row.is_skipped) return;
+  mark_lost(row, layout_.get_data_positions() - (row.available - distrusted));
+  damages_.push_back({row.row, {}});
+}
+
 void Window::decode_by_parity(Row& row) {
   if (row.available.get_count() < layout_.data_count) return handle_undecodable_row(row);
-  if (try_decode_from(row, row.available)) return;
+  if (try_decode_from(row, row.available)) return reject_distrusted_blocks(row);
   // An unreachable member may be what tells the wrong block from the others, or have the checksums (A5).
   const uint32_t locating_count = layout_.data_count + 2;
   const bool can_locate = row.available.get_count() >= locating_count;
