@@ -26,9 +26,9 @@ struct DataRecord {
   std::vector<BlockWrite> writes;
 };
 
-// Zero blocks included. An unaligned request of the maximum size fits.
+// Zero blocks included. An unaligned request of the maximum size fits, and so do both copies of a row of the catalog.
 inline size_t get_max_record_write_count(const Layout& layout) {
-  return std::max(layout.max_request_block_count + 1, layout.get_max_record_block_count());
+  return std::max({layout.max_request_block_count + 1, layout.get_max_record_block_count(), 2 * layout.data_count});
 }
 
 // What some writes take in a data record.
