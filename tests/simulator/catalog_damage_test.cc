@@ -158,6 +158,27 @@ TEST(CatalogDamageTest, WriteThatBothCopiesLostIsDecodedFromParity) {
   }
 }
 
+// In both copies, the parity and the outdated header decode to the same wrong content for the header's neighbour.
+TEST(CatalogDamageTest, WriteThatBothCopiesLostLeavesAnUnwrittenBlockOfItsRowEmpty) {
+  TestSet set(3, 1);
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  ASSERT_EQ(layout.locate_block(kMapBlock).row, layout.locate_block(kHeaderBlock).row);
+  set.create_volume("first", kBlockSize);
+  set.wait_until_destaged();
+  for (const uint64_t row : {uint64_t{0}, layout.get_catalog_extent_count() * layout.get_extent_row_count()}) {
+    set.get_disk(layout.get_member(row, 0))
+        .set_next_write_fault(layout.get_row_offset(row) / kBlockSize, {WriteFault::Kind::kLost});
+  }
+  set.create_volume("second", kBlockSize);
+  set.wait_until_destaged();
+  set.require_ok(set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)));
+  set.start_controller();
+  set.wait_until(is_serving);
+  EXPECT_FALSE(set.get_status().is_catalog_damaged);
+  EXPECT_EQ(set.get_status().volume_count, 2);
+  set.verify_set();
+}
+
 TEST(CatalogDamageTest, MisdirectedWritesAndZerosAreRepaired) {
   for (const bool is_version_1 : {false, true}) {
     CatalogSet set(3, 2);

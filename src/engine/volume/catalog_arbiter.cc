@@ -101,7 +101,8 @@ BitMask RowDecodings::find_wrong_positions(const std::vector<Block>& data) const
   return wrong_positions;
 }
 
-Block choose_catalog_block(uint64_t index, uint32_t position, const RowDecodings& first, const RowDecodings& second) {
+Block choose_catalog_block(uint64_t index, uint32_t position, const RowDecodings& first, const RowDecodings& second,
+                           bool are_all_blocks_sealed) {
   const Candidates first_candidates = first.list_candidates(position);
   const Candidates second_candidates = second.list_candidates(position);
   Candidates candidates = first_candidates;
@@ -114,6 +115,13 @@ Block choose_catalog_block(uint64_t index, uint32_t position, const RowDecodings
     if (generation > best_generation) std::tie(best, best_generation) = std::pair(candidate.block, generation);
   }
   if (best) return best;
+  const auto is_zero = [](const RowDecodings::Candidate& candidate) {
+    return is_all_zero(candidate.block.get_bytes());
+  };
+  if (are_all_blocks_sealed && std::ranges::any_of(first_candidates, is_zero) &&
+      std::ranges::any_of(second_candidates, is_zero)) {
+    return Block::get_zero_block();
+  }
 
   const uint32_t first_other_count = first.get_min_other_fault_count(position);
   const uint32_t second_other_count = second.get_min_other_fault_count(position);

@@ -40,7 +40,9 @@ class RowDecodings {
 
 // Returns the sealed candidate of the highest generation. Without one, returns the content that implies the fewest
 // wrong blocks, if there is only one such and two independent blocks support it. Otherwise returns null.
-Block choose_catalog_block(uint64_t index, uint32_t position, const RowDecodings& first, const RowDecodings& second);
+// If `are_all_blocks_sealed`, zeros are the only other valid content, and it suffices that both copies allow them.
+Block choose_catalog_block(uint64_t index, uint32_t position, const RowDecodings& first, const RowDecodings& second,
+                           bool are_all_blocks_sealed);
 
 bool has_same_content(const Block& first, const Block& second);
 

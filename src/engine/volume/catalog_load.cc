@@ -79,7 +79,7 @@ Status CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
     } else if (first.published.contains(position) || second.published.contains(position)) {
       block = (first.published.contains(position) ? first : second).blocks[position];
     } else {
-      block = choose_catalog_block(index, position, copies[0], copies[1]);
+      block = choose_catalog_block(index, position, copies[0], copies[1], header_.are_all_blocks_sealed);
     }
     // A member that returns, or the catch-up of one, may decide the content.
     const auto is_waiting = [&](const CatalogRow& row) {
