@@ -135,8 +135,11 @@ Status AdminClient::delete_volume(const std::string& name) const {
 }
 
 Status AdminClient::replace_disk(uint32_t index, const std::string& address, bool force, bool accept_data_loss) const {
-  const Json arguments = {
-      {"index", index}, {"address", address}, {"force", force}, {"accept_data_loss", accept_data_loss}};
+  const Json arguments = {{"index", index},
+                          {"address", address},
+                          {"force", force},
+                          {"accept_data_loss", accept_data_loss},
+                          {"is_confirmed", true}};
   return send_request("disk/replace", arguments).status();
 }
 

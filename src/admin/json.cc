@@ -8,14 +8,15 @@
 namespace ecvol {
 
 // Fields that keep their name and type in JSON.
-#define ECVOL_MEMBER_FIELDS                                                                                      \
-  index, address, disk_uuid, state, reason, is_reachable, is_offline, incoming_address, dirty_bytes, read_bytes, \
-      written_bytes, media_error_count, checksum_error_count, disconnect_count
-#define ECVOL_SET_FIELDS                                                                                         \
-  state, reason, is_active, set_uuid, term, data_count, parity_count, tolerated_failure_count, capacity_bytes,   \
-      free_bytes, freeing_bytes, unerased_journal_bytes, extent_bytes, volume_count, destage_backlog_bytes,      \
-      bad_block_count, is_catalog_damaged, members, spare_addresses, scrub, checksums, is_rebuild_paused, pacer, \
-      pacer_limit, counters
+#define ECVOL_MEMBER_FIELDS                                                                                         \
+  index, address, disk_uuid, state, reason, is_reachable, is_offline, incoming_address, dirty_bytes, read_bytes,    \
+      written_bytes, media_error_count, checksum_error_count, model, serial_number, slot, latency_seconds, is_slow, \
+      disconnect_count
+#define ECVOL_SET_FIELDS                                                                                          \
+  state, reason, is_active, set_uuid, term, data_count, parity_count, tolerated_failure_count, capacity_bytes,    \
+      free_bytes, freeing_bytes, unerased_journal_bytes, extent_bytes, volume_count, destage_backlog_bytes,       \
+      bad_block_count, is_catalog_damaged, members, spare_addresses, spares, scrub, checksums, is_rebuild_paused, \
+      pacer, pacer_limit, counters
 #define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
 #define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);
 #define ECVOL_FOR_EACH_FIELD(action, ...) NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(action, __VA_ARGS__))

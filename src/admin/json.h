@@ -67,6 +67,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChecksumStatus, state, uncovered_bytes, missi
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScrubStatus, state, total_bytes, cursor_bytes, completed_count, start_unix_seconds,
                                    repaired_block_count, corrupt_row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeInfo, name, size_bytes, allocated_bytes, open_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpareStatus, address, is_usable, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BadBlock, volume_name, offset, member_index)
 
 void to_json(Json& document, const PacerOptions& options);

@@ -32,7 +32,7 @@ Status wait_for_scrub(CommandContext& context) {
     ECVOL_RETURN_IF_ERROR(status.status());
     if (is_serving(*status) && status->scrub.state == ScrubState::kIdle) {
       context.print_result(status->scrub, "Scrub " + format_scrub_status(status->scrub) + ".");
-      if (status->scrub.corrupt_row_count > 0) context.exit_code = kExitError;
+      if (status->scrub.corrupt_row_count > 0 || was_cancelled(status->scrub)) context.exit_code = kExitError;
       return {};
     }
     if (Clock::now() >= deadline) {
@@ -96,9 +96,12 @@ void add_rebuild_commands(CLI::App& app, CommandContext& context) {
     return run_scrub_start(context, *is_waiting);
   }).add_flag("--wait", *is_waiting, "Continue as `scrub wait`");
   add_admin_command(scrub, context,
-                    {"wait", "Wait for the scrub's end, and exit with 1 if it found corrupt rows", "ecvol scrub wait"},
+                    {"wait", "Wait for the scrub's end, and exit with 1 if it found corrupt rows or was cancelled",
+                     "ecvol scrub wait"},
                     [&context] { return wait_for_scrub(context); });
   add_pause_commands(scrub, context);
+  add_request_command(scrub, context, {"cancel", "End a running or paused scrub", "ecvol scrub cancel"}, "scrub/cancel",
+                      make_arguments(), [](const Json&) { return std::string("Cancelled the scrub."); });
 
   const std::shared_ptr<Json> arguments = make_arguments();
   add_request_command(

@@ -50,9 +50,21 @@ std::string describe_member(const MemberStatus& member) {
   std::vector<std::string> notes;
   if (!member.reason.empty()) notes.push_back(member.reason);
   if (member.is_offline && member.reason.empty()) notes.emplace_back("taken offline by the operator");
+  if (member.is_slow) notes.emplace_back("far slower than the other members");
   if (!member.incoming_address.empty()) notes.push_back("being copied to " + member.incoming_address);
   if (member.dirty_bytes > 0) notes.push_back(format_size(member.dirty_bytes) + " to catch up");
   return fmt::format("{}", fmt::join(notes, "; "));
+}
+
+// `rows` starts with a heading whose last column holds the notes.
+void append_spares(TableRows& rows, const SetStatus& status) {
+  for (const std::string& address : status.spare_addresses) {
+    rows.push_back({"-", address, "spare"});
+    const auto spare = std::ranges::find(status.spares, address, &SpareStatus::address);
+    if (spare == status.spares.end() || spare->is_usable) continue;
+    rows.back().resize(rows.front().size());
+    rows.back().back() = "unusable: " + spare->reason;
+  }
 }
 
 std::string format_members(const SetStatus& status) {
@@ -63,7 +75,7 @@ std::string format_members(const SetStatus& status) {
                     std::to_string(member.media_error_count), std::to_string(member.disconnect_count),
                     describe_member(member)});
   }
-  for (const std::string& address : status.spare_addresses) rows.push_back({"-", address, "spare"});
+  append_spares(rows, status);
   return format_table(rows, "  ");
 }
 
@@ -130,7 +142,28 @@ std::string format_pacer_options(const PacerOptions& options) {
                      format_duration(options.latency_goal));
 }
 
+std::string format_disk_list(const SetStatus& status) {
+  const auto format_known = [](const std::string& text) { return text.empty() ? "-" : text; };
+  TableRows rows = {
+      {"INDEX", "DISK", "STATE", "MODEL", "SERIAL", "SLOT", "LATENCY", "MEDIA ERRORS", "CHECKSUM ERRORS", ""}};
+  for (const MemberStatus& member : status.members) {
+    const bool has_latency = member.is_reachable && member.latency_seconds > 0;
+    rows.push_back({std::to_string(member.index), format_known(member.address), get_name(member.state),
+                    format_known(member.model), format_known(member.serial_number), format_known(member.slot),
+                    has_latency ? fmt::format("{:.2f} ms", 1000 * member.latency_seconds) : "-",
+                    std::to_string(member.media_error_count), std::to_string(member.checksum_error_count),
+                    describe_member(member)});
+  }
+  append_spares(rows, status);
+  return format_table(rows);
+}
+
+bool was_cancelled(const ScrubStatus& scrub) {
+  return scrub.state == ScrubState::kIdle && scrub.start_unix_seconds != 0 && scrub.cursor_bytes < scrub.total_bytes;
+}
+
 std::string format_scrub_status(const ScrubStatus& scrub) {
+  if (was_cancelled(scrub)) return "cancelled at " + format_percentage(scrub.cursor_bytes, scrub.total_bytes);
   if (scrub.state == ScrubState::kIdle && scrub.completed_count == 0) return "never run";
   const std::string findings = fmt::format("{} repaired, {}", format_count(scrub.repaired_block_count, "block"),
                                            format_count(scrub.corrupt_row_count, "corrupt row"));

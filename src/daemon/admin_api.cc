@@ -110,12 +110,17 @@ void AdminApi::add_disk_operations() {
     const auto address = arguments.read_value<std::string>("address");
     const Controller::ReplaceOptions options = {
         .force = arguments.read_value<bool>("force", false),
-        .accept_data_loss = arguments.read_value<bool>("accept_data_loss", false)};
+        .accept_data_loss = arguments.read_value<bool>("accept_data_loss", false),
+        .needs_confirmation = !arguments.read_value<bool>("is_confirmed", false)};
     Task<Status> task = controller_.replace_disk(arguments.read_value<uint32_t>("index"), address, options);
     return run_change(arguments, run_when_reachable(address, std::move(task)));
   };
   operations_["disk/offline"] = [this](RequestArguments& arguments) {
-    return run_change(arguments, controller_.set_disk_offline(arguments.read_value<uint32_t>("index")));
+    return run_change(arguments, controller_.set_disk_offline(arguments.read_value<uint32_t>("index"),
+                                                              !arguments.read_value<bool>("is_confirmed", false)));
+  };
+  operations_["disk/cancel"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.cancel_replacement(arguments.read_value<uint32_t>("index")));
   };
   operations_["disk/online"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.set_disk_online(arguments.read_value<uint32_t>("index"),
@@ -123,7 +128,8 @@ void AdminApi::add_disk_operations() {
   };
   operations_["disk/add-spare"] = [this](RequestArguments& arguments) {
     const auto address = arguments.read_value<std::string>("address");
-    return run_change(arguments, run_when_reachable(address, controller_.add_spare(address)));
+    Task<Status> task = controller_.add_spare(address, arguments.read_value<bool>("force", false));
+    return run_change(arguments, run_when_reachable(address, std::move(task)));
   };
   operations_["disk/remove-spare"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.remove_spare(arguments.read_value<std::string>("address")));
@@ -145,6 +151,9 @@ void AdminApi::add_background_operations() {
     if (arguments.read_value<bool>("accept_data_loss", false))
       return run_change(arguments, controller_.accept_journal_loss());
     return absl::InvalidArgumentError("argument 'accept_data_loss' must be true");
+  };
+  operations_["scrub/cancel"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.cancel_scrub());
   };
   operations_["scrub/start"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.start_scrub(std::time(nullptr)));

@@ -94,6 +94,8 @@ void add_member_metrics(MetricSnapshot& metrics, const SetStatus& status) {
     metrics.add_sample(
         1, {{"index", std::to_string(member.index)}, {"address", member.address}, {"disk_uuid", member.disk_uuid}});
   }
+  metrics.add_family("spare_usable", "1 if the spare passed its last probe.");
+  for (const SpareStatus& spare : status.spares) metrics.add_sample(spare.is_usable, {{"address", spare.address}});
   metrics.add_family("member_state", "1 for each member's current state.");
   for (const MemberStatus& member : status.members) {
     metrics.add_state_samples(member.state,
@@ -109,6 +111,8 @@ void add_member_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   add_per_member("member_media_errors_total", "Media errors of the member.", &MemberStatus::media_error_count);
   add_per_member("member_checksum_errors_total", "Blocks that the member returned with wrong content.",
                  &MemberStatus::checksum_error_count);
+  add_per_member("member_latency_seconds", "Recent mean latency of small requests.", &MemberStatus::latency_seconds);
+  add_per_member("member_slow", "1 if the member is far slower than the others.", &MemberStatus::is_slow);
   add_per_member("member_disconnects_total", "Lost connections to the member.", &MemberStatus::disconnect_count);
   add_per_member("rebuild_size_bytes", "Size of the member's rebuild; 0 without one.",
                  from_rebuild(&RebuildStatus::total_bytes));

@@ -245,6 +245,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     if (received_length_ == part.header.length) {
       received_length_ = 0;
       complete_part(*std::exchange(payload_slot_, nullptr));
+    } else if (length != 0) {
+      payload_slot_->request->record_progress();
     }
     return length;
   }

@@ -1,6 +1,7 @@
 """`ecvol disk` on real processes: which disks it refuses, spares, cancellation, confirmation and the list."""
 
-from harness import verify_pattern, write_pattern
+from daemon_support import list_event_types, run_json
+from harness import BIN_DIRECTORY, run_program, verify_pattern, wait_until, write_pattern
 
 
 def test_member_of_another_running_set_is_refused_with_force(start_cluster):
@@ -16,3 +17,62 @@ def test_member_of_another_running_set_is_refused_with_force(start_cluster):
     other_cluster.wait_for_state("healthy")
     assert other_cluster.get_status()["members"][0]["disconnect_count"] == 0
     verify_pattern(uri, 1)
+
+
+def test_spare_is_reserved_and_probed(start_cluster):
+    cluster, other_cluster = start_cluster(), start_cluster()
+    spare = cluster.disks[6]["uri"]
+    cluster.run_admin("disk", "add-spare", spare)
+    result = other_cluster.run_admin("disk", "replace", 0, spare, "--force", expected_status=1)
+    assert "in use by a running controller" in result.stderr
+
+    cluster.run_verb("kill", "disk6")
+    wait_until(lambda: "unusable" in cluster.run_admin("disk", "list").stdout, "the failed probe")
+    cluster.run_verb("restart", "disk6")
+    wait_until(lambda: run_json(cluster, "disk", "list")["spares"][0]["is_usable"], "the successful probe")
+
+    cluster.run_admin("disk", "remove-spare", spare)
+    other_cluster.run_admin("disk", "add-spare", spare)
+
+
+def test_add_spare_overwrites_a_used_disk_only_with_force(cluster):
+    with open(cluster.disks[6]["file"], "r+b") as disk_file:
+        disk_file.write(b"\x53\xef" * 2048)
+    assert "--force" in cluster.run_admin("disk", "add-spare", cluster.disks[6]["uri"], expected_status=1).stderr
+    cluster.run_admin("disk", "add-spare", cluster.disks[6]["uri"], "--force")
+    assert run_json(cluster, "disk", "list")["spares"][0]["is_usable"]
+
+
+def test_risky_commands_need_confirmation_and_background_work_can_be_cancelled(cluster):
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 1)
+    cluster.run_admin("rebuild", "set", "--cap", "16KiB")
+    cluster.run_admin("scrub", "start")
+    cluster.run_admin("scrub", "cancel")
+    assert "cancelled" in cluster.run_admin("scrub", "wait", expected_status=1).stdout
+
+    cluster.run_verb("kill", "disk1")
+    cluster.wait_for_state("degraded")
+    assert "--yes" in cluster.run_admin("disk", "offline", 2, expected_status=1).stderr
+    copy_command = ["disk", "replace", 2, cluster.disks[6]["uri"]]
+    assert "replace member 1 instead" in cluster.run_admin(*copy_command, expected_status=1).stderr
+    cluster.run_admin(*copy_command, "--yes")
+    cluster.run_admin("disk", "cancel", 2)
+    assert cluster.get_status()["members"][2]["incoming_address"] == ""
+
+    cluster.run_admin("disk", "replace", 1, cluster.disks[7]["uri"])
+    cluster.run_admin("disk", "cancel", 1)
+    cluster.empty_cache()
+    assert run_json(cluster, "health", expected_status=1)["command_arguments"].startswith("disk replace 1 ")
+    cluster.run_admin("disk", "replace", 1, cluster.disks[6]["uri"], "--force")
+    cluster.finish_rebuild()
+    verify_pattern(uri, 1)
+    cluster.check_parity()
+
+
+def test_slow_member_is_named(cluster):
+    run_program(BIN_DIRECTORY / "ecvol-disk", "control", cluster.disks[3]["socket"], "latency", "100ms")
+    wait_until(lambda: cluster.get_status()["members"][3]["is_slow"], "the warning")
+    assert run_json(cluster, "disk", "list")["members"][3]["latency_seconds"] >= 0.1
+    assert "far slower" in cluster.run_admin("disk", "list").stdout.splitlines()[4]
+    assert "member_latency_high" in list_event_types(cluster)

@@ -22,7 +22,7 @@ def test_two_disks_down(cluster):
         cluster.run_verb("kill", f"disk{index}")
     wait_until(lambda: cluster.get_status()["tolerated_failure_count"] == 0, "two absent members")
     assert run_json(cluster, "health", expected_status=1)["severity"] == "critical"
-    cluster.run_admin("disk", "offline", 0, expected_status=1)
+    cluster.run_admin("disk", "offline", 0, "--yes", expected_status=1)
     write_pattern(uri, 2)
     for index in (1, 2):
         cluster.run_admin("disk", "replace", index, cluster.disks[5 + index]["uri"])
@@ -49,7 +49,7 @@ def test_accepting_data_loss_confines_it_to_listed_blocks(cluster):
         write_pattern(uri, 1)
     wait_for_destage(cluster)
     for index in (0, 1):
-        cluster.run_admin("disk", "offline", index)
+        cluster.run_admin("disk", "offline", index, "--yes")
     write_pattern(damaged_uri, 2, MIB)
     wait_for_destage(cluster)
     cluster.run_admin("rebuild", "pause")

@@ -66,7 +66,7 @@ def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_c
     assert 0 < cluster.get_status()["counters"]["rebuilt_rows"] <= allocated_row_count
 
     for index in range(1, parity + 1):
-        cluster.run_admin("disk", "offline", index)
+        cluster.run_admin("disk", "offline", index, "--yes")
     for index, uri in enumerate(uris):
         client = connect_client(uri)
         for offset in offsets:

@@ -52,6 +52,16 @@ TEST_F(ForeignDiskTest, MemberOfARunningSetIsRefusedAndKeepsItsSession) {
   EXPECT_EQ(get_foreign_status().counters.at("disconnects"), 0);
 }
 
+TEST_F(ForeignDiskTest, SpareOfARunningSetIsRefused) {
+  const std::string address = cluster_.add_disk();
+  ASSERT_EQ(call_foreign_controller(foreign_node_->controller->add_spare(address)), Status());
+  expect_refusal(address);
+  for (const bool force : {false, true}) {
+    EXPECT_EQ(set_.call(set_.get_controller().add_spare(address, force)).code(), ErrorCode::kFailedPrecondition);
+  }
+  EXPECT_TRUE(cluster_.get_disk(address).is_reserved_by(foreign_node_->host));
+}
+
 TEST_F(ForeignDiskTest, OfflineMemberOfARunningSetIsRefused) {
   ASSERT_EQ(call_foreign_controller(foreign_node_->controller->set_disk_offline(1)), Status());
   expect_refusal(foreign_addresses_[1]);

@@ -75,7 +75,7 @@ class SimulatedDisk::Connection final : public DiskConnection {
   Connection(SimulatedDisk& disk, std::shared_ptr<Session> session) : disk_(disk), session_(std::move(session)) {}
   ~Connection() override {
     Connection::close();
-    report_event(has_session_ ? ReservationEvent::kSessionEnd : ReservationEvent::kEndWithoutSession);
+    if (!has_session_) report_event(ReservationEvent::kEndWithoutSession);
   }
 
   uint64_t get_size() const override { return disk_.media_.get_block_count() * kBlockSize; }
@@ -83,13 +83,14 @@ class SimulatedDisk::Connection final : public DiskConnection {
   bool is_lost() const override { return session_->is_closed; }
   void submit(DiskRequest& request) override {
     check_executor();
-    if (request.operation == DiskOperation::kWrite && !is_superblock_offset(request.offset) &&
+    if (request.operation == DiskOperation::kWrite && !is_superblock_offset(request.offset) && !is_closed_ &&
         !std::exchange(has_session_, true)) {
       report_event(ReservationEvent::kSessionStart);
     }
     disk_.submit_request(session_, request);
   }
   void close() override {
+    if (!std::exchange(is_closed_, true) && has_session_) report_event(ReservationEvent::kSessionEnd);
     check_executor();
     disk_.close_session(*session_);
   }
@@ -108,6 +109,7 @@ class SimulatedDisk::Connection final : public DiskConnection {
   SimulatedDisk& disk_;
   const std::shared_ptr<Session> session_;
   bool has_session_ = false;
+  bool is_closed_ = false;
 };
 
 SimulatedDisk::SimulatedDisk(Scheduler& scheduler, std::string name, uint64_t size, Duration latency)

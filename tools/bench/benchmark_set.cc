@@ -177,19 +177,20 @@ Status BenchmarkSet::prepare_blank_disk() const {
 }
 
 Status BenchmarkSet::read_back_degraded() const {
-  const auto change_members = [this](const std::string& operation) {
+  const auto change_members = [this](const std::string& operation, Json arguments) {
     Status status;
     for (uint32_t index = kDataDiskCount; index < kMemberCount; ++index) {
-      status.Update(get_admin().send_request(operation, {{"index", index}}).status());
+      arguments["index"] = index;
+      status.Update(get_admin().send_request(operation, arguments).status());
     }
     return status;
   };
   // With a backlog, the cache would answer some of the reads.
   ECVOL_RETURN_IF_ERROR(wait_until_idle());
   spdlog::info("reading everything back with members {} and {} offline", kDataDiskCount, kDataDiskCount + 1);
-  ECVOL_RETURN_IF_ERROR(change_members("disk/offline"));
+  ECVOL_RETURN_IF_ERROR(change_members("disk/offline", {{"is_confirmed", true}}));
   ECVOL_RETURN_IF_ERROR(generator_->read_back_volumes());
-  ECVOL_RETURN_IF_ERROR(change_members("disk/online"));
+  ECVOL_RETURN_IF_ERROR(change_members("disk/online", Json::object()));
   return wait_until_healthy();
 }
 

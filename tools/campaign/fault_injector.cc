@@ -431,8 +431,10 @@ Status FaultInjector::set_disk_offline() {
   if (!controller.ok() || controller->status.state == SetState::kUnavailable) return Status{};
   const bool is_offline = controller->status.members[member_index].is_offline;
   testbed_.mark_member_faulty(member_index);
+  Json arguments = {{"index", member_index}};
+  if (!is_offline) arguments["is_confirmed"] = true;
   const Status status =
-      controller->client.send_request(is_offline ? "disk/online" : "disk/offline", {{"index", member_index}}).status();
+      controller->client.send_request(is_offline ? "disk/online" : "disk/offline", arguments).status();
   testbed_.log_fault(is_offline ? "disk_online" : "disk_offline",
                      fmt::format("member {}: {}", member_index, status.ToString()));
   return Status{};

@@ -21,7 +21,7 @@ std::vector<Executor*> get_large_write_executors(const ControllerExecutors& exec
 }
 
 // Gives each slot's home writer to the destage thread that has the least work, besides its lanes.
-std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
+std::vector<Channels*> assign_home_writers(Sessions& sessions, size_t slot_count, size_t lane_count,
                                            const std::vector<Channels*>& channels) {
   // All lanes together cost about three times as much as all writers.
   const size_t lane_cost = 3 * slot_count;
@@ -32,6 +32,7 @@ std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
     const auto least = std::ranges::min_element(costs);
     *least += lane_count;
     assigned.push_back(channels[least - costs.begin()]);
+    sessions.set_writer_thread(assigned.size() - 1, assigned.back()->get_pause_detector());
   }
   return assigned;
 }
@@ -61,7 +62,8 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       recovery_(context_, sessions_, space_, bulk_channels_, takeover.newest.checkpoint.is_stopped),
       journal_maintenance_(context_, sessions_, space_, checkpointer_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
-             assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
+             assign_home_writers(sessions_, context_.layout.get_slot_count(), foreground_channels_.size(),
+                                 destage_channels_)),
       checksum_store_(array_, helper_channels_, membership_.get_checksum_record()),
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
@@ -337,7 +339,8 @@ SetStatus ActiveSet::get_status() const {
   BitMask connected;
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     MemberRecord& record = checkpoint.slots[slot];
-    const bool is_switching = view->members[slot].is_in_state(ConnectionState::kSwitching) && sessions_.has_quorum();
+    const bool is_switching =
+        view->slots[slot].member.is_in_state(ConnectionState::kSwitching) && sessions_.has_quorum();
     if (is_switching || sessions_.get_session_id(slot) != kNoSession) connected.insert(slot);
     // Progress counts once it is committed, and a loss at once.
     const bool is_committed = slot < committed_slots.size() && committed_slots[slot].disk_uuid == record.disk_uuid;
@@ -358,7 +361,9 @@ SetStatus ActiveSet::get_status() const {
     member.checksum_error_count = statistics.checksum_error_count;
     member.disconnect_count = statistics.disconnect_count;
     member.dirty_bytes = validity_.count_marks(index, RowMark::kDirty) * kBlockSize;
-    const Member& state = view->members[index];
+    const Member& state = view->slots[index].member;
+    member.latency_seconds = to_seconds(view->slots[index].latency.mean);
+    member.is_slow = view->slots[index].latency.is_slow;
     member.model = state.get_drive_identity().model;
     member.serial_number = state.get_drive_identity().serial_number;
     member.slot = state.get_drive_identity().slot;

@@ -56,6 +56,12 @@ Task<Result<DiskHandle>> DiskHandle::reserve(DiskConnector& connector, std::stri
               {.access = DiskAccess::kReserve, .reservation_key = key, .timeout = timeout});
 }
 
+bool DiskHandle::is_request_queued(TimePoint start_time) const {
+  const TimePoint now = get_time();
+  return activity_ != nullptr && activity_->has_answered_since(now - options_.timeout) &&
+         (now < start_time + stuck_timeout_ || !activity_->has_answered_request_after(start_time + options_.timeout));
+}
+
 Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offset, uint64_t length, uint8_t* data) {
   const uint64_t max_length = data != nullptr ? kMiB : kMaxDiskZeroSize;
   for (uint64_t done = 0; done < length; done += max_length) {
@@ -66,11 +72,14 @@ Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offs
     request.length = std::min(max_length, length - done);
     const iovec buffer{data != nullptr ? data + done : nullptr, request.length};
     if (data != nullptr) request.buffers = {&buffer, 1};
+    const TimePoint start_time = get_time();
     connection_->submit(request);
     const auto is_complete = [&] { return request.result.has_value(); };
     while (request.elapsed_slice_count++ < kTimeoutSliceCount && !is_complete()) {
       co_await request.completed.wait_until(is_complete, get_time() + options_.timeout / kTimeoutSliceCount);
     }
+    while (!is_complete() && is_request_queued(start_time))
+      co_await request.completed.wait_until(is_complete, get_time() + options_.timeout / kTimeoutSliceCount);
     if (!is_complete()) {
       close();
       co_await request.completed.wait_until(is_complete);
@@ -78,6 +87,12 @@ Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offs
                            to_seconds(options_.timeout));
     }
     ECVOL_CO_RETURN_IF_ERROR(add_disk_address(*request.result, address_));
+    if (activity_ != nullptr) {
+      LatencySum latencies;
+      latencies.add_sample(request.length, get_time() - start_time);
+      activity_->add_latencies(latencies);
+      activity_->record_answer(start_time, get_time());
+    }
   }
   co_return Status{};
 }

@@ -8,6 +8,7 @@
 
 #include "engine/disk/disk.h"
 #include "engine/format/superblock.h"
+#include "engine/session/disk_activity.h"
 
 namespace ecvol {
 
@@ -37,6 +38,12 @@ class DiskHandle {
   uint64_t get_reservation_key() const { return options_.reservation_key; }
   void set_timeout(Duration timeout) { options_.timeout = timeout; }
   DriveIdentity get_drive_identity() const { return connection_->get_drive_identity(); }
+  // Makes the handle one of a session's connections. A request then times out only when the disk is silent on all of
+  // them, or when the disk has answered later requests and `stuck_timeout` has passed.
+  void share_activity(DiskActivity& activity, Duration stuck_timeout) {
+    activity_ = &activity;
+    stuck_timeout_ = stuck_timeout;
+  }
   void close() { connection_->close(); }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);
@@ -70,6 +77,7 @@ class DiskHandle {
   Task<Status> execute_requests(DiskOperation operation, uint64_t offset, uint64_t length, uint8_t* data);
   // Returns the number of unreadable blocks, which are zeros in `slots`.
   Task<Result<uint64_t>> read_slots(uint64_t offset, MutableBytes slots);
+  bool is_request_queued(TimePoint start_time) const;
   Task<Status> store_superblock(const Superblock& superblock);
   // The same as erase_signatures(), except for the blocks at the ascending `kept_offsets`.
   Task<Status> erase_signatures_except(std::vector<uint64_t> kept_offsets);
@@ -79,6 +87,8 @@ class DiskHandle {
   DiskConnectOptions options_;
   MetadataErrors superblock_errors_;
   std::map<uint64_t, std::shared_ptr<const AlignedBuffer>> written_slots_;  // By offset.
+  DiskActivity* activity_ = nullptr;
+  Duration stuck_timeout_{};
 };
 
 // Reads a superblock without disturbing the disk's owner.

@@ -262,9 +262,11 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
                         table_.state.slots[slot].address, address);
     table_.state.move_slot(slot, address);
   }
+  table_.slots[slot].absence_timer.update_absence(/*is_absent=*/false, get_time(), sessions_.pause_detector);
   table_.get_member(slot).start_session(disk.get_drive_identity());
   const SessionId session_id = sessions_.start_session(
       slot, {.reservation_key = disk.get_reservation_key(), .address = address, .disk_uuid = superblock.disk_uuid});
+  disk.share_activity(sessions_.get_activity(slot), context_.timeouts.stuck_request_timeout);
   TaskGroup closing;
   closing.spawn(close_after_session(search, session_id, disk));
   co_await table_.checkpointer.write_checkpoints(slot, session_id, disk, std::move(superblock));

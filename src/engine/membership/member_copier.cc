@@ -48,7 +48,7 @@ BitMask MemberCopier::get_retiring_members() const {
 void MemberCopier::update_copy(bool may_switch) {
   if (!table_.has_copy()) return;
   const uint32_t member = table_.state.copied_member;
-  Member& target = table_.get_member(incoming_slot_);
+  const Member& target = table_.get_member(incoming_slot_);
   if (table_.has_absence_expired(incoming_slot_, context_.timeouts.copy_target_timeout)) {
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
                         member, table_.state.slots[incoming_slot_].address, target.get_reason());
@@ -66,7 +66,10 @@ void MemberCopier::update_copy(bool may_switch) {
   if (!is_complete && !table_.is_given_up(member)) return;
   const bool is_drained = table_.journals.try_retire_member(member);
   if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
-    target.record_out_of_sync(checkpointer_.request_checkpoint(Urgency::kNextInterval));
+    // A repair of the source may mark a row of the target meanwhile, and writes to a dirty row must be omitted (A4).
+    validity_.set_omittable(incoming_slot_, target.get_sync_state() != SyncState::kRecording);
+    if (target.get_sync_state() == SyncState::kExpendable) validity_.set_expendable(incoming_slot_);
+    checkpointer_.request_checkpoint(Urgency::kNextInterval);
     return;
   }
   switch_to_copy(!is_drained);
@@ -117,6 +120,7 @@ void MemberCopier::switch_to_copy(bool has_lost_fragments) {
   ECVOL_CHECK(record.is_out_of_sync || !record.is_rebuilding, member, validity_.get_cursor(member));
 
   const uint64_t sequence = checkpointer_.request_switch_checkpoint();
+  slot.latency = {};
   slot.absence_timer = table_.slots[incoming_slot_].absence_timer;
   slot.member.switch_to_copy(table_.get_member(incoming_slot_), sequence, get_time());
   if (record.is_out_of_sync) slot.member.record_out_of_sync(sequence);

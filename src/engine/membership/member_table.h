@@ -21,12 +21,19 @@ class JournalTracker {
   virtual bool try_retire_member(uint32_t member) = 0;
 };
 
+struct DiskLatency {
+  Duration mean{};  // Of the last interval with a request.
+  uint32_t high_interval_count = 0;
+  bool is_slow = false;
+};
+
 // Belongs to the control thread.
 class MemberTable {
  public:
   struct Slot {
     Member member;
     AbsenceTimer absence_timer;
+    DiskLatency latency;
     std::vector<uint64_t> lost_fragment_heads;  // The record's has_lost_fragments ends when the tails pass these.
     bool was_claimed_automatically = false;
   };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/membership/latency_monitor.h"
+
 namespace ecvol {
 
 Membership::Membership(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
@@ -30,6 +32,7 @@ void Membership::start() {
   }));
   connector_.start();
   tasks.spawn(supervise());
+  tasks.spawn(monitor_latencies(table_));
 }
 
 void Membership::start_service() {
@@ -61,7 +64,8 @@ Task<> Membership::supervise() {
     if (table_.activate_disks(committed_sequence_)) sessions_.changed.notify_all();
     for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
       // Time in which the controller reaches fewer than k members shows no failure of this disk.
-      const bool is_absent = quorum_time_ && table_.get_member(slot).can_connect() && !table_.has_session(slot);
+      const Member& member = table_.get_member(slot);
+      const bool is_absent = quorum_time_ && member.can_connect() && !member.is_in_state(ConnectionState::kConnected);
       table_.slots[slot].absence_timer.update_absence(is_absent, get_time(), sessions_.pause_detector);
     }
     copier_.update_copy(/*may_switch=*/is_in_service_);
@@ -147,9 +151,7 @@ void Membership::update_expendable_slots() {
 // A disk that answers just often enough to keep its session would hold the journal tails until writes time out.
 void Membership::evict_lagging_member() {
   const Timeouts& timeouts = context_.timeouts;
-  const auto has_lag = [&](uint32_t slot, Duration lag) {
-    return sessions_.get_statistics(slot).oldest_unsettled_time.load() < get_time() - lag;
-  };
+  const auto has_lag = [&](uint32_t slot, Duration lag) { return sessions_.get_write_lag(slot) > lag; };
   uint32_t responsive_count = 0;
   for (const uint32_t member : sessions_.get_connected_members())
     responsive_count += has_lag(member, timeouts.max_responsive_lag) ? 0 : 1;
@@ -225,10 +227,7 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
 }
 
 std::shared_ptr<const MembershipView> Membership::make_view() const {
-  auto view = std::make_shared<MembershipView>(
-      MembershipView{.current = table_.state, .committed = committed_, .spare_problems = spares_.get_problems()});
-  for (const MemberTable::Slot& slot : table_.slots) view->members.push_back(slot.member);
-  return view;
+  return std::make_shared<MembershipView>(table_.state, committed_, table_.slots, spares_.get_problems());
 }
 
 void Membership::publish_view() {

@@ -19,7 +19,7 @@ namespace ecvol {
 struct MembershipView {
   Checkpoint current;
   Checkpoint committed;
-  std::vector<Member> members;  // By slot.
+  std::vector<MemberTable::Slot> slots;
   std::map<std::string, std::string> spare_problems;
 };
 

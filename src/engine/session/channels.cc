@@ -9,8 +9,6 @@ namespace {
 
 // A member that was late is avoided for this multiple of the latency that it showed.
 constexpr int kPenaltyFactor = 4;
-// A request may take this multiple of the absence timeout if other requests complete meanwhile.
-constexpr int kStarvationFactor = 4;
 constexpr uint64_t kMaxUnreportedBytes = 256 * kKiB;
 
 }  // namespace
@@ -22,22 +20,28 @@ Channels::Channels(Context& context, Sessions& sessions, DiskConnector& connecto
       connector_(connector),
       executor_(executor),
       traffic_class_(traffic_class),
+      pause_detector_(PauseDetector::make_for_thread(context.timeouts.silence_check_interval)),
       channels_(context.layout.get_slot_count()) {}
 
 Task<> Channels::run() {
-  const Duration period = sessions_.pause_detector.get_period();
   while (true) {
     const uint64_t ticket = sessions_.session_changed.get_ticket();
     const bool is_stopped = context_.scope.is_stopped();
+    const TimePoint now = get_time();
     for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
       report_bytes(slot);
       follow_session(slot);
     }
     if (is_stopped) co_return;
-    sessions_.pause_detector.record_heartbeat(get_time());
-    const TimePoint deadline = get_time() + period;
-    co_await sessions_.session_changed.wait(ticket, deadline);
-    end_silent_sessions(get_time(), get_time() > deadline + period);
+    pause_detector_.record_heartbeat(now);
+    sessions_.pause_detector.record_heartbeat(now);
+    for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
+      if (channels_[slot].session_id == kNoSession) continue;
+      report_activity(slot, now);
+      if (const std::optional<std::string> failure = find_failure(slot, now))
+        sessions_.end_session(slot, channels_[slot].session_id, *failure);
+    }
+    co_await sessions_.session_changed.wait(ticket, now + context_.timeouts.silence_check_interval);
   }
 }
 
@@ -63,15 +67,23 @@ void Channels::follow_session(uint32_t slot) {
   channel.session_id = session.id;
   channel.progress_time = get_time();
   channel.penalty_end_time = {};
+  channel.latencies = {};
   if (session.id != kNoSession)
     context_.scope.get_tasks().spawn_on(executor_, connect_channel(slot, std::move(session)));
 }
 
 Task<> Channels::connect_channel(uint32_t slot, Session session) {
-  Result<std::unique_ptr<DiskConnection>> connection = co_await connector_.connect_disk(
-      session.address, {DiskAccess::kJoin, session.reservation_key, traffic_class_, context_.options.absence_timeout});
+  const Duration timeout = context_.options.absence_timeout;
   Channel& channel = channels_[slot];
-  if (channel.session_id != session.id) co_return;
+  Result<std::unique_ptr<DiskConnection>> connection;
+  // A handshake takes several turns of this thread. If the disk answers others, find_failure() bounds the attempts.
+  for (bool has_timed_out = true; has_timed_out;) {
+    const TimePoint start_time = get_time();
+    connection = co_await connector_.connect_disk(
+        session.address, {DiskAccess::kJoin, session.reservation_key, traffic_class_, timeout});
+    if (channel.session_id != session.id) co_return;
+    has_timed_out = absl::IsUnavailable(connection.status()) && get_time() >= start_time + timeout;
+  }
   if (!connection.ok()) {
     sessions_.end_session(slot, session.id, get_message(connection.status()));
     co_return;
@@ -89,7 +101,8 @@ void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completi
   if (spare_requests_.empty()) spare_requests_.emplace_back();
   Request& request = spare_requests_.front();
   request.position = spare_requests_.begin();
-  request.start_time = executor_.get_time();
+  request.start_time = request.progress_time = executor_.get_time();
+  request.has_progress = false;
   if (channel.requests.empty()) channel.progress_time = request.start_time;
   channel.requests.splice(channel.requests.end(), spare_requests_, request.position);
   request.owner = this;
@@ -155,8 +168,13 @@ void Channels::finish_request(Request& request, const Status& status) {
   const DiskOperation operation = request.io.operation;
   const TimePoint now = executor_.get_time();
   channel.progress_time = now;
+  if (status.ok() || absl::IsDataLoss(status)) {
+    channel.answer_time = now;
+    channel.answered_start_time = std::max(channel.answered_start_time, request.start_time);
+  }
   if (status.ok()) {
     const Duration latency = now - request.start_time;
+    if (traffic_class_ == TrafficClass::kForeground) channel.latencies.add_sample(request.io.length, latency);
     const Duration hedge_delay = get_hedge_delay();
     if (latency > hedge_delay && (now >= channel.penalty_end_time || latency >= channel.penalty_latency)) {
       channel.penalty_latency = latency;
@@ -218,24 +236,38 @@ BitMask Channels::get_responsive_members(TimePoint now, Duration late_latency) c
   return responsive;
 }
 
-void Channels::end_silent_sessions(TimePoint now, bool was_paused) {
-  const Duration timeout = context_.options.absence_timeout;
-  for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
-    Channel& channel = channels_[slot];
-    if (std::exchange(channel.has_partial_progress, false)) channel.progress_time = now;
-    if (channel.requests.empty()) {
-      // Otherwise the next request would end the session, possibly when another member is lost.
-      if (channel.connection && channel.connection->is_lost())
-        sessions_.end_session(slot, channel.session_id, "the connection is lost");
-    } else if (was_paused) {
-      // The answers may be waiting in the socket.
-      channel.progress_time = now;
-      for (Request& request : channel.requests) request.start_time = now;
-    } else if (now - channel.progress_time > timeout ||
-               now - channel.requests.front().start_time > kStarvationFactor * timeout) {
-      sessions_.end_session(slot, channel.session_id, fmt::format("no answer in {} s", to_seconds(timeout)));
-    }
+void Channels::report_activity(uint32_t slot, TimePoint now) {
+  Channel& channel = channels_[slot];
+  if (std::exchange(channel.has_partial_progress, false)) channel.answer_time = channel.progress_time = now;
+  DiskActivity& activity = sessions_.get_activity(slot);
+  activity.record_answer(channel.answered_start_time, channel.answer_time);
+  if (channel.latencies.count != 0) activity.add_latencies(std::exchange(channel.latencies, {}));
+}
+
+// Only the time in which this thread ran counts, because the answers may be waiting in the socket.
+std::optional<std::string> Channels::find_failure(uint32_t slot, TimePoint now) {
+  Channel& channel = channels_[slot];
+  if (channel.requests.empty()) {
+    // Otherwise the next request would end the session, possibly when another member is lost.
+    if (channel.connection && channel.connection->is_lost()) return "the connection is lost";
+    return std::nullopt;
   }
+  const Duration timeout = context_.options.absence_timeout;
+  const DiskActivity& activity = sessions_.get_activity(slot);
+  const Duration silence = pause_detector_.get_running_duration(channel.progress_time, now);
+  if (silence > timeout && !activity.has_answered_since(now - timeout))
+    return fmt::format("no answer in {} s", to_seconds(timeout));
+
+  // A queue that is served in order overtakes no request, however deep it is.
+  const Duration stuck_timeout = context_.timeouts.stuck_request_timeout;
+  Request& oldest = channel.requests.front();
+  if (std::exchange(oldest.has_progress, false)) oldest.progress_time = now;
+  const bool is_request_stuck = channel.answered_start_time > oldest.progress_time + timeout &&
+                                pause_detector_.get_running_duration(oldest.progress_time, now) > stuck_timeout;
+  const bool is_connection_stuck =
+      silence > stuck_timeout && activity.has_answered_request_after(channel.progress_time + timeout);
+  if (!is_request_stuck && !is_connection_stuck) return std::nullopt;
+  return fmt::format("no answer to a request in {} s, although later ones are answered", to_seconds(stuck_timeout));
 }
 
 }  // namespace ecvol

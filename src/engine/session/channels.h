@@ -51,6 +51,7 @@ class Channels {
   Channels(Context& context, Sessions& sessions, DiskConnector& connector, Executor& executor,
            TrafficClass traffic_class);
   Executor& get_executor() const { return executor_; }
+  const PauseDetector& get_pause_detector() const { return pause_detector_; }
   // Follows the sessions until the scope stops, then completes every request.
   Task<> run();
 
@@ -74,12 +75,14 @@ class Channels {
  private:
   struct Request final : DiskRequest {
     void complete(Status status) override { owner->finish_request(*this, status); }
-    void record_progress() override { owner->channels_[slot].has_partial_progress = true; }
+    void record_progress() override { has_progress = owner->channels_[slot].has_partial_progress = true; }
     Channels* owner = nullptr;
     uint32_t slot = 0;
     SessionId session_id = kNoSession;
     bool is_sent = false;
+    bool has_progress = false;  // A part was answered since `progress_time`.
     TimePoint start_time;
+    TimePoint progress_time;
     MemberIo io;
     AlignedBuffer consumer_buffer;  // Where the connection cannot stream.
     Completion completion;
@@ -90,8 +93,11 @@ class Channels {
     std::unique_ptr<DiskConnection> connection;
     std::list<Request> requests;  // In submission order.
     TimePoint progress_time;
-    bool has_partial_progress = false;  // A range was answered since the last check for silence.
-    uint64_t read_bytes = 0;            // Both are not yet in the shared statistics.
+    bool has_partial_progress = false;  // A part of a request was answered since the last check for silence.
+    TimePoint answer_time = TimePoint::min();
+    TimePoint answered_start_time = TimePoint::min();  // Of the latest request that the disk has answered.
+    LatencySum latencies;
+    uint64_t read_bytes = 0;  // Both are not yet in the shared statistics.
     uint64_t written_bytes = 0;
     TimePoint penalty_end_time;
     Duration penalty_latency{};
@@ -103,13 +109,16 @@ class Channels {
   void send_request(Request& request);
   void fail_request(Request& request);
   void finish_request(Request& request, const Status& status);
-  void end_silent_sessions(TimePoint now, bool was_paused);
+  void report_activity(uint32_t slot, TimePoint now);
+  // Returns why the session has to end, if it does.
+  std::optional<std::string> find_failure(uint32_t slot, TimePoint now);
 
   Context& context_;
   Sessions& sessions_;
   DiskConnector& connector_;
   Executor& executor_;
   const TrafficClass traffic_class_;
+  PauseDetector pause_detector_;  // Of this thread.
   std::vector<Channel> channels_;
   std::list<Request> spare_requests_;
   SpareBuffers spare_buffers_;

@@ -5,7 +5,7 @@
 namespace ecvol {
 namespace {
 
-// Each pause follows one period that counts as running time, so this covers a timeout of as many periods.
+// Each pause ends a gap of more than a period, so this covers a timeout of as many periods.
 constexpr size_t kMaxPauseCount = 64;
 
 }  // namespace
@@ -13,8 +13,12 @@ constexpr size_t kMaxPauseCount = 64;
 void PauseDetector::record_heartbeat(TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (const std::optional<Pause> pause = get_current_pause(now)) {
-    if (pauses_.size() == kMaxPauseCount) pauses_.pop_front();
-    pauses_.push_back(*pause);
+    if (!pauses_.empty() && pauses_.back().end == pause->begin) {
+      pauses_.back().end = pause->end;
+    } else {
+      if (pauses_.size() == kMaxPauseCount) pauses_.pop_front();
+      pauses_.push_back(*pause);
+    }
   }
   heartbeat_time_ = std::max(heartbeat_time_.value_or(now), now);
 }
@@ -31,8 +35,8 @@ Duration PauseDetector::get_paused_duration(TimePoint start_time, TimePoint now)
 }
 
 std::optional<PauseDetector::Pause> PauseDetector::get_current_pause(TimePoint now) const {
-  if (!heartbeat_time_ || now <= *heartbeat_time_ + 2 * period_) return std::nullopt;
-  return Pause{*heartbeat_time_ + period_, now};
+  if (!heartbeat_time_ || now <= *heartbeat_time_ + max_gap_) return std::nullopt;
+  return Pause{*heartbeat_time_ + running_part_, now};
 }
 
 }  // namespace ecvol

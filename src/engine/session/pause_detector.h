@@ -1,4 +1,5 @@
-// Measures the time in which no thread of the controller ran, for example after SIGSTOP or in a paused virtual machine.
+// Measures the time in which the controller, or one of its threads, did not run: after SIGSTOP, in a paused virtual
+// machine, or on an overloaded CPU.
 #pragma once
 
 #include <deque>
@@ -9,13 +10,15 @@
 
 namespace ecvol {
 
-// Thread-safe. A gap of more than two periods between heartbeats is a pause, except for its first period.
+// Thread-safe. Each thread that runs calls record_heartbeat() at least once in `period`.
 class PauseDetector {
  public:
-  explicit PauseDetector(Duration period) : period_(period) {}
+  // For a pause of all threads, which postpones requests and so must not be overestimated (P4): a gap of more than two
+  // periods is a pause, except for its first period.
+  static PauseDetector make_for_process(Duration period) { return {2 * period, period}; }
+  // For the starvation of one thread, which must not be blamed on a disk: a gap that is a quarter too long is a pause.
+  static PauseDetector make_for_thread(Duration period) { return {period + period / 4, {}}; }
 
-  Duration get_period() const { return period_; }
-  // Each thread that runs calls this at least once in a period.
   void record_heartbeat(TimePoint now);
   // The paused time between `start_time` and `now`. It includes a pause that no heartbeat has ended yet, because the
   // timers of requests may run before the first heartbeat.
@@ -30,9 +33,11 @@ class PauseDetector {
     TimePoint end;
   };
 
+  PauseDetector(Duration max_gap, Duration running_part) : max_gap_(max_gap), running_part_(running_part) {}
   std::optional<Pause> get_current_pause(TimePoint now) const;
 
-  const Duration period_;
+  const Duration max_gap_;
+  const Duration running_part_;  // Of a longer gap.
   mutable std::mutex mutex_;
   std::optional<TimePoint> heartbeat_time_;
   std::deque<Pause> pauses_;

@@ -3,7 +3,7 @@
 namespace ecvol {
 
 Sessions::Sessions(Context& context, Validity& validity)
-    : pause_detector(context.timeouts.silence_check_interval),
+    : pause_detector(PauseDetector::make_for_process(context.timeouts.silence_check_interval)),
       context_(context),
       validity_(validity),
       slots_(context.layout.get_slot_count()) {
@@ -32,6 +32,8 @@ SessionId Sessions::start_session(uint32_t slot, Session session) {
     // Rows stop becoming dirty before any write of the session can start.
     validity_.set_connected(slot, true);
     slots_[slot].statistics.oldest_unsettled_time = kNoDeadline;
+    slots_[slot].activity.record_answer(get_time(), get_time());
+    slots_[slot].activity.take_latencies();
     session_id = session.id = ++last_session_id_;
     slots_[slot].session = std::move(session);
     slots_[slot].session_id = last_session_id_;
@@ -58,6 +60,12 @@ void Sessions::end_session(uint32_t slot, SessionId session_id, const std::strin
   }
   session_changed.notify_all();
   changed.notify_all();
+}
+
+Duration Sessions::get_write_lag(uint32_t slot) const {
+  const TimePoint now = get_time();
+  const TimePoint start_time = slots_[slot].statistics.oldest_unsettled_time;
+  return start_time < now ? slots_[slot].writer_pause_detector->get_running_duration(start_time, now) : Duration{};
 }
 
 std::string Sessions::get_end_reason(uint32_t slot) const {

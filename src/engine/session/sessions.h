@@ -11,6 +11,7 @@
 
 #include "engine/metadata/validity.h"
 #include "engine/session/context.h"
+#include "engine/session/disk_activity.h"
 #include "engine/session/pause_detector.h"
 
 namespace ecvol {
@@ -101,6 +102,13 @@ class Sessions {
   // Does nothing if the session has ended.
   void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
   std::string get_end_reason(uint32_t slot) const;
+  DiskActivity& get_activity(uint32_t slot) { return slots_[slot].activity; }
+  // Names the thread of the slot's home writer, before that starts.
+  void set_writer_thread(uint32_t slot, const PauseDetector& detector) {
+    slots_[slot].writer_pause_detector = &detector;
+  }
+  // For how long the slot's oldest unsettled home write has waited while its writer's thread ran.
+  Duration get_write_lag(uint32_t slot) const;
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
   const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
 
@@ -122,7 +130,9 @@ class Sessions {
     std::atomic<SessionId> session_id = kNoSession;
     Session session;
     std::string end_reason;
+    const PauseDetector* writer_pause_detector = nullptr;
     alignas(64) SlotStatistics statistics;
+    DiskActivity activity;
   };
 
   TimePoint get_outage_deadline(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
