@@ -155,7 +155,7 @@ void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, 
 bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published) {
   ECVOL_CHECK(!is_published || position >= context.layout.data_count);
   const uint32_t member = context.layout.get_member(row, position);
-  if (get_extent_state(row / context.layout.get_extent_row_count()) != ExtentState::kAllocated ||
+  if (get_extent_state(row / context.layout.get_extent_row_count()) == ExtentState::kFreeing ||
       validity.get_invalid_members(row).contains(member) ||
       !overlay.try_mark_invalid(row, position, version, RowMark::kBad, is_published)) {
     return false;

@@ -125,7 +125,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     if (row.has_choice(row.published - row.distrusted)) return Outcome::kComplete;
     const BitMask positions = row.present.get_count() < layout_.data_count ? row.present : layout_.get_all_members();
     RowChecksums checksums;
-    if (const auto id = array_.checksums.find_checksums(row.row, positions, table_blocks_, checksums)) {
+    // A replayed write of a deleted volume may meet rows that are partly zeroed.
+    const bool is_freeing = array_.get_extent_state(row.row / layout_.get_extent_row_count()) == ExtentState::kFreeing;
+    if (const auto id =
+            is_freeing ? std::nullopt : array_.checksums.find_checksums(row.row, positions, table_blocks_, checksums)) {
       if (is_table_unreachable_) return Outcome::kBlocked;
       if (requested_table_blocks_.insert(id->index).second) missing_table_blocks_.push_back(*id);
       row.needs_every_block = false;

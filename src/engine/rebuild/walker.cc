@@ -262,13 +262,17 @@ Task<bool> Walker::add_reading_window(WindowPipeline& pipeline, RowRange range) 
 
 Task<std::optional<uint64_t>> Walker::zero_free_rows(uint64_t first_row, ZeroRangeSizer& sizer) {
   const uint64_t extent_row_count = context_.layout.get_extent_row_count();
-  const uint64_t limit = std::min(context_.layout.get_row_count(), first_row + sizer.get_row_count());
-  uint64_t end = first_row;
-  while (end < limit && array_.get_extent_state(end / extent_row_count) == ExtentState::kFree)
-    end = std::min(limit, round_up(end + 1, extent_row_count));
+  const auto find_end = [&](uint64_t limit) {
+    uint64_t row = first_row;
+    while (row < limit && array_.get_extent_state(row / extent_row_count) == ExtentState::kFree)
+      row = std::min(limit, round_up(row + 1, extent_row_count));
+    return row;
+  };
+  const uint64_t end = find_end(std::min(context_.layout.get_row_count(), first_row + sizer.get_row_count()));
   if (end == first_row) co_return end;
-  // The extents are free now, so they have no destage until the fence is lifted.
   RowLocks::Fence fence(array_.locks, {first_row, end});
+  // Nothing writes to an extent that is still free now until the fence is lifted.
+  if (find_end(end) != end) co_return std::nullopt;
   co_await fence.wait_until_exclusive();
   WindowWorker& worker = *workers_.front();
   std::vector<Task<WindowResult>> writes;

@@ -17,7 +17,12 @@ WindowPipeline::WindowPipeline(Array& array, Pacer& pacer, std::span<const std::
   tasks_.spawn(complete_windows());
 }
 
+void WindowPipeline::release_permit() {
+  if (permit_) pacer_.finish_window(*std::exchange(permit_, std::nullopt), /*has_transferred=*/false);
+}
+
 Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
+  release_permit();
   if (windows_.size() >= kMaxFencedWindowCount) array_.checkpointer.request_checkpoint(Urgency::kNow);
   co_await completed_.wait_until([this] { return windows_.size() < kMaxFencedWindowCount; });
   const auto is_cancelled = [this] {
@@ -73,6 +78,7 @@ Task<> WindowPipeline::complete_windows() {
 }
 
 Task<> WindowPipeline::finish() {
+  release_permit();
   is_closed_ = true;
   progressed_.notify_all();
   return tasks_.join();

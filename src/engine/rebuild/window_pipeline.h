@@ -28,13 +28,15 @@ class WindowPipeline {
   WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers,
                  std::optional<WindowTarget> target, CompletionHandler completion_handler);
 
-  // Waits for the pacer. Unless it returns false, the caller calls add_window() without suspending.
+  // Waits for the pacer. Unless it returns false, the caller may call add_window() without suspending.
   Task<bool> wait_for_turn(uint64_t byte_count);
   void add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last);
   // Must complete before the pipeline is destroyed.
   Task<> finish();
 
  private:
+  // For a turn that the caller has not used.
+  void release_permit();
   WindowWorker& choose_worker() const;
   Task<> process_window(Window& window, Pacer::Permit permit);
   Task<> complete_windows();
