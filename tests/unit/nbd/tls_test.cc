@@ -90,6 +90,23 @@ TEST_F(TlsTest, TransfersDataUnderAPreSharedKey) {
   EXPECT_TRUE(wait_for_connection_count(0));
 }
 
+// Each write needs a probe, and the first one has a backlog of encrypted input behind it.
+TEST_F(TlsTest, ConnectionsThatWriteTheSameRangeInTurnAreConfirmed) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  const std::array clients = {create_psk_client("alice-volume", "alice", kAliceKey),
+                              create_psk_client("alice-volume", "alice", kAliceKey)};
+  for (const LibnbdHandle& client : clients) ASSERT_TRUE(connect_libnbd(client)) << nbd_get_error();
+  std::string actual(kMiB, '\0');
+  for (size_t index = 1; index <= 6; ++index) {
+    nbd_handle* const writer = clients[index % 2].get();
+    const std::string expected = make_random_bytes(kMiB, index);
+    for (int count = 0; count < 3; ++count) ASSERT_GT(nbd_aio_pwrite(writer, expected.data(), kMiB, 0, {}, 0), 0);
+    ASSERT_EQ(nbd_pwrite(writer, expected.data(), kMiB, 0, 0), 0) << nbd_get_error();
+    ASSERT_EQ(nbd_pread(clients[(index + 1) % 2].get(), actual.data(), kMiB, 0, 0), 0) << nbd_get_error();
+    EXPECT_TRUE(actual == expected) << "index=" << index;
+  }
+}
+
 TEST_F(TlsTest, PassesTheIdentityToTheProvider) {
   start_server({.tls = {.psk_file = write_server_keys()}});
   const LibnbdHandle client = create_psk_client("alice-volume", "bob", kBobKey);
