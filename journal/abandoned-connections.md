@@ -37,7 +37,9 @@ write back has stopped reading. The third probe now waits until the input, which
 request boundary.
 
 This part rests on time and is no proof. It is not applied between connections that both existed already, because it would add 40 ms
-to every overlap of a client with several connections.
+to every overlap of a client with several connections. For those, `option nolinger` makes HAProxy reset the server as soon as it reads the
+client's close. It does not read while its server socket is full, and a late write then still overwrites its repetition on a connection
+that was already open (reproduced with a socket buffer of 16 KiB).
 
 When HAProxy itself closes its sessions, it resets the server's socket (`SO_LINGER`), so a slow socket alone did not reproduce anything. A
 queue in the network did. The history recorder ran behind HAProxy across a veth pair with a token bucket, while all sessions were closed 50 times:

@@ -115,7 +115,7 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   const std::lock_guard lock(mutex_);
   const Result<NbdExportProperties> properties = policy_->authorize_client(client, info_.name, info_.attributes);
   ECVOL_RETURN_IF_ERROR(properties.status());
-  const auto grant = grants_.emplace_back(std::make_shared<AccessGrant>());
+  auto grant = grants_.emplace_back(std::make_shared<AccessGrant>());
   grant->client = client;
   grant->client_name = format_client_name(client, label);
   grant->properties = *properties;
@@ -160,8 +160,9 @@ Task<Status> ExportedVolume::commit_record(RecordEditor editor) {
         return {};
       }));
   Result<VolumeInfo> info = co_await services_.controller.get_volume_info(identity_);
-  if (info.ok()) set_info(*std::move(info));
-  co_return info.status();
+  ECVOL_CO_RETURN_IF_ERROR(info.status());
+  set_info(*std::move(info));
+  co_return Status();
 }
 
 Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> grant) {

@@ -88,14 +88,22 @@ def test_qemu_and_libnbd_accept_replies_that_began_as_probes(cluster):
 
 
 @pytest.fixture
-def proxy(cluster, work_directory):
+def unused_port():
+    with socket.socket() as bound_socket:
+        bound_socket.bind(("127.0.0.1", 0))
+        yield bound_socket.getsockname()[1]
+
+
+@pytest.fixture
+def proxy(cluster, work_directory, unused_port):
     """The shipped HAProxy configuration with a control socket. Yields the process and the URI of volume db."""
     cluster.create_volume("db", "16MiB")
     port, controller = find_free_port(), cluster.controllers[0]
     environment = {"ECVOL_LISTEN": f"127.0.0.1:{port}"}
-    for index in range(2):
-        environment[f"ECVOL_NBD_{index}"] = urlsplit(controller["uri"]).netloc
-        environment[f"ECVOL_HTTP_{index}"] = urlsplit(controller["http_url"]).netloc
+    environment |= {"ECVOL_NBD_0": urlsplit(controller["uri"]).netloc,
+                    "ECVOL_HTTP_0": urlsplit(controller["http_url"]).netloc}
+    # The second controller is down.
+    environment["ECVOL_NBD_1"] = environment["ECVOL_HTTP_1"] = f"127.0.0.1:{unused_port}"
     control_path = work_directory / "control.cfg"
     control_path.write_text(f"global\n  stats socket {work_directory}/haproxy.sock level admin\n")
     command = ["/usr/sbin/haproxy", "-db", "-n", "64", "-f", REPOSITORY / "packaging/haproxy.cfg", "-f", control_path]
@@ -111,7 +119,7 @@ def proxy(cluster, work_directory):
 
 def slow_down_proxied_connection(cluster, process, bytes_per_second, buffer_size):
     """Limits the rate of HAProxy's socket to the controller, as a congested network does."""
-    address = run_json(cluster, "volume", "show", "db")["connections"][0]["peer_address"]
+    address = run_json(cluster, "volume", "show", "db")["connections"][-1]["peer_address"]
     process_descriptor = os.pidfd_open(process.pid)
     for path in Path(f"/proc/{process.pid}/fd").iterdir():
         descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process_descriptor, int(path.name), 0)
@@ -120,15 +128,18 @@ def slow_down_proxied_connection(cluster, process, bytes_per_second, buffer_size
             if proxy_socket.family == socket.AF_INET and "%s:%d" % proxy_socket.getsockname() == address:
                 proxy_socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, bytes_per_second)
                 proxy_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, buffer_size)
+                if proxy_socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < 2 * buffer_size:
+                    pytest.skip(f"net.core.wmem_max is below {buffer_size}")
                 return
     pytest.skip("pidfd_getfd is not permitted")
 
 
 @pytest.mark.parametrize("closing_side", ["proxy", "client"])
-@pytest.mark.parametrize("buffer_size", [16 * KIB, MIB])
+@pytest.mark.parametrize("replacement, buffer_size", [("new", 16 * KIB), ("new", MIB), ("already_open", MIB)])
 def test_late_writes_through_haproxy_never_follow_their_repetition(cluster, proxy, work_directory, closing_side,
-                                                                   buffer_size):
+                                                                   buffer_size, replacement):
     process, uri = proxy
+    client = RawClient(f"{cluster.uri}/db") if replacement == "already_open" else None
     old_client = RawClient(uri)
     slow_down_proxied_connection(cluster, process, 512 * KIB, buffer_size)
     old_client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
@@ -138,15 +149,14 @@ def test_late_writes_through_haproxy_never_follow_their_repetition(cluster, prox
         time.sleep(0.05)
         with socket.socket(socket.AF_UNIX) as control_socket:
             control_socket.connect(str(work_directory / "haproxy.sock"))
-            control_socket.sendall(b"shutdown sessions server ecvol/controller0;"
-                                   b"shutdown sessions server ecvol/controller1\n")
+            control_socket.sendall(b"shutdown sessions server ecvol_0/controller0\n")
             control_socket.recv(100)
     else:
         # A reply that is unread at the close would make the kernel reset the connection at once.
         while select.select([old_client.socket], [], [], 0.1)[0]:
             old_client.receive_error()
     old_client.close()
-    client = RawClient(uri)
+    client = client or RawClient(uri)
     client.write_range(0, b"\2" * 2 * MIB)
     wait_for_connection_count(cluster, 1)
     assert set(client.read_range(0, 2 * MIB)) == {2}

@@ -30,6 +30,7 @@ class QemuClient:
 
     def is_successful(self, command):
         offset = self.output_path.stat().st_size
+        assert self.process.stdin is not None
         self.process.stdin.write(command.encode() + b"\n")
         self.prompt_count += 1
         wait_until(lambda: self.output_path.read_text().count("qemu-io>") == self.prompt_count, command)
