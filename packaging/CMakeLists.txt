@@ -19,10 +19,14 @@ ecvol_install_output(${CMAKE_INSTALL_DATADIR}/bash-completion/completions ecvol 
 
 install(FILES ecvold.toml haproxy.cfg DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol/prometheus)
+install(DIRECTORY grafana DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
 install(DIRECTORY DESTINATION /etc/ecvol)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+# The pages link to each other and to the examples by their paths in the source tree.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+file(CREATE_LINK ../../ecvol ${CMAKE_CURRENT_BINARY_DIR}/packaging SYMBOLIC)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/packaging DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "ecvol developers <ecvol@example.org>")

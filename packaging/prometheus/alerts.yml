@@ -60,3 +60,67 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The controller on {{ $labels.instance }} refused its configuration, and would not restart with it"
+      - alert: EcvolRequestsFailing
+        expr: sum by (instance, volume) (increase(ecvol_volume_errors_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests to volume {{ $labels.volume }} on {{ $labels.instance }} fail"
+      - alert: EcvolCatalogDamaged
+        expr: ecvol_set_catalog_damaged == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The catalog of the set on {{ $labels.instance }} is damaged"
+      - alert: EcvolMemberDisconnects
+        expr: increase(ecvol_member_disconnects_total[30m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.index }} on {{ $labels.instance }} keeps disconnecting"
+      - alert: EcvolMemberSlow
+        expr: ecvol_member_slow == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.index }} on {{ $labels.instance }} is far slower than the others"
+      - alert: EcvolChecksumErrors
+        expr: increase(ecvol_member_checksum_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.index }} on {{ $labels.instance }} returned corrupt blocks in the last hour"
+      - alert: EcvolBacklogGrowing
+        expr: >-
+          ecvol_destage_backlog_bytes > 64 * 2^20 and deriv(ecvol_destage_backlog_bytes[5m]) > 0
+          and resets(ecvol_destage_backlog_bytes[5m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The destage backlog on {{ $labels.instance }} only grows"
+      - alert: EcvolRebuildSlow
+        expr: ecvol_rebuild_remaining_seconds > 24 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The rebuild of member {{ $labels.index }} on {{ $labels.instance }} needs more than a day"
+      - alert: EcvolSpareUnusable
+        expr: ecvol_spare_usable == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Spare {{ $labels.address }} on {{ $labels.instance }} is unusable"
+      - alert: EcvolSpareMissing
+        expr: ecvol_set_spare_disks == 0 and max_over_time(ecvol_set_spare_disks[7d]) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The set on {{ $labels.instance }} has no spare left"
+      - alert: EcvolCapacityLow
+        expr: (ecvol_set_free_bytes + ecvol_set_freeing_bytes) / ecvol_set_capacity_bytes < 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The set on {{ $labels.instance }} has less than 5% of its capacity free"
+      - alert: EcvolDuplicateDisk
+        expr: ecvol_set_duplicate_disks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A copy of a member is attached to {{ $labels.instance }}"

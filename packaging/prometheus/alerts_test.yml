@@ -85,3 +85,72 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="EcvolScrubOverdue", instance="never-scrubbed"}', value: 1}]
+
+  - name: only the failing volume and the faulty members are named
+    interval: 1m
+    input_series:
+      - {series: 'ecvol_volume_errors_total{volume="old", operation="read"}', values: 9x20}
+      - {series: 'ecvol_volume_errors_total{volume="db", operation="write"}', values: 0x9 1+1x10}
+      - {series: 'ecvol_member_disconnects_total{index="0"}', values: 0x9 1x10}
+      - {series: 'ecvol_member_disconnects_total{index="1"}', values: 0x9 1+1x10}
+      - {series: 'ecvol_member_slow{index="2"}', values: 0x12 1 0x6}
+      - {series: 'ecvol_member_slow{index="3"}', values: 0x9 1x10}
+      - {series: 'ecvol_member_checksum_errors_total{index="4"}', values: 5x20}
+      - {series: 'ecvol_member_checksum_errors_total{index="5"}', values: 5x9 6x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname, index, volume) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="EcvolRequestsFailing", volume="db"}', value: 1}
+          - {labels: '{alertname="EcvolMemberDisconnects", index="1"}', value: 1}
+          - {labels: '{alertname="EcvolMemberSlow", index="3"}', value: 1}
+          - {labels: '{alertname="EcvolChecksumErrors", index="5"}', value: 1}
+
+  - name: a backlog that is large but also shrinks is in order
+    interval: 1m
+    input_series:
+      - {series: 'ecvol_destage_backlog_bytes{instance="busy"}', values: 2e8 4e8 3e8 5e8 4e8 6e8 5e8 7e8 6e8 8e8 7e8 9e8}
+      - {series: 'ecvol_destage_backlog_bytes{instance="steady"}', values: 200000000x11}
+      - {series: 'ecvol_destage_backlog_bytes{instance="growing"}', values: 100000000+20000000x11}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="EcvolBacklogGrowing", instance="growing"}', value: 1}]
+
+  - name: a spare is missing only where there was one, and space that is being freed counts as free
+    interval: 1m
+    input_series:
+      - {series: 'ecvol_set_spare_disks{instance="never"}', values: 0x80}
+      - {series: 'ecvol_set_spare_disks{instance="used"}', values: 1x5 0x74}
+      - {series: 'ecvol_spare_usable{instance="dead", address="x"}', values: 1x5 0x74}
+      - {series: 'ecvol_set_capacity_bytes{instance="full"}', values: 100x80}
+      - {series: 'ecvol_set_free_bytes{instance="full"}', values: 50x5 4x74}
+      - {series: 'ecvol_set_freeing_bytes{instance="full"}', values: 0x80}
+      - {series: 'ecvol_set_capacity_bytes{instance="freeing"}', values: 100x80}
+      - {series: 'ecvol_set_free_bytes{instance="freeing"}', values: 4x80}
+      - {series: 'ecvol_set_freeing_bytes{instance="freeing"}', values: 20x80}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 75m
+        exp_samples:
+          - {labels: '{alertname="EcvolSpareMissing", instance="used"}', value: 1}
+          - {labels: '{alertname="EcvolSpareUnusable", instance="dead"}', value: 1}
+          - {labels: '{alertname="EcvolCapacityLow", instance="full"}', value: 1}
+
+  - name: a slow rebuild, a damaged catalog and a duplicate disk
+    interval: 1m
+    input_series:
+      - {series: 'ecvol_rebuild_remaining_seconds{index="0"}', values: 3600x40}
+      - {series: 'ecvol_rebuild_remaining_seconds{index="1"}', values: 0x4 208800x35}
+      - {series: 'ecvol_set_catalog_damaged', values: 0x4 1x35}
+      - {series: 'ecvol_set_duplicate_disks', values: 0x4 1x35}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname, index) (ALERTS{alertstate="firing"})
+        eval_time: 38m
+        exp_samples:
+          - {labels: '{alertname="EcvolRebuildSlow", index="1"}', value: 1}
+          - {labels: '{alertname="EcvolCatalogDamaged"}', value: 1}
+          - {labels: '{alertname="EcvolDuplicateDisk"}', value: 1}

@@ -3,9 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
+
+#include "base/units.h"
 
 namespace ecvol {
 namespace {
+
+// One corrupt block can come from a power loss. ZFS's event daemon degrades a disk at the same count.
+constexpr uint64_t kCorruptingErrorCount = 10;
 
 // A member that makes no progress toward kInSync.
 bool is_down(const MemberStatus& member) {
@@ -45,7 +51,8 @@ HealthReport assess_redundancy(const SetStatus& status) {
     report.code = "MEMBER_DOWN";
     report.action = member->state == MemberState::kFailed
                         ? fmt::format("Replace member {}", member->index)
-                        : fmt::format("Reconnect member {}, which then catches up, or replace it", member->index);
+                        : fmt::format("Correct the fault of member {} ({}), which then catches up, or replace it",
+                                      member->index, member->reason);
     report.command_arguments = fmt::format("disk replace {} NEW_DISK", member->index);
   } else if (status.is_rebuild_paused) {
     report.code = "REBUILD_PAUSED";
@@ -53,6 +60,98 @@ HealthReport assess_redundancy(const SetStatus& status) {
     report.command_arguments = "rebuild resume";
   }
   return report;
+}
+
+void advise_on_lost_members(const SetStatus& status, HealthReport& report) {
+  const auto offline = std::ranges::find_if(status.members, &MemberStatus::is_offline);
+  if (offline != status.members.end() && status.is_active) {
+    report.action = fmt::format("Return member {} to service", offline->index);
+    report.command_arguments = fmt::format("disk online {}", offline->index);
+    return;
+  }
+  std::vector<std::string> faults;
+  for (const MemberStatus& member : status.members) {
+    if (is_down(member)) faults.push_back(fmt::format("member {}: {}", member.index, member.reason));
+  }
+  report.action = fmt::format("Correct the disks' faults ({}), and do not format them. Service then resumes by itself",
+                              fmt::join(faults, "; "));
+  // A full disk has a session between its failures.
+  if (faults.empty()) report.action = "See why the members lost their sessions, and do not format them";
+  if (faults.empty()) report.command_arguments = "events";
+}
+
+HealthReport assess_outage(const SetStatus& status) {
+  HealthReport report{.code = "UNAVAILABLE", .severity = EventSeverity::kCritical, .summary = "requests fail"};
+  if (!status.reason.empty()) report.summary += ": " + status.reason;
+  switch (status.outage_cause) {
+    case OutageCause::kNoSetFound:
+      report.action = "Check that the configured disks are attached and that one of them is a member of the set";
+      report.command_arguments = "examine DISK";
+      break;
+    case OutageCause::kCopiedSet:
+      report.action =
+          "Configure the original disks, or detach them, or stop this controller and make the copies a set of their "
+          "own";
+      report.command_arguments = "adopt DISK...";
+      break;
+    case OutageCause::kTakeoverFailed:
+      report.action = "Correct the error above, and do not format the disks. The takeover is repeated by itself";
+      break;
+    case OutageCause::kRecoveryBlocked:
+      report.action =
+          "Bring back every absent member, and do not format any. If the summary names a lost journal record and no "
+          "member will return, follow the runbook's section on lost journal records";
+      break;
+    default:
+      advise_on_lost_members(status, report);
+  }
+  return report;
+}
+
+HealthReport make_warning(std::string code, std::string summary, std::string action, std::string command_arguments) {
+  return {std::move(code), EventSeverity::kWarning, std::move(summary), std::move(action),
+          std::move(command_arguments)};
+}
+
+// The most serious condition that has not cost redundancy yet.
+std::optional<HealthReport> find_warning(const SetStatus& status) {
+  const auto make_member_warning = [](const MemberStatus& member, std::string code, std::string_view symptom) {
+    const bool is_being_copied = !member.incoming_address.empty();
+    return make_warning(std::move(code), fmt::format("member {} {}", member.index, symptom),
+                        is_being_copied ? "Wait until its copy is complete" : "Replace it before it fails",
+                        is_being_copied ? "rebuild wait" : fmt::format("disk replace {} NEW_DISK", member.index));
+  };
+  for (const MemberStatus& member : status.members) {
+    if (member.checksum_error_count < kCorruptingErrorCount) continue;
+    return make_member_warning(member, "MEMBER_CORRUPTING",
+                               "has returned " + format_count(member.checksum_error_count, "corrupt block"));
+  }
+  if (const auto member = std::ranges::find_if(status.members, &MemberStatus::is_slow);
+      member != status.members.end()) {
+    return make_member_warning(*member, "MEMBER_SLOW",
+                               fmt::format("is slow, at {:.1f} ms for a request", member->latency_seconds * 1000));
+  }
+  if (!status.duplicate_disks.empty()) {
+    const DuplicateDisk& disk = status.duplicate_disks.front();
+    return make_warning("DUPLICATE_DISK",
+                        fmt::format("disk {} is a copy of member {}", disk.address, disk.member_index),
+                        "Detach or erase the copy, which could be taken for the member if that fails", "");
+  }
+  if (status.checksums.state == ChecksumState::kNoTable && status.checksums.missing_bytes != 0) {
+    return make_warning("NO_CHECKSUMS", "the set has no space for its checksums",
+                        fmt::format("Delete volumes to free {}", format_size(status.checksums.missing_bytes)),
+                        "volume list");
+  }
+  if (status.checksums.state == ChecksumState::kRecomputing) {
+    return make_warning("CHECKSUMS_LOST", "damaged checksums are being computed again",
+                        "Find the cause, and wait. Until then, a corrupt block there is not noticed", "events");
+  }
+  for (const SpareStatus& spare : status.spares) {
+    if (spare.is_usable) continue;
+    return make_warning("SPARE_UNUSABLE", fmt::format("spare {} is unusable: {}", spare.address, spare.reason),
+                        "Correct its fault, or remove it and add another", "disk remove-spare " + spare.address);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -67,16 +166,16 @@ HealthReport assess_health(const SetStatus& status) {
   if (status.state == SetState::kRecovering) {
     return {.code = "RECOVERING", .summary = add_reason("requests wait for recovery")};
   }
-  if (status.state == SetState::kUnavailable) {
-    return {.code = "UNAVAILABLE",
-            .severity = EventSeverity::kCritical,
-            .summary = add_reason("requests fail"),
-            .action = "Reconnect the unreachable disks, and do not format them. Service then resumes by itself"};
-  }
+  if (status.state == SetState::kUnavailable) return assess_outage(status);
   const bool is_degraded =
       status.tolerated_failure_count < status.parity_count || std::ranges::any_of(status.members, is_out_of_sync);
   HealthReport report =
       is_degraded ? assess_redundancy(status) : HealthReport{.code = "OK", .summary = "every member is in sync"};
+  if (const std::optional<HealthReport> warning = find_warning(status); warning && is_degraded) {
+    report.summary += "; " + warning->summary;
+  } else if (warning) {
+    report = *warning;
+  }
   for (const MemberStatus& member : status.members) {
     if (!member.incoming_address.empty()) report.summary += fmt::format("; member {} is being copied", member.index);
   }
@@ -100,6 +199,16 @@ HealthReport assess_health(const SetStatus& status) {
     report.command_arguments = "catalog restore --accept-data-loss";
   }
   return report;
+}
+
+HealthExitStatus get_health_exit_status(const SetStatus& status) {
+  if (status.state == SetState::kStandby) return HealthExitStatus::kUnknown;
+  if (status.state == SetState::kUnavailable || status.state == SetState::kRecovering || status.bad_block_count != 0 ||
+      status.is_catalog_damaged) {
+    return HealthExitStatus::kRequestsFail;
+  }
+  const bool is_healthy = status.state == SetState::kHealthy && assess_health(status).severity == EventSeverity::kInfo;
+  return is_healthy ? HealthExitStatus::kHealthy : HealthExitStatus::kWarning;
 }
 
 std::string format_health(const SetStatus& status) {

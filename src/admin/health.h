@@ -11,7 +11,7 @@ struct HealthReport {
   bool operator==(const HealthReport&) const = default;
 
   std::string code;  // Stable, such as "MEMBER_DOWN"; docs/monitoring.md lists the codes.
-  // Follows the remaining redundancy, never the activity: a scrub or the copy of a working disk is kInfo.
+  // Follows the risk to the data, never the activity: a scrub or the copy of a working disk is kInfo.
   EventSeverity severity = EventSeverity::kInfo;
   std::string summary;
   std::string action;             // What to do next; empty if there is nothing to do.
@@ -21,6 +21,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthReport, code, severity, summary, action
 
 // Reports the most serious condition.
 HealthReport assess_health(const SetStatus& status);
+
+// The values of a Nagios plugin.
+enum class HealthExitStatus : uint8_t { kHealthy, kWarning, kRequestsFail, kUnknown };
+HealthExitStatus get_health_exit_status(const SetStatus& status);
 
 // One line, such as "degraded (MEMBER_DOWN): member 3 is absent; tolerates 1 more disk failure".
 std::string format_health(const SetStatus& status);

@@ -57,6 +57,12 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ChecksumState, {{ChecksumState::kComplete, "complet
                                              {ChecksumState::kComputing, "computing"},
                                              {ChecksumState::kRecomputing, "recomputing"},
                                              {ChecksumState::kNoTable, "no_table"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(OutageCause, {{OutageCause::kNone, "none"},
+                                           {OutageCause::kMembersLost, "members_lost"},
+                                           {OutageCause::kNoSetFound, "no_set_found"},
+                                           {OutageCause::kCopiedSet, "copied_set"},
+                                           {OutageCause::kTakeoverFailed, "takeover_failed"},
+                                           {OutageCause::kRecoveryBlocked, "recovery_blocked"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(EventSeverity, {{EventSeverity::kCritical, "critical"},
                                              {EventSeverity::kWarning, "warning"},
                                              {EventSeverity::kInfo, "info"}})
@@ -68,6 +74,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScrubStatus, state, total_bytes, cursor_bytes
                                    repaired_block_count, corrupt_row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeInfo, name, size_bytes, allocated_bytes, open_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpareStatus, address, is_usable, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DuplicateDisk, member_index, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BadBlock, volume_name, offset, member_index)
 
 void to_json(Json& document, const PacerOptions& options);

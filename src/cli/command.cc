@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "admin/default_socket.h"
 #include "base/units.h"
 #include "command_line/parsed_option.h"
 
@@ -54,7 +55,14 @@ CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDe
 
 CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
                             CommandAction action) {
-  CLI::App& command = add_command(parent, context, description, std::move(action));
+  CLI::App& command = add_command(parent, context, description, [&context, action = std::move(action)]() -> Status {
+    if (context.socket_path == kDefaultAdminSocketPath) {
+      Result<std::string> path = find_default_socket(context.socket_path);
+      ECVOL_RETURN_IF_ERROR(path.status());
+      context.socket_path = *std::move(path);
+    }
+    return action();
+  });
   add_socket_option(command, context);
   return command;
 }
@@ -97,7 +105,8 @@ void add_common_options(CLI::App& command, CommandContext& context) {
 CLI::Option* add_socket_option(CLI::App& command, CommandContext& context) {
   return command
       .add_option("--socket", context.socket_path,
-                  fmt::format("The controller's admin socket (default: {})", kDefaultAdminSocketPath))
+                  fmt::format("The controller's admin socket (default: {}, or the only one beside it)",
+                              kDefaultAdminSocketPath))
       ->type_name("PATH");
 }
 

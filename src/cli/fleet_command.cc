@@ -72,7 +72,8 @@ std::vector<std::string> format_row(const std::string& endpoint, const SetStatus
 bool is_fleet_healthy(const std::vector<Result<SetStatus>>& statuses) {
   std::set<std::string> healthy_set_uuids;
   for (const Result<SetStatus>& status : statuses) {
-    if (status.ok() && status->state == SetState::kHealthy) healthy_set_uuids.insert(status->set_uuid);
+    if (status.ok() && get_health_exit_status(*status) == HealthExitStatus::kHealthy)
+      healthy_set_uuids.insert(status->set_uuid);
   }
   return std::ranges::all_of(
       statuses, [&](const auto& status) { return status.ok() && healthy_set_uuids.contains(status->set_uuid); });

@@ -11,10 +11,6 @@
 namespace ecvol {
 namespace {
 
-constexpr int kExitDegraded = 1;
-constexpr int kExitUnavailable = 2;
-constexpr int kExitUnknown = 3;
-
 struct StatusOptions {
   bool is_watching = false;
   Duration interval = 1s;
@@ -56,24 +52,9 @@ Status run_status(const CommandContext& context, const StatusOptions& options) {
   return {};
 }
 
-int get_health_exit_code(SetState state) {
-  switch (state) {
-    case SetState::kHealthy:
-      return kExitSuccess;
-    case SetState::kDegraded:
-    case SetState::kRebuilding:
-      return kExitDegraded;
-    case SetState::kUnavailable:
-    case SetState::kRecovering:
-      return kExitUnavailable;
-    case SetState::kStandby:
-      return kExitUnknown;
-  }
-}
-
 Status run_health(CommandContext& context) {
   const Result<SetStatus> status = context.make_client().get_status();
-  context.exit_code = status.ok() ? get_health_exit_code(status->state) : kExitUnknown;
+  context.exit_code = static_cast<int>(status.ok() ? get_health_exit_status(*status) : HealthExitStatus::kUnknown);
   ECVOL_RETURN_IF_ERROR(status.status());
   Json document = assess_health(*status);
   document.update({{"state", status->state}, {"tolerated_failure_count", status->tolerated_failure_count}});
@@ -124,7 +105,7 @@ void add_status_commands(CLI::App& app, CommandContext& context) {
       "Time between updates of --watch (default: 1s)");
 
   add_admin_command(app, context,
-                    {"health", "Exit with 0 if healthy, 1 if degraded or rebuilding, 2 if unavailable, 3 if unknown",
+                    {"health", "Exit with 0 if healthy, 1 if degraded or at risk, 2 if requests fail, 3 if unknown",
                      "ecvol health || echo 'the set needs attention'"},
                     [&context] { return run_health(context); });
 

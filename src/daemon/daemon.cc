@@ -53,7 +53,11 @@ Result<Listener> listen_for_clients(const Configuration& configuration) {
                       "tls.ca_file, or pass --allow-remote to give every client access to every volume",
                       configuration.listen_address);
   }
-  return listen_on(addresses->front());
+  Result<Listener> listener = listen_on(addresses->front());
+  if (listener.ok()) return listener;
+  return make_error(listener.status().code(),
+                    "{}; another controller on this machine, a standby too, needs its own listen and http_listen",
+                    get_message(listener.status()));
 }
 
 Result<Listener> listen_for_operators(const std::string& socket_path) {

@@ -1,6 +1,7 @@
 """The Debian package, unpacked into a temporary directory."""
 
 import gzip
+import re
 
 import pytest
 
@@ -36,3 +37,9 @@ def test_package_runs_a_set_and_documents_every_command(package_root, work_direc
     assert run_program("bash", "-c", completion, script_path).stdout == "replace\n"
     assert run_program("bash", "-c", completion.replace("disk repl", "cluster era"), script_path).stdout == "erase\n"
     assert (package_root / "usr/lib/systemd/system/ecvold@.service").is_file()
+    assert (package_root / "usr/share/ecvol/grafana/ecvol.json").is_file()
+
+    documents = list((package_root / "usr/share/doc/ecvol").rglob("*.md"))
+    links = [(path, target) for path in documents
+             for target in re.findall(r"\]\((?!\w+://)([^)#\s]+)[^)\s]*\)", path.read_text())]
+    assert links and [(path.name, target) for path, target in links if not (path.parent / target).exists()] == []

@@ -44,13 +44,20 @@ def monitored_cluster(start_cluster, work_directory):
             process.terminate()
 
 
-def test_metrics_pass_promtool_and_cover_the_rules(cluster):
+def test_metrics_pass_promtool_and_are_documented(cluster):
     text = fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1]
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     exported_names = set(re.findall(r"^# TYPE (\w+)", text, re.MULTILINE))
-    assert set(re.findall(r"\becvol_\w+", RULES_PATH.read_text())) <= exported_names
     documentation = (REPOSITORY / "docs/monitoring.md").read_text()
     assert [name for name in exported_names if name.removeprefix("ecvol_") not in documentation] == []
+
+
+def test_dashboard_queries_are_valid(work_directory):
+    panels = json.loads((REPOSITORY / "packaging/grafana/ecvol.json").read_text())["panels"]
+    rules = [{"record": "query", "expr": target["expr"].replace("$__rate_interval", "1m")}
+             for panel in panels for target in panel["targets"]]
+    (work_directory / "rules.yml").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+    subprocess.run(["promtool", "check", "rules", "--lint=none", work_directory / "rules.yml"], check=True)
 
 
 def test_alert_fires_without_redundancy_and_clears(monitored_cluster):

@@ -85,7 +85,7 @@ def test_corrupt_block_is_listed_and_resolved(cluster, choice, expected_value):
     cluster.run_verb("up")
 
     assert run_json(cluster, "scrub", "start", "--wait", expected_status=1)["corrupt_row_count"] == 1
-    assert run_json(cluster, "health")["code"] == "BAD_BLOCKS"
+    assert run_json(cluster, "health", expected_status=2)["code"] == "BAD_BLOCKS"
     [block] = run_json(cluster, "bad-block", "list")
     assert (block["volume_name"], block["member_index"]) == ("db", 0)
     client = nbd.NBD()
@@ -94,7 +94,7 @@ def test_corrupt_block_is_listed_and_resolved(cluster, choice, expected_value):
         client.pread(4096, block["offset"])
     cluster.run_admin("bad-block", "resolve", "db", block["offset"], "--use", choice)
     assert client.pread(4096, block["offset"]) == bytes([expected_value]) * 4096
-    wait_until(lambda: run_json(cluster, "health")["code"] == "OK", "the bad block to be cleared")
+    wait_until(lambda: run_json(cluster, "health", expected_status=None)["code"] == "OK", "the bad block to be cleared")
     cluster.check_parity()
 
 

@@ -1,1 +1,1 @@
-ecvol_add_test(admin ecvol_admin)
+ecvol_add_test(admin ecvol_admin ecvol_io)

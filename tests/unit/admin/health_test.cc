@@ -1,6 +1,6 @@
 #include "admin/health.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "unit/admin/example_status.h"
 
@@ -51,6 +51,59 @@ TEST(HealthTest, DamagedCatalogNamesTheCommandThatEndsIt) {
   status.is_catalog_damaged = true;
   EXPECT_EQ(assess_health(status).severity, EventSeverity::kCritical);
   EXPECT_EQ(assess_health(status).command_arguments, "catalog restore --accept-data-loss");
+}
+
+TEST(HealthTest, ExitStatusTellsWhetherRequestsFail) {
+  SetStatus status = make_healthy_status();
+  EXPECT_EQ(get_health_exit_status(status), HealthExitStatus::kHealthy);
+  status.bad_block_count = 224;
+  EXPECT_EQ(get_health_exit_status(status), HealthExitStatus::kRequestsFail);
+  status.bad_block_count = 0;
+  status.is_catalog_damaged = true;
+  EXPECT_EQ(get_health_exit_status(status), HealthExitStatus::kRequestsFail);
+  EXPECT_EQ(get_health_exit_status(make_rebuilding_status()), HealthExitStatus::kWarning);
+  EXPECT_EQ(get_health_exit_status({}), HealthExitStatus::kUnknown);
+}
+
+TEST(HealthTest, WarnsBeforeRedundancyIsLost) {
+  SetStatus status = make_healthy_status();
+  const auto expect_warning = [&](const std::string& code, const std::string& subject) {
+    const SetStatus decoded = Json(status).get<SetStatus>();
+    EXPECT_EQ(assess_health(decoded).code, code);
+    EXPECT_THAT(assess_health(decoded).summary, testing::HasSubstr(subject));
+    EXPECT_EQ(get_health_exit_status(decoded), HealthExitStatus::kWarning);
+  };
+  status.members[2].checksum_error_count = 1;
+  EXPECT_EQ(assess_health(status).code, "OK");
+  status.spares.push_back({"/dev/spare", false, "no answer"});
+  expect_warning("SPARE_UNUSABLE", "/dev/spare");
+  status.checksums.state = ChecksumState::kRecomputing;
+  expect_warning("CHECKSUMS_LOST", "checksums");
+  status.checksums = {.state = ChecksumState::kNoTable, .missing_bytes = kGiB};
+  expect_warning("NO_CHECKSUMS", "no space");
+  status.duplicate_disks.push_back({4, "/dev/copy"});
+  expect_warning("DUPLICATE_DISK", "/dev/copy is a copy of member 4");
+  status.members[1].is_slow = true;
+  expect_warning("MEMBER_SLOW", "member 1");
+  status.members[2].checksum_error_count = 10;
+  expect_warning("MEMBER_CORRUPTING", "member 2");
+  lose_member(status, 0);
+  expect_warning("MEMBER_DOWN", "member 0 is absent; member 2 has returned 10 corrupt blocks");
+}
+
+TEST(HealthTest, AdviceInAnOutageFollowsItsCause) {
+  SetStatus status = make_healthy_status();
+  lose_member(status, 3);
+  status.members[3].reason = "No space left on device";
+  status.state = SetState::kUnavailable;
+  for (const auto& [cause, text] : {std::pair{OutageCause::kMembersLost, "member 3: No space left on device"},
+                                    {OutageCause::kNoSetFound, "configured disks"},
+                                    {OutageCause::kCopiedSet, "set of their own"},
+                                    {OutageCause::kTakeoverFailed, "takeover"},
+                                    {OutageCause::kRecoveryBlocked, "journal record"}}) {
+    status.outage_cause = cause;
+    EXPECT_THAT(assess_health(Json(status).get<SetStatus>()).action, testing::HasSubstr(text));
+  }
 }
 
 TEST(JsonTest, StatusSurvivesRoundTrip) {
