@@ -114,3 +114,12 @@ def test_devices_are_exclusive_until_the_controller_ends(loop_set):
     loop_set.processes[0].kill()
     loop_set.wait_for_state("healthy")
     verify_pattern(f"{loop_set.uri}/volume", 3)
+
+
+def test_spare_device_is_held_until_it_is_removed(loop_set):
+    spare = loop_set.names[6]
+    loop_set.run_admin("disk", "add-spare", "--force", spare)
+    assert "in use" in run_program("/sbin/mkfs.ext4", "-q", spare, expected_status=1).stderr
+    assert len(loop_set.run_admin("disk", "list").stdout.splitlines()) == 1 + 7
+    loop_set.run_admin("disk", "remove-spare", spare)
+    wait_until(lambda: run_program("/sbin/mkfs.ext4", "-q", spare, expected_status=None).returncode == 0, "mkfs")

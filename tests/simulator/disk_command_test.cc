@@ -137,6 +137,31 @@ TEST_F(DiskCommandTest, RiskyCommandsNeedConfirmation) {
   set_.verify_set();
 }
 
+TEST(DriveIdentityTest, CopyOnAnotherDriveBecomesTheMemberOnlyOnRequest) {
+  for (const bool is_at_member_address : {false, true}) {
+    TestSet set(3, 2);
+    Cluster& cluster = set.get_cluster();
+    SimulatedDisk& original = set.get_disk(1);
+    SimulatedDisk& copy = cluster.get_disk(cluster.add_disk());
+    original.set_serial_number("S1");
+    copy.set_serial_number("S2");
+    set.restart_controller();
+    set.create_full_volume();
+    set.remove_member(1);
+    copy.restore_image(original.get_media().copy_image());
+    if (is_at_member_address) cluster.swap_addresses(original, copy);
+    set.run_for(1s);
+    const MemberStatus member = set.get_status().members[1];
+    EXPECT_FALSE(member.is_reachable);
+    EXPECT_EQ(member.serial_number, "S1");
+    EXPECT_THAT(member.reason, HasSubstr("holds a copy of drive S1"));
+    ASSERT_EQ(set.call(set.get_controller().set_disk_online(1, cluster.get_address(copy))), Status());
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.get_status().members[1].serial_number, "S2");
+    set.verify_volumes();
+  }
+}
+
 TEST_F(DiskCommandTest, MemberIsNotTakenFromOneOfTwoDisksWithItsSuperblock) {
   const std::string first_address = cluster_.add_disk();
   const std::string second_address = cluster_.add_disk();

@@ -72,6 +72,7 @@ class SimulatedDisk {
   void ban_host(HostId host);
   // Connection attempts that are in transit no longer reach the disk.
   void change_address() { ++address_serial_; }
+  void set_serial_number(std::string serial_number) { serial_number_ = std::move(serial_number); }
   void set_paused(bool is_paused);
   // Hangs like a local drive: it accepts connections, and holds each request with probability 1 / `one_in` until
   // release_held_requests(), also past close(). While it holds a request of a closed connection, that host cannot
@@ -138,6 +139,7 @@ class SimulatedDisk {
   const std::string name_;
   const Duration latency_;
   DiskMedia media_;
+  std::string serial_number_;
   bool is_powered_ = true;
   bool is_paused_ = false;
   uint64_t hold_one_in_ = 0;  // Zero holds nothing.

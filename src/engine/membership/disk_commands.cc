@@ -36,9 +36,10 @@ Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& op
   const BitMask disconnected = table_.layout.get_all_members() - table_.sessions.get_connected_members();
   if (options.needs_confirmation && !disconnected.is_empty()) {
     const uint32_t other = *disconnected.begin();
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "member {} is working, and member {} is not: {}; replace member {} instead, or confirm with --yes",
-                      member, other, table_.get_member(other).get_reason(), other);
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "member {} is working, and member {} is not: {}; replace member {} instead, or confirm with --yes", member,
+        other, table_.get_member(other).get_reason(), other);
   }
   return {};
 }
@@ -117,7 +118,8 @@ Task<Status> DiskCommands::set_offline(uint32_t member, bool needs_confirmation)
   if (needs_confirmation && is_working(member) &&
       table_.sessions.get_lost_members().get_count() + 1 == table_.layout.parity_count) {
     co_return make_error(ErrorCode::kFailedPrecondition,
-                         "without member {}, the set would tolerate no further disk failure; confirm with --yes", member);
+                         "without member {}, the set would tolerate no further disk failure; confirm with --yes",
+                         member);
   }
   table_.state.slots[member].is_offline = true;
   table_.record_out_of_sync(member);
@@ -135,7 +137,10 @@ Task<Status> DiskCommands::set_online(uint32_t member, std::string address) {
     if (!probe.superblock.ok()) co_return probe.superblock.status();
     if (table_.find_slot(*probe.superblock) != member)
       co_return make_error(ErrorCode::kInvalidArgument, "disk {} is not member {}", address, member);
-    if (!table_.has_session(member)) table_.state.move_slot(member, address);
+    if (!table_.has_session(member)) {
+      table_.state.move_slot(member, address);
+      table_.get_member(member).forget_drive_identity();
+    }
   }
   if (std::exchange(table_.state.slots[member].is_offline, false)) {
     // No attempt to connect was made while the member was offline, so its timeouts start now.

@@ -63,6 +63,8 @@ class Member {
   void record_failure(ConnectionState state, std::string reason, TimePoint now);
   // For a disk that is known to be unreachable before the first attempt.
   void presume_unreachable(TimePoint now);
+  // The operator has named a disk as the member, so it may be another drive.
+  void forget_drive_identity() { drive_identity_ = {}; }
   void set_offline(TimePoint now);
   void set_online(TimePoint now);
 

@@ -112,7 +112,7 @@ Task<DiskProbe> MemberConnector::probe_slot(const Search& search) {
 }
 
 // Returns the newest disk with the slot's UUID at another address. A copy need not be complete, so the search fails if
-// it cannot tell the disk from a copy, or finds the superblock on another drive than the last session did.
+// it cannot tell the disk from a copy.
 Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search& search) {
   std::set<std::string> addresses(known_addresses_.begin(), known_addresses_.end());
   for (const MemberRecord& record : table_.state.slots) addresses.insert(record.address);
@@ -135,13 +135,6 @@ Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search
                            newest->address, probe.address);
     }
     if (!newest || probe.superblock->write_count > newest->superblock->write_count) newest = std::move(probe);
-  }
-  const std::string& serial_number = table_.get_member(search.slot).get_drive_identity().serial_number;
-  if (newest && !serial_number.empty() && newest->identity.serial_number != serial_number) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "disk {} holds a copy of the member, whose serial number is {}; disk online accepts a complete copy",
-        newest->address, serial_number);
   }
   co_return newest;
 }
@@ -239,6 +232,16 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
   search.displacement_time.reset();
   search.found_address = "";
   ECVOL_CO_RETURN_IF_ERROR(table_.check_term(*probe.superblock));
+  // A copy need not be complete.
+  const std::string& serial_number = table_.get_member(slot).get_drive_identity().serial_number;
+  if (!serial_number.empty() && !probe.identity.serial_number.empty() &&
+      probe.identity.serial_number != serial_number) {
+    search.found_address = make_error(
+        ErrorCode::kFailedPrecondition,
+        "disk {} with serial number {} holds a copy of drive {}; if the copy is complete, name it with disk online",
+        address, probe.identity.serial_number, serial_number);
+    co_return search.found_address.status();
+  }
   const auto check_identity = [&](const Superblock& current) -> Status {
     ECVOL_RETURN_IF_ERROR(table_.check_term(current));
     if (!is_void(search) && table_.is_current_disk(table_.state.slots[slot], current)) return {};
