@@ -20,9 +20,10 @@ Result<uint64_t> parse_rate_argument(std::string_view text) {
 }  // namespace
 
 void CommandContext::print_result(const Json& document, const std::string& text) const {
-  if (is_json || !text.empty()) fmt::print("{}\n", is_json ? format_json(document, 2) : text);
+  const std::string output = is_json ? format_json(document, 2) + "\n" : text + (text.empty() ? "" : "\n");
   // SIGPIPE is ignored, so a command that prints repeatedly has to notice a closed pipe here.
-  if (std::fflush(stdout) != 0) std::_Exit(kExitError);
+  if (std::fwrite(output.data(), 1, output.size(), stdout) != output.size() || std::fflush(stdout) != 0)
+    std::_Exit(kExitError);
 }
 
 void CommandContext::print_error(const Status& error) const {

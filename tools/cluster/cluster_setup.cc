@@ -162,7 +162,8 @@ Status LocalCluster::destroy_cluster() const {
   for (const ClusterNode& node : list_nodes()) status.Update(kill_node(node));
   ECVOL_RETURN_IF_ERROR(status);
   for (const ClusterNode& node : list_nodes()) {
-    for (const char* extension : {".img", ".img.reservation", ".sock", ".log", ".pid", ".cut", ".lock"}) {
+    for (const char* extension :
+         {".img", ".img.reservation", ".sock", ".log", ".pid", ".cut", ".lock", ".members.json", ".members.json.new"}) {
       ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
     }
   }
