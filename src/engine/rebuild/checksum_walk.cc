@@ -7,6 +7,8 @@ namespace ecvol {
 namespace {
 // 12 MB. The walk waits for the log beyond this.
 constexpr uint64_t kMaxQueuedRecordCount = uint64_t{1} << 20;
+// Clearing visits each table block on the control thread, which must keep renewing the lease.
+constexpr uint64_t kMaxClearedRowCount = uint64_t{1} << 22;
 }  // namespace
 
 bool Walker::can_compute_checksums() const {
@@ -42,7 +44,8 @@ Task<bool> Walker::compute_checksums() {
                                             [&] { return queue.get_record_count() < kMaxQueuedRecordCount; }))
       break;
     // The last row is always in a window, whose completion covers the free rows before it.
-    if (const RowRange free_rows{row, find_allocated_row(row, uncovered.end - 1 - row)}; free_rows.get_count() != 0) {
+    const uint64_t max_free_count = std::min(kMaxClearedRowCount, uncovered.end - 1 - row);
+    if (const RowRange free_rows{row, find_allocated_row(row, max_free_count)}; free_rows.get_count() != 0) {
       RowLocks::Fence fence(array_.locks, free_rows);
       co_await fence.wait_until_exclusive();
       std::vector<LogRecord> records;

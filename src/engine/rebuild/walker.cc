@@ -211,11 +211,12 @@ Task<bool> Walker::zero_dirty_free_rows(uint32_t slot) {
   for (RowRange run; !membership_.is_rebuild_paused();) {
     if (run.get_count() == 0) run = find_dirty_free_rows(slot, run.end, zero_sizer.get_row_count());
     if (run.get_count() == 0 || !co_await pipeline.wait_for_turn(0)) break;
-    // An extent that is still free now has no destage until the fence is lifted.
-    const RowRange range{run.begin,
-                         find_allocated_row(run.begin, std::min(run.get_count(), zero_sizer.get_row_count()))};
-    if (range.get_count() != 0) pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, range), {}, false);
-    run.begin = range.get_count() != 0 ? range.end : run.end;
+    const RowRange range{run.begin, std::min(run.end, run.begin + zero_sizer.get_row_count())};
+    auto fence = std::make_unique<RowLocks::Fence>(array_.locks, range);
+    // The test follows the fence, because the checksum table's merger allocates and writes extents on another thread.
+    const bool is_free = find_allocated_row(range.begin, range.get_count()) == range.end;
+    if (is_free) pipeline.add_window(std::move(fence), {}, false);
+    run.begin = is_free ? range.end : run.end;
   }
   co_await pipeline.finish();
   co_return has_progressed;
