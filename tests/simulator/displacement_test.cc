@@ -8,13 +8,6 @@ namespace {
 
 class DisplacementTest : public testing::Test {
  protected:
-  explicit DisplacementTest(uint64_t window_size = 32 * kKiB) : set_(make_options(window_size)) {}
-
-  static ClusterOptions make_options(uint64_t window_size) {
-    ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 2), 2s);
-    options.engine.rebuild_window_size = window_size;
-    return options;
-  }
   std::string get_address(const SimulatedDisk& disk) { return set_.get_cluster().get_address(disk); }
   uint64_t get_counter(const std::string& name) { return set_.get_status().counters.at(name); }
 
@@ -68,7 +61,7 @@ class DisplacementTest : public testing::Test {
     return current_image;
   }
 
-  TestSet set_;
+  TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
   VolumeModel& volume_ = set_.create_full_volume();
   const EngineOptions& options_ = set_.get_cluster().get_options().engine;
 };
@@ -176,7 +169,7 @@ TEST_F(DisplacementTest, DiskThatIsTakenOfflineDuringTheSearchIsNotClaimed) {
 // Disks that reconnect, but lose each session.
 class FailingDiskTest : public DisplacementTest {
  protected:
-  explicit FailingDiskTest(uint64_t window_size = 32 * kKiB) : DisplacementTest(window_size) {
+  FailingDiskTest() {
     set_.get_cluster().enable_absence_check();
     // The check must observe the start of every session.
     set_.restart_controller();
@@ -259,6 +252,16 @@ TEST_F(FailingDiskTest, SpareReplacesADiskWhoseWritesTimeOut) {
   set_.start_load();
   delay_stripe_writes(set_.get_disk(1));
   verify_spare_activation(1);
+}
+
+TEST_F(FailingDiskTest, CopyOntoAFullDiskIsCancelledAndItsMemberGetsTheSpare) {
+  SimulatedDisk& source = set_.get_disk(2);
+  SimulatedDisk& target = set_.replace_member(2);
+  set_.start_load();
+  set_.run_for(500ms);
+  target.set_full(true, /*tears_writes=*/false);
+  source.power_off();
+  verify_spare_activation(2);
 }
 
 // Each refused write stores some of its blocks, so the target either makes progress or is given up.
@@ -358,13 +361,7 @@ TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForTheSwitch) {
   verify_member(2, target);
 }
 
-// Two jobs share the capped rate. A window takes a tenth of the spare timeout, so each session has time for one.
-class SharedRateTest : public FailingDiskTest {
- protected:
-  SharedRateTest() : FailingDiskTest(8 * kKiB) {}
-};
-
-TEST_F(SharedRateTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
+TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
   set_.remove_member(0);
   set_.replace_member(0);
   set_.remove_member(1);
@@ -374,7 +371,7 @@ TEST_F(SharedRateTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
   verify_member(1, disk);
 }
 
-TEST_F(SharedRateTest, FlappingReplacementKeepsItsRebuildBesideALaterOne) {
+TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideALaterOne) {
   set_.remove_member(1);
   SimulatedDisk& disk = set_.replace_member(1);
   set_.run_for(1s);
@@ -384,7 +381,7 @@ TEST_F(SharedRateTest, FlappingReplacementKeepsItsRebuildBesideALaterOne) {
   verify_member(1, disk);
 }
 
-TEST_F(SharedRateTest, FlappingCopyTargetIsKeptBesideAScrub) {
+TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptBesideAScrub) {
   set_.require_ok(set_.call(set_.get_controller().start_scrub(1)));
   SimulatedDisk& disk = set_.replace_member(1);
   set_.run_for(300ms);

@@ -68,8 +68,11 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
 
 uint64_t Pacer::get_window_row_count() const {
   const auto limit = static_cast<uint64_t>(in_flight_limit_);
-  const uint64_t size = std::max({kBlockSize, std::min(limit / 2, kEfficientWindowSize), limit / 4});
-  return std::min(std::bit_floor(size), max_window_size_) / kBlockSize;
+  uint64_t size = std::max(std::min(limit / 2, kEfficientWindowSize), limit / 4);
+  // Under a low cap the jobs' turns stay short, so that a disk with short sessions makes progress in each.
+  if (const auto cap = static_cast<double>(settings_.get_options().max_bytes_per_second); cap != 0)
+    size = std::min(size, static_cast<uint64_t>(cap * to_seconds(context_.options.absence_timeout / 4)));
+  return std::min(std::bit_floor(std::max(size, kBlockSize)), max_window_size_) / kBlockSize;
 }
 
 bool Pacer::has_tenants() const {
