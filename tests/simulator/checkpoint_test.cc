@@ -56,8 +56,9 @@ TEST(CheckpointTest, ReplacementIsCommittedBeforeItIsUsed) {
   const std::string address = set.get_cluster().add_disk();
   std::optional<uint32_t> count_at_first_use;
   set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
-    // Claiming the disk writes only its superblock slots, and zeros.
-    if (&disk != &set.get_cluster().get_disk(address) || operation.operation != DiskOperation::kWrite ||
+    // Claiming the disk writes only its superblock slots, and zeros outside the stripe area.
+    const bool is_erasure = operation.operation == DiskOperation::kWriteZeroes && !set.is_in_stripe_area(operation);
+    if (&disk != &set.get_cluster().get_disk(address) || !operation.is_write() || is_erasure ||
         is_superblock_write(operation) || count_at_first_use) {
       return;
     }

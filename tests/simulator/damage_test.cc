@@ -49,6 +49,16 @@ class DamageTest : public testing::Test {
   explicit DamageTest(ClusterOptions options = make_cluster_options(4, 2)) : set(options) {}
   DiskMedia& get_media(uint32_t distance = 0) { return set.get_disk(get_index(distance)).get_media(); }
   uint32_t get_index(uint32_t distance) const { return (home.member_index + distance) % 6; }
+  // Resets the member's connections at its first operation on the damaged row.
+  void reset_connections_at_home(uint32_t distance) {
+    SimulatedDisk& disk = set.get_disk(get_index(distance));
+    disk.set_delay_function([this, &disk, is_reset = false](const OperationInfo& operation) mutable {
+      const bool is_hit = home.disk_block - operation.first_block < operation.block_count;
+      if (!is_hit || std::exchange(is_reset, true)) return Duration();
+      disk.reset_connections();
+      return Duration(10ms);
+    });
+  }
 
   TestSet set;
   VolumeModel& volume = set.create_full_volume();
@@ -259,16 +269,29 @@ TEST(ScrubTest, CorruptCatalogBlockIsWrittenAgain) {
   set.verify_set();
 }
 
+TEST(ScrubTest, CorruptCatalogBlockWithAChecksumIsRepaired) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  set.get_disk(0).get_media().corrupt_block(set.get_cluster().get_layout().stripe_area_offset / kBlockSize);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 0);
+  EXPECT_EQ(set.get_status().members[0].checksum_error_count, 1);
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  set.verify_set();
+}
+
+// The row has k right blocks only with that member.
+TEST_F(DamageTest, ScrubWaitsForAMemberWhoseConnectionIsLost) {
+  for (const uint32_t distance : {0, 2}) get_media(distance).corrupt_block(home.disk_block);
+  reset_connections_at_home(1);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  set.verify_set();
+}
+
 TEST_F(DamageWithoutChecksumsTest, ScrubWaitsForAMemberWhoseConnectionIsLost) {
   get_media().corrupt_block(home.disk_block);
-  SimulatedDisk& other_disk = set.get_disk(get_index(1));
-  bool is_reset = false;
-  other_disk.set_delay_function([&](const OperationInfo& operation) {
-    const bool is_hit = home.disk_block - operation.first_block < operation.block_count;
-    if (!is_hit || std::exchange(is_reset, true)) return Duration();
-    other_disk.reset_connections();
-    return Duration(10ms);
-  });
+  reset_connections_at_home(1);
   set.complete_scrub();
   EXPECT_EQ(verify_bad_blocks(set, volume), std::vector{kDamagedBlock});
 }

@@ -119,7 +119,9 @@ TEST_F(DeletedVolumeTest, IsErasedOnlyOnce) {
   set_.wait_until_destaged();
   uint64_t zeroing_count = 0;
   set_.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
-    if (operation.operation == DiskOperation::kWriteZeroes && !set_.is_in_stripe_area(operation)) ++zeroing_count;
+    // A takeover zeroes the window of the checksum log.
+    const bool is_in_table = set_.is_in_stripe_area(operation) && !set_.is_in_volume_area(operation);
+    if (operation.operation == DiskOperation::kWriteZeroes && !is_in_table) ++zeroing_count;
   });
   set_.restart_controller();
   set_.run_for(200ms);

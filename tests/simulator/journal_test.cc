@@ -156,14 +156,18 @@ TEST(JournalTest, HomeWritesWaitForTheIntent) {
     return is_intent ? Duration(40ms) : Duration();
   });
   uint64_t home_write_count = 0;
+  uint64_t checksum_write_count = 0;
   set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
-    if (operation.is_write() && set.is_in_volume_area(operation)) ++home_write_count;
+    if (operation.is_write() && set.is_in_stripe_area(operation))
+      ++(set.is_in_volume_area(operation) ? home_write_count : checksum_write_count);
   });
   ASSERT_TRUE(set.write_blocks(volume, 0).ok());
   set.run_for(40ms);
   EXPECT_EQ(home_write_count, 0);
+  EXPECT_EQ(checksum_write_count, 0);
   set.wait_until_destaged();
   EXPECT_EQ(home_write_count, 3);
+  EXPECT_EQ(checksum_write_count, 5);
 }
 
 TEST(JournalTest, DecodedReadThatSpansADestageUsesOneVersionOfTheRow) {
