@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "engine/format/gfni_kernel.h"
+
 namespace ecvol {
 namespace {
 
@@ -18,14 +20,24 @@ CodewordBuffers gather_buffers(const CodewordBuffers& buffers, BitMask positions
   return gathered;
 }
 
+bool can_use_gfni(size_t length) {
+  return length % kGfniVectorSize == 0 && is_gfni_supported();
+}
+
 }  // namespace
 
 void ErasureCode::compute_positions(size_t length, BitMask sources, const CodewordBuffers& inputs, BitMask targets,
                                     const CodewordBuffers& outputs) const {
   if (targets.is_empty()) return;
+  Tables& tables = get_tables(sources, targets);
+  CodewordBuffers source_buffers = gather_buffers(inputs, sources);
+  CodewordBuffers target_buffers = gather_buffers(outputs, targets);
+  if (can_use_gfni(length)) {
+    return multiply_with_gfni(length, tables.gfni.data(), data_count_, {source_buffers.data(), data_count_},
+                              {target_buffers.data(), targets.get_count()}, /*accumulates=*/false);
+  }
   ec_encode_data(static_cast<int>(length), static_cast<int>(data_count_), static_cast<int>(targets.get_count()),
-                 get_tables(sources, targets), gather_buffers(inputs, sources).data(),
-                 gather_buffers(outputs, targets).data());
+                 tables.isal.data(), source_buffers.data(), target_buffers.data());
 }
 
 void ErasureCode::add_to_parity(uint32_t data_position, const uint8_t* data, BitMask parities,
@@ -36,23 +48,32 @@ void ErasureCode::add_to_parity(uint32_t data_position, const uint8_t* data, Bit
 void ErasureCode::add_to_sums(size_t length, BitMask sources, uint32_t position, const uint8_t* data, BitMask targets,
                               const CodewordBuffers& sums) const {
   if (targets.is_empty()) return;
+  Tables& tables = get_tables(sources, targets);
+  const uint32_t column = (sources & BitMask::make_prefix(position)).get_count();
+  CodewordBuffers target_buffers = gather_buffers(sums, targets);
+  if (can_use_gfni(length)) {
+    return multiply_with_gfni(length, &tables.gfni[column], data_count_, {&data, 1},
+                              {target_buffers.data(), targets.get_count()}, /*accumulates=*/true);
+  }
   ec_encode_data_update(static_cast<int>(length), static_cast<int>(data_count_), static_cast<int>(targets.get_count()),
-                        static_cast<int>((sources & BitMask::make_prefix(position)).get_count()),
-                        get_tables(sources, targets), const_cast<uint8_t*>(data), gather_buffers(sums, targets).data());
+                        static_cast<int>(column), tables.isal.data(), const_cast<uint8_t*>(data),
+                        target_buffers.data());
 }
 
-uint8_t* ErasureCode::get_tables(BitMask sources, BitMask targets) const {
+ErasureCode::Tables& ErasureCode::get_tables(BitMask sources, BitMask targets) const {
   ECVOL_CHECK(sources.get_count() == data_count_);
   // A Cauchy row does not depend on the parity count, so the two masks identify the matrix.
-  thread_local absl::flat_hash_map<std::pair<uint64_t, uint64_t>, std::vector<uint8_t>> cache;
+  thread_local absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Tables> cache;
   if (cache.size() >= kMaxCachedTableCount) cache.clear();
-  std::vector<uint8_t>& tables = cache[std::pair(sources.bits, targets.bits)];
-  if (tables.empty()) {
+  Tables& tables = cache[std::pair(sources.bits, targets.bits)];
+  if (tables.isal.empty()) {
     std::vector<uint8_t> matrix = compute_coefficients(sources, targets);
-    tables.resize(matrix.size() * kTableBytesPerCoefficient);
-    ec_init_tables(static_cast<int>(data_count_), static_cast<int>(targets.get_count()), matrix.data(), tables.data());
+    tables.isal.resize(matrix.size() * kTableBytesPerCoefficient);
+    ec_init_tables(static_cast<int>(data_count_), static_cast<int>(targets.get_count()), matrix.data(),
+                   tables.isal.data());
+    std::ranges::transform(matrix, std::back_inserter(tables.gfni), make_gfni_matrix);
   }
-  return tables.data();
+  return tables;
 }
 
 std::vector<uint8_t> ErasureCode::compute_coefficients(BitMask sources, BitMask targets) const {

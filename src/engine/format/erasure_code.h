@@ -1,4 +1,5 @@
-// Reed-Solomon coding over GF(2^8) with a Cauchy matrix, from ISA-L.
+// Reed-Solomon coding over GF(2^8) with a Cauchy matrix, from ISA-L, whose kernels it uses unless the processor has
+// GFNI.
 #pragma once
 
 #include <array>
@@ -28,7 +29,13 @@ class ErasureCode {
                    const CodewordBuffers& sums) const;
 
  private:
-  uint8_t* get_tables(BitMask sources, BitMask targets) const;
+  // One matrix, in the forms of both kernels.
+  struct Tables {
+    std::vector<uint8_t> isal;
+    std::vector<uint64_t> gfni;
+  };
+
+  Tables& get_tables(BitMask sources, BitMask targets) const;
   std::vector<uint8_t> compute_coefficients(BitMask sources, BitMask targets) const;
 
   uint32_t data_count_;

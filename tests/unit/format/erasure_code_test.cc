@@ -66,6 +66,20 @@ TEST_P(ErasureCodeTest, AccumulatesParityOneBlockAtATime) {
   EXPECT_TRUE(actual == expected);
 }
 
+// A length that is no multiple of 64 bytes goes to ISA-L on every processor.
+TEST_P(ErasureCodeTest, BothKernelsAgree) {
+  for (const size_t length : {kBlockSize - 1, kBlockSize - 64}) {
+    Codeword actual = expected;
+    for (const uint32_t parity : parities) std::fill_n(actual[parity].begin(), length, 0);
+    code.compute_positions(length, positions - parities, get_buffers(actual), parities, get_buffers(actual));
+    EXPECT_TRUE(actual == expected) << "length=" << length;
+    for (const uint32_t parity : parities) std::fill_n(actual[parity].begin(), length, 0);
+    for (const uint32_t source : positions - parities)
+      code.add_to_sums(length, positions - parities, source, actual[source].data(), parities, get_buffers(actual));
+    EXPECT_TRUE(actual == expected) << "length=" << length;
+  }
+}
+
 TEST_P(ErasureCodeTest, SumsAreTheTarget) {
   for (const uint32_t target : positions) {
     const BitMask targets = BitMask::make_single(target);
