@@ -80,10 +80,12 @@ def parse_superblock(body, version):
     superblock.has_segment_table = version >= 2 and reader.read_int()
     superblock.erased_disks = reader.read_list(reader.read_int) if version >= 2 else []
     if version >= 2:
+        start = reader.tell()
         superblock.checksums = reader.read_struct(
             "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_head "
             "next_region uncovered_begin uncovered_end was_damaged distrusted_members",
             extents=lambda: reader.read_list(read_pair))
+        superblock.checksum_field_range = start, reader.tell()
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     assert reader.read() == b""
     return superblock

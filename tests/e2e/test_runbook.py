@@ -1,6 +1,8 @@
 """The procedures of docs/runbook.md, beyond the replacement of one disk."""
 
 import json
+import os
+import struct
 import shlex
 import subprocess
 
@@ -8,6 +10,7 @@ import nbd
 import pytest
 
 from daemon_support import run_json
+from format_reader import BACKUP_OFFSET, SLOT_SIZE, compute_crc, parse_superblock
 from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
 
 
@@ -71,8 +74,22 @@ def test_accepting_data_loss_confines_it_to_listed_blocks(cluster):
     verify_pattern(damaged_uri, 3)
 
 
+def remove_checksum_table(path):
+    """Makes the disk's superblocks those of a set of format version 1 that has been started once."""
+    with open(path, "r+b") as file:
+        for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
+            magic, _, length, version, flags = struct.unpack("<8s4I", os.pread(file.fileno(), 24, offset))
+            body = os.pread(file.fileno(), length, offset + 24)
+            superblock = parse_superblock(body, version)
+            start, end = superblock.checksum_field_range
+            body = body[:start] + bytes(len(vars(superblock.checksums))) + body[end:]
+            checked = struct.pack("<3I", len(body), version, flags) + body
+            os.pwrite(file.fileno(), (magic + struct.pack("<I", compute_crc(checked)) + checked).ljust(4096, b"\0"),
+                      offset)
+
+
 @pytest.mark.parametrize("choice, expected_value", [("decoded", 0x5A), ("stored", 0x11)])
-def test_corrupt_block_is_listed_and_resolved(cluster, choice, expected_value):
+def test_block_that_is_corrupt_before_it_has_a_checksum_is_listed_and_resolved(cluster, choice, expected_value):
     uri = cluster.create_volume("db", "8MiB")
     write_pattern(uri, 0x5A)
     cluster.run_verb("stop", "controller0")
@@ -82,9 +99,11 @@ def test_corrupt_block_is_listed_and_resolved(cluster, choice, expected_value):
         block_offset = disk_file.read(32 * MIB).index(b"\x5a" * 4096)
         disk_file.seek(description["stripe_area_offset"] + block_offset)
         disk_file.write(b"\x11" * 4096)
+    for disk in cluster.disks[:6]:
+        remove_checksum_table(disk["file"])
     cluster.run_verb("up")
 
-    assert run_json(cluster, "scrub", "start", "--wait", expected_status=1)["corrupt_row_count"] == 1
+    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
     assert run_json(cluster, "health", expected_status=2)["code"] == "BAD_BLOCKS"
     [block] = run_json(cluster, "bad-block", "list")
     assert (block["volume_name"], block["member_index"]) == ("db", 0)

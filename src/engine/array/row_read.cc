@@ -42,13 +42,13 @@ bool try_decode_without_checksums(Array& array, RowRead& row, bool compares_spar
   return true;
 }
 
-bool try_complete_by_parity(Array& array, BitMask readable, RowRead& row) {
+bool try_complete_by_parity(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
   const Layout& layout = array.context.layout;
   row.needs_every_block = true;
   if (row.present.get_count() < layout.data_count || !row.present.contains_all(readable)) return false;
   if (row.present.get_count() == layout.data_count) {
     // Nothing can check these blocks.
-    if (array.checksums.is_loading()) return false;
+    if (checksums.is_loading) return false;
     const BitMask distrusted = layout.get_positions(row.row, array.checksums.get_distrusted_members()) - row.published;
     if (!(row.present & distrusted).is_empty()) return row.has_choice(row.present - distrusted);
   }
@@ -59,14 +59,15 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   const Layout& layout = array.context.layout;
   RowEvidence evidence = make_evidence(row);
   BitMask corrupt = find_corrupt_blocks(layout, checksums, evidence, row.present - row.published - row.verified);
-  if (!corrupt.is_empty()) corrupt = corrupt - array.get_marked_positions(row.row, corrupt, RowMark::kLost);
+  if (!corrupt.is_empty())
+    corrupt = corrupt - array.get_marked_positions(row.row, corrupt - row.answered, RowMark::kLost);
   for (const uint32_t position : corrupt)
     array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false);
   evidence.available = row.verified = row.present = row.present - corrupt;
   if (row.has_choice(row.present - row.distrusted)) return true;
   if (row.present.get_count() < layout.data_count) return false;
 
-  evidence.lost = array.get_marked_positions(row.row, layout.get_data_positions(), RowMark::kLost);
+  evidence.lost = array.get_marked_positions(row.row, layout.get_data_positions() - row.answered, RowMark::kLost);
   DecodedBlocks decoded(layout.get_all_members() - ((row.present & layout.get_data_positions()) - evidence.lost));
   const std::optional<BitMask> sources = solve_row(layout, array.context.code, checksums, evidence, decoded.buffers);
   row.needs_every_block = !sources;
@@ -92,7 +93,7 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
 }  // namespace
 
 bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
-  if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, readable, row);
+  if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, checksums, readable, row);
   row.needs_every_block = false;
   if (checksums.can_verify()) return try_complete_by_checksums(array, checksums, row);
   row.distrusted = {};

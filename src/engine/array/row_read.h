@@ -14,9 +14,10 @@ struct RowRead : RowSnapshot {
   BitMask lost;             // Positions that `skips_lost_blocks` removed from the first choice.
 
   // Internal.
-  BitMask pending;                 // Positions with an outstanding disk read.
-  BitMask verified;                // Present data blocks that have passed their check.
-  BitMask distrusted;              // Present blocks that may serve a decoding, and not a read-modify-write.
+  BitMask pending;     // Positions with an outstanding disk read.
+  BitMask answered;    // Go to a tenant, so a lost mark that appears after the refresh does not waive their check.
+  BitMask verified;    // Present data blocks that have passed their check.
+  BitMask distrusted;  // Present blocks that may serve a decoding, and not a read-modify-write.
   bool needs_every_block = false;  // The fewest blocks have not given a verified result.
 
   bool has_choice(BitMask positions) const {

@@ -88,7 +88,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
         plan = readable - row.present;
       }
-      row.is_damaged = !plan && is_row_damaged(row, connected, invalid);
+      row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
       outcome = std::max(outcome, plan ? Outcome::kReading : Outcome::kBlocked);
       if (!plan || (*plan - row.pending).is_empty()) continue;
@@ -109,6 +109,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     if (options_.skips_lost_blocks)
       row.lost = row.lost | array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost);
     row.first_choice = row.first_choice - row.lost;
+    if (options_.skips_lost_blocks) row.answered = row.first_choice;
     array_.overlay.refresh_snapshot(row);
     if (!row.second_choice) return;
     row.distrusted = array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost) |
@@ -135,7 +136,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       return Outcome::kReading;
     }
     // A check by parity reads a whole row, so only a tenant's read does not wait for the log to load.
-    if (checksums.check == RowCheck::kParity && array_.checksums.is_loading() && !options_.waits_for_members)
+    if (checksums.check == RowCheck::kParity && checksums.is_loading && !options_.waits_for_members)
       return Outcome::kBlocked;
     return try_complete_row(array_, checksums, readable, row) ? Outcome::kComplete : Outcome::kReading;
   }

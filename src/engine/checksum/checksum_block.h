@@ -88,7 +88,8 @@ struct RowChecksums {
   bool verify_block(BlockLocation location, const uint8_t* block) const;
 
   RowCheck check = RowCheck::kNone;
-  Stamp stamp;  // For kStamp. An empty one accepts every term with its serial.
+  bool is_loading = false;  // For kParity: the entries will be known once the log is loaded.
+  Stamp stamp;              // For kStamp. An empty one accepts every term with its serial.
   std::array<uint32_t, kMaxMemberCount> entries;
 };
 

@@ -85,11 +85,11 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   const uint64_t region_index = row / region_span_;
   // Rows are uncovered before their entries are given up, so the test follows the lock.
   const std::lock_guard lock(get_shard(region_index).mutex);
-  const bool is_loaded = !is_loading();
+  checksums.is_loading = is_loading();
   const bool is_row_uncovered = is_uncovered(row);
   if (is_row_uncovered && !was_damaged_) return std::nullopt;
   checksums.check = RowCheck::kParity;
-  if (is_row_uncovered || !is_loaded) return std::nullopt;
+  if (is_row_uncovered || checksums.is_loading) return std::nullopt;
 
   const Region& region = regions_[region_index];
   const size_t first_entry = row % geometry_.block_row_count * layout_.data_count;

@@ -25,10 +25,13 @@ std::vector<uint64_t> ChecksumLog::list_window_rows() const {
 
 // The rest of a pass always has its rows, so a full log slows the destage and cannot deadlock.
 uint64_t ChecksumLog::count_free_rows() const {
-  const uint64_t remaining_step_count =
-      geometry_.get_step_count(layout_) - record_.next_region / geometry_.step_region_count;
-  const uint64_t unavailable_count = next_sequence_ - record_.log_tail + geometry_.get_log_window() +
-                                     remaining_step_count * geometry_.get_step_log_row_count(layout_);
+  const uint64_t step_row_count = geometry_.get_step_log_row_count(layout_);
+  const uint64_t pass_row_count = geometry_.get_step_count(layout_) * step_row_count;
+  uint64_t used_count = next_sequence_ - record_.log_tail;
+  // A pass that frees little must still leave the next one its rows.
+  if (record_.pass_head != 0) used_count = std::max(used_count, next_sequence_ - record_.pass_head + pass_row_count);
+  const uint64_t unavailable_count = used_count + geometry_.get_log_window() + pass_row_count -
+                                     record_.next_region / geometry_.step_region_count * step_row_count;
   return geometry_.log_row_count - std::min<uint64_t>(geometry_.log_row_count, unavailable_count);
 }
 

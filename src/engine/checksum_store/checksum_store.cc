@@ -17,6 +17,13 @@ void ChecksumStore::open_table() {
   if (!record_.geometry.exists()) return;
   is_loaded_ = false;
   array_.checksums.create(record_);
+  // Wrong blocks that an earlier term has marked are not read again, so they count here.
+  for (const uint32_t member : context_.layout.get_all_members()) {
+    if (array_.sessions.get_statistics(member).checksum_error_count < 2) continue;
+    for (const uint64_t row :
+         array_.validity.list_marks(member, RowMark::kBad, {0, context_.layout.get_row_count()}, 2))
+      array_.checksums.suspect_member(member, row);
+  }
   log_.emplace(array_, record_,
                [this](ChecksumRecord record) { return run_on(control_executor_, store_record(std::move(record))); });
   merger_.emplace(array_, *channels_.front(), *log_);

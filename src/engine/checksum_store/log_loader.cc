@@ -48,6 +48,8 @@ class LogLoader {
     const uint64_t region_span = geometry_.get_region_span(layout_);
     for (uint64_t sequence = end; sequence-- > begin;) {
       RowRead& row = rows[sequence - begin];
+      // The whole table is at stake, so members that are only disconnected get some time.
+      const TimePoint damage_deadline = get_time() + array_.context.options.absence_timeout;
       while (!row.is_successful || !record_term(sequence, row)) {
         if (array_.context.scope.is_stopped()) co_return false;
         const std::vector<RowRead> again = co_await read_rows(
@@ -55,7 +57,8 @@ class LogLoader {
             {.deadline = array_.context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
         row = again.front();
         if (row.is_successful) continue;
-        if (row.is_damaged || !co_await array_.context.scope.sleep_for(array_.context.options.reconnect_grace))
+        if ((row.is_damaged && get_time() >= damage_deadline) ||
+            !co_await array_.context.scope.sleep_for(array_.context.options.reconnect_grace))
           co_return false;
       }
       for (uint32_t position = layout_.data_count; position-- > 0;) {
