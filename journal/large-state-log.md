@@ -31,8 +31,31 @@ a promise before each part that is read) passed 1,500 seeds. The directed tests 
 - When the zeroing of a deleted volume ended while a stop waited for the destage, the stop was recorded as clean with catalog
   records in the journal. The next start replayed them, so nothing was lost. The stop now waits for them.
 
-**What remains.** Encoding a snapshot holds the slot's mutex, which reads and destages need, for up to 0.2 s. The limit on
-changes makes that happen every 50 s at the rate above. A returning member gets the whole log, one part at a time, before its
-first confirmation, and under load it is left out again if that takes over 1.5 s.
-A disk that needs over a quarter of the lease for one request during the decoding gets no further promise until its session
-starts.
+## Compaction in the background
+
+Encoding a snapshot held the slot's mutex, which reads and destages need. A snapshot need not be consistent, because each change sets its rows
+regardless of their state: any mixture of states, followed by every change since its start, is exact. So one bitmap at a time is copied under the
+mutex. A shadow copy of all marks was rejected for its memory. Three runs each for a snapshot of 45 MiB, at a load average of 70 on 32 CPUs:
+
+| | Longest stall of a reader | Longest step of the control thread | Whole snapshot |
+|---|---|---|---|
+| Under the mutex | 168, 186, 189 ms | 169, 186, 191 ms | The same |
+| Bitmap by bitmap | 12, 4, 4 ms | 144, 72, 82 ms | 818, 430, 426 ms |
+
+The long step that remains is the final concatenation, which holds no lock. The new log is written to the other half between checkpoints,
+and a new term or a returning disk goes on with the log that the disk has. The changes are compacted at 4 MiB instead of 16, which shortens the
+decoding. The takeover with such a log was not measured again.
+
+## Overflow
+
+One bit for each row, mark and member is 5.6 GB on 12 disks of 7.68 TB, and the log has 64 MiB. Overflow used to stop the set.
+
+| Option | Verdict |
+|---|---|
+| A log for the worst case | Existing sets have no room, and each compaction would write gigabytes to every disk. |
+| Leave repairable marks out | A parity that a destage skipped would be believed after a crash. |
+| Widen marks to aligned groups of rows, in memory too | Good blocks would fail at once. |
+| Widen them in the log only | **Chosen.** The excess appears only after a restart, and never as a wrong answer. |
+
+The first group size is an extent, and a widened loss skips the rows in which the member holds parity. So the loss of a whole member, which
+takes 39 MB as bitmaps, is recorded exactly in a few ranges.

@@ -88,3 +88,22 @@ and recovery also waits for a member whose session has ended while its last requ
 
 One build passed seeds 1-250000, and the next failed 6 of 500,000. A clean range therefore bounds the rate of failures at about ten
 in a million, and no lower.
+
+## The standby no longer judges a running controller
+
+With two dead disks and one that took 800 ms, or three that took 900 ms, the standby saw silent members, concluded that it could do better, and
+reserved the disks again and again. It also added the members that it could not reach to those that the controller could not.
+
+| Option | Verdict |
+|---|---|
+| Exclude slow disks from the silent ones | A disk can be slow for writes only, and the standby only reads. |
+| Any heartbeat of a controller that can serve forbids a takeover | **Chosen.** A controller that is cut off from some disks is replaced about one absence timeout later than before, because it has to notice first. |
+
+Two wrong guesses followed. The last write of a crashed controller reached a slow disk late and counted as a heartbeat, so a takeover took 2.19 s
+where a test allows 2; a checkpoint that another disk has held for a lease no longer counts. And a growing delay was expected to stop two standbys from
+displacing each other on a slow disk, which it did not within 66 lease durations. The cause was that a slow first commit counted as a blocked recovery.
+
+The proof that a takeover has failed was not restored. Such a takeover now starts only after the controller was silent or unable to serve.
+
+HAProxy closed every session after two lost health checks. Longer timeouts only move that threshold, and delay a real failover. Sessions are now
+closed when the other controller answers, which HAProxy can express only with a backup server in each of two backends.
