@@ -221,6 +221,21 @@ TEST(PacerTest, RebuildKeepsItsShareWhenTheLatencyTargetIsOutOfReach) {
   EXPECT_EQ(measurement.get_usual_limit(), "share");
 }
 
+TEST(PacerTest, RebuildGetsMoreWithoutRedundancy) {
+  const auto measure_rate = [](bool has_redundancy) {
+    SlowSet set({.bytes_per_second = 25e6});
+    if (!has_redundancy) set.remove_member(1);
+    set.start_clients(1, 1ms, RequestType::kRead);
+    set.run_for(1s);
+    set.start_rebuild();
+    set.start_clients(32, 0s, RequestType::kRead);
+    set.run_for(500ms);
+    return set.measure(1s).rebuild_rate;
+  };
+  // Its share of the transferred bytes rises from a third to a half.
+  EXPECT_GT(measure_rate(false), 1.25 * measure_rate(true));
+}
+
 TEST(PacerTest, LatencyTargetFollowsALoadThatBecomesLighter) {
   SlowSet set({.bytes_per_second = 12.5e6});
   set.remove_member(0);
