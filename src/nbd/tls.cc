@@ -32,7 +32,11 @@ struct TlsCredentials {
 
 namespace {
 
-constexpr const char* kPriority = "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2:+ECDHE-PSK:+DHE-PSK:+PSK";
+// In TLS 1.3 a pre-shared key rules out AES-256-GCM, whose hash is SHA-384. Clients prefer ChaCha20 next, which is
+// several times slower than AES in hardware (journal/tls.md).
+constexpr const char* kPriority =
+    "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2:+ECDHE-PSK:+DHE-PSK:+PSK:%SERVER_PRECEDENCE:"
+    "-CIPHER-ALL:+AES-128-GCM:+AES-256-GCM:+CHACHA20-POLY1305:+CIPHER-ALL";
 constexpr size_t kMaxEncryptedBatchSize = 64 * kKiB;
 
 Status check_result(int result, std::string_view context) {

@@ -90,6 +90,20 @@ TEST_F(TlsTest, TransfersDataUnderAPreSharedKey) {
   EXPECT_TRUE(wait_for_connection_count(0));
 }
 
+TEST_F(TlsTest, NegotiatesAesUnderAPreSharedKey) {
+  start_server({.tls = {.psk_file = write_server_keys()}});
+  std::string log;
+  const auto append_message = [](void* text, const char* /*context*/, const char* message) {
+    static_cast<std::string*>(text)->append(message);
+    return 0;
+  };
+  const LibnbdHandle client = create_psk_client("public", "alice", kAliceKey);
+  nbd_set_debug_callback(client.get(), {.callback = append_message, .user_data = &log});
+  nbd_set_debug(client.get(), true);
+  ASSERT_TRUE(connect_libnbd(client)) << nbd_get_error();
+  EXPECT_THAT(log, testing::HasSubstr("cipher AES-128-GCM"));
+}
+
 // Each write needs a probe, and the first one has a backlog of encrypted input behind it.
 TEST_F(TlsTest, ConnectionsThatWriteTheSameRangeInTurnAreConfirmed) {
   start_server({.tls = {.psk_file = write_server_keys()}});
