@@ -38,8 +38,9 @@ uint64_t ChecksumLog::count_free_rows() const {
 ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
   const ChecksumTable::Coverage coverage = array_.checksums.get_coverage();
   record.uncovered_rows = coverage.uncovered_rows;
-  record.was_damaged = coverage.was_damaged && coverage.uncovered_rows.get_count() != 0;
-  record.distrusted_members = record.was_damaged ? array_.checksums.get_distrusted_members() : BitMask{};
+  record.was_damaged = coverage.was_damaged;
+  const bool is_recomputing = record.was_damaged && record.uncovered_rows.get_count() != 0;
+  record.distrusted_members = is_recomputing ? array_.checksums.get_distrusted_members() : BitMask{};
   return record;
 }
 

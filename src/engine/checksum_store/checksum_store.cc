@@ -52,7 +52,11 @@ Task<Status> ChecksumStore::create_table(ChecksumGeometry geometry) {
 Task<> ChecksumStore::zero_rows(std::vector<uint64_t> rows, TableWrites& writes) {
   std::vector<RowUpdate> updates;
   updates.reserve(rows.size());
-  for (const uint64_t row : rows) updates.push_back(make_zero_row(context_.layout, row));
+  for (const uint64_t row : rows) {
+    // A window zeroes a free extent without regard to the overlay (A4).
+    array_.set_extent_state(row / context_.layout.get_extent_row_count(), ExtentState::kAllocated);
+    updates.push_back(make_zero_row(context_.layout, row));
+  }
   return writes.publish_rows(std::move(updates));
 }
 
@@ -67,7 +71,8 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
   const bool is_complete = co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head);
   if (!context_.scope.is_stopped()) {
     array_.checksums.finish_load(is_complete);
-    merger_->mark_unwritten_extents_free();
+    // After damage, a region without a stamp may have been written.
+    if (!array_.checksums.get_coverage().was_damaged) merger_->mark_unwritten_extents_free();
     if (!was_stopped_cleanly) co_await zero_rows(merger_->list_step_rows(), *zero_writes);
     is_loaded_ = true;
     progressed_.notify_all();

@@ -38,8 +38,14 @@ std::vector<uint64_t> TableMerger::list_copy_rows(uint64_t region, uint32_t copy
 std::vector<uint64_t> TableMerger::list_step_rows() const {
   std::vector<uint64_t> rows;
   if (log_.get_record().pass_head == 0) return rows;
-  for (uint64_t region = log_.get_record().next_region; region < get_step_end(); ++region)
-    std::ranges::copy(list_copy_rows(region, get_next_copy(table_.get_region_stamp(region))), std::back_inserter(rows));
+  for (uint64_t region = log_.get_record().next_region; region < get_step_end(); ++region) {
+    // An empty stamp may have been lost with the log, and then either copy may have been in flight.
+    const Stamp stamp = table_.get_region_stamp(region);
+    for (const uint32_t copy : {0, 1}) {
+      if (stamp.is_empty() || copy != stamp.get_copy())
+        std::ranges::copy(list_copy_rows(region, copy), std::back_inserter(rows));
+    }
+  }
   return rows;
 }
 

@@ -11,8 +11,11 @@ Window::Window(Array& array, Channels& channels, std::span<const uint64_t> rows,
                AlignedBuffer& buffer)
     : array_(array), layout_(array.context.layout), channels_(channels), target_(target), buffer_(buffer) {
   rows_.reserve(rows.size());
+  const bool reads_free_rows = !target && array.checksums.get_coverage().uncovered_rows.get_count() == 0;
   for (const uint64_t row : rows) {
-    const bool is_allocated = array.get_extent_state(row / layout_.get_extent_row_count()) == ExtentState::kAllocated;
+    // A trim frees an extent without zeroing its parity, and may do so after the scrub has passed over the free ones.
+    const ExtentState state = array.get_extent_state(row / layout_.get_extent_row_count());
+    const bool is_allocated = state == ExtentState::kAllocated || (state == ExtentState::kFree && reads_free_rows);
     if (is_allocated) {
       if (!read_runs_.empty() && rows_.back().is_allocated && row <= read_runs_.back().first.end + kMaxReadGap &&
           (row + 1 - read_runs_.back().first.begin) * kBlockSize <= kMaxDiskTransferSize) {
