@@ -311,11 +311,11 @@ class LongTakeoverTest : public testing::Test {
     return decoding_executor;
   }
 
-  // Reading the log takes two lease durations.
+  // Reading the log takes two lease durations, because its five parts are read in two batches.
   void delay_log_reads() {
     set_.set_delay_function([this](const OperationInfo& operation) {
       const bool is_log_read = !operation.is_write() && operation.block_count == kMiB / kBlockSize;
-      return is_log_read ? lease_duration_ * 2 / 5 : 0ns;
+      return is_log_read ? lease_duration_ : 0ns;
     });
   }
 

@@ -240,6 +240,7 @@ Task<Result<Superblock>> DiskHandle::claim_disk(Uuid set_uuid, Layout layout) {
   superblock.write_count = previous.ok() ? previous->write_count : 0;
   for (int slot = 0; slot < 2; ++slot) ECVOL_CO_RETURN_IF_ERROR(co_await write_superblock(superblock));
   std::vector<uint64_t> slot_offsets;
+  slot_offsets.reserve(written_slots_.size());
   for (const auto& [offset, slot] : written_slots_) slot_offsets.push_back(offset);
   ECVOL_CO_RETURN_IF_ERROR(co_await erase_signatures_except(std::move(slot_offsets)));
   // The set writes only a prefix of each state log half, so the rest would keep the data of the disk's previous user.

@@ -90,6 +90,7 @@ bool MetadataWriter::has_staged(const std::shared_ptr<const StateLog>& log) cons
 
 Task<Status> MetadataWriter::stage_next_part(std::shared_ptr<const StateLog> log) {
   const bool is_second_half = !superblock_.uses_second_log_half;
+  previous_log_.reset();  // It is in this half.
   if (halves_[is_second_half].log != log) halves_[is_second_half] = {log};
   return extend_half(is_second_half, log->snapshot_length);
 }
