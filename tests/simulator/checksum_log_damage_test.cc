@@ -1,0 +1,71 @@
+// Rows of the checksum log that have more than p losses.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// The array rows of the log, the newest first.
+std::vector<uint64_t> list_log_rows(const Superblock& superblock) {
+  const ChecksumRecord& record = superblock.checkpoint.checksums;
+  std::vector<uint64_t> rows;
+  for (uint64_t sequence = record.log_head; sequence-- > record.log_tail;)
+    rows.push_back(record.geometry.get_array_row(superblock.layout, sequence % record.geometry.log_row_count));
+  return rows;
+}
+
+void flip_bit(TestSet& set, const Layout& layout, uint32_t member, uint64_t row) {
+  set.get_disk(member).get_media().flip_bits(layout.get_row_offset(row) / kBlockSize);
+}
+
+TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
+  TestSet set(4, 2);
+  set.create_full_volume();
+  set.run_for(200ms);
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  std::vector<uint64_t> rows = list_log_rows(superblock);
+  std::erase_if(rows, [&](uint64_t row) { return layout.get_position(row, 0) >= layout.data_count; });
+  ASSERT_FALSE(rows.empty());
+  flip_bit(set, layout, 0, rows.front());
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
+  set.restart_controller();
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_for_state(SetState::kHealthy);
+  ASSERT_EQ(set.get_status().bad_block_count, 0);
+  set.complete_scrub();
+  set.verify_set();
+}
+
+// The pass that replaces a discarded row frees little, so the next one needs a reserve of its own.
+TEST(LogDamageTest, LogThatFillsDuringAnEarlyPassKeepsRoomForTheNextPass) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.stripe_area_size = 2 * kMiB;
+  options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 1};
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", set.get_status().free_bytes);
+  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+  set.wait_until_destaged();
+  set.run_for(200ms);
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const uint64_t row = list_log_rows(superblock).front();
+  for (const uint32_t position : {0, 1, 2})
+    flip_bit(set, superblock.layout, superblock.layout.get_member(row, position), row);
+  ASSERT_TRUE(set.call(set.get_controller().start_scrub(1)).ok());
+  Scheduler& scheduler = set.get_scheduler();
+  ASSERT_TRUE(scheduler.run_until([&] { return scheduler.get_counters()["event.checksums_lost"] != 0; }, 10s));
+  // Tenants then append several log rows during each step.
+  set.set_delay_function([](const OperationInfo& operation) {
+    return operation.traffic_class == TrafficClass::kDestage ? Duration(15ms) : Duration();
+  });
+  set.start_load(2, 10ms);
+  set.run_for(3s);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.set_delay_function(nullptr);
+  set.verify_set();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
