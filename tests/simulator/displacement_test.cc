@@ -231,7 +231,8 @@ class FailingDiskTest : public DisplacementTest {
     for (SimulatedDisk* disk : absent_disks) disk->power_off();
     set_.run_for(options_.absence_timeout);
     set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
-    flap_disks({&target});
+    // In an outage the controller reconnects at once, so the absences are short.
+    for (int count = 0; count < 3; ++count) flap_disks({&target});
     for (SimulatedDisk* disk : absent_disks) disk->power_on();
     verify_member(2, target);
   }
@@ -288,6 +289,19 @@ TEST_F(FailingDiskTest, SpareReplacesADiskThatLosesEveryConnectionBeforeItMakesP
   });
   set_.start_load();
   verify_spare_activation(1);
+}
+
+TEST_F(FailingDiskTest, TimeInASessionWithoutProgressIsNoAbsence) {
+  const PacerOptions pacer = set_.get_status().pacer;
+  set_.require_ok(set_.get_controller().set_pacer_options({.max_bytes_per_second = kKiB}));
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  set_.run_for(3 * options_.spare_timeout);
+  disk.power_off();
+  set_.run_for(options_.spare_timeout / 2);
+  disk.power_on();
+  set_.require_ok(set_.get_controller().set_pacer_options(pacer));
+  verify_member(1, disk);
 }
 
 TEST_F(FailingDiskTest, MemberThatReturnsToSyncAfterEachAbsenceIsKept) {

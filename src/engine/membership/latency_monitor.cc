@@ -17,7 +17,8 @@ void judge_latency(MemberTable& table, uint32_t member, Duration median) {
   DiskLatency& latency = table.slots[member].latency;
   const Duration limit = kMedianFactor * median + kHedgeDelayFactor * table.context.options.min_hedge_delay;
   if (latency.mean <= limit) {
-    if (latency.high_interval_count != 0 && --latency.high_interval_count == 0) latency.is_slow = false;
+    if (latency.high_interval_count != 0) --latency.high_interval_count;
+    if (latency.high_interval_count == 0) latency.is_slow = false;
     return;
   }
   latency.high_interval_count = std::min(latency.high_interval_count + 1, kSlowIntervalCount);

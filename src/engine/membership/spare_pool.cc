@@ -47,16 +47,16 @@ Task<Result<SparePool::ReservedSpare>> SparePool::reserve_spare(std::string addr
   co_return ReservedSpare{*std::move(disk), *std::move(superblock)};
 }
 
+Task<bool> SparePool::sleep_while_listed(const std::string& address, Duration duration) {
+  co_await context_.scope.wait_until(
+      table_.sessions.changed, [&] { return !is_listed(address); }, get_time() + duration);
+  co_return is_listed(address) && !context_.scope.is_stopped();
+}
+
 Task<> SparePool::keep_reserved(std::string address) {
   Spare& spare = spares_.at(address);
-  // Returns false if the disk is no longer a spare, or the controller stops.
-  const auto sleep_while_listed = [&](Duration duration) -> Task<bool> {
-    co_await context_.scope.wait_until(
-        table_.sessions.changed, [&] { return !is_listed(address); }, get_time() + duration);
-    co_return is_listed(address) && !context_.scope.is_stopped();
-  };
   Duration delay{};
-  while (co_await sleep_while_listed(delay)) {
+  while (co_await sleep_while_listed(address, delay)) {
     // A spare that hangs fails this check, and so never delays a change.
     Result<ReservedSpare> reserved = make_error(ErrorCode::kUnknown, "spare {} is not reserved", address);
     delay = context_.timeouts.spare_probe_interval;
@@ -81,7 +81,7 @@ Task<> SparePool::keep_reserved(std::string address) {
     // A claim of the disk also ends these writes, so only the next reservation tells whether the spare has failed.
     spare.disk_uuid = reserved->superblock.disk_uuid;
     table_.sessions.changed.notify_all();
-    while (co_await sleep_while_listed(delay) &&
+    while (co_await sleep_while_listed(address, delay) &&
            (co_await reserved->disk.write_superblock(reserved->superblock)).ok()) {
     }
     spare.disk_uuid.reset();
@@ -144,8 +144,8 @@ Task<> SparePool::activate_spares() {
       const auto usable = std::ranges::find_if(addresses, is_usable);
       if (usable == addresses.end()) continue;
       // The rotation gives the next attempt another spare.
-      const std::string address = *usable;
       std::ranges::rotate(addresses, usable + 1);
+      const std::string address = addresses.back();
       const Status status = co_await activate_spare(member, address);
       if (status.ok() || context_.scope.is_stopped()) continue;
       context_.emit_event(EventSeverity::kWarning, "spare_failed", "spare {} cannot replace member {}: {}", address,

@@ -35,6 +35,8 @@ class SparePool {
 
   bool is_listed(const std::string& address) const;
   void watch_spare(const std::string& address);
+  // Returns false if the disk is no longer a spare, or the controller stops.
+  Task<bool> sleep_while_listed(const std::string& address, Duration duration);
   Task<> keep_reserved(std::string address);
   // The caller holds the change lock, so that the reservation disturbs no claim of the same disk.
   Task<Result<ReservedSpare>> reserve_spare(std::string address);
