@@ -16,6 +16,7 @@ namespace {
 
 constexpr unsigned kRingEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 2048;
+constexpr uint16_t kRegisteredBufferCount = 4096;
 constexpr int kMaxPollCredit = 8;
 // Without credit, one wait in this many still polls, to detect that the load has risen.
 constexpr uint32_t kPollProbeInterval = 16;
@@ -58,6 +59,8 @@ struct EventLoop::KernelState {
   FileDescriptor wakeup;  // An edge-triggered eventfd, which never needs to be read.
   io_uring ring{};
   bool has_ring = false;
+  bool has_buffer_table = false;
+  std::vector<uint16_t> free_buffer_indexes;
   std::array<epoll_event, 256> events{};
   int event_count = 0;
 };
@@ -190,6 +193,27 @@ void EventLoop::cancel_batch(BatchHandler& handler) {
   } else {
     *std::ranges::find(batch_handlers_, &handler) = nullptr;
   }
+}
+
+std::optional<uint16_t> EventLoop::register_buffer(MutableBytes buffer) {
+  std::vector<uint16_t>& free_indexes = kernel_->free_buffer_indexes;
+  if (!std::exchange(kernel_->has_buffer_table, true) &&
+      io_uring_register_buffers_sparse(&kernel_->ring, kRegisteredBufferCount) == 0) {
+    for (uint16_t index = 0; index < kRegisteredBufferCount; ++index) free_indexes.push_back(index);
+  }
+  if (free_indexes.empty()) return std::nullopt;
+  const uint16_t index = free_indexes.back();
+  const iovec vector{buffer.data(), buffer.size()};
+  if (io_uring_register_buffers_update_tag(&kernel_->ring, index, &vector, nullptr, 1) != 1) return std::nullopt;
+  free_indexes.pop_back();
+  return index;
+}
+
+void EventLoop::unregister_buffer(uint16_t index) {
+  // After a failure the buffer stays pinned until its index is used again.
+  const iovec empty_vector{};
+  io_uring_register_buffers_update_tag(&kernel_->ring, index, &empty_vector, nullptr, 1);
+  kernel_->free_buffer_indexes.push_back(index);
 }
 
 io_uring_sqe* EventLoop::prepare_operation(RingOperation& operation) {

@@ -12,6 +12,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <string>
 #include <thread>
@@ -107,6 +108,10 @@ class EventLoop final : public Executor {
   // Returns a submission entry for one io_uring_prep_*() call, which is submitted at the end of this iteration. The
   // caller leaves its user data alone and keeps `operation` alive until it completes.
   io_uring_sqe* prepare_operation(RingOperation& operation);
+  // Pins `buffer`, which the kernel otherwise does for each operation, and returns its index for fixed reads and
+  // writes. Returns nothing if the ring's table is full or RLIMIT_MEMLOCK is reached.
+  std::optional<uint16_t> register_buffer(MutableBytes buffer);
+  void unregister_buffer(uint16_t index);
 
  private:
   explicit EventLoop(EventLoopOptions options);

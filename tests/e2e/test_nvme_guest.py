@@ -141,6 +141,9 @@ def replace_drive(guest, index, new_index):
     guest.plug_drive(new_index)
     guest.run_command(f"{ECVOL} disk replace {index} {get_drive_path(new_index)}")
     guest.run_command(f"{ECVOL} rebuild wait --timeout 500")
+    member = get_status(guest)["members"][index]
+    assert (member["model"], member["serial_number"]) == ("QEMU NVMe Ctrl", f"drive{new_index}")
+    assert member["slot"] == str(new_index + 1)
 
 
 def reboot_guest(guest, is_clean):

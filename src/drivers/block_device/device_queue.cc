@@ -12,9 +12,16 @@ struct SlotGroup {
   uint64_t buffer_size;
 };
 
-// By SlotKind. The kernel zeroes one range of a device at a time.
-constexpr std::array<SlotGroup, 4> kSlotGroups{
-    {{256, kBlockSize}, {32, DeviceQueue::kMaxTransferSize}, {8, 0}, {1, 0}}};
+// By SlotKind. Commands beyond the tags of a device, of which a loop device has 128, would all go to the helper. The
+// kernel zeroes one range of a device at a time.
+constexpr std::array<SlotGroup, 4> kSlotGroups{{{64, kBlockSize}, {32, DeviceQueue::kMaxTransferSize}, {8, 0}, {1, 0}}};
+
+static_assert(kSlotGroups[0].slot_count * kBlockSize % DeviceQueue::kMaxTransferSize == 0,
+              "No buffer spans two chunks");
+
+// Short-lived connections, such as probes, must register nothing: while a drive holds a command with a registered
+// buffer, Linux 6.1 releases no buffer that is unregistered later.
+constexpr uint64_t kRegistrationUseCount = 256;
 
 constexpr uint64_t get_memory_size() {
   uint64_t size = 0;
@@ -45,7 +52,8 @@ DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevic
       socket_(std::move(socket)),
       device_(std::move(device)),
       generation_(generation),
-      memory_(std::move(memory)) {
+      memory_(std::move(memory)),
+      chunks_(get_memory_size() / kMaxTransferSize) {
   uint64_t buffer_offset = 0;
   for (size_t kind = 0; kind < kSlotGroups.size(); ++kind) {
     for (size_t count = 0; count < kSlotGroups[kind].slot_count; ++count) {
@@ -62,6 +70,9 @@ DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevic
 
 DeviceQueue::~DeviceQueue() {
   loop_.unwatch_descriptor(socket_.get());
+  for (const Chunk& chunk : chunks_) {
+    if (chunk.buffer_index) loop_.unregister_buffer(*chunk.buffer_index);
+  }
   if (is_draining_) drive_->remove_draining_connection();
 }
 
@@ -96,11 +107,25 @@ void DeviceQueue::start_command(Slot& slot) {
   if (command.operation != DiskOperation::kRead && command.operation != DiskOperation::kWrite) {
     return send_to_helper(slot);
   }
+  const std::optional<uint16_t> buffer_index = get_buffer_index(slot);
   io_uring_sqe* const entry = loop_.prepare_operation(slot);
   io_uring_prep_rw(command.operation == DiskOperation::kRead ? IORING_OP_READ : IORING_OP_WRITE, entry,
                    device_->get_descriptor(), slot.buffer, command.length, command.offset);
+  if (buffer_index) {
+    entry->opcode = command.operation == DiskOperation::kRead ? IORING_OP_READ_FIXED : IORING_OP_WRITE_FIXED;
+    entry->buf_index = *buffer_index;
+  }
   // With O_DIRECT, RWF_DSYNC becomes the device's FUA bit, or a write and a flush on a device without one.
   entry->rw_flags = RWF_NOWAIT | (command.force_unit_access ? RWF_DSYNC : 0);
+}
+
+std::optional<uint16_t> DeviceQueue::get_buffer_index(const Slot& slot) {
+  const uint64_t chunk_index = slot.command.buffer_offset / kMaxTransferSize;
+  Chunk& chunk = chunks_[chunk_index];
+  if (++chunk.use_count == kRegistrationUseCount) {
+    chunk.buffer_index = loop_.register_buffer({memory_.data() + chunk_index * kMaxTransferSize, kMaxTransferSize});
+  }
+  return chunk.buffer_index;
 }
 
 void DeviceQueue::finish_ring_command(Slot& slot, int result) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "drivers/block_device/drive.h"
@@ -63,12 +64,19 @@ class DeviceQueue final : private DescriptorWatcher {
   void release_slot(Slot& slot) { free_slots_[static_cast<size_t>(slot.kind_)].push_back(&slot); }
 
  private:
+  // kMaxTransferSize bytes of the shared memory. It is registered with the ring once it is used often.
+  struct Chunk {
+    uint64_t use_count = 0;
+    std::optional<uint16_t> buffer_index;
+  };
+
   DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
               FileDescriptor socket, SharedMemory memory);
   ~DeviceQueue() override;
 
   void close();
   void delete_if_drained();
+  std::optional<uint16_t> get_buffer_index(const Slot& slot);
   void finish_ring_command(Slot& slot, int result);
   void end_commands(size_t command_count);
   void send_to_helper(Slot& slot);
@@ -83,6 +91,7 @@ class DeviceQueue final : private DescriptorWatcher {
   const uint64_t generation_;
   const SharedMemory memory_;
   Listener* listener_ = nullptr;  // Null once the queue is closed.
+  std::vector<Chunk> chunks_;
   std::vector<Slot> slots_;
   std::array<std::vector<Slot*>, 4> free_slots_;  // By SlotKind, the most recently used one last.
   std::deque<Slot*> unsent_slots_;                // They wait for space in the socket.

@@ -29,7 +29,7 @@ using Connection = std::unique_ptr<DiskConnection>;
 constexpr uint64_t kDeviceSize = 16 * kMiB;
 constexpr Duration kHoldDuration = 200ms;
 
-// Submits more writes than a loop device has tags, and zeroings and flushes, which block a thread.
+// Submits more writes than a connection has slots, and zeroings and flushes, which block a thread.
 std::deque<TestRequest> submit_mixed_requests(DiskConnection& connection) {
   std::deque<TestRequest> requests;
   for (uint64_t index = 0; index < 300; ++index) {
@@ -216,6 +216,29 @@ ECVOL_COROUTINE_TEST_P(BlockDeviceTest, HungDriveDelaysNoRequestOfAnotherDrive) 
   for (TestRequest& request : requests) co_await request.wait_for_code();
 }
 
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, TransfersBeyondTheTagsOfTheDeviceCarryTheirData) {
+  constexpr uint64_t kBlockCount = 256;
+  std::vector<Connection> connections;
+  for (const DiskAccess access : {kReserve, kJoin, kJoin, kJoin})
+    connections.push_back(co_await test.connect_disk(access));
+  EXPECT_EQ(test.disk->set_hung(true), Status());
+  std::deque<TestRequest> writes;
+  std::deque<TestRequest> reads;
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    connections[index % connections.size()]->submit(writes.emplace_back(kWrite, index * kBlockSize, kBlockSize, index));
+  }
+  EXPECT_EQ(co_await writes.front().wait_for_code(kHoldDuration), kDeadlineExceeded);
+  EXPECT_EQ(test.disk->set_hung(false), Status());
+  for (TestRequest& write : writes) EXPECT_EQ(co_await write.wait_for_code(), kOk);
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    connections[index % connections.size()]->submit(reads.emplace_back(kRead, index * kBlockSize, kBlockSize));
+  }
+  for (TestRequest& read : reads) {
+    EXPECT_EQ(co_await read.wait_for_code(), kOk);
+    EXPECT_TRUE(read.is_filled_with(read.offset / kBlockSize)) << "offset=" << read.offset;
+  }
+}
+
 ECVOL_COROUTINE_TEST_P(BlockDeviceTest, ReconnectsAfterItsHelperProcessesAreKilled) {
   const Connection connection = co_await test.connect_disk(kReserve);
   for (const pid_t launcher : list_children("/proc/self")) {
@@ -234,6 +257,10 @@ ECVOL_COROUTINE_TEST_P(BlockDeviceTest, ReconnectsAfterItsHelperProcessesAreKill
 Task<> exit_with_held_requests(BlockDeviceTest& test) {
   const Connection connection = co_await test.connect_disk(kReserve);
   std::deque<TestRequest> requests = submit_mixed_requests(*connection);
+  // Together they exceed the device's tags.
+  const std::array other_connections{co_await test.connect_disk(kJoin), co_await test.connect_disk(kJoin)};
+  const std::array other_requests{submit_mixed_requests(*other_connections[0]),
+                                  submit_mixed_requests(*other_connections[1])};
   _exit(co_await requests.front().wait_for_code(kHoldDuration) == kDeadlineExceeded ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 

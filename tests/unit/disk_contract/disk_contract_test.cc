@@ -232,7 +232,7 @@ ECVOL_COROUTINE_TEST_P(DiskContractTest, HungDiskCompletesItsRequestsWhenItRetur
   EXPECT_EQ(co_await read_value(*connection, 0, writes.size() * kBlockSize), 1);
 }
 
-// More requests than a drive has tags, of every kind. The caller then reuses their buffers.
+// More requests than a connection passes to a drive at once, of every kind. The caller then reuses their buffers.
 ECVOL_COROUTINE_TEST_P(DiskContractTest, CloseCompletesTheRequestsOfAHungDiskAndReleasesTheirBuffers) {
   constexpr uint8_t kOldValue = 1;
   constexpr uint8_t kNewValue = 2;
