@@ -16,6 +16,9 @@ void CpuSnapshot::add_process(int process_id, std::string_view group) {
     if (!(std::ifstream(entry->path() / "schedstat") >> nanoseconds)) continue;
     name.erase(name.find_last_not_of("0123456789-_") + 1);
     threads_[entry->path().filename()] = {fmt::format("{}/{}", group, name), Duration(nanoseconds)};
+    // A controller's descendants are the helpers of its drives.
+    std::ifstream children(entry->path() / "children");
+    for (int child_id = 0; children >> child_id;) add_process(child_id, group);
   }
 }
 
