@@ -54,6 +54,11 @@ reading the range back takes 20 minutes for 7.68 TB. The helper sends the comman
 falls back to `fallocate()` on any error. A kernel trace in the guest of `scripts/test-nvme` checks the bit. It has not run on a
 physical drive.
 
+## A slow large write
+
+In the guest, a healthy set failed a write of 32 MiB in two of four runs, when the host was overloaded. Only the commit of a whole write counted
+as progress, so a write that took longer than the I/O timeout failed although its parts were committing. Parts now count too.
+
 ## Wrong guesses in the test bed
 
 The first campaigns on loop devices returned wrong data, and both causes were in the way in which a drive was made to disappear.

@@ -55,6 +55,28 @@ TEST(NetworkTest, LargeWriteCommitsSeveralSegmentsOfPayloadInEachRoundTrip) {
   set.verify_set();
 }
 
+TEST(NetworkTest, LargeWriteOutlastsTheTimeoutWhileItsPartsCommit) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.format = {
+      .data_count = 4, .parity_count = 2, .segment_size = 2 * kMiB, .segment_count = 96, .state_log_size = kMiB};
+  options.engine = {};
+  options.stripe_area_size = 12 * kMiB;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", 32 * kMiB);
+  ASSERT_EQ(set.write_blocks(volume, 0, volume.size / kBlockSize), Status());
+  set.wait_until_destaged();
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return set.is_data_record_write(operation) ? Duration(500ms) : Duration();
+  });
+  const TimePoint start_time = set.get_scheduler().get_time();
+  // The tenant's model sees only whole writes commit, and would report this one as late.
+  const std::shared_ptr<Volume> handle = *set.call(set.get_controller().open_volume("volume"));
+  const std::vector<uint8_t> data(volume.size, 1);
+  EXPECT_EQ(set.get_scheduler().run_task(run_on(handle->get_executor(), handle->write_bytes(0, data))), Status());
+  EXPECT_GE(set.get_scheduler().get_time() - start_time, options.engine.io_timeout);
+  set.set_delay_function(nullptr);
+}
+
 TEST(NetworkTest, RecoveryCopiesAFullWindowIntoOneSegment) {
   const ClusterOptions options = make_small_segment_options();
   TestSet set(options);

@@ -249,6 +249,8 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
       [this, record = std::move(record), accounts = std::move(accounts), request_count, reserved_count,
        is_part]() mutable {
         --(is_part ? part_count_ : whole_record_count_);
+        // On slow disks one large write may take longer than the timeout, and hold up the others (J4).
+        if (is_part) context_.commit_time.store(get_time(), std::memory_order_relaxed);
         space_.release_reservation(reserved_count);
         cache_.apply_record(std::move(record), accounts, get_time());
         for (; request_count > 0; --request_count, submitted_.pop_front()) {

@@ -80,6 +80,8 @@ struct Context {
   Counters& counters;
   const EventHandler event_handler;
   Scope scope;
+  // When a write to any volume, or a part of a large one, recently committed.
+  alignas(64) std::atomic<TimePoint> commit_time = TimePoint::min();
 };
 
 }  // namespace ecvol

@@ -35,7 +35,6 @@ struct VolumeServices {
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
   std::atomic<bool> is_waiting_for_zeroing = false;        // Allocations are limited by the zeroing of deleted volumes.
   alignas(64) std::atomic<uint64_t> dirty_zero_bytes = 0;  // Of the requests that have passed a zeroing queue.
-  alignas(64) std::atomic<TimePoint> commit_time = TimePoint::min();  // Of a recent write to any volume.
 };
 
 // Belongs to the lane's executor, except for the methods that say otherwise.

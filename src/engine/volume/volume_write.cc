@@ -83,8 +83,8 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   }
   if (request->state == WriteRequest::State::kCommitted) {
     const TimePoint now = get_time();
-    if (now - kCommitTimeResolution > services_.commit_time.load(std::memory_order_relaxed))
-      services_.commit_time.store(now, std::memory_order_relaxed);
+    if (now - kCommitTimeResolution > context_.commit_time.load(std::memory_order_relaxed))
+      context_.commit_time.store(now, std::memory_order_relaxed);
     if (is_zeros) entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
     (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes).record_latency(now - start_time);
     co_return Status{};
@@ -100,7 +100,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 void VolumeState::extend_deadline(TimePoint& deadline) const {
   // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
   if (services_.sessions.has_quorum())
-    deadline = std::max(deadline, services_.commit_time.load() + context_.options.io_timeout / 2);
+    deadline = std::max(deadline, context_.commit_time.load() + context_.options.io_timeout / 2);
 }
 
 bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
