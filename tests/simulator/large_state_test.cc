@@ -353,6 +353,17 @@ TEST_F(LongTakeoverTest, StandbysDoNotPreemptEachOthersReadsOfTheLogAfterACleanS
   verify_takeover_by_one_of_two_standbys();
 }
 
+TEST_F(LongTakeoverTest, StandbyDoesNotPreemptTheReading) {
+  prepare_set();
+  delay_log_reads();
+  set_.start_controller();
+  const HostId host = set_.get_node().host;
+  ASSERT_TRUE(scheduler_.run_until([&] { return set_.get_disk(0).is_reserved_by(host); }, 1s));
+  set_.get_cluster().start_controller();
+  EXPECT_FALSE(scheduler_.run_until([&] { return !set_.get_disk(0).is_reserved_by(host); }, 10 * lease_duration_));
+  EXPECT_TRUE(is_serving(set_.get_status()));
+}
+
 TEST_F(LongTakeoverTest, StandbyDoesNotPreemptTheDecoding) {
   prepare_set();
   SimulatedExecutor& decoding_executor = start_long_decoding();
