@@ -70,3 +70,7 @@ Nothing can then check a block. Three rules were tried:
 | Believe every block | With one member full of garbage, the rebuild decoded garbage and the recomputation gave it checksums. An end-to-end test found this. |
 | Distrust a member that ever had a checksum error | One flipped bit in the log would turn three tenths of a set into errors |
 | **Distrust a member with wrong bytes in two rows** | Chosen. A damaged table block makes the reader check the rest of its region, so that the evidence exists before anything is believed. |
+
+A review then showed that two flipped bits in the log, beside two dead disks, cost half of a volume, because the whole table was given up.
+The rows of the log that are intact are now loaded all the same. Their entries may be outdated, so they are only hints: a match confirms a
+distrusted block, and a mismatch proves nothing.

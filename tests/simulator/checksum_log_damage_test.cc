@@ -39,6 +39,30 @@ TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
   set.verify_set();
 }
 
+TEST(LogDamageTest, DistrustedMemberCostsOnlyTheRowsWhoseEntriesAreLost) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  // Each write gets a log row of its own.
+  for (uint64_t block = 0; block < 4; ++block) {
+    ASSERT_TRUE(set.write_blocks(volume, block * 16).ok());
+    set.wait_until_destaged();
+  }
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  const std::vector<uint64_t> rows = list_log_rows(superblock);
+  const uint32_t member = layout.get_member(rows[0], 1);
+  for (const uint64_t row : std::span(rows).first(4)) flip_bit(set, layout, member, row);
+  for (const uint32_t distance : {1, 2}) set.get_disk((member + distance) % 6).power_off();
+  set.restart_controller();
+  for (const uint32_t distance : {1, 2}) set.replace_member((member + distance) % 6);
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_GT(set.get_status().members[member].checksum_error_count, 1);
+  EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  // A decoded block whose entry is unchanged confirms its whole row.
+  EXPECT_LE(set.get_status().bad_block_count, 4);
+}
+
 // The pass that replaces a discarded row frees little, so the next one needs a reserve of its own.
 TEST(LogDamageTest, LogThatFillsDuringAnEarlyPassKeepsRoomForTheNextPass) {
   ClusterOptions options = make_cluster_options(4, 2);

@@ -50,7 +50,9 @@ bool try_complete_by_parity(Array& array, const RowChecksums& checksums, BitMask
     // Nothing can check these blocks.
     if (checksums.is_loading) return false;
     const BitMask distrusted = layout.get_positions(row.row, array.checksums.get_distrusted_members()) - row.published;
-    if (!(row.present & distrusted).is_empty()) return row.has_choice(row.present - distrusted);
+    const BitMask unconfirmed =
+        find_unconfirmed_blocks(layout, array.context.code, checksums, make_evidence(row), distrusted);
+    if (!unconfirmed.is_empty()) return row.has_choice((row.present & layout.get_data_positions()) - unconfirmed);
   }
   return try_decode_without_checksums(array, row, /*compares_spares=*/true);
 }

@@ -89,6 +89,7 @@ struct RowChecksums {
 
   RowCheck check = RowCheck::kNone;
   bool is_loading = false;  // For kParity: the entries will be known once the log is loaded.
+  bool has_hints = false;   // For kParity: `entries` may be outdated, so a match counts and a mismatch does not.
   Stamp stamp;              // For kStamp. An empty one accepts every term with its serial.
   std::array<uint32_t, kMaxMemberCount> entries;
 };

@@ -89,7 +89,12 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   const bool is_row_uncovered = is_uncovered(row);
   if (is_row_uncovered && !was_damaged_) return std::nullopt;
   checksums.check = RowCheck::kParity;
-  if (is_row_uncovered || checksums.is_loading) return std::nullopt;
+  if (checksums.is_loading || (is_row_uncovered && get_distrusted_members().is_empty())) return std::nullopt;
+  const auto accept_entries = [&] {
+    checksums.has_hints = is_row_uncovered;
+    if (!is_row_uncovered) checksums.check = RowCheck::kEntries;
+    return std::nullopt;
+  };
 
   const Region& region = regions_[region_index];
   const size_t first_entry = row % geometry_.block_row_count * layout_.data_count;
@@ -108,14 +113,12 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
         if (!entry && region.frozen_changes) entry = region.frozen_changes->find_entry(get_index({row, position}));
         checksums.entries[position] = entry.value_or(get_stamped_payload<uint32_t>(*stored)[first_entry + position]);
       }
-      checksums.check = RowCheck::kEntries;
-      return std::nullopt;
+      return accept_entries();
     }
     fill_slot(*slot, block_index, *stored);
   }
   std::copy_n(slot->entries->begin() + first_entry, layout_.data_count, checksums.entries.begin());
-  checksums.check = RowCheck::kEntries;
-  return std::nullopt;
+  return accept_entries();
 }
 
 void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {
@@ -170,10 +173,7 @@ void ChecksumTable::load_record(const LogRecord& record) {
 }
 
 void ChecksumTable::finish_load(bool is_complete) {
-  if (!is_complete) {
-    uncover_rows({0, layout_.get_row_count()});
-    for (uint64_t region = 0; region < regions_.size(); ++region) finish_merge(region, {});
-  }
+  if (!is_complete) uncover_rows({0, layout_.get_row_count()});
   is_loading_ = false;
 }
 

@@ -48,7 +48,7 @@ class ChecksumTable {
   bool is_loading() const { return is_loading_.load(); }
   bool is_record_valid(const LogRecord& record) const;
   void load_record(const LogRecord& record);
-  // Without `is_complete` every entry is unknown.
+  // Without `is_complete` any entry may be outdated.
   void finish_load(bool is_complete);
 
   // The log. A row without a stamp is unused.

@@ -76,11 +76,11 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
     if (!was_stopped_cleanly) co_await zero_rows(merger_->list_step_rows(), *zero_writes);
     is_loaded_ = true;
     progressed_.notify_all();
+    array_.checksum_queue.changed.notify_all();
     if (!is_complete) {
       context_.emit_event(
           EventSeverity::kCritical, "checksums_lost",
           "the checksum log is damaged; reads are verified by parity until all checksums are recomputed");
-      co_await log_->commit_step({.log_tail = first_record.log_head});
     }
   }
   if (co_await zero_writes->wait_until_settled()) {

@@ -37,7 +37,7 @@ class LogLoader {
         applications.spawn_on(channels_[thread]->get_executor(), apply_chunks(chunks, thread));
       co_await applications.join();
     }
-    co_return true;
+    co_return is_complete_.load();
   }
 
  private:
@@ -48,28 +48,37 @@ class LogLoader {
     const uint64_t region_span = geometry_.get_region_span(layout_);
     for (uint64_t sequence = end; sequence-- > begin;) {
       RowRead& row = rows[sequence - begin];
-      // The whole table is at stake, so members that are only disconnected get some time.
-      const TimePoint damage_deadline = get_time() + array_.context.options.absence_timeout;
       while (!row.is_successful || !record_term(sequence, row)) {
         if (array_.context.scope.is_stopped()) co_return false;
         const std::vector<RowRead> again = co_await read_rows(
             array_, channels, {make_read(sequence)},
             {.deadline = array_.context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
         row = again.front();
-        if (row.is_successful) continue;
-        if ((row.is_damaged && get_time() >= damage_deadline) ||
-            !co_await array_.context.scope.sleep_for(array_.context.options.reconnect_grace))
-          co_return false;
+        if (row.is_damaged && get_time() >= damage_deadline_) break;
+        if (!row.is_successful) co_await array_.context.scope.sleep_for(array_.context.options.reconnect_grace);
+      }
+      // The other rows still give hints.
+      if (!row.is_successful) {
+        discard_row(row.row);
+        continue;
       }
       for (uint32_t position = layout_.data_count; position-- > 0;) {
         for (const LogRecord& record : get_stamped_payload<LogRecord>(row.blocks[position]) | std::views::reverse) {
           if (record.get_kind() == LogRecord::Kind::kPadding) continue;
-          if (!array_.checksums.is_record_valid(record)) co_return false;
-          chunk[record.get_region(region_span) % chunk.size()].push_back(record);
+          if (array_.checksums.is_record_valid(record)) {
+            chunk[record.get_region(region_span) % chunk.size()].push_back(record);
+          } else {
+            discard_row(row.row);
+          }
         }
       }
     }
     co_return true;
+  }
+
+  void discard_row(uint64_t row) {
+    is_complete_ = false;
+    array_.checksums.discard_table_row(row);
   }
 
   RowRead make_read(uint64_t sequence) const {
@@ -100,6 +109,9 @@ class LogLoader {
   const Layout& layout_;
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
+  // The whole table is at stake, so members that are only disconnected get some time.
+  const TimePoint damage_deadline_ = get_time() + array_.context.options.absence_timeout;
+  std::atomic<bool> is_complete_ = true;
 };
 
 }  // namespace

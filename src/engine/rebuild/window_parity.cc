@@ -45,9 +45,12 @@ void Window::reject_distrusted_blocks(Row& row) {
       (row.checksums && row.checksums->check != RowCheck::kParity)) {
     return;
   }
+  const BitMask unconfirmed = find_unconfirmed_blocks(
+      layout_, array_.context.code, row.checksums.value_or(RowChecksums{}), make_evidence(row), distrusted);
+  if (unconfirmed.is_empty()) return;
   row.is_skipped = !row.checksums || !row.unreachable.is_empty();
   if (row.is_skipped) return;
-  mark_lost(row, layout_.get_data_positions() - (row.available - distrusted));
+  mark_lost(row, unconfirmed);
   damages_.push_back({row.row, {}});
 }
 
