@@ -127,7 +127,7 @@ void Monitor::update_disk_states(bool is_status_current) {
     }
     state.in_sync_time = std::min(state.in_sync_time, get_time());
     if (get_time() - state.in_sync_time >= kSettleTime) {
-      state.disturbed_duration = {};
+      disturbances_[cluster_.get_disk(member.address).get_name()].duration = {};
       state.is_lost = state.may_be_behind = state.is_reported_lost = state.is_in_failover = state.has_lost_content =
           false;
     }
@@ -207,27 +207,28 @@ uint32_t Monitor::count_lost_members(const std::vector<SimulatedDisk*>& addition
 void Monitor::add_disturbed_time() {
   const TimePoint now = scheduler_.get_time();
   const TimePoint previous_time = std::exchange(disturbance_update_time_, now);
-  for (auto& [name, state] : disk_states_) {
-    // A controller fault may cut the controller off from any disk.
-    if (state.fault_count > 0 || controller_fault_count_ > 0) {
+  for (const SimulatedDisk& disk : cluster_.get_disks()) {
+    Disturbance& state = disturbances_[disk.get_name()];
+    // A controller fault may cut the controller off from any disk. The final verification powers disks off itself.
+    if (has_fault(disk) || controller_fault_count_ > 0 || !disk.is_powered()) {
       state.reconnect_deadline = now + cluster_.get_options().engine.absence_timeout;
     }
-    state.disturbed_duration += std::max(std::min(now, state.reconnect_deadline) - previous_time, Duration());
+    state.duration += std::max(std::min(now, state.reconnect_deadline) - previous_time, Duration());
   }
 }
 
 void Monitor::check_given_up_disk(const MemberRecord& record, const std::string& action) {
   add_disturbed_time();
-  // The disk may have moved to another address, or have been emptied.
+  // The disk may have moved to another address. If it was emptied or rolled back, it is lost for good.
   for (SimulatedDisk& disk : cluster_.get_disks()) {
     const Result<Superblock> superblock = read_superblock(disk);
-    const bool is_candidate =
-        cluster_.get_address(disk) == record.address || (superblock.ok() && superblock->disk_uuid == record.disk_uuid);
-    if (is_candidate && disk_states_[disk.get_name()].disturbed_duration >= cluster_.get_options().engine.spare_timeout)
-      return;
+    if (!superblock.ok() || superblock->disk_uuid != record.disk_uuid || superblock->checkpoint.id < record.confirmed)
+      continue;
+    const Duration duration = disturbances_[disk.get_name()].duration;
+    if (duration >= cluster_.get_options().engine.spare_timeout) continue;
+    scheduler_.fail("P5: {} although faults have disturbed {} for only {} s", action, disk.get_name(),
+                    to_seconds(duration));
   }
-  scheduler_.fail("P5: {} although faults have disturbed disk {} for only {} s", action, record.address,
-                  to_seconds(disk_states_[cluster_.get_disk(record.address).get_name()].disturbed_duration));
 }
 
 void Monitor::update_outage_time() {

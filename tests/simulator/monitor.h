@@ -50,6 +50,10 @@ class Monitor {
   bool is_data_loss_permitted() const { return is_data_loss_permitted_; }
 
  private:
+  struct Disturbance {
+    Duration duration{};           // Since it was last in sync.
+    TimePoint reconnect_deadline;  // The latest fault disturbs it until then.
+  };
   struct DiskState {
     uint32_t fault_count = 0;
     bool is_lost = true;            // Because of an injected fault of the disk or of a controller.
@@ -58,8 +62,6 @@ class Monitor {
     bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
     TimePoint in_sync_time = kNoDeadline;
-    Duration disturbed_duration{};  // Since it was last in sync.
-    TimePoint reconnect_deadline;   // The latest fault disturbs it until then.
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };
   struct PromiseRead {
@@ -81,7 +83,8 @@ class Monitor {
   SetStatus status_;
   Node* active_node_ = nullptr;
   std::vector<Node*> claiming_nodes_;
-  std::map<std::string, DiskState> disk_states_;  // By disk name.
+  std::map<std::string, DiskState> disk_states_;     // By disk name.
+  std::map<std::string, Disturbance> disturbances_;  // Of every disk, also one that the status has not shown yet.
   std::string traced_status_;
   uint32_t controller_fault_count_ = 0;
   TimePoint outage_end_time_;  // Includes the time in which service must resume.

@@ -63,6 +63,7 @@ class SimulatedDisk {
 
   // Drops the connections, and keeps, drops or tears each volatile write. Connections are refused until power_on().
   void power_off();
+  bool is_powered() const { return is_powered_; }
   void power_on() { is_powered_ = true; }
   // Restarts the disk with the content of `image`, which is blank if `image` is empty, and with no reservation.
   void restore_image(const DiskImage& image);

@@ -163,6 +163,9 @@ Task<Status> MemberConnector::connect_slot(SearchPointer search) {
   if (is_void(*search)) co_return make_void_attempt_error(search->slot);
   if (is_current_slot_disk(*search, probe)) co_return co_await run_session(*search, std::move(probe));
 
+  // Another member has moved here and left its address to this one, which a search would not probe.
+  if (probe.address != table_.state.slots[search->slot].address)
+    co_return make_error(ErrorCode::kUnavailable, "the member has moved from {}", probe.address);
   if (!absl::IsUnavailable(probe.superblock.status()))
     co_return co_await connect_displaced_slot(*search, std::move(probe));
   search->displacement_time.reset();
