@@ -54,6 +54,23 @@ reading the range back takes 20 minutes for 7.68 TB. The helper sends the comman
 falls back to `fallocate()` on any error. A kernel trace in the guest of `scripts/test-nvme` checks the bit. It has not run on a
 physical drive.
 
+## The cost
+
+All measurements were made on a host with a load average of 80 to 100 on 32 CPUs, so only the shares of a profile are reliable.
+They are from the `local_devices` scenario on 14 CPUs with disks of 256 MiB, one run each.
+
+| | Plain buffers, 256 block slots | Registered buffers, 64 block slots |
+|---|---|---|
+| Pinning pages, share of the controller's samples | 7.7% | 4.4%, and 0.5% to look the buffer up |
+| All copying, of which the driver's is a part | 6.6% | 6.7% |
+| The helpers' CPU time, relative to the controller's | 11% | 14% |
+| CPU time for each request | 97 µs without the helpers | 117 µs with them |
+
+Registration shows in the profile, but no gain of the total could be measured, and the target of 30 µs is missed. The smaller number of
+slots was meant to keep transfers out of the helper, and did not lower its time. With
+one connection to a loop device, a read of 4 KiB in batches took 3.6 to 10.7 µs with the first driver, 4.9 to 9.1 µs with the copy, and
+3.6 to 7.0 µs with registration (four alternating runs).
+
 ## A slow large write
 
 In the guest, a healthy set failed a write of 32 MiB in two of four runs, when the host was overloaded. Only the commit of a whole write counted
@@ -67,3 +84,6 @@ The first campaigns on loop devices returned wrong data, and both causes were in
   check ran at the new offset, where reads return zeros and writes succeed. A size limit does not have that effect.
 - Such a request could still write a superblock into the file after the file was truncated, which made an empty disk look like a
   current member. A second `LOOP_SET_STATUS` did not drain it, because it was waiting for the first one to end. An erased disk now gets a new file.
+
+The guest test first required a drive to return after a reset of its controller. In one of three runs, QEMU 7.2's controller then lost the
+commands of one queue, and again after each reset by the kernel, 60 s apart. The set correctly went on without that drive.

@@ -13,7 +13,7 @@ from harness import BIN_DIRECTORY, MIB, find_free_port, run_program, wait_until
 DRIVE_SIZE = 256 * MIB
 SLOT_COUNT = 14
 # The guest's logs go to the second serial port. Every other clock than the TSC is an emulated device, and slow to read.
-KERNEL_ARGUMENTS = ("root=LABEL=root rw net.ifnames=0 console=ttyS1 quiet systemd.journald.forward_to_console=1 "
+KERNEL_ARGUMENTS = ("root=LABEL=root rw net.ifnames=0 console=ttyS1 loglevel=5 systemd.journald.forward_to_console=1 "
                     "systemd.mask=serial-getty@ttyS1.service tsc=reliable mitigations=off")
 
 
