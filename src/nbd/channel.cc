@@ -1,6 +1,8 @@
 #include "nbd/channel.h"
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -211,6 +213,15 @@ size_t Channel::send_file(int file, uint64_t offset, size_t length) {
   if (!is_writable()) return 0;
   off_t position = offset;
   return handle_send_result(sendfile(socket_.get(), file, &position, length));
+}
+
+size_t Channel::round_to_segments(size_t length) const {
+  // The size follows the path's MTU and the peer's window, so it is not cached.
+  int segment_size = 0;
+  socklen_t option_size = sizeof(segment_size);
+  if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_size, &option_size) != 0 || segment_size <= 0)
+    return length;
+  return length < static_cast<size_t>(segment_size) ? length : length - length % segment_size;
 }
 
 size_t Channel::handle_send_result(ssize_t result) {

@@ -66,6 +66,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   uint64_t get_sent_position() const { return sent_position_; }
   // How many of them the peer's kernel has acknowledged. Zero after an error.
   uint64_t query_acknowledged_position() const;
+  // Rounds down to whole TCP segments, unless `length` is below one or the socket has none.
+  size_t round_to_segments(size_t length) const;
 
   // For the handshake. They never read ahead, and fail with kUnavailable, at the latest at `deadline`.
   Task<Status> receive_all(MutableBytes buffer, TimePoint deadline);

@@ -22,6 +22,8 @@ void OutputQueue::append_segment(const Segment& segment) {
 
 void OutputQueue::send_to(Channel& channel, size_t max_length) {
   channel.send_ciphertext();
+  // A packet costs the same whatever it holds, so a turn that leaves bytes behind ends with a full one.
+  if (end_position_ - sent_position_ > max_length) max_length = channel.round_to_segments(max_length);
   while (!is_empty() && max_length > 0 && channel.is_writable()) {
     const Segment& first = segments_[first_index_];
     const size_t length = first.file < 0
