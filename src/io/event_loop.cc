@@ -17,9 +17,12 @@ namespace {
 constexpr unsigned kRingEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 2048;
 constexpr uint16_t kRegisteredBufferCount = 4096;
-constexpr int kMaxPollCredit = 8;
-// Without credit, one wait in this many still polls, to detect that the load has risen.
-constexpr uint32_t kPollProbeInterval = 16;
+// A wait that polling would have ended earns one credit. A longer one costs one for each max_poll_duration that it
+// lasted, so the few short waits of a rare request do not make the loop poll through the gap after it.
+constexpr int64_t kMinPollCredit = 8;
+constexpr int64_t kMaxPollCredit = 16;
+// A wait of a sleeping thread includes its own wake-up, and often that of its peer.
+constexpr Duration kWakeUpLatency = 80us;
 // Polling pauses when longer yields fill four fifths of the interval.
 constexpr Duration kMaxYieldDuration = 2ms;
 constexpr Duration kContentionInterval = 50ms;
@@ -240,21 +243,15 @@ void EventLoop::wait_for_events() {
   const TimePoint timer_deadline = timers_.get_next_deadline();
   const TimePoint now = get_time();
   const bool is_timer_close = timer_deadline <= now + std::min(options_.max_poll_duration, kMaxTimerPollDuration);
-  if (is_timer_close || should_poll()) {
-    const TimePoint poll_deadline = now + options_.max_poll_duration;
-    const bool has_found_work = poll_for_events(std::min(timer_deadline, poll_deadline));
-    if (has_found_work || timer_deadline > poll_deadline)
-      poll_credit_ = std::clamp(poll_credit_ + (has_found_work ? 1 : -1), 0, kMaxPollCredit);
-    if (has_found_work || timer_deadline <= get_time()) return;
+  const bool should_poll = is_timer_close || (poll_credit_ >= kMinPollCredit && now >= contention_end_time_);
+  const bool has_found_work = should_poll && poll_for_events(std::min(timer_deadline, now + options_.max_poll_duration));
+  if (!has_found_work && timer_deadline > get_time()) {
+    sleep_for_events(timer_deadline);
+    run_start_time_ = get_time();
   }
-  sleep_for_events(timer_deadline);
-  if (options_.is_cooperative) run_start_time_ = get_time();
-}
-
-bool EventLoop::should_poll() {
-  if (options_.max_poll_duration <= 0ns) return false;
-  if (get_time() < contention_end_time_) return false;
-  return poll_credit_ > 0 || ++skipped_poll_count_ % kPollProbeInterval == 0;
+  if (options_.max_poll_duration <= 0ns) return;
+  const int64_t cost = has_found_work ? 0 : (get_time() - now - kWakeUpLatency) / options_.max_poll_duration;
+  poll_credit_ = std::clamp<int64_t>(poll_credit_ + (cost <= 0 ? 1 : -cost), 0, kMaxPollCredit);
 }
 
 bool EventLoop::poll_for_events(TimePoint deadline) {

@@ -28,7 +28,7 @@ struct io_uring_sqe;  // NOLINT(readability-identifier-naming)
 namespace ecvol {
 
 struct EventLoopOptions {
-  // The longest busy wait before the thread sleeps. The loop polls only while most recent polls found work, or for a
+  // The longest busy wait before the thread sleeps. The loop polls only while its recent waits were shorter, or for a
   // timer that is this close, so an idle loop uses no CPU. Waking a sleeping thread costs about 40 us of latency and 20
   // us of CPU in a virtual machine. Zero never polls. A polling loop yields the CPU between polls.
   Duration max_poll_duration = 50us;
@@ -118,7 +118,6 @@ class EventLoop final : public Executor {
   Status initialize();
   bool has_ready_work() const;
   void wait_for_events();
-  bool should_poll();
   bool poll_for_events(TimePoint deadline);
   TimePoint yield_cpu(TimePoint start_time);
   void sleep_for_events(TimePoint deadline);
@@ -147,8 +146,7 @@ class EventLoop final : public Executor {
   Duration contended_duration_{};  // Spent in long yields since then.
   TimePoint run_start_time_;       // Of a cooperative loop: when it last woke up or yielded.
   TimePoint contention_end_time_;
-  int poll_credit_ = 0;
-  uint32_t skipped_poll_count_ = 0;
+  int64_t poll_credit_ = 0;
   bool is_stopped_ = false;
 
   alignas(64) std::mutex remote_mutex_;
