@@ -244,7 +244,8 @@ void EventLoop::wait_for_events() {
   const TimePoint now = get_time();
   const bool is_timer_close = timer_deadline <= now + std::min(options_.max_poll_duration, kMaxTimerPollDuration);
   const bool should_poll = is_timer_close || (poll_credit_ >= kMinPollCredit && now >= contention_end_time_);
-  const bool has_found_work = should_poll && poll_for_events(std::min(timer_deadline, now + options_.max_poll_duration));
+  const bool has_found_work =
+      should_poll && poll_for_events(std::min(timer_deadline, now + options_.max_poll_duration));
   if (!has_found_work && timer_deadline > get_time()) {
     sleep_for_events(timer_deadline);
     run_start_time_ = get_time();

@@ -7,7 +7,7 @@
 namespace ecvol {
 namespace {
 
-constexpr Duration kPollInterval = 2ms;
+constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMinInterval = 10ms;
 // An interval lasts until this many tenant requests have completed, or for kMaxSampleWait.
 constexpr uint64_t kMinRequestCount = 100;
@@ -37,6 +37,9 @@ constexpr double kShareRatio = 0.5;
 // leave a third of the scarce resource to the rebuild.
 constexpr double kBaselineFactor = 1.5;
 constexpr double kMaxShareAboveBaseline = 1 - LatencyMonitor::kBaselineQuantile;
+// One overloaded lane hardly moves that quantile, so few requests may take this multiple of its target.
+constexpr double kTailFactor = 2.5;
+constexpr double kMaxTailShare = 0.02;
 constexpr double kMaxShareAboveGoal = 0.01;
 constexpr int kToleranceWithoutRedundancy = 4;
 constexpr double kFullWeightRequestCount = 30;
@@ -63,7 +66,6 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
   ECVOL_CHECK(max_window_size_ >= kBlockSize && max_window_size_ <= kMaxDiskTransferSize);
   context.scope.watch(changed_);
   context.scope.watch(started_);
-  restart_search();
 }
 
 uint64_t Pacer::get_window_row_count() const {
@@ -132,12 +134,14 @@ void Pacer::finish_window(const Permit& permit, bool has_transferred) {
   if (!has_transferred || permit.byte_count == 0) return;
   interval_.completed_bytes += permit.byte_count;
   // The walker may have sized the window under an earlier limit.
-  if (permit.start_time < interval_.start_time || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
+  if (permit.start_time < decrease_time_ || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
+  interval_.has_round_trip |= permit.start_time >= interval_.start_time;
   ++interval_.sample_count;
   interval_.duration_sum += get_time() - permit.start_time;
 }
 
 void Pacer::set_in_flight_limit(double byte_count) {
+  if (byte_count < in_flight_limit_) decrease_time_ = get_time();
   in_flight_limit_ = std::clamp<double>(byte_count, kBlockSize, max_window_count_ * max_window_size_);
   changed_.notify_all();
 }
@@ -181,9 +185,14 @@ Task<> Pacer::wait_for_samples(Duration min_duration) {
     const Duration elapsed = get_time() - interval_.start_time;
     const bool has_requests =
         !has_tenants() || elapsed >= kMaxSampleWait || count_requests_() >= request_count_ + kMinRequestCount;
-    if (has_requests && (interval_.sample_count != 0 || in_flight_bytes_ == 0)) co_return;
+    if (has_requests && (interval_.has_round_trip || in_flight_bytes_ == 0)) co_return;
+    // Windows that queue for less than the goal cannot delay a request by more.
+    if (is_slow_start_ && base_duration_ && interval_.has_round_trip &&
+        interval_.get_mean_duration() < *base_duration_ + settings_.get_options().latency_goal) {
+      co_return;
+    }
     if (elapsed >= context_.options.absence_timeout) limit_ = "disks";
-    co_await sleep_for(std::clamp(elapsed / 8, kPollInterval, kMinInterval));
+    co_await sleep_for(std::clamp(elapsed / 4, kPollInterval, kMinInterval));
   }
 }
 
@@ -204,15 +213,16 @@ Pacer::Interval Pacer::end_interval() {
 Task<> Pacer::measure_baselines() {
   const TimePoint start_time = get_time();
   const double previous_limit = in_flight_limit_;
+  const bool was_slow_start = std::exchange(is_slow_start_, false);
   set_in_flight_limit(kBlockSize);
   co_await context_.scope.wait_until(changed_, [this] { return in_flight_bytes_ <= kBlockSize; });
   end_interval();
   co_await wait_for_samples(kMinInterval);
   const Interval interval = end_interval();
   monitor_.add_to_baseline();
-  if (interval.sample_count != 0) base_duration_ = interval.duration_sum / interval.sample_count;
+  if (interval.sample_count != 0) base_duration_ = interval.get_mean_duration();
   baseline_due_time_ = get_time() + kBaselinePeriodFactor * (get_time() - start_time);
-  is_slow_start_ |= previous_limit == kBlockSize;
+  is_slow_start_ = was_slow_start || previous_limit == kBlockSize;
   set_in_flight_limit(previous_limit);
 }
 
@@ -223,8 +233,10 @@ std::pair<double, const char*> Pacer::get_tenant_factor() const {
   const Duration goal = settings_.get_options().latency_goal * tolerance;
   // By how much the share of slow requests exceeds what the targets, multiplied by `scale`, allow.
   const auto get_excess_share = [&](double scale) {
+    const double factor = kBaselineFactor * tolerance * scale;
     return std::min(monitor_.get_share_above(std::chrono::duration_cast<Duration>(goal * scale)) - kMaxShareAboveGoal,
-                    monitor_.get_share_above_baseline(kBaselineFactor * tolerance * scale) - kMaxShareAboveBaseline);
+                    std::max(monitor_.get_share_above_baseline(factor) - kMaxShareAboveBaseline,
+                             monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare));
   };
   // A few requests say little about a quantile, so they change the limit by little.
   const double weight = std::min(1.0, static_cast<double>(monitor_.get_request_count()) / kFullWeightRequestCount);
@@ -246,7 +258,7 @@ void Pacer::adapt_limit(const Interval& interval) {
   auto [factor, limit] = get_tenant_factor();
 
   // Any queue of the windows delays a checkpoint by no more than it delays a window (R4).
-  const Duration duration = std::max(interval.duration_sum / static_cast<int64_t>(interval.sample_count), 1ns);
+  const Duration duration = std::max(interval.get_mean_duration(), 1ns);
   const Duration previous_base = base_duration_.value_or(duration);
   const Duration base = previous_base - std::max(previous_base - duration, 0ns) / 8;
   base_duration_ = base;

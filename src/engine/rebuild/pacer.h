@@ -76,13 +76,16 @@ class Pacer {
  private:
   // What the windows did between two decisions.
   struct Interval {
+    Duration get_mean_duration() const { return duration_sum / static_cast<int64_t>(sample_count); }
+
     TimePoint start_time;
     uint64_t completed_bytes = 0;
     uint64_t tenant_bytes = 0;
     uint64_t max_in_flight_bytes = 0;
-    uint64_t sample_count = 0;  // Windows that started and completed in the interval.
-    Duration duration_sum{};    // Of those.
-    bool was_limited = false;   // A window waited for the in-flight limit.
+    uint64_t sample_count = 0;    // Completed windows that started under the present limit or a lower one.
+    Duration duration_sum{};      // Of those.
+    bool has_round_trip = false;  // One of them started in the interval.
+    bool was_limited = false;     // A window waited for the in-flight limit.
     bool was_capped = false;
   };
 
@@ -111,7 +114,8 @@ class Pacer {
   size_t window_count_ = 0;
   size_t zero_window_count_ = 0;
   uint64_t in_flight_bytes_ = 0;  // Like the limit, of one member.
-  double in_flight_limit_ = 0;
+  double in_flight_limit_ = kBlockSize;
+  TimePoint decrease_time_;      // Of the limit.
   TimePoint cap_turn_time_;      // The start of the last window on the cap's schedule.
   uint64_t cap_byte_count_ = 0;  // Of that window.
 
