@@ -44,6 +44,8 @@ class Executor {
   virtual TimerId start_timer(TimePoint deadline, Callback callback) = 0;
   // Does nothing if the timer has fired.
   virtual void cancel_timer(TimerId timer) = 0;
+  // Any thread. The total time in which the executor's CPU was not available for bulk transfers.
+  virtual Duration get_occupied_duration() const { return {}; }
 };
 
 inline TimePoint get_time() {

@@ -23,6 +23,8 @@ constexpr int64_t kMinPollCredit = 8;
 constexpr int64_t kMaxPollCredit = 16;
 // A wait of a sleeping thread includes its own wake-up, and often that of its peer.
 constexpr Duration kWakeUpLatency = 80us;
+// A shorter yield has run no other thread, or one that only polled.
+constexpr Duration kMinSwitchDuration = 10us;
 // Polling pauses when longer yields fill four fifths of the interval.
 constexpr Duration kMaxYieldDuration = 2ms;
 constexpr Duration kContentionInterval = 50ms;
@@ -126,16 +128,22 @@ void EventLoop::run() {
   is_stopped_ = false;
   while (!is_stopped_) {
     wait_for_events();
+    const TimePoint start_time = get_time();
     dispatch_events();
     complete_operations();
     run_timers();
     run_callbacks();
     run_batch_handlers();
+    if (!options_.is_cooperative) add_occupied_duration(get_time() - start_time);
     run_background_handlers();
     submit_operations();
   }
   Executor::set_current(nullptr);
   running_loop = nullptr;
+}
+
+void EventLoop::add_occupied_duration(Duration duration) {
+  occupied_duration_.store(get_occupied_duration() + duration, std::memory_order_relaxed);
 }
 
 void EventLoop::stop() {
@@ -267,6 +275,7 @@ bool EventLoop::poll_for_events(TimePoint deadline) {
 TimePoint EventLoop::yield_cpu(TimePoint start_time) {
   sched_yield();
   const TimePoint now = get_time();
+  if (options_.is_cooperative && now - start_time > kMinSwitchDuration) add_occupied_duration(now - start_time);
   if (now - start_time < kMaxYieldDuration) return now;
   if (now - contention_start_time_ > kContentionInterval) {
     contention_start_time_ = start_time;

@@ -92,6 +92,9 @@ class EventLoop final : public Executor {
   // A timer never fires early.
   TimerId start_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override { timers_.remove_timer(timer); }
+  // For a cooperative loop, the time that it has yielded to other threads. For any other loop, the time that it has
+  // spent on anything except waiting and background handlers.
+  Duration get_occupied_duration() const override { return occupied_duration_.load(std::memory_order_relaxed); }
 
   // Reports the current readiness of the non-blocking `descriptor`, and every later change.
   Status watch_descriptor(int descriptor, DescriptorWatcher& watcher);
@@ -129,6 +132,7 @@ class EventLoop final : public Executor {
   void run_callbacks();
   void run_batch_handlers();
   void run_background_handlers();
+  void add_occupied_duration(Duration duration);
 
   struct KernelState;
 
@@ -148,6 +152,7 @@ class EventLoop final : public Executor {
   TimePoint contention_end_time_;
   int64_t poll_credit_ = 0;
   bool is_stopped_ = false;
+  std::atomic<Duration> occupied_duration_{};
 
   alignas(64) std::mutex remote_mutex_;
   std::vector<Callback> remote_callbacks_;

@@ -15,6 +15,11 @@ constexpr Duration kMaxSampleWait = 50ms;
 constexpr Duration kIdleInterval = 250ms;
 // Tenants count as present for this long after a request.
 constexpr Duration kTenantTimeout = 1s;
+// A load is paused after this many mean gaps between its requests, and at least kMinPauseDuration.
+constexpr int kPauseGapCount = 20;
+constexpr Duration kMinPauseDuration = 3ms;
+// Meanwhile windows may queue for this multiple of the latency goal.
+constexpr int kPauseDelayFactor = 3;
 // The time from one measurement of the baselines to the next, in multiples of the measurement's duration.
 constexpr int kBaselinePeriodFactor = 60;
 // Windows may start this much earlier than their turn under the cap, which makes up for late timers.
@@ -81,10 +86,22 @@ bool Pacer::has_tenants() const {
   return get_time() < request_time_ + kTenantTimeout;
 }
 
-bool Pacer::can_accept_window(ThreadRole role) const {
-  // A rebuild thread may share its CPU with a disk, which is the bottleneck of a rebuild without load.
-  if (role == ThreadRole::kRebuild) return has_tenants() || is_destage_behind_;
-  return !is_destage_behind_ && (role == ThreadRole::kDestage || !has_tenants());
+bool Pacer::is_load_paused() const {
+  return has_tenants() && get_time() > request_time_ + min_pause_duration_;
+}
+
+void Pacer::observe_requests() {
+  const uint64_t count = count_requests_();
+  if (std::exchange(request_count_, count) == count) return;
+  request_time_ = get_time();
+  if (!loaded_limit_) return;
+  set_in_flight_limit(std::min(in_flight_limit_, *loaded_limit_));
+  loaded_limit_.reset();
+}
+
+// Windows that queue for less than the latency goal cannot delay a request by more.
+bool Pacer::has_short_queues(const Interval& interval) const {
+  return base_duration_ && interval.get_mean_duration() < *base_duration_ + settings_.get_options().latency_goal;
 }
 
 bool Pacer::has_capacity(uint64_t byte_count) const {
@@ -100,6 +117,7 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, std:
   co_await served_.wait_until([&] { return served_count_ == call_index; });
   std::optional<Permit> permit;
   while (!permit && !context_.scope.is_stopped() && !is_cancelled()) {
+    observe_requests();
     const uint64_t ticket = changed_.get_ticket();
     const TimePoint now = get_time();
     const uint64_t cap = settings_.get_options().max_bytes_per_second;
@@ -151,6 +169,7 @@ void Pacer::restart_search() {
   set_in_flight_limit(kBlockSize);
   is_slow_start_ = true;
   base_duration_.reset();
+  loaded_limit_.reset();
   recent_seconds_ = recent_window_bytes_ = recent_tenant_bytes_ = 0;
   limit_ = "disks";
 }
@@ -168,12 +187,12 @@ Task<> Pacer::run() {
       baseline_due_time_ = std::max(baseline_due_time_, get_time() + kIdleInterval);
       continue;
     }
-    co_await wait_for_samples(is_slow_start_ ? kPollInterval : kMinInterval);
+    co_await wait_for_samples(is_slow_start_ || is_load_paused() ? kPollInterval : kMinInterval);
     const Interval interval = end_interval();
     adapt_limit(interval);
     // At the smallest limit, whatever still misses its target is not delayed by the rebuild.
     const bool is_smallest = in_flight_limit_ == kBlockSize && !is_slow_start_;
-    const bool is_due = has_tenants() && interval.was_limited && get_time() >= baseline_due_time_;
+    const bool is_due = monitor_.get_request_count() != 0 && interval.was_limited && get_time() >= baseline_due_time_;
     if (is_smallest || is_due) co_await measure_baselines();
   }
 }
@@ -183,14 +202,12 @@ Task<> Pacer::wait_for_samples(Duration min_duration) {
   co_await sleep_for(min_duration);
   while (has_windows() && !context_.scope.is_stopped()) {
     const Duration elapsed = get_time() - interval_.start_time;
-    const bool has_requests =
-        !has_tenants() || elapsed >= kMaxSampleWait || count_requests_() >= request_count_ + kMinRequestCount;
+    observe_requests();
+    const bool has_requests = !has_tenants() || is_load_paused() ||
+                              elapsed >= (is_slow_start_ ? kMinInterval : kMaxSampleWait) ||
+                              request_count_ >= interval_start_request_count_ + kMinRequestCount;
     if (has_requests && (interval_.has_round_trip || in_flight_bytes_ == 0)) co_return;
-    // Windows that queue for less than the goal cannot delay a request by more.
-    if (is_slow_start_ && base_duration_ && interval_.has_round_trip &&
-        interval_.get_mean_duration() < *base_duration_ + settings_.get_options().latency_goal) {
-      co_return;
-    }
+    if (is_slow_start_ && interval_.has_round_trip && has_short_queues(interval_)) co_return;
     if (elapsed >= context_.options.absence_timeout) limit_ = "disks";
     co_await sleep_for(std::clamp(elapsed / 4, kPollInterval, kMinInterval));
   }
@@ -200,8 +217,10 @@ Pacer::Interval Pacer::end_interval() {
   const TimePoint now = get_time();
   const PacerInputs inputs = read_inputs_();
   monitor_.end_interval(inputs.latencies);
-  request_count_ += monitor_.get_request_count();
-  if (monitor_.get_request_count() != 0) request_time_ = now;
+  observe_requests();
+  interval_start_request_count_ = request_count_;
+  if (const auto count = static_cast<int64_t>(monitor_.get_request_count()); count != 0)
+    min_pause_duration_ = std::max(kMinPauseDuration, kPauseGapCount * (now - interval_.start_time) / count);
   is_destage_behind_ = inputs.is_destage_behind;
   has_redundancy_ = inputs.has_redundancy;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
@@ -243,7 +262,7 @@ std::pair<double, const char*> Pacer::get_tenant_factor() const {
   if (const double excess_share = get_excess_share(1); excess_share > 0)
     return {std::pow(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor), weight), "latency"};
   if (is_destage_behind_ && has_redundancy_) return {kDecreaseFactor, "backlog"};
-  if (is_slow_start_ || !has_tenants()) return {kMaxFactor, nullptr};
+  if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};
   return {std::pow(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor, weight), nullptr};
 }
 
@@ -266,7 +285,14 @@ void Pacer::adapt_limit(const Interval& interval) {
     return std::max(kMinFactor, to_seconds(base + delay) / to_seconds(duration));
   };
   const Duration max_delay = context_.options.lease_duration / kMaxDelayDivisor;
-  const double delay_factor = get_delay_factor(std::clamp(base / 2, max_delay / 4, max_delay));
+  Duration usual_delay = std::clamp(base / 2, max_delay / 4, max_delay);
+  if (is_load_paused()) {
+    loaded_limit_ = loaded_limit_.value_or(in_flight_limit_);
+    // The next burst meets the windows that are in flight.
+    usual_delay = std::min(usual_delay, kPauseDelayFactor * settings_.get_options().latency_goal);
+  }
+  if (factor == kMaxFactor && has_short_queues(interval)) factor *= kMaxFactor;
+  const double delay_factor = get_delay_factor(usual_delay);
   if (delay_factor < factor) {
     factor = delay_factor;
     limit = "disks";

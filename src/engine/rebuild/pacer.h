@@ -14,7 +14,7 @@
 #include <mutex>
 
 #include "engine/rebuild/latency_monitor.h"
-#include "engine/rebuild/window_worker.h"
+#include "engine/rebuild/worker_selector.h"
 #include "engine/session/context.h"
 
 namespace ecvol {
@@ -68,8 +68,9 @@ class Pacer {
   Task<std::optional<Permit>> start_window(uint64_t byte_count, std::function<bool()> is_cancelled);
   // The duration of a window that did not transfer its bytes is no measure of the queues.
   void finish_window(const Permit& permit, bool has_transferred);
-  // Whether threads of this role should get windows now.
-  bool can_accept_window(ThreadRole role) const;
+  WindowWorker& select_worker(std::span<const std::unique_ptr<WindowWorker>> workers) {
+    return selector_.select_worker(workers, is_destage_behind_);
+  }
   // What limits the rate, as in SetStatus::pacer_limit.
   const char* get_limit() const { return limit_.load(); }
 
@@ -92,6 +93,10 @@ class Pacer {
   bool has_windows() const { return window_count_ != 0 || call_count_ != served_count_; }
   bool has_capacity(uint64_t byte_count) const;
   bool has_tenants() const;
+  // Whether a load has suddenly stopped, as it does between bursts.
+  bool is_load_paused() const;
+  void observe_requests();
+  bool has_short_queues(const Interval& interval) const;
   void set_in_flight_limit(double byte_count);
   void restart_search();
   Task<> wait_for_samples(Duration min_duration);
@@ -124,8 +129,12 @@ class Pacer {
   std::optional<Duration> base_duration_;  // Of a window that waits behind no other.
   TimePoint baseline_due_time_;
   LatencyMonitor monitor_;
-  uint64_t request_count_ = 0;
-  TimePoint request_time_ = TimePoint::min();  // The end of the last interval with a tenant's request.
+  WorkerSelector selector_;
+  uint64_t request_count_ = 0;  // As last observed.
+  uint64_t interval_start_request_count_ = 0;
+  TimePoint request_time_ = TimePoint::min();  // When that count last changed.
+  Duration min_pause_duration_{};              // Many times the usual gap between requests.
+  std::optional<double> loaded_limit_;         // While the load is paused: the limit for its return.
   uint64_t tenant_disk_bytes_ = 0;
   // Sums over the recent intervals, which decay together.
   double recent_seconds_ = 0;

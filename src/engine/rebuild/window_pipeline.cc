@@ -1,7 +1,5 @@
 #include "engine/rebuild/window_pipeline.h"
 
-#include <algorithm>
-
 namespace ecvol {
 namespace {
 constexpr size_t kMaxFencedWindowCount = 512;
@@ -39,14 +37,8 @@ void WindowPipeline::add_window(std::unique_ptr<RowLocks::Fence> fence, std::vec
   tasks_.spawn(process_window(windows_.emplace_back(std::move(fence), std::move(rows), is_last), permit));
 }
 
-WindowWorker& WindowPipeline::choose_worker() const {
-  return **std::ranges::min_element(workers_, {}, [this](const std::unique_ptr<WindowWorker>& worker) {
-    return std::pair(!pacer_.can_accept_window(worker->role), worker->window_count);
-  });
-}
-
 Task<> WindowPipeline::process_window(Window& window, Pacer::Permit permit) {
-  WindowWorker& worker = choose_worker();
+  WindowWorker& worker = pacer_.select_worker(workers_);
   ++worker.window_count;
   window.result = co_await run_on(worker.get_executor(),
                                   window.rows.empty() ? worker.zero_range(*window.fence, *target_)

@@ -37,7 +37,6 @@ class WindowPipeline {
  private:
   // For a turn that the caller has not used.
   void release_permit();
-  WindowWorker& choose_worker() const;
   Task<> process_window(Window& window, Pacer::Permit permit);
   Task<> complete_windows();
 
