@@ -27,11 +27,12 @@ constexpr Duration kMaxCapCredit = 1ms;
 
 // One window is on the disks while the other is decoded.
 constexpr size_t kWindowsPerWorker = 2;
-// The walker sizes a write of zeros by its duration, so their number bounds their queue.
-constexpr size_t kMaxZeroWindowCount = 4;
-// The limit is split into two windows, so that reads overlap writes, and above this window size into four or more.
-// Smaller windows cost more in packets than in bytes.
-constexpr uint64_t kEfficientWindowSize = 64 * kKiB;
+// The walker sizes a write of zeros by its duration. This many may be in flight, or as many as windows of the largest
+// size.
+constexpr uint64_t kMinZeroWindowCount = 4;
+// The limit is split into two windows, so that reads overlap writes. Above this window size it is split among the
+// workers, because one thread processes a window. Smaller windows cost more in packets than in bytes.
+constexpr uint64_t kEfficientWindowSize = 128 * kKiB;
 
 // The windows' queueing delay is at most the lease divided by this, and a quarter of that unless a guaranteed rate
 // needs more. The lease is renewed five times in its duration.
@@ -75,7 +76,7 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
 
 uint64_t Pacer::get_window_row_count() const {
   const auto limit = static_cast<uint64_t>(in_flight_limit_);
-  uint64_t size = std::max(std::min(limit / 2, kEfficientWindowSize), limit / 4);
+  uint64_t size = std::max(std::min(limit / 2, kEfficientWindowSize), limit * kWindowsPerWorker / max_window_count_);
   // Under a low cap the jobs' turns stay short, so that a disk with short sessions makes progress in each.
   if (const auto cap = static_cast<double>(settings_.get_options().max_bytes_per_second); cap != 0)
     size = std::min(size, static_cast<uint64_t>(cap * to_seconds(context_.options.absence_timeout / 4)));
@@ -105,7 +106,9 @@ bool Pacer::has_short_queues(const Interval& interval) const {
 }
 
 bool Pacer::has_capacity(uint64_t byte_count) const {
-  if (byte_count == 0) return zero_window_count_ < kMaxZeroWindowCount;
+  if (byte_count == 0)
+    return zero_window_count_ <
+           std::max(kMinZeroWindowCount, static_cast<uint64_t>(in_flight_limit_) / max_window_size_);
   return in_flight_bytes_ == 0 ||
          (window_count_ < max_window_count_ &&
           static_cast<double>(in_flight_bytes_) + static_cast<double>(byte_count) / 2 < in_flight_limit_);

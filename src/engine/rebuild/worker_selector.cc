@@ -10,6 +10,7 @@ constexpr Duration kSampleInterval = 5ms;
 constexpr Duration kAveragingDuration = 20ms;
 // A window delays a foreground thread's requests, and a busy thread has many of them.
 constexpr double kMaxForegroundUtilization = 0.4;
+constexpr double kMaxDestageUtilization = 0.85;
 constexpr double kMinAvailableShare = 0.25;
 
 }  // namespace
@@ -34,11 +35,14 @@ WindowWorker& WorkerSelector::select_worker(std::span<const std::unique_ptr<Wind
     const WindowWorker& worker = *workers[index];
     const double utilization = usages_[index].utilization;
     const bool is_foreground = worker.role == ThreadRole::kForeground;
-    const bool is_excluded = (worker.role != ThreadRole::kRebuild && is_destage_behind) ||
-                             (is_foreground && utilization > kMaxForegroundUtilization);
+    const bool is_excluded =
+        worker.role != ThreadRole::kRebuild &&
+        (is_destage_behind || utilization > (is_foreground ? kMaxForegroundUtilization : kMaxDestageUtilization));
     // A foreground thread gets a window only when the others would take twice as long.
     const size_t queue_length = worker.window_count + (is_foreground ? 2 : 1);
-    return std::pair(is_excluded, static_cast<double>(queue_length) / std::max(1 - utilization, kMinAvailableShare));
+    // The share counts twice: the window waits for the other work, and delays it. That may be a disk's.
+    const double share = std::max(1 - utilization, kMinAvailableShare);
+    return std::pair(is_excluded, static_cast<double>(queue_length) / (share * share));
   };
   size_t best_index = 0;
   for (size_t index = 1; index < workers.size(); ++index) {
