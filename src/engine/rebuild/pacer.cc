@@ -37,7 +37,8 @@ constexpr uint64_t kEfficientWindowSize = 128 * kKiB;
 // The windows' queueing delay is at most the lease divided by this, and a quarter of that unless a guaranteed rate
 // needs more. The lease is renewed five times in its duration.
 constexpr int kMaxDelayDivisor = 10;
-// The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants'.
+// The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants', and twice
+// as many on a set without redundancy or a saturated one, whose small requests cost far more for each byte.
 constexpr double kShareRatio = 0.5;
 // The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
 // leave a third of the scarce resource to the rebuild.
@@ -225,6 +226,7 @@ Pacer::Interval Pacer::end_interval() {
   if (const auto count = static_cast<int64_t>(monitor_.get_request_count()); count != 0)
     min_pause_duration_ = std::max(kMinPauseDuration, kPauseGapCount * (now - interval_.start_time) / count);
   is_destage_behind_ = inputs.is_destage_behind;
+  is_saturated_ = inputs.is_saturated;
   has_redundancy_ = inputs.has_redundancy;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
   return std::exchange(interval_, {.start_time = now});
@@ -294,7 +296,8 @@ void Pacer::adapt_limit(const Interval& interval) {
     // The next burst meets the windows that are in flight.
     usual_delay = std::min(usual_delay, kPauseDelayFactor * settings_.get_options().latency_goal);
   }
-  if (factor == kMaxFactor && has_short_queues(interval)) factor *= kMaxFactor;
+  if (factor == kMaxFactor && has_short_queues(interval) && in_flight_limit_ <= 2 * kEfficientWindowSize)
+    factor *= kMaxFactor;
   const double delay_factor = get_delay_factor(usual_delay);
   if (delay_factor < factor) {
     factor = delay_factor;
@@ -303,11 +306,13 @@ void Pacer::adapt_limit(const Interval& interval) {
 
   // The rate is about proportional to the limit. A window transfers its size on k + 1 disks.
   const double floor_bytes = static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
-  const double share_bytes =
-      recent_tenant_bytes_ * kShareRatio * (has_redundancy_ ? 1 : 2) / (context_.layout.data_count + 1);
+  const double share_bytes = recent_tenant_bytes_ * kShareRatio * (has_redundancy_ && !is_saturated_ ? 1 : 2) /
+                             (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
+  // The sums lag behind the limit, so it approaches the required one in steps.
+  const double step_factor = std::clamp(std::sqrt(required_factor), kFastIncreaseFactor, kMaxFactor);
   const double safe_factor = get_delay_factor(max_delay);
-  if (const double guaranteed_factor = std::min({required_factor, safe_factor, kFastIncreaseFactor});
+  if (const double guaranteed_factor = std::min({required_factor, safe_factor, step_factor});
       guaranteed_factor > factor) {
     factor = guaranteed_factor;
     const bool is_reachable = required_factor <= std::min(safe_factor, kFastIncreaseFactor);

@@ -42,6 +42,7 @@ struct PacerInputs {
   TenantLatencies latencies;
   uint64_t tenant_disk_bytes = 0;  // Read from and written to the disks by everything except windows.
   bool is_destage_behind = false;
+  bool is_saturated = false;  // The destage is so far behind that it sets the tenants' write rate.
   bool has_redundancy = true;
 };
 
@@ -142,6 +143,7 @@ class Pacer {
   double recent_tenant_bytes_ = 0;
   bool has_redundancy_ = true;
   bool is_destage_behind_ = false;
+  bool is_saturated_ = false;
   std::atomic<const char*> limit_ = "disks";
   Notifier served_;
   Notifier changed_;  // A window has finished, or the limit has changed.
