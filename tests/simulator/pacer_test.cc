@@ -65,6 +65,10 @@ class SlowSet : public TestSet {
     for (uint32_t index = 0; index < client_count; ++index)
       clients_.spawn_on(get_scheduler().get_main_executor(), run_client(mean_interval, type));
   }
+  void start_reads(uint32_t read_count) {
+    for (uint64_t index = 0; index < read_count; ++index)
+      start_request(volume_, {RequestType::kRead, index * 11 * kBlockSize, kBlockSize});
+  }
   void stop_clients() {
     are_clients_running_ = false;
     get_scheduler().run_task(clients_.join());
@@ -273,6 +277,23 @@ TEST(PacerTest, CapOverridesTheFloorAndTheShare) {
   const auto measurement = set.measure(2s);
   EXPECT_NEAR(measurement.rebuild_rate / kCap, 1, 0.1);
   EXPECT_EQ(measurement.get_usual_limit(), "cap");
+}
+
+// Every disk is late, so decoding around any of them only lengthens the queues.
+TEST(PacerTest, BurstOfReadsDoesNotMultiplyItself) {
+  constexpr uint32_t kReadCount = 1000;
+  SlowSet set({.bottleneck = Bottleneck::kEachDisk, .bytes_per_second = 10e6});
+  const auto count_read_blocks = [&] {
+    uint64_t byte_count = 0;
+    for (const MemberStatus& member : set.get_status().members) byte_count += member.read_bytes;
+    return byte_count / kBlockSize;
+  };
+  set.run_for(1s);
+  const uint64_t initial_count = count_read_blocks();
+  set.start_reads(kReadCount);
+  set.run_for(1s);
+  EXPECT_GE(count_read_blocks() - initial_count, kReadCount);
+  EXPECT_LT(count_read_blocks() - initial_count, 1.3 * kReadCount);
 }
 
 TEST(PacerTest, ConcurrentRebuildsTakeTurns) {

@@ -11,6 +11,9 @@ constexpr size_t kMaxMergedBlockCount = 64;
 constexpr Duration kMemberPollInterval = 10ms;
 // Decoding costs k reads, so under overload an early hedge would add to what made the disks late.
 constexpr int kHedgeDelayFactor = 4;
+// Of one thread. Avoiding one slow disk needs a few dozen blocks in flight. A burst makes every disk late, and would
+// otherwise multiply its own reads by k.
+constexpr size_t kMaxHedgedBlockCount = 128;
 
 // Shared with the disk requests, which outlive a read that was answered by decoding.
 class RowReader : public std::enable_shared_from_this<RowReader> {
@@ -34,6 +37,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
                               std::min(now + delay, array_.sessions.get_wake_time(options_.deadline, now)));
     }
     is_finished_ = true;
+    channels_.hedged_block_count -= hedged_block_count_;
     co_return std::move(rows_);
   }
 
@@ -85,6 +89,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       if (check_outcome == Outcome::kReading && !row.needs_every_block) {
         plan = plan_row(row, layout_.get_positions(row.row, *responsive - invalid));
         if (!plan) plan = plan_around_late_members(row, readable);
+        if (plan && *responsive != connected) plan = apply_hedge_budget(row, *plan, readable, now);
       } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
         plan = readable - row.present;
       }
@@ -194,6 +199,21 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return plan;
   }
 
+  // Returns `plan` if its extra blocks fit the budget, and otherwise a plan that avoids only the silent members. A
+  // destage needs no budget, because its number of batches is bounded.
+  BitMask apply_hedge_budget(const RowRead& row, BitMask plan, BitMask readable, TimePoint now) {
+    if (!options_.waits_for_members) return plan;
+    const BitMask answering = layout_.get_positions(row.row, channels_.get_answering_members(now, get_hedge_delay()));
+    const std::optional<BitMask> least_plan = plan_row(row, readable & answering);
+    if (!least_plan) return plan;
+    const size_t block_count = (plan - row.pending).get_count();
+    const size_t extra_count = block_count - std::min<size_t>(block_count, (*least_plan - row.pending).get_count());
+    if (extra_count != 0 && channels_.hedged_block_count + extra_count > kMaxHedgedBlockCount) return *least_plan;
+    channels_.hedged_block_count += extra_count;
+    hedged_block_count_ += extra_count;
+    return plan;
+  }
+
   void add_read(uint32_t row_index, uint32_t position) {
     RowRead& row = rows_[row_index];
     const uint32_t member = layout_.get_member(row.row, position);
@@ -249,6 +269,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each member's open run in this round.
   size_t max_merged_count_ = kMaxMergedBlockCount;
+  size_t hedged_block_count_ = 0;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
   bool is_finished_ = false;

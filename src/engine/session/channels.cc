@@ -236,6 +236,16 @@ BitMask Channels::get_responsive_members(TimePoint now, Duration late_latency) c
   return responsive;
 }
 
+BitMask Channels::get_answering_members(TimePoint now, Duration duration) const {
+  BitMask answering;
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    const Channel& channel = channels_[member];
+    if (channel.connection && (channel.requests.empty() || channel.progress_time > now - duration))
+      answering.insert(member);
+  }
+  return answering;
+}
+
 void Channels::report_activity(uint32_t slot, TimePoint now) {
   Channel& channel = channels_[slot];
   if (std::exchange(channel.has_partial_progress, false)) channel.answer_time = channel.progress_time = now;

@@ -67,10 +67,15 @@ class Channels {
   }
   // Connected members that have not recently taken longer than `late_latency`.
   BitMask get_responsive_members(TimePoint now, Duration late_latency) const;
+  // Connected members that have no request, or have answered one within `duration`.
+  BitMask get_answering_members(TimePoint now, Duration duration) const;
   // Any thread. The bytes that completed requests have read or written.
   uint64_t get_transferred_bytes() const { return transferred_bytes_.load(std::memory_order_relaxed); }
   // The time after which a request counts as late.
   Duration get_hedge_delay() const { return std::max(context_.options.min_hedge_delay, 4 * mean_latency_); }
+
+  // The blocks that running reads have requested only to avoid late members.
+  size_t hedged_block_count = 0;
 
  private:
   struct Request final : DiskRequest {
