@@ -246,7 +246,7 @@ Task<> Pacer::measure_baselines() {
   monitor_.add_to_baseline();
   if (interval.sample_count != 0) base_duration_ = interval.get_mean_duration();
   baseline_due_time_ = get_time() + kBaselinePeriodFactor * (get_time() - start_time);
-  is_slow_start_ = was_slow_start || previous_limit == kBlockSize;
+  is_slow_start_ = was_slow_start;
   set_in_flight_limit(previous_limit);
 }
 
@@ -280,11 +280,14 @@ void Pacer::adapt_limit(const Interval& interval) {
     return;
   }
   auto [factor, limit] = get_tenant_factor();
+  // A stall that the windows did not cause must not end the search.
+  if (is_slow_start_ && (!base_duration_ || has_short_queues(interval)))
+    std::tie(factor, limit) = std::pair(kMaxFactor, nullptr);
 
   // Any queue of the windows delays a checkpoint by no more than it delays a window (R4).
   const Duration duration = std::max(interval.get_mean_duration(), 1ns);
   const Duration previous_base = base_duration_.value_or(duration);
-  const Duration base = previous_base - std::max(previous_base - duration, 0ns) / 8;
+  const Duration base = previous_base - std::max(previous_base - duration, 0ns) / (is_slow_start_ ? 1 : 8);
   base_duration_ = base;
   const auto get_delay_factor = [&](Duration delay) {
     return std::max(kMinFactor, to_seconds(base + delay) / to_seconds(duration));
