@@ -282,7 +282,7 @@ TEST(PacerTest, CapOverridesTheFloorAndTheShare) {
 // Every disk is late, so decoding around any of them only lengthens the queues.
 TEST(PacerTest, BurstOfReadsDoesNotMultiplyItself) {
   constexpr uint32_t kReadCount = 1000;
-  SlowSet set({.bottleneck = Bottleneck::kEachDisk, .bytes_per_second = 10e6});
+  SlowSet set({.bottleneck = Bottleneck::kEachDisk, .bytes_per_second = 2e6});
   const auto count_read_blocks = [&] {
     uint64_t byte_count = 0;
     for (const MemberStatus& member : set.get_status().members) byte_count += member.read_bytes;
