@@ -37,7 +37,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
                               std::min(now + delay, array_.sessions.get_wake_time(options_.deadline, now)));
     }
     is_finished_ = true;
-    channels_.hedged_block_count -= hedged_block_count_;
+    release_hedge_budget();
     co_return std::move(rows_);
   }
 
@@ -214,6 +214,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return plan;
   }
 
+  // The blocks of a hedge stay in the budget until the disks have answered them all.
+  void release_hedge_budget() {
+    if (is_finished_ && request_count_ == 0) channels_.hedged_block_count -= std::exchange(hedged_block_count_, 0);
+  }
+
   void add_read(uint32_t row_index, uint32_t position) {
     RowRead& row = rows_[row_index];
     const uint32_t member = layout_.get_member(row.row, position);
@@ -229,10 +234,13 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   void submit_run(uint32_t member, Run run) {
+    ++request_count_;
     ++round_request_count_;
     channels_.submit(member, session_ids_[member], std::move(run.io),
                      [self = shared_from_this(), member, session_id = session_ids_[member], round = round_,
                       targets = std::move(run.targets)](const Status& status, MemberIo& io) {
+                       --self->request_count_;
+                       self->release_hedge_budget();
                        if (self->is_finished_) return;
                        self->store_blocks(member, session_id, targets, status, io);
                        self->finish_request(round);
@@ -269,6 +277,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each member's open run in this round.
   size_t max_merged_count_ = kMaxMergedBlockCount;
+  size_t request_count_ = 0;  // Outstanding disk requests.
   size_t hedged_block_count_ = 0;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;

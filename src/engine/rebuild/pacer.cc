@@ -312,9 +312,10 @@ void Pacer::adapt_limit(const Interval& interval) {
   const double share_bytes = recent_tenant_bytes_ * kShareRatio * (has_redundancy_ && !is_saturated_ ? 1 : 2) /
                              (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
-  // The sums lag behind the limit, so it approaches the required one in steps.
-  const double step_factor = std::clamp(std::sqrt(required_factor), kFastIncreaseFactor, kMaxFactor);
   const double safe_factor = get_delay_factor(max_delay);
+  // The sums and the durations lag behind the limit, so it approaches both bounds in steps.
+  const double step_factor =
+      std::min({std::max(std::sqrt(required_factor), kFastIncreaseFactor), std::sqrt(safe_factor), kMaxFactor});
   if (const double guaranteed_factor = std::min({required_factor, safe_factor, step_factor});
       guaranteed_factor > factor) {
     factor = guaranteed_factor;
