@@ -2,6 +2,7 @@
 // machine.
 #include <gtest/gtest.h>
 
+#include "engine/rebuild/worker_selector.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -294,6 +295,21 @@ TEST(PacerTest, BurstOfReadsDoesNotMultiplyItself) {
   set.run_for(1s);
   EXPECT_GE(count_read_blocks() - initial_count, kReadCount);
   EXPECT_LT(count_read_blocks() - initial_count, 1.3 * kReadCount);
+}
+
+TEST(WorkerCostTest, ForegroundThreadGetsAWindowOnlyIfItIsIdleAndTheRebuildThreadsShareTheirCpus) {
+  const WorkerCost idle_foreground = get_worker_cost(ThreadRole::kForeground, 0, 0.05, false);
+  EXPECT_LT(get_worker_cost(ThreadRole::kRebuild, 1, 0, false), idle_foreground);
+  EXPECT_GT(get_worker_cost(ThreadRole::kRebuild, 0, 0.5, false), idle_foreground);
+  EXPECT_LT(get_worker_cost(ThreadRole::kRebuild, 8, 1, false),
+            get_worker_cost(ThreadRole::kForeground, 0, 0.5, false));
+}
+
+TEST(WorkerCostTest, DestageThreadGetsNoWindowWhileItIsSaturatedOrBehind) {
+  const WorkerCost busy_rebuild = get_worker_cost(ThreadRole::kRebuild, 8, 1, true);
+  EXPECT_LT(get_worker_cost(ThreadRole::kDestage, 0, 0.5, false), busy_rebuild);
+  EXPECT_GT(get_worker_cost(ThreadRole::kDestage, 0, 0.95, false), busy_rebuild);
+  EXPECT_GT(get_worker_cost(ThreadRole::kDestage, 0, 0, true), busy_rebuild);
 }
 
 TEST(PacerTest, ConcurrentRebuildsTakeTurns) {

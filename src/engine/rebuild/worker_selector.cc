@@ -15,6 +15,17 @@ constexpr double kMinAvailableShare = 0.25;
 
 }  // namespace
 
+WorkerCost get_worker_cost(ThreadRole role, size_t window_count, double utilization, bool is_destage_behind) {
+  const bool is_foreground = role == ThreadRole::kForeground;
+  const double max_utilization = is_foreground ? kMaxForegroundUtilization : kMaxDestageUtilization;
+  // A foreground thread gets a window only when the others would take twice as long.
+  const size_t queue_length = window_count + (is_foreground ? 2 : 1);
+  // The share counts twice: the window waits for the other work, and delays it. That may be a disk's.
+  const double share = std::max(1 - utilization, kMinAvailableShare);
+  return {.is_needed_elsewhere = role != ThreadRole::kRebuild && (is_destage_behind || utilization > max_utilization),
+          .relative_duration = static_cast<double>(queue_length) / (share * share)};
+}
+
 void WorkerSelector::sample_usages(std::span<const std::unique_ptr<WindowWorker>> workers) {
   const double seconds = to_seconds(get_time() - std::exchange(sample_time_, get_time()));
   const double weight = std::min(1.0, seconds / to_seconds(kAveragingDuration));
@@ -30,19 +41,9 @@ void WorkerSelector::sample_usages(std::span<const std::unique_ptr<WindowWorker>
 WindowWorker& WorkerSelector::select_worker(std::span<const std::unique_ptr<WindowWorker>> workers,
                                             bool is_destage_behind) {
   if (usages_.empty() || get_time() >= sample_time_ + kSampleInterval) sample_usages(workers);
-  // Whether the thread is needed for other work, and a measure of when it would complete the window.
   const auto get_cost = [&](size_t index) {
-    const WindowWorker& worker = *workers[index];
-    const double utilization = usages_[index].utilization;
-    const bool is_foreground = worker.role == ThreadRole::kForeground;
-    const bool is_excluded =
-        worker.role != ThreadRole::kRebuild &&
-        (is_destage_behind || utilization > (is_foreground ? kMaxForegroundUtilization : kMaxDestageUtilization));
-    // A foreground thread gets a window only when the others would take twice as long.
-    const size_t queue_length = worker.window_count + (is_foreground ? 2 : 1);
-    // The share counts twice: the window waits for the other work, and delays it. That may be a disk's.
-    const double share = std::max(1 - utilization, kMinAvailableShare);
-    return std::pair(is_excluded, static_cast<double>(queue_length) / (share * share));
+    return get_worker_cost(workers[index]->role, workers[index]->window_count, usages_[index].utilization,
+                           is_destage_behind);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < workers.size(); ++index) {

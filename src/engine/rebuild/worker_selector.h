@@ -9,6 +9,16 @@
 
 namespace ecvol {
 
+// The worker with the least cost gets the next window.
+struct WorkerCost {
+  bool is_needed_elsewhere = false;
+  double relative_duration = 0;
+  auto operator<=>(const WorkerCost&) const = default;
+};
+
+// `utilization` is the share of the thread's CPU that anything except windows takes.
+WorkerCost get_worker_cost(ThreadRole role, size_t window_count, double utilization, bool is_destage_behind);
+
 // Belongs to the control thread.
 class WorkerSelector {
  public:

@@ -21,6 +21,17 @@ TEST(EventLoopTest, TimersNeverFireEarly) {
   }
 }
 
+TEST(EventLoopTest, CountsCallbacksAndNotWaitsAsOccupied) {
+  TestLoop loop;
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  loop.run_function([] { std::this_thread::sleep_for(20ms); });
+  std::this_thread::sleep_for(200ms);
+  loop.run_function([] {});
+  const Duration occupied_duration = loop.get_loop().get_occupied_duration();
+  EXPECT_GE(occupied_duration, 20ms);
+  EXPECT_LT(occupied_duration, std::chrono::steady_clock::now() - start_time - 20ms);
+}
+
 TEST(EventLoopTest, FiresTimersInDeadlineOrderExceptCancelledOnes) {
   TestLoop loop;
   std::vector<int> order;
