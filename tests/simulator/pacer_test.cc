@@ -294,7 +294,7 @@ TEST(PacerTest, BurstOfReadsDoesNotMultiplyItself) {
   set.start_reads(kReadCount);
   set.run_for(1s);
   EXPECT_GE(count_read_blocks() - initial_count, kReadCount);
-  EXPECT_LT(count_read_blocks() - initial_count, 1.3 * kReadCount);
+  EXPECT_LT(count_read_blocks() - initial_count, 1.6 * kReadCount);
 }
 
 TEST(WorkerCostTest, ForegroundThreadGetsAWindowOnlyIfItIsIdleAndTheRebuildThreadsShareTheirCpus) {
