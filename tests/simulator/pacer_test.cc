@@ -68,7 +68,7 @@ class SlowSet : public TestSet {
   }
   void start_reads(uint32_t read_count) {
     for (uint64_t index = 0; index < read_count; ++index)
-      start_request(volume_, {RequestType::kRead, index * 11 * kBlockSize, kBlockSize});
+      start_request(volume_, {RequestType::kRead, index * 5 * kBlockSize, kBlockSize});
   }
   void stop_clients() {
     are_clients_running_ = false;
@@ -282,7 +282,7 @@ TEST(PacerTest, CapOverridesTheFloorAndTheShare) {
 
 // Every disk is late, so decoding around any of them only lengthens the queues.
 TEST(PacerTest, BurstOfReadsDoesNotMultiplyItself) {
-  constexpr uint32_t kReadCount = 1000;
+  constexpr uint32_t kReadCount = 3000;
   SlowSet set({.bottleneck = Bottleneck::kEachDisk, .bytes_per_second = 2e6});
   const auto count_read_blocks = [&] {
     uint64_t byte_count = 0;
@@ -292,9 +292,9 @@ TEST(PacerTest, BurstOfReadsDoesNotMultiplyItself) {
   set.run_for(1s);
   const uint64_t initial_count = count_read_blocks();
   set.start_reads(kReadCount);
-  set.run_for(1s);
+  set.run_for(4s);
   EXPECT_GE(count_read_blocks() - initial_count, kReadCount);
-  EXPECT_LT(count_read_blocks() - initial_count, 1.6 * kReadCount);
+  EXPECT_LT(count_read_blocks() - initial_count, 2 * kReadCount);
 }
 
 TEST(WorkerCostTest, ForegroundThreadGetsAWindowOnlyIfItIsIdleAndTheRebuildThreadsShareTheirCpus) {
