@@ -39,6 +39,9 @@ at once, so it only moves the wait. The single log is loaded by all rebuild thre
 
 - **One log write in flight is enough.** Behind a disk with 300 ms of latency it doubled the time for which the journal was held, and the
   longest request of `ProgressTest.SlowDiskInSyncDoesNotDelayATakeover` rose to 2.4 s against a limit of 2 s. Writes are now pipelined in a window.
+- **Reads can be verified by parity while the log loads.** With a full log at the real size and the main job's reads, the elevenfold
+  reads starved the load, which took 56 s on a machine with a load average of 100. Only 16 rows are now read early at a time. The load
+  also appends to a vector for each region, and builds a region's hash table at its first use.
 - **The overlay is always right.** A read-modify-write carries an error of the old parity into the new one, and a row that is written
   all the time never leaves the overlay, so a scrub could never repair it. A published parity can now be marked, and the next destage
   then computes it from the data.

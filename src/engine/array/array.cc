@@ -13,6 +13,7 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
       extent_states_(context.layout.extent_count) {
   context.scope.watch(zeroed_);
   context.scope.watch(checksum_queue.changed);
+  context.scope.watch(checksums_loaded);
   // If the incoming disk has become the member, it needs these writes. Otherwise they are only repeated.
   const auto forward = [this](HomeWrites writes) {
     writes.copy = {};

@@ -54,6 +54,8 @@ class Array {
   RowLocks locks;
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
+  Notifier checksums_loaded;
+  std::atomic<size_t> early_row_count = 0;  // Rows of the reads that do not wait for that.
 
  private:
   std::vector<HomeWrites> publish_blocks(const std::vector<RowUpdate>& updates, uint64_t batch_id, bool is_replayed);

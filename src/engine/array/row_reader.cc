@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kMaxMergedBlockCount = 64;
 constexpr Duration kMemberPollInterval = 10ms;
+// While the checksum log loads, a read verifies by parity and costs k + p reads. Without this bound, the main job's
+// reads delayed the load by a minute (journal/checksums.md).
+constexpr size_t kMaxEarlyRowCount = 16;
+constexpr Duration kLoadPollInterval = 100ms;
 // Decoding costs k reads, so under overload an early hedge would add to what made the disks late.
 constexpr int kHedgeDelayFactor = 4;
 // Of one thread. Avoiding one slow disk needs a few dozen blocks in flight. A burst makes every disk late, and would
@@ -26,8 +30,16 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       const TimePoint now = get_time();
       ++round_;
       round_request_count_ = 0;
+      const uint64_t load_ticket = array_.checksums_loaded.get_ticket();
       const Outcome outcome = advance_rows(now);
       const bool waits_for_members = options_.waits_for_members && !array_.sessions.is_failing_fast();
+      if (outcome == Outcome::kBlocked && waits_for_members && array_.checksums.exists() &&
+          array_.checksums.is_loading() && !array_.sessions.has_excess_loss() &&
+          now < array_.context.commit_time.load() + array_.context.options.io_timeout / 2) {
+        options_.deadline = std::max(options_.deadline, now + array_.context.options.io_timeout / 2);
+        co_await array_.checksums_loaded.wait(load_ticket, now + kLoadPollInterval);
+        continue;
+      }
       if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !waits_for_members) ||
           array_.sessions.try_expire_request(options_.deadline, now)) {
         break;
@@ -36,6 +48,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       co_await answered_.wait(answered_.get_ticket(),
                               std::min(now + delay, array_.sessions.get_wake_time(options_.deadline, now)));
     }
+    if (is_early_) array_.early_row_count -= rows_.size();
     is_finished_ = true;
     release_hedge_budget();
     co_return std::move(rows_);
@@ -140,10 +153,15 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.needs_every_block = false;
       return Outcome::kReading;
     }
-    // A check by parity reads a whole row, so only a tenant's read does not wait for the log to load.
-    if (checksums.check == RowCheck::kParity && checksums.is_loading && !options_.waits_for_members)
-      return Outcome::kBlocked;
+    if (checksums.check == RowCheck::kParity && checksums.is_loading && !try_read_early()) return Outcome::kBlocked;
     return try_complete_row(array_, checksums, readable, row) ? Outcome::kComplete : Outcome::kReading;
+  }
+
+  // A few reads of tenants need not wait for the checksum log.
+  bool try_read_early() {
+    if (is_early_ || !options_.waits_for_members || array_.early_row_count >= kMaxEarlyRowCount) return is_early_;
+    array_.early_row_count += rows_.size();
+    return is_early_ = true;
   }
 
   // Whether a row that cannot be read has lost too many blocks for good, or has more wrong ones than at most p lost
@@ -268,7 +286,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   Array& array_;
   const Layout& layout_;
   Channels& channels_;
-  const RowReadOptions options_;
+  RowReadOptions options_;
   std::vector<RowRead> rows_;
   TableBlocks table_blocks_;
   absl::flat_hash_set<uint64_t> requested_table_blocks_;
@@ -281,6 +299,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   size_t hedged_block_count_ = 0;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
+  bool is_early_ = false;
   bool is_finished_ = false;
   Notifier answered_;
 };

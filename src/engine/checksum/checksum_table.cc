@@ -35,6 +35,12 @@ TableBlockId ChecksumTable::get_block_id(uint64_t block_index, Stamp stamp) cons
            static_cast<uint32_t>(offset % layout_.data_count)}};
 }
 
+void ChecksumTable::insert_loaded_entries(Region& region) {
+  if (region.loaded_entries.empty()) return;
+  for (const auto& [index, entry] : std::exchange(region.loaded_entries, {}))
+    region.changes.add_older_entry(index, entry);
+}
+
 ChecksumTable::CacheSlot* ChecksumTable::find_slot(uint64_t block_index) {
   if (shard_slot_count_ == 0) return nullptr;
   const uint64_t region = block_index / region_block_count_;
@@ -96,7 +102,8 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
     return std::nullopt;
   };
 
-  const Region& region = regions_[region_index];
+  Region& region = regions_[region_index];
+  insert_loaded_entries(region);
   const size_t first_entry = row % geometry_.block_row_count * layout_.data_count;
   CacheSlot* const slot = find_slot(block_index);
   if (slot == nullptr || slot->block_index != block_index) {
@@ -158,13 +165,29 @@ bool ChecksumTable::is_record_valid(const LogRecord& record) const {
   return record.get_kind() != LogRecord::Kind::kClearedRows || record.get_rows().end <= (region + 1) * region_span_;
 }
 
-void ChecksumTable::load_record(const LogRecord& record) {
-  const uint64_t region_index = record.get_region(region_span_);
+void ChecksumTable::load_records(std::span<const LogRecord> records) {
+  // A record misses the processor's cache twice, so a batch fetches its regions, and then their vectors' ends.
+  std::array<uint64_t, 32> region_indexes;
+  while (!records.empty()) {
+    const size_t count = std::min(records.size(), region_indexes.size());
+    for (size_t index = 0; index < count; ++index)
+      __builtin_prefetch(&regions_[region_indexes[index] = records[index].get_region(region_span_)].loaded_entries, 1);
+    for (size_t index = 0; index < count; ++index)
+      __builtin_prefetch(std::to_address(regions_[region_indexes[index]].loaded_entries.end()), 1);
+    for (size_t index = 0; index < count; ++index) load_record(records[index], region_indexes[index]);
+    records = records.subspan(count);
+  }
+}
+
+void ChecksumTable::load_record(const LogRecord& record, uint64_t region_index) {
   Region& region = regions_[region_index];
-  const std::lock_guard lock(get_shard(region_index).mutex);
   if (record.get_kind() == LogRecord::Kind::kEntry) {
-    region.changes.add_older_entry(get_index(record.get_location()), record.get_entry());
-  } else if (record.get_kind() == LogRecord::Kind::kClearedRows) {
+    region.loaded_entries.emplace_back(get_index(record.get_location()), record.get_entry());
+    return;
+  }
+  const std::lock_guard lock(get_shard(region_index).mutex);
+  if (record.get_kind() == LogRecord::Kind::kClearedRows) {
+    insert_loaded_entries(region);
     const uint32_t begin = get_index({record.get_rows().begin, 0});
     region.changes.add_older_cleared_range(begin, begin + record.get_rows().get_count() * layout_.data_count);
   } else if (!std::exchange(region.is_stamp_loaded, true)) {
@@ -192,6 +215,7 @@ std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(
   Region& region = regions_[region_index];
   const std::lock_guard lock(get_shard(region_index).mutex);
   ECVOL_CHECK(region.frozen_changes == nullptr);
+  insert_loaded_entries(region);
   if (region.stamp.is_empty()) region.changes.forget_cleared_ranges();
   if (region.changes.has_cleared_ranges() || region.changes.get_entries().size() > max_count) {
     region.frozen_changes = std::make_unique<RegionChanges>(std::exchange(region.changes, {}));

@@ -47,7 +47,7 @@ class ChecksumTable {
   // Loading. The log is applied from its head to its tail, and by one thread for each region.
   bool is_loading() const { return is_loading_.load(); }
   bool is_record_valid(const LogRecord& record) const;
-  void load_record(const LogRecord& record);
+  void load_records(std::span<const LogRecord> records);
   // Without `is_complete` any entry may be outdated.
   void finish_load(bool is_complete);
 
@@ -89,6 +89,9 @@ class ChecksumTable {
   struct Region {
     Stamp stamp;
     bool is_stamp_loaded = false;
+    // The log's entries as (index, entry), the newest first, until the region is first used. Appending costs the load a
+    // tenth of an insertion. Only the region's loading thread uses them during the load, and without the lock.
+    std::vector<std::pair<uint32_t, uint32_t>> loaded_entries;
     RegionChanges changes;
     std::unique_ptr<RegionChanges> frozen_changes;  // Older. They are being merged.
   };
@@ -106,6 +109,8 @@ class ChecksumTable {
   uint32_t get_index(BlockLocation location) const {
     return location.row % region_span_ * layout_.data_count + location.position;
   }
+  void load_record(const LogRecord& record, uint64_t region_index);
+  static void insert_loaded_entries(Region& region);
   // Null without a cache. The shard's mutex is held for these two.
   CacheSlot* find_slot(uint64_t block_index);
   void fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored);

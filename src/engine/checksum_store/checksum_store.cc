@@ -71,6 +71,7 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
   const bool is_complete = co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head);
   if (!context_.scope.is_stopped()) {
     array_.checksums.finish_load(is_complete);
+    array_.checksums_loaded.notify_all();
     // After damage, a region without a stamp may have been written.
     if (!array_.checksums.get_coverage().was_damaged) merger_->mark_unwritten_extents_free();
     if (!was_stopped_cleanly) co_await zero_rows(merger_->list_step_rows(), *zero_writes);

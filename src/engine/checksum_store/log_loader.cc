@@ -10,6 +10,8 @@ namespace {
 
 // The rows that one thread reads at a time. Tenants' requests on that thread wait for their check.
 constexpr uint64_t kChunkRowCount = 32;
+// One thread applies this many adjacent regions, because they share cache lines.
+constexpr uint64_t kAdjacentRegionCount = 8;
 
 // Some consecutive rows' records, the newest first, by the thread that applies them.
 using Chunk = std::vector<std::vector<LogRecord>>;
@@ -36,6 +38,8 @@ class LogLoader {
       for (size_t thread = 0; thread < channels_.size(); ++thread)
         applications.spawn_on(channels_[thread]->get_executor(), apply_chunks(chunks, thread));
       co_await applications.join();
+      // The destage waits for the load, and writes that wait for the destage must not fail meanwhile (J4).
+      array_.context.commit_time.store(get_time(), std::memory_order_relaxed);
     }
     co_return is_complete_.load();
   }
@@ -45,6 +49,8 @@ class LogLoader {
     std::vector<RowRead> rows(end - begin);
     for (uint64_t sequence = begin; sequence < end; ++sequence) rows[sequence - begin] = make_read(sequence);
     rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
+    for (std::vector<LogRecord>& records : chunk)
+      records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
     const uint64_t region_span = geometry_.get_region_span(layout_);
     for (uint64_t sequence = end; sequence-- > begin;) {
       RowRead& row = rows[sequence - begin];
@@ -66,7 +72,7 @@ class LogLoader {
         for (const LogRecord& record : get_stamped_payload<LogRecord>(row.blocks[position]) | std::views::reverse) {
           if (record.get_kind() == LogRecord::Kind::kPadding) continue;
           if (array_.checksums.is_record_valid(record)) {
-            chunk[record.get_region(region_span) % chunk.size()].push_back(record);
+            chunk[record.get_region(region_span) / kAdjacentRegionCount % chunk.size()].push_back(record);
           } else {
             discard_row(row.row);
           }
@@ -100,7 +106,7 @@ class LogLoader {
 
   Task<> apply_chunks(const std::vector<Chunk>& chunks, size_t thread) {
     for (const Chunk& chunk : chunks) {
-      for (const LogRecord& record : chunk[thread]) array_.checksums.load_record(record);
+      array_.checksums.load_records(chunk[thread]);
       co_await yield_execution();
     }
   }

@@ -209,6 +209,8 @@ void Destager::trim_journals() {
     intent_tail_ = batch.end_sequence;
     for (const uint64_t pin : batch.pins) cache_.unpin_record(pin);
   }
+  // A full journal may drain for longer than the timeout before it admits a write (J4).
+  if (!batches.empty()) context_.commit_time.store(get_time(), std::memory_order_relaxed);
   const uint64_t previous_data_tail = cache_.get_tail();
   if (cache_.advance_tail() == previous_data_tail && batches.empty()) return;
   space_.set_tails(lane_, cache_.get_tail(), intent_tail_);
