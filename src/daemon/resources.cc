@@ -15,8 +15,11 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
   };
   // With few CPUs, a polling or pinned thread delays the thread that it waits for.
   const bool has_many_cpus = cpu_count >= 8;
+  // The commit threads take over the foreground threads' disk requests, and two of their CPUs. One would be saturated.
+  const uint32_t commit_thread_count = scale_count(8) >= 8 ? 2 : 0;
   return {
-      .foreground_thread_count = scale_count(8),
+      .foreground_thread_count = scale_count(8) - commit_thread_count,
+      .commit_thread_count = commit_thread_count,
       .destage_thread_count = scale_count(6),
       .rebuild_thread_count = has_many_cpus ? scale_count(26) - scale_count(8) - scale_count(6) : scale_count(12),
       .pins_threads = has_many_cpus,
@@ -32,12 +35,11 @@ ResourceOptions choose_resources_for_machine() {
 
 Status DaemonThreads::start_threads(const ResourceOptions& options) {
   const std::vector<int> cpus = get_allowed_cpus();
-  const size_t destage_end = options.foreground_thread_count + options.destage_thread_count;
+  const size_t destage_begin = options.foreground_thread_count + options.commit_thread_count;
+  const size_t destage_end = destage_begin + options.destage_thread_count;
   const bool is_pinned = options.pins_threads && destage_end + options.rebuild_thread_count <= cpus.size();
   // Everything else runs beside the destage, where a preemption delays no tenant.
-  if (is_pinned)
-    ECVOL_RETURN_IF_ERROR(
-        set_allowed_cpus({cpus.begin() + options.foreground_thread_count, cpus.begin() + destage_end}));
+  if (is_pinned) ECVOL_RETURN_IF_ERROR(set_allowed_cpus({cpus.begin() + destage_begin, cpus.begin() + destage_end}));
   std::vector<Executor*> singletons;
   ECVOL_RETURN_IF_ERROR(add_thread({.name = "service-0", .loop = {0ns}}, singletons));
   ECVOL_RETURN_IF_ERROR(add_thread({.name = "control-0", .loop = {0ns}}, singletons));
@@ -57,6 +59,8 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
   ECVOL_RETURN_IF_ERROR(add_role(options.foreground_thread_count,
                                  {.name = "foreground", .loop = {options.foreground_poll_duration}},
                                  executors_.foreground));
+  ECVOL_RETURN_IF_ERROR(add_role(options.commit_thread_count,
+                                 {.name = "commit", .loop = {options.foreground_poll_duration}}, executors_.commit));
   ECVOL_RETURN_IF_ERROR(
       add_role(options.destage_thread_count, {.name = "destage", .loop = {poll_duration}}, executors_.destage));
   return add_role(options.rebuild_thread_count, {.name = "rebuild", .loop = {poll_duration, is_pinned}},

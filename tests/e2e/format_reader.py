@@ -169,6 +169,7 @@ def parse_fragment_header(magic, body):
         header = reader.read_struct("segment_nonce segment_head journal term sequence previous_term complete_sequence "
                                     "width index block_count payload_crc descriptor", descriptor=reader.read_bytes)
         header.stream, header.group, header.records = header.journal, header.sequence, [header]
+        header.slice = b""
         return header
 
     def read_record():
@@ -176,9 +177,9 @@ def parse_fragment_header(magic, body):
                                   descriptor=reader.read_bytes)
 
     return reader.read_struct(
-        "segment_nonce segment_serial earlier_ends term stream group width index payload_crc records",
+        "segment_nonce segment_serial earlier_ends term stream group width index payload_crc records slice",
         earlier_ends=lambda: reader.read_list(lambda: reader.read_ints(2)),
-        records=lambda: reader.read_list(read_record))
+        records=lambda: reader.read_list(read_record), slice=reader.read_bytes)
 
 
 def read_chain(image, disk_uuid, offset, end_offset):
@@ -191,7 +192,8 @@ def read_chain(image, disk_uuid, offset, end_offset):
             return
         header = parse_fragment_header(magic, body)
         start, block_count = offset + BLOCK_SIZE, sum(record.block_count for record in header.records)
-        offset = start + divide_rounding_up(block_count, header.width) * BLOCK_SIZE
+        column_count = block_count // header.width if header.slice else divide_rounding_up(block_count, header.width)
+        offset = start + column_count * BLOCK_SIZE
         if nonce not in (None, header.segment_nonce) or offset > end_offset:
             return
         nonce = header.segment_nonce
@@ -245,6 +247,8 @@ class SetReader:
                 continue
             if header.width > 1:
                 payload = b"".join(decode_data({index: fragments[index][1] for index in fragments}, header.width))
+                slices = {index: fragments[index][0].slice for index in fragments}
+                payload += b"".join(decode_data(slices, header.width))
             payloads = io.BytesIO(payload)
             for record in header.records:
                 record.width, blocks = header.width, payloads.read(record.block_count * BLOCK_SIZE)

@@ -31,7 +31,8 @@ void use_header(FuzzedDataProvider& input, const Layout& layout) {
   const Block encoded = encode_fragment_header(*header, disk_uuid, 0);
   ECVOL_CHECK(encode_value(decode_fragment_header(encoded, disk_uuid, 0, layout).value()) == encode_value(*header));
 
-  const std::vector<Block> payload = make_payload(header->get_group_block_count());
+  const std::vector<Block> payload = make_payload(
+      header->slice.empty() ? header->get_group_block_count() : header->get_payload_block_count() * header->width);
   const std::vector<Block> blocks = encode_fragments(payload, header->width, layout.parity_count);
   std::map<uint32_t, std::vector<Block>> fragments;
   for (uint32_t step = 0; step < header->width; ++step) {

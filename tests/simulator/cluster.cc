@@ -113,6 +113,12 @@ void Cluster::format_disks() {
 }
 
 ControllerExecutors Cluster::create_executors(Node& node) {
+  if (options_.commit_thread_count) {
+    while (node.executors.size() < 5 + *options_.commit_thread_count)
+      node.executors.push_back(&scheduler_.create_executor());
+    const auto first = node.executors.begin();
+    return {*first, {first + 1, first + 5}, {*first}, {*first}, {first + 5, node.executors.end()}};
+  }
   if (options_.separate_destage_thread_count != 0) {
     while (node.executors.size() < 2 + options_.separate_destage_thread_count)
       node.executors.push_back(&scheduler_.create_executor());
@@ -131,7 +137,11 @@ ControllerExecutors Cluster::create_executors(Node& node) {
     executors.resize(random.draw_between(1, std::min<uint64_t>(executors.size(), 3)));
     return executors;
   };
-  return {node.executors.front(), draw_executors(), draw_executors(), draw_executors()};
+  ControllerExecutors executors{node.executors.front(), draw_executors(), draw_executors(), draw_executors()};
+  // Three in four controllers have commit threads.
+  const size_t commit_count = std::min<size_t>((options_.seed + node.host) % 4, node.executors.size());
+  executors.commit.assign(node.executors.rbegin(), node.executors.rbegin() + commit_count);
+  return executors;
 }
 
 Node& Cluster::start_controller(std::vector<std::string> addresses, KnownSet known_set) {

@@ -25,6 +25,8 @@ struct ClusterOptions {
   Duration disk_latency = 80us;
   // Instead of a random arrangement: one thread each for control and rebuild, foreground, and this many for destage.
   uint32_t separate_destage_thread_count = 0;
+  // Instead of a random arrangement: four foreground threads, and this many commit threads.
+  std::optional<uint32_t> commit_thread_count;
 };
 
 // A small set whose timeouts are a tenth of the defaults.

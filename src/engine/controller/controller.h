@@ -13,12 +13,13 @@
 
 namespace ecvol {
 
-// Each list has at least one executor, and an executor may appear in several roles.
+// Each list except `commit` has at least one executor, and an executor may appear in several roles.
 struct ControllerExecutors {
   Executor* control = nullptr;        // Membership, checkpoints and the pacer.
   std::vector<Executor*> foreground;  // Tenant requests, data journals and caches.
   std::vector<Executor*> destage;
   std::vector<Executor*> rebuild;
+  std::vector<Executor*> commit = {};  // The shared group commit of busy lanes.
 };
 
 enum class StopMode : uint8_t {

@@ -21,7 +21,8 @@ void FoundRecords::add_fragment(uint32_t member, ScannedFragment fragment) {
       first_block += record.block_count;
     }
   }
-  if (header.width != group.header.width || header.get_group_block_count() != group.header.get_group_block_count())
+  if (header.width != group.header.width || header.slice.size() != group.header.slice.size() ||
+      header.get_group_block_count() != group.header.get_group_block_count())
     return;
   // A member may be scanned more than once.
   std::erase_if(group.locations, [&](const Location& location) {
@@ -29,7 +30,9 @@ void FoundRecords::add_fragment(uint32_t member, ScannedFragment fragment) {
            location.corruption_count == fragment.corruption_count;
   });
   group.locations.push_back({member, fragment.segment, header.index, fragment.corruption_count});
-  if (fragment.payload && !group.is_decodable()) group.fragments.emplace(header.index, *std::move(fragment.payload));
+  if (!fragment.payload || group.is_decodable()) return;
+  group.fragments.emplace(header.index, *std::move(fragment.payload));
+  group.slices.emplace(header.index, std::move(fragment.header.slice));
 }
 
 const FoundRecords::Record* FoundRecords::find_decodable_record(uint32_t journal, uint64_t term,
@@ -88,6 +91,10 @@ RecoveredJournal FoundRecords::take_records(const Prefix& prefix, std::vector<Li
       if (group.header.width > 1 && group.fragments.rbegin()->first >= group.header.width)
         context_.counters.decoded_records.add();
       group.payload = decode_fragments(group.header, std::exchange(group.fragments, {}), context_.layout.parity_count);
+      if (!group.header.slice.empty()) {
+        std::ranges::move(decode_slices(group.header, std::exchange(group.slices, {}), context_.layout.parity_count),
+                          std::back_inserter(*group.payload));
+      }
     }
     const auto first = std::move_iterator(group.payload->begin() + record->first_block);
     recovered.records.push_back({record->header->descriptor, {first, first + record->header->block_count}});

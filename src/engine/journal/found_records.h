@@ -55,7 +55,8 @@ class FoundRecords {
     bool is_decodable() const { return payload || fragments.size() == header.width; }
     FragmentHeader header;
     std::map<uint32_t, std::vector<Block>> fragments;
-    std::optional<std::vector<Block>> payload;  // Replaces `fragments`.
+    std::map<uint32_t, std::vector<uint8_t>> slices;  // Of the same fragments.
+    std::optional<std::vector<Block>> payload;        // Replaces both.
     std::vector<Location> locations;
   };
   struct Record {

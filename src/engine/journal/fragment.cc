@@ -36,6 +36,14 @@ void compute_fragments(std::vector<Block>& blocks, uint32_t width, uint32_t pari
   }
 }
 
+void compute_slices(std::vector<uint8_t>& slices, uint32_t width, uint32_t parity_count, BitMask sources,
+                    BitMask targets) {
+  const size_t size = slices.size() / (width + parity_count);
+  CodewordBuffers buffers;
+  for (const uint32_t index : sources | targets) buffers[index] = slices.data() + index * size;
+  ErasureCode(width, parity_count).compute_positions(size, sources, buffers, targets, buffers);
+}
+
 bool decode_version_1_body(Bytes body, FragmentHeader& header) {
   ChainPosition& position = header.position;
   RecordHeader& record = header.records.emplace_back();
@@ -52,6 +60,8 @@ bool decode_version_1_body(Bytes body, FragmentHeader& header) {
 bool is_in_range(const FragmentHeader& header, const Layout& layout) {
   return header.width != 0 && header.width <= layout.get_max_record_width() &&
          header.index < header.width + layout.parity_count && !header.records.empty() &&
+         (header.slice.empty() ||
+          header.slice.size() == get_slice_size(header.get_group_block_count(), header.width)) &&
          header.get_group_block_count() <= layout.get_max_record_block_count() &&
          std::ranges::all_of(
              header.records, [](const RecordHeader& record) { return record.descriptor.size() <= kMaxDescriptorSize; });
@@ -137,7 +147,31 @@ std::vector<Block> decode_fragments(const FragmentHeader& header,
     std::ranges::copy(fragment, blocks.begin() + index * column_count);
   }
   compute_fragments(blocks, header.width, parity_count, sources, BitMask::make_prefix(header.width) - sources);
-  blocks.resize(header.get_group_block_count());
+  blocks.resize(std::min(header.get_group_block_count(), column_count * header.width));
+  return blocks;
+}
+
+std::vector<uint8_t> encode_slices(std::span<const Block> remainder, uint32_t width, uint32_t parity_count) {
+  std::vector<uint8_t> slices((width + parity_count) * get_slice_size(remainder.size(), width));
+  for (size_t index = 0; index < remainder.size(); ++index)
+    std::memcpy(slices.data() + index * kBlockSize, remainder[index].data(), kBlockSize);
+  const BitMask data = BitMask::make_prefix(width);
+  compute_slices(slices, width, parity_count, data, BitMask::make_prefix(width + parity_count) - data);
+  return slices;
+}
+
+std::vector<Block> decode_slices(const FragmentHeader& header, const std::map<uint32_t, std::vector<uint8_t>>& slices,
+                                 uint32_t parity_count) {
+  std::vector<uint8_t> bytes((header.width + parity_count) * header.slice.size());
+  BitMask sources;
+  for (const auto& [index, slice] : slices) {
+    sources.insert(index);
+    std::ranges::copy(slice, bytes.begin() + index * slice.size());
+  }
+  compute_slices(bytes, header.width, parity_count, sources, BitMask::make_prefix(header.width) - sources);
+  std::vector<Block> blocks(header.get_group_block_count() % header.width);
+  for (size_t index = 0; index < blocks.size(); ++index)
+    blocks[index] = Block::copy_from(bytes.data() + index * kBlockSize);
   return blocks;
 }
 

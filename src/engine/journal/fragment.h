@@ -15,6 +15,8 @@
 namespace ecvol {
 
 inline constexpr size_t kMaxDescriptorSize = 3900;
+// Bounds the header of a fragment of any stream, without its records and its slice.
+inline constexpr size_t kMaxSharedHeaderSize = 88 + 11 * kMaxLaneCount;
 
 // The journal does not interpret either part. Every fragment holds the whole descriptor.
 struct RecordContent {
@@ -60,6 +62,7 @@ struct RecordHeader {
   static void visit_fields(auto& self, auto& archive) {
     archive(self.journal, self.sequence, self.previous_term, self.complete_sequence, self.block_count, self.descriptor);
   }
+  size_t get_max_encoded_size() const { return 36 + descriptor.size(); }
 };
 
 struct FragmentHeader {
@@ -71,12 +74,17 @@ struct FragmentHeader {
   uint32_t index = 0;
   uint32_t payload_crc = 0;
   absl::InlinedVector<RecordHeader, 1> records;  // Their payloads follow each other in the group's.
+  // Empty, or this fragment's share of the blocks that remain after `width` equal parts. It saves a block of padding.
+  std::vector<uint8_t> slice;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.position, self.term, self.stream, self.group, self.width, self.index, self.payload_crc, self.records);
+    archive(self.position, self.term, self.stream, self.group, self.width, self.index, self.payload_crc, self.records,
+            self.slice);
   }
   uint64_t get_group_block_count() const;
-  uint32_t get_payload_block_count() const { return divide_rounding_up(get_group_block_count(), width); }
+  uint32_t get_payload_block_count() const {
+    return slice.empty() ? divide_rounding_up(get_group_block_count(), width) : get_group_block_count() / width;
+  }
 };
 
 // The checksum covers the disk and the offset, so a header is valid only where it was written.
@@ -89,8 +97,18 @@ uint32_t compute_payload_crc(std::span<const Block> blocks);
 // Returns the blocks of the `width` data fragments and the `parity_count` parity fragments, one fragment after the
 // other. For a mirror it returns the payload once.
 std::vector<Block> encode_fragments(std::vector<Block> payload, uint32_t width, uint32_t parity_count);
-// `fragments` holds `header.width` fragments by index.
+// `fragments` holds `header.width` fragments by index. The result omits the blocks that slices hold.
 std::vector<Block> decode_fragments(const FragmentHeader& header,
                                     const std::map<uint32_t, std::vector<Block>>& fragments, uint32_t parity_count);
+
+// The bytes that each of `width` slices takes for the remainder of `block_count` blocks.
+inline size_t get_slice_size(uint64_t block_count, uint32_t width) {
+  return round_up(divide_rounding_up(block_count % width * kBlockSize, width), 64);
+}
+// Returns the `width` + `parity_count` slices of `remainder`, one after the other.
+std::vector<uint8_t> encode_slices(std::span<const Block> remainder, uint32_t width, uint32_t parity_count);
+// `slices` holds `header.width` slices by index.
+std::vector<Block> decode_slices(const FragmentHeader& header, const std::map<uint32_t, std::vector<uint8_t>>& slices,
+                                 uint32_t parity_count);
 
 }  // namespace ecvol

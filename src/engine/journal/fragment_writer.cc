@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace ecvol {
 namespace {
@@ -14,6 +15,13 @@ constexpr Duration kMaxRetryInterval = 20ms;
 
 BitMask get_responsive_members(const Channels& channels, TimePoint now) {
   return channels.get_responsive_members(now, channels.get_hedge_delay());
+}
+
+// Whether the header block has space for a slice at this width.
+bool can_slice(const FragmentHeader& header, size_t block_count, uint32_t width) {
+  size_t size = kMaxSharedHeaderSize + get_slice_size(block_count, width);
+  for (const RecordHeader& record : header.records) size += record.get_max_encoded_size();
+  return block_count % width != 0 && size <= kBlockSize;
 }
 
 MemberIo make_fragment_write(const FragmentHeader& header, std::span<const Block> payload,
@@ -71,7 +79,8 @@ void FragmentWriter::write_group(Records records, std::vector<Block> payload, Wr
               group.blocks.size() <= context_.layout.get_max_record_block_count());
   const TimePoint now = get_time();
   const BitMask responsive = get_responsive_members(channels_, now);
-  group.header.width = choose_width(group, responsive);
+  group.header.width =
+      options.home_members.is_empty() ? choose_width(group, responsive) : choose_shared_width(group, responsive);
   (group.header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
   if (options.helper_channels != nullptr) {
     context_.scope.get_tasks().spawn(encode_on_helper(group));
@@ -99,6 +108,21 @@ uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) co
   return divide_rounding_up(block_count, divide_rounding_up(block_count, max_width));
 }
 
+// The width with the fewest blocks written, where a message counts as one block.
+uint32_t FragmentWriter::choose_shared_width(const Group& group, BitMask responsive) const {
+  const Layout& layout = context_.layout;
+  const uint32_t block_count = group.blocks.size();
+  const uint32_t member_count =
+      ((responsive - sessions_.avoided_members.load()) & group.options.home_members).get_count();
+  const uint32_t max_width = std::min({std::max(member_count, layout.parity_count + 1) - layout.parity_count,
+                                       layout.get_max_record_width(), std::max(block_count, 1U)});
+  return std::ranges::min(std::views::iota(1U, max_width + 1), {}, [&](uint32_t width) {
+    const uint64_t column_count =
+        can_slice(group.header, block_count, width) ? block_count / width : divide_rounding_up(block_count, width);
+    return (width + layout.parity_count) * (column_count + 2);
+  });
+}
+
 // The group cannot become durable meanwhile, so the reference stays valid.
 Task<> FragmentWriter::encode_on_helper(Group& group) {
   const Channels& helper = *group.options.helper_channels;
@@ -115,6 +139,13 @@ Task<> FragmentWriter::encode_on_helper(Group& group) {
 
 void FragmentWriter::encode_group(Group& group) const {
   const uint32_t width = group.header.width;
+  const size_t block_count = group.blocks.size();
+  if (can_slice(group.header, block_count, width)) {
+    group.slices =
+        encode_slices(std::span(group.blocks).last(block_count % width), width, context_.layout.parity_count);
+    group.header.slice.resize(get_slice_size(block_count, width));
+    group.blocks.resize(block_count / width * width);
+  }
   group.blocks = encode_fragments(std::move(group.blocks), width, context_.layout.parity_count);
   group.fragments.resize(width + context_.layout.parity_count);
   for (uint32_t index = 0; index < group.fragments.size(); ++index) {
@@ -135,7 +166,8 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
     // hung.
     const bool may_use_slow_member = !is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay();
     const bool is_sent =
-        try_send_fragment(group, index, preferred, now) ||
+        try_send_fragment(group, index, preferred & group.options.home_members, now) ||
+        try_send_fragment(group, index, preferred - group.options.home_members, now) ||
         try_send_fragment(group, index, responsive - preferred, now) ||
         (may_use_slow_member && try_send_fragment(group, index, sessions_.get_connected_members() - responsive, now));
     if (is_sent && is_resend) context_.counters.resent_fragments.add();
@@ -146,12 +178,13 @@ bool FragmentWriter::try_send_fragment(Group& group, uint32_t index, BitMask can
   const uint32_t member_count = context_.layout.get_member_count();
   FragmentHeader& header = group.header;
   candidates = candidates - group.used_members;
-  const bool is_narrow = 2 * group.fragments.size() <= member_count;
+  if (candidates.is_empty()) return false;
+  const bool is_narrow = group.options.home_members.is_empty() && 2 * group.fragments.size() <= member_count;
   const uint32_t first_member =
       is_narrow ? (now.time_since_epoch() / kPlacementInterval + stream_ / 2) * group.fragments.size() % member_count
                 : next_member_;
   std::optional<FragmentPlacement> placement;
-  for (uint32_t step = 0; step < member_count && !placement && !candidates.is_empty(); ++step) {
+  for (uint32_t step = 0; step < member_count && !placement; ++step) {
     const uint32_t member = (first_member + step) % member_count;
     if (candidates.contains(member)) placement = space_.place_fragment(member, header, group.options.segment_floor);
   }
@@ -166,6 +199,7 @@ bool FragmentWriter::try_send_fragment(Group& group, uint32_t index, BitMask can
 
   header.index = index;
   header.payload_crc = fragment.crc;
+  std::copy_n(group.slices.begin() + index * header.slice.size(), header.slice.size(), header.slice.begin());
   Attempt& attempt = attempt_queues_[placement->member].attempts.emplace_back(header.group, index,
                                                                               placement->session_id, std::nullopt);
   channels_.submit_through(is_helped ? *group.options.helper_channels : channels_, placement->member,

@@ -14,6 +14,8 @@ struct WriteOptions {
   bool is_wide = false;  // Even if the group is small enough to be mirrored.
   // Of another executor, which encodes the group and makes the first attempt for each fragment.
   Channels* helper_channels = nullptr;
+  // For a shared stream: the members that get its fragments while enough of them are responsive.
+  BitMask home_members;
 };
 
 // Belongs to the executor of its channels. Writes one stream. A fragment is retried until it is durable, or until the
@@ -42,7 +44,8 @@ class FragmentWriter {
       return std::span(blocks).subspan(header.width == 1 ? 0 : index * count, count);
     }
     FragmentHeader header;
-    std::vector<Block> blocks;  // The payload, and then the result of encode_fragments().
+    std::vector<Block> blocks;    // The payload, and then the result of encode_fragments().
+    std::vector<uint8_t> slices;  // Empty, or the result of encode_slices().
     WriteOptions options;
     Callback on_durable;                         // Null once it is called.
     absl::InlinedVector<Fragment, 4> fragments;  // Only the helper uses them and `blocks` until is_encoded is set.
@@ -63,6 +66,7 @@ class FragmentWriter {
   };
 
   uint32_t choose_width(const Group& group, BitMask responsive) const;
+  uint32_t choose_shared_width(const Group& group, BitMask responsive) const;
   void encode_group(Group& group) const;
   Task<> encode_on_helper(Group& group);
   void send_fragments(Group& group, BitMask responsive, TimePoint now);

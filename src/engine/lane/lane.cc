@@ -6,7 +6,15 @@
 
 namespace ecvol {
 namespace {
+
 constexpr size_t kMaxSharedReadBlockCount = 16;
+
+Task<std::vector<RowRead>> read_with_group(Array& array, GroupCommitter& committer, std::vector<RowRead> rows,
+                                           RowReadOptions options) {
+  co_await committer.wait_for_group();
+  co_return co_await read_rows(array, committer.get_channels(), std::move(rows), options);
+}
+
 }  // namespace
 
 Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSetup& setup,
@@ -15,12 +23,14 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       context_(array.context),
       channels_(*setup.channels),
       foreground_channels_(setup.foreground_channels),
+      committers_(setup.committers),
       read_balancer_(setup.read_balancer),
       thread_index_(setup.thread_index),
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
       intent_journal_(context_, array.sessions, space, *setup.intent_channels, 2 * setup.index + 1, intent_state),
       cache_(context_.layout, budget, data_state.tail),
       write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
+                   committers_.empty() ? nullptr : committers_[setup.index % committers_.size()],
                    SegmentFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
       destager_(array, space, intent_journal_, cache_, budget, write_queue_, setup.helper_channels, get_executor(),
                 SegmentFloors(setup.lane_count), setup.index, intent_state.tail),
@@ -71,6 +81,16 @@ void Lane::handle_commit() {
   destager_.notify_commit();
 }
 
+GroupCommitter* Lane::choose_read_committer(BlockLocation location) {
+  const uint32_t member = context_.layout.get_member(location.row, location.position);
+  // Decoding would delay the writes of several lanes.
+  if (committers_.empty() || !array_.sessions.get_connected_members().contains(member) ||
+      array_.sessions.avoided_members.load().contains(member) || !write_queue_.try_share_read()) {
+    return nullptr;
+  }
+  return committers_[member % committers_.size()];
+}
+
 Channels& Lane::choose_read_channels(size_t block_count) {
   if (read_balancer_ == nullptr || block_count > kMaxSharedReadBlockCount) return channels_;
   return *foreground_channels_[read_balancer_->choose_thread(thread_index_, scope_entry_.get_user_count())];
@@ -95,10 +115,14 @@ Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoin
     if (rows.empty() || rows.back().row != location.row) rows.emplace_back().row = location.row;
     rows.back().first_choice.insert(location.position);
   }
-  Channels& channels = choose_read_channels(misses.size());
-  rows = co_await run_on(channels.get_executor(),
-                         read_rows(array_, channels, std::move(rows),
-                                   {.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true}));
+  const RowReadOptions options{.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true};
+  if (GroupCommitter* const committer = misses.size() == 1 ? choose_read_committer(misses[0].first) : nullptr) {
+    rows = co_await run_on(committer->get_channels().get_executor(),
+                           read_with_group(array_, *committer, std::move(rows), options));
+  } else {
+    Channels& channels = choose_read_channels(misses.size());
+    rows = co_await run_on(channels.get_executor(), read_rows(array_, channels, std::move(rows), options));
+  }
   auto row = rows.begin();
   for (const auto& [location, index] : misses) {
     if (row->row != location.row) ++row;

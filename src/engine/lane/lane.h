@@ -19,6 +19,7 @@ struct LaneSetup {
   Channels* intent_channels = nullptr;
   std::vector<Channels*> helper_channels;       // For the destage, when it is behind.
   std::vector<Channels*> large_write_channels;  // Of the threads that help with a stream of large writes.
+  std::vector<GroupCommitter*> committers;      // Member m belongs to committer m modulo their count. May be empty.
 };
 
 struct BlockReads {
@@ -53,6 +54,8 @@ class Lane {
 
  private:
   void handle_commit();
+  // The committer whose messages should carry a read of only this block, or null.
+  GroupCommitter* choose_read_committer(BlockLocation location);
   Channels& choose_read_channels(size_t block_count);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 
@@ -60,6 +63,7 @@ class Lane {
   Context& context_;
   Channels& channels_;
   const std::vector<Channels*> foreground_channels_;
+  const std::vector<GroupCommitter*> committers_;
   ReadBalancer* const read_balancer_;
   const size_t thread_index_;
   Journal data_journal_;

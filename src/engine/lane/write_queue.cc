@@ -16,18 +16,25 @@ constexpr size_t kMinHelpedPartCount = 2;
 // Under overload writes wait for the destage anyway, and larger records leave it more CPU time.
 constexpr int kOverloadDelayFactor = 4;
 constexpr Duration kThrottlePollInterval = 1ms;
+// The committer does the batching, so a lane sends it smaller records more often.
+constexpr int kSharedDelayDivisor = 4;
+constexpr size_t kMaxSharedRecordCount = 12;
+constexpr double kMinSharedOverlapRatio = 2.0 / 3;
+constexpr double kOverlapSampleCount = 32;
+constexpr size_t kMaxSharedReadCredit = 32;
 
 }  // namespace
 
 WriteQueue::WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-                       std::vector<Channels*> helper_channels, SegmentFloors floors, bool is_catalog,
-                       std::function<void()> on_commit)
+                       std::vector<Channels*> helper_channels, GroupCommitter* committer, SegmentFloors floors,
+                       bool is_catalog, std::function<void()> on_commit)
     : context_(context),
       space_(space),
       journal_(journal),
       cache_(cache),
       budget_(budget),
       helper_channels_(std::move(helper_channels)),
+      committer_(committer),
       floors_(floors),
       is_catalog_(is_catalog),
       on_commit_(std::move(on_commit)),
@@ -42,6 +49,7 @@ void WriteQueue::enqueue_request(WriteStream& stream, std::shared_ptr<WriteReque
     request->state = WriteRequest::State::kAborted;
     return;
   }
+  overlap_ratio_ += ((whole_record_count_ > 0 ? 1 : 0) - overlap_ratio_) / kOverlapSampleCount;
   stream.requests.push_back(std::move(request));
   if (!std::exchange(stream.is_listed, true)) streams_.push_back(&stream);
   if (std::exchange(is_sleeping_, false)) wake_.notify_all();
@@ -68,12 +76,13 @@ Task<> WriteQueue::run() {
       }
       continue;
     }
+    const Duration delay = context_.options.group_commit_delay / (is_sharing() ? kSharedDelayDivisor : 1);
+    const size_t max_record_count = is_sharing() ? kMaxSharedRecordCount : kMaxWholeRecordCount;
     const TimePoint next_record_time =
-        whole_record_time_ +
-        context_.options.group_commit_delay * (budget_.is_overloaded(context_.options) ? kOverloadDelayFactor : 1);
+        whole_record_time_ + delay * (budget_.is_overloaded(context_.options) ? kOverloadDelayFactor : 1);
     const bool is_too_early = whole_record_count_ > 0 && now < next_record_time;
     is_waiting_for_space_ = false;
-    bool has_appended = whole_record_count_ < kMaxWholeRecordCount && !is_too_early && append_whole_record();
+    bool has_appended = whole_record_count_ < max_record_count && !is_too_early && append_whole_record();
     if (has_appended) whole_record_time_ = now;
     // One part for each round trip of a slow network would take seconds (P4).
     const bool is_late = large_request_ && now > large_request_->start_time + context_.options.io_timeout / 10;
@@ -90,6 +99,16 @@ Task<> WriteQueue::run() {
     co_await wake_.wait(ticket, deadline);
   }
   abort_requests();
+}
+
+bool WriteQueue::is_sharing() const {
+  return committer_ != nullptr && overlap_ratio_ >= kMinSharedOverlapRatio;
+}
+
+bool WriteQueue::try_share_read() {
+  if (shared_read_credit_ == 0) return false;
+  --shared_read_credit_;
+  return true;
 }
 
 bool WriteQueue::can_admit(const WriteStream& stream) const {
@@ -243,23 +262,34 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
   ++(is_part ? part_count_ : whole_record_count_);
   cache_.update_budget();
   RecordContent content = encode_data_record(record);
-  journal_.append_record(
-      std::move(content),
-      {.segment_floor = floors_.data, .is_wide = is_part, .helper_channels = is_part ? choose_helper() : nullptr},
-      [this, record = std::move(record), accounts = std::move(accounts), request_count, reserved_count,
-       is_part]() mutable {
-        --(is_part ? part_count_ : whole_record_count_);
-        // On slow disks one large write may take longer than the timeout, and hold up the others (J4).
-        if (is_part) context_.commit_time.store(get_time(), std::memory_order_relaxed);
-        space_.release_reservation(reserved_count);
-        cache_.apply_record(std::move(record), accounts, get_time());
-        for (; request_count > 0; --request_count, submitted_.pop_front()) {
-          submitted_.front()->state = WriteRequest::State::kCommitted;
-          submitted_.front()->finished.notify_all();
-        }
-        if (!streams_.empty()) wake_.notify_all();
-        on_commit_();
-      });
+  const bool is_shared = !is_part && is_sharing() && GroupCommitter::can_share(content);
+  if (is_shared) {
+    const uint64_t required_count = 1 + content.payload.size();
+    space_.release_reservation(std::exchange(reserved_count, required_count) - required_count);
+    shared_read_credit_ = std::min(shared_read_credit_ + request_count, kMaxSharedReadCredit);
+  }
+  Callback on_commit = [this, record = std::move(record), accounts = std::move(accounts), request_count, reserved_count,
+                        is_part]() mutable {
+    --(is_part ? part_count_ : whole_record_count_);
+    // On slow disks one large write may take longer than the timeout, and hold up the others (J4).
+    if (is_part) context_.commit_time.store(get_time(), std::memory_order_relaxed);
+    space_.release_reservation(reserved_count);
+    cache_.apply_record(std::move(record), accounts, get_time());
+    for (; request_count > 0; --request_count, submitted_.pop_front()) {
+      submitted_.front()->state = WriteRequest::State::kCommitted;
+      submitted_.front()->finished.notify_all();
+    }
+    if (!streams_.empty()) wake_.notify_all();
+    on_commit_();
+  };
+  if (is_shared) {
+    journal_.append_shared_record(std::move(content), *committer_, std::move(on_commit));
+  } else {
+    journal_.append_record(
+        std::move(content),
+        {.segment_floor = floors_.data, .is_wide = is_part, .helper_channels = is_part ? choose_helper() : nullptr},
+        std::move(on_commit));
+  }
 }
 
 void WriteQueue::abort_requests() {

@@ -30,9 +30,9 @@ struct WriteStream {
 // waits, so that an overload slows the volumes that cause it. A request reserves its journal space at admission (J4).
 class WriteQueue {
  public:
-  // `on_commit` is called after each record has entered the cache.
+  // `on_commit` is called after each record has entered the cache. `committer` may be null.
   WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-             std::vector<Channels*> helper_channels, SegmentFloors floors, bool is_catalog,
+             std::vector<Channels*> helper_channels, GroupCommitter* committer, SegmentFloors floors, bool is_catalog,
              std::function<void()> on_commit);
   // Until the scope stops; then it aborts every request.
   Task<> run();
@@ -45,6 +45,8 @@ class WriteQueue {
   Task<> carry_rows(std::vector<uint64_t> rows);
   // Another thread for the per-byte work of a large request, or null if this one should do it.
   Channels* choose_helper();
+  // Succeeds once for each recent request that the committer wrote, so that reads never outnumber its writes.
+  bool try_share_read();
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
 
  private:
@@ -55,6 +57,8 @@ class WriteQueue {
     TimePoint start_time = get_time();
   };
 
+  // Whether the lane is so busy that its records go to the committer. A change of threads only delays a lone write.
+  bool is_sharing() const;
   bool can_admit(const WriteStream& stream) const;
   bool try_reserve(uint64_t block_count);
   // Each returns whether it appended a record.
@@ -74,6 +78,7 @@ class WriteQueue {
   BlockCache& cache_;
   CacheBudget& budget_;
   const std::vector<Channels*> helper_channels_;
+  GroupCommitter* const committer_;
   const SegmentFloors floors_;
   const bool is_catalog_;
   const std::function<void()> on_commit_;
@@ -88,6 +93,8 @@ class WriteQueue {
   size_t whole_record_count_ = 0;                // In flight.
   size_t part_count_ = 0;                        // In flight.
   size_t helped_count_ = 0;
+  double overlap_ratio_ = 0;  // The fraction of recent requests that arrived while a whole record was in flight.
+  size_t shared_read_credit_ = 0;
   TimePoint whole_record_time_ = TimePoint::min();
   bool is_waiting_for_space_ = false;
   bool is_sleeping_ = false;
