@@ -66,6 +66,27 @@ TEST(JournalTest, FullJournalSlowsWritesWithoutErrors) {
   set.verify_set();
 }
 
+// No write supersedes another, so only the destage can free a segment.
+TEST(JournalTest, FullJournalOfDistinctBlocksLeavesSpaceForTheDestage) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.format.segment_count = 64;
+  options.stripe_area_size = 8 * kMiB;
+  options.engine.io_timeout = 4500ms;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  set.set_delay_function([](const OperationInfo& operation) {
+    return operation.traffic_class == TrafficClass::kDestage ? Duration(3ms) : Duration();
+  });
+  std::vector<std::shared_ptr<std::optional<Status>>> results;
+  results.reserve(volume.size / kBlockSize);
+  for (uint64_t offset = 0; offset < volume.size; offset += kBlockSize)
+    results.push_back(set.start_request(volume, {RequestType::kWrite, offset, kBlockSize}));
+  set.wait_until([&](const SetStatus&) { return results.back()->has_value(); });
+  EXPECT_GT(set.get_status().counters.at("journal_space_waits"), 0);
+  set.stop_load();
+  for (const auto& result : results) ASSERT_EQ(result->value(), Status());
+}
+
 TEST(JournalTest, JournalThatCannotBeTrimmedFailsWritesAndRecovers) {
   for (const bool is_restarted : {false, true}) {
     TestSet set(3, 2);
