@@ -17,8 +17,9 @@ namespace {
 constexpr unsigned kRingEntryCount = 256;
 constexpr unsigned kCompletionEntryCount = 2048;
 constexpr uint16_t kRegisteredBufferCount = 4096;
-// A wait that polling would have ended earns one credit. A longer one costs one for each max_poll_duration that it
-// lasted, so the few short waits of a rare request do not make the loop poll through the gap after it.
+// A wait that polling would have ended earns one credit. A longer one costs kLongWaitCost for each max_poll_duration
+// that it lasted, so the few short waits of a rare request do not make the loop poll through the gap after it.
+constexpr int64_t kLongWaitCost = 4;
 constexpr int64_t kMinPollCredit = 8;
 constexpr int64_t kMaxPollCredit = 16;
 // A wait of a sleeping thread includes its own wake-up, and often that of its peer.
@@ -260,7 +261,7 @@ void EventLoop::wait_for_events() {
   }
   if (options_.max_poll_duration <= 0ns) return;
   const int64_t cost = has_found_work ? 0 : (get_time() - now - kWakeUpLatency) / options_.max_poll_duration;
-  poll_credit_ = std::clamp<int64_t>(poll_credit_ + (cost <= 0 ? 1 : -cost), 0, kMaxPollCredit);
+  poll_credit_ = std::clamp<int64_t>(poll_credit_ + (cost <= 0 ? 1 : -kLongWaitCost * cost), 0, kMaxPollCredit);
 }
 
 bool EventLoop::poll_for_events(TimePoint deadline) {
