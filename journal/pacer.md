@@ -1,0 +1,82 @@
+# A pacer without a floor
+
+## Problem
+
+The first pacer set a rate, with a default floor of 800 MB/s. On a 200 Mbit/s link its queued reads delayed the checkpoints until
+requests failed and the controller lost its lease (`tests/e2e/test_slow_link.py` fails on `5d944cb`). A lower floor did not help, because
+one window of 512 KiB on eleven members already occupies that link for a quarter of a second. On a saturated set the floor was missed, and
+`status` still named it.
+
+## Design
+
+The pacer limits the bytes in flight on each disk, and derives the window size from that limit.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What measures the queue | The windows' own duration, against that of a single row | Probe reads: a drive answers them from its cache. Not built. |
+| What a share is | A third of the bytes that the disks transfer, which needs no estimate of the capacity | A share of the idle rate, which a rebuild that starts under load never sees. Not built. |
+| When tenants are harmed | p99 above the goal, and p90 above 1.5 times its baseline | The p99 against its baseline. A baseline of a few dozen samples is too low, and the limit drifted to its minimum. |
+| How the baseline follows the load | One row in flight for a sixtieth of the time | Only before the rebuild: a stale baseline left a light load at 26 ms instead of 7 (simulator). |
+
+In the simulator, as a fraction of the bottleneck:
+
+| Load | Shared link | The same with 5 ms of latency | Slow disks |
+|---|---|---|---|
+| None | 0.90 | 0.87 | 0.89 |
+| 32 clients that saturate it | 0.35 | 0.35 | 0.33 |
+
+## Each change by itself
+
+Single runs of `ecvol-bench run --disk-size 2GiB --healthy 2s --cycles 4s --duration 3s --skip-read-back` on 32-vCPU AVX2 hosts that ran nothing else.
+The same build varied by 30% in rate and by a factor of two in p99, so **only the rows in bold show a gain.** A rebuild lasts 0.5 to 2 s here, so
+the search for the limit counts far more than on real disks.
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| Turns of whole TCP segments | Uniform load, GB/s | 0.74; 0.88 | 0.73; 0.76, 0.87, 0.99 |
+| Windows of 1 MiB and turns of 256 KiB (not kept) | The same | 0.75; 0.99, 1.05 | 0.67; 0.89, 0.96 |
+| Five destage threads and 13 rebuild threads (not kept) | The same; rise of the backlog | 0.87; 11 MiB | 0.69; 65 MiB |
+| **As many writes of zeros in flight as windows, not four** | Idle rebuild, GB/s | 2.09; 1.92 | 2.26; 2.21 |
+| The limit split among all workers, not into four windows (with the row above, on different hosts) | Uniform load; 4,000 writes/s, GB/s | 0.42; 1.96 | 0.60; 2.25 |
+| Foreground threads take windows by their CPU time left | 4,000 writes/s: GB/s, write p99 | 1.99, 1.5 ms | 1.96, 1.3 ms |
+| **Twice the share on a saturated set** (with the shared group commit) | `saturated`, GB/s | 0.30, 0.31 | 0.61 |
+| **The budget for hedged reads** | Simulator: blocks read for each request of a burst | 3.8 | 1.65 |
+| The same | `read_bursts`, write p99 | 231 ms | 264 ms |
+| Polling only after short waits | Cores of the set at 4,000 writes/s; write p50 | 12.4; 205 µs | 10.7; 229 µs |
+
+`read_bursts` overloads the set without a rebuild too (155 to 168 ms), so hedging is not its main cause on this host.
+
+## Against `5d944cb`
+
+One sitting, with checksums and the shared group commit, before the pause in bursts:
+
+| Scenario | `5d944cb` | New |
+|---|---|---|
+| Uniform load: GB/s at write p99 in ms | 0.73 at 2.0; 0.85 at 1.4 | 0.76 at 6.0; 0.87 at 2.5; 0.99 at 2.4 |
+| Idle rebuild, GB/s | 2.68 | 2.34 |
+| `bursts` | 0.79 at 3.5 | 0.88 at 36 |
+
+**The target of 2.2 GB/s is missed, and the pacer is not what limits the rate:** with a latency goal of 1 s it was 1.05 GB/s. A profile of the uniform
+load during a rebuild, with checksums and before the shared group commit, shows why. Cores:
+
+| Threads | CPUs | Send | Receive | Arithmetic and checksums | Other work | Polling |
+|---|---|---|---|---|---|---|
+| Foreground | 8 | 3.8 | 1.2 | 0.3 | 2.9 | 0.3 |
+| Destage | 6 | 1.8 | 0.5 | 1.2 | 2.1 | 0.3 |
+| Disks | 12 | 4.0 | 1.6 | | 2.3 | 2.2 |
+| Rebuild | The disks' | 0.4 | 1.1 | 0.5 | 0.4 | 0.3 |
+
+The tenants' own work takes about 21 of the 26 CPUs, and a rebuilt GB/s costs about 5.
+
+## Wrong guesses
+
+- That the windows which start and end within one interval are a fair sample. They are the fastest, and understated the delay by a factor of three.
+- That a window's duration is mostly queueing. One thread receives and decodes all of it, so few large windows need more bytes in flight for a rate.
+- That the search may restart whenever the limit reaches its minimum. With few requests it overshot each time.
+- That a limit on bytes in flight makes a pause in bursts unnecessary. It slows down at once, but not enough for a set that the burst alone saturates.
+- That the gaps between bursts are idle. The destage of the burst runs in them.
+
+## Not built
+
+Receiving large writes directly into the disk's mapped file. It would save one copy of an eleventh of the rebuild's bytes, and a lost connection
+would tear a sector, which the disk's contract forbids.
