@@ -257,22 +257,6 @@ TEST(PacerTest, LatencyTargetFollowsALoadThatBecomesLighter) {
   EXPECT_EQ(measurement.get_usual_limit(), "latency");
 }
 
-TEST(PacerTest, RebuildRunsBetweenBurstsAndNotDuringThem) {
-  SlowSet set({.bytes_per_second = 25e6});
-  set.start_rebuild();
-  for (int index = 0; index < 5; ++index) {
-    set.start_clients(8, 0s, RequestType::kRead);
-    // The windows of the pause complete and are settled.
-    set.run_for(80ms);
-    const double burst_rate = set.measure(100ms).rebuild_rate;
-    set.stop_clients();
-    const double pause_rate = set.measure(200ms).rebuild_rate;
-    if (index == 0) continue;
-    EXPECT_EQ(burst_rate, 0) << "index=" << index;
-    EXPECT_GT(pause_rate, 0.3 * set.get_full_rate()) << "index=" << index;
-  }
-}
-
 TEST(PacerTest, FloorOverridesTheTenantsLatency) {
   constexpr uint64_t kFloor = 3'000'000;
   SlowSet set({.bytes_per_second = 25e6, .pacer = {.min_bytes_per_second = kFloor}});

@@ -20,9 +20,6 @@ constexpr int kPauseGapCount = 20;
 constexpr Duration kMinPauseDuration = 3ms;
 // Meanwhile windows may queue for this multiple of the latency goal.
 constexpr int kPauseDelayFactor = 3;
-// After a pause of at least kMinBurstGap, no window starts for twice its duration or until the next pause.
-constexpr Duration kMinBurstGap = 20ms;
-constexpr Duration kMaxBurstDuration = 250ms;
 // The time from one measurement of the baselines to the next, in multiples of the measurement's duration.
 constexpr int kBaselinePeriodFactor = 60;
 // Windows may start this much earlier than their turn under the cap, which makes up for late timers.
@@ -98,12 +95,8 @@ bool Pacer::is_load_paused() const {
 void Pacer::observe_requests() {
   const uint64_t count = count_requests_();
   if (std::exchange(request_count_, count) == count) return;
-  const TimePoint now = get_time();
-  const TimePoint pause_time = std::exchange(request_time_, now);
+  request_time_ = get_time();
   if (!loaded_limit_) return;
-  // The rebuild has had its share in the pause, and latencies would show the burst too late.
-  if (now - pause_time >= kMinBurstGap && has_redundancy_ && settings_.get_options().min_bytes_per_second == 0)
-    burst_end_time_ = now + std::min(2 * (now - pause_time), kMaxBurstDuration);
   set_in_flight_limit(std::min(in_flight_limit_, *loaded_limit_));
   loaded_limit_.reset();
 }
@@ -136,9 +129,6 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, std:
     if (now < turn_time) {
       interval_.was_capped = true;
       co_await sleep_until(std::min(turn_time, now + kMinInterval));
-    } else if (now < burst_end_time_ && !is_load_paused()) {
-      limit_ = "latency";
-      co_await sleep_for(kPollInterval);
     } else if (!has_capacity(byte_count)) {
       interval_.was_limited |= byte_count != 0;
       co_await changed_.wait(ticket, now + kMinInterval);

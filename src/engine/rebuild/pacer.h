@@ -135,8 +135,7 @@ class Pacer {
   uint64_t interval_start_request_count_ = 0;
   TimePoint request_time_ = TimePoint::min();  // When that count last changed.
   Duration min_pause_duration_{};              // Many times the usual gap between requests.
-  TimePoint burst_end_time_;
-  std::optional<double> loaded_limit_;  // While the load is paused: the limit for its return.
+  std::optional<double> loaded_limit_;         // While the load is paused: the limit for its return.
   uint64_t tenant_disk_bytes_ = 0;
   // Sums over the recent intervals, which decay together.
   double recent_seconds_ = 0;
