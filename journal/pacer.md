@@ -43,18 +43,23 @@ the search for the limit counts far more than on real disks.
 | **The budget for hedged reads** | Simulator: blocks read for each request of a burst | 3.8 | 1.65 |
 | The same | `read_bursts`, write p99 | 231 ms | 264 ms |
 | Polling only after short waits | Cores of the set at 4,000 writes/s; write p50 | 12.4; 205 µs | 10.7; 229 µs |
+| A long wait costs four poll credits, not one (different hosts) | Controller cores at 2,000 writes/s; target 0.3 | 0.73 | 0.62; 0.56 with 16 credits |
+| No window in a burst that follows a pause (removed by the commit "Remove the pause in bursts") | `bursts`: GB/s at write p99 in ms | 0.88 at 36 | 0.57 at 51; 0.43 at 49 |
 
-`read_bursts` overloads the set without a rebuild too (155 to 168 ms), so hedging is not its main cause on this host.
+The tail of `bursts` stays when no window runs in them, so it probably comes from the degraded set's own load. `read_bursts` overloads the set without a rebuild too (155 to 168 ms), so hedging is not its main cause on this host.
 
 ## Against `5d944cb`
 
-One sitting, with checksums and the shared group commit, before the pause in bursts:
+One sitting, with checksums and the shared group commit:
 
 | Scenario | `5d944cb` | New |
 |---|---|---|
 | Uniform load: GB/s at write p99 in ms | 0.73 at 2.0; 0.85 at 1.4 | 0.76 at 6.0; 0.87 at 2.5; 0.99 at 2.4 |
 | Idle rebuild, GB/s | 2.68 | 2.34 |
 | `bursts` | 0.79 at 3.5 | 0.88 at 36 |
+
+On a later host, the skewed load reached 1.26 GB/s at 1.5 ms. While that host took a quarter of a CPU, the uniform load reached 0.57 GB/s at 12 ms, and
+`cpu_gaps` 0.39 GB/s at 90 ms.
 
 **The target of 2.2 GB/s is missed, and the pacer is not what limits the rate:** with a latency goal of 1 s it was 1.05 GB/s. A profile of the uniform
 load during a rebuild, with checksums and before the shared group commit, shows why. Cores:
@@ -73,7 +78,6 @@ The tenants' own work takes about 21 of the 26 CPUs, and a rebuilt GB/s costs ab
 - That the windows which start and end within one interval are a fair sample. They are the fastest, and understated the delay by a factor of three.
 - That a window's duration is mostly queueing. One thread receives and decodes all of it, so few large windows need more bytes in flight for a rate.
 - That the search may restart whenever the limit reaches its minimum. With few requests it overshot each time.
-- That a limit on bytes in flight makes a pause in bursts unnecessary. It slows down at once, but not enough for a set that the burst alone saturates.
 - That the gaps between bursts are idle. The destage of the burst runs in them.
 
 ## Not built
