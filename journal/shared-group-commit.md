@@ -50,8 +50,8 @@ The same command, on a host that took up to a CPU away in the first two rounds. 
 | 7, 2, 5 | 6.93, 7.18, 7.14 | 768, 801, 824 | 1.00, 0.85, 0.75 | 0.28, 0.36, 0.35 | 22, 6.3, 3.5 |
 
 Queue depth 1 had a p50 of 102, 102, 94 µs without commit threads and 98, 102, 92 µs with them. One hot volume took 128, 131, 139
-thousand writes/s without them, and 131, 119, 166 with them. The default follows the bytes and the packets, which do not depend on the
-host. `resources.commit_thread_count = 0` with eight foreground threads gives the lower latency.
+thousand writes/s without them, and 131, 119, 166 with them. The default is no commit threads: the tenants' latency is the product's
+purpose, it was higher with them in most pairs, and the rebuild gained nothing measurable. That may change with intents without parity.
 
 ## Wrong guesses
 

@@ -15,11 +15,12 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
   };
   // With few CPUs, a polling or pinned thread delays the thread that it waits for.
   const bool has_many_cpus = cpu_count >= 8;
-  // The commit threads take over the foreground threads' disk requests, and two of their CPUs. One would be saturated.
-  const uint32_t commit_thread_count = scale_count(8) >= 8 ? 2 : 0;
   return {
-      .foreground_thread_count = scale_count(8) - commit_thread_count,
-      .commit_thread_count = commit_thread_count,
+      .foreground_thread_count = scale_count(8),
+      // Two commit threads, in place of two foreground threads, save a fifth of the written bytes and a sixth of the
+      // packets. They are off because they raise the write latency. Turn them on where the drives' endurance or the
+      // link matters more (journal/shared-group-commit.md).
+      .commit_thread_count = 0,
       .destage_thread_count = scale_count(6),
       .rebuild_thread_count = has_many_cpus ? scale_count(26) - scale_count(8) - scale_count(6) : scale_count(12),
       .pins_threads = has_many_cpus,

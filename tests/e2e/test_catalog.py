@@ -16,7 +16,7 @@ MAP_BLOCK = 257
 def edit_catalog_block(cluster, index, copy, edit):
     """Replaces a block of a stopped set by the result of `edit`, and returns the member that holds it."""
     with open(cluster.disks[0]["file"], "rb") as disk:
-        state = read_superblock(disk.read(MIB))
+        state = read_superblock(disk.read(2 * MIB))
     strip = state.strip_block_count
     extent_block_count = state.extent_stripe_count * state.data_count * strip
     address = index + copy * -(-(MAP_BLOCK + -(-state.extent_count // 512)) // extent_block_count) * extent_block_count

@@ -25,8 +25,8 @@ Task<Status> write_log_row(const Context& context, const ChecksumGeometry& geome
                        kLogBlockRecordCount * kLogRecordSize);
   std::vector<Task<Status>> writes;
   for (const auto& [position, block] : update.blocks) {
-    writes.push_back(
-        disks[layout.get_member(update.row, position)].write_bytes(layout.get_row_offset(update.row), block.get_bytes()));
+    writes.push_back(disks[layout.get_member(update.row, position)].write_bytes(layout.get_row_offset(update.row),
+                                                                                block.get_bytes()));
   }
   co_return co_await run_all_checked(std::move(writes));
 }

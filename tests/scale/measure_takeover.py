@@ -45,7 +45,7 @@ def wait_until_loaded(cluster):
 
 def read_peak_memory(cluster, index):
     process_id = json.loads(cluster.run_verb("status", "--json").stdout)["controllers"][index]["process_id"]
-    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text()).group(1)) / 1024
+    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0]) / 1024
 
 
 def measure_takeover(cluster):

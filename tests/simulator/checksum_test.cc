@@ -172,7 +172,8 @@ TEST_P(ChecksumTest, CopyOfAMemberDoesNotInheritItsWrongParity) {
   set.require_ok(set.get_controller().set_pacer_options({.max_bytes_per_second = 1'000'000}));
   const std::string address = set.get_cluster().get_address(set.replace_member(index));
   set.wait_until([&](const SetStatus& status) {
-    return status.members[index].rebuild && status.members[index].rebuild->checkpoint_bytes > (home.disk_block - get_disk_block(0)) * kBlockSize;
+    return status.members[index].rebuild &&
+           status.members[index].rebuild->checkpoint_bytes > (home.disk_block - get_disk_block(0)) * kBlockSize;
   });
   old_media.flip_bits(home.disk_block);
   ASSERT_TRUE(set.write_blocks(volume, kDamagedBlock).ok());

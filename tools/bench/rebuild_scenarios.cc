@@ -165,7 +165,7 @@ Result<Measurement> measure_traffic_shape(std::vector<Workload> workloads, const
 
 Result<Measurement> measure_saturated_rebuild(const ScenarioContext& context) {
   const Result<Measurement> idle = measure_idle_rebuild(context);
-  if (!idle.ok()) return idle;
+  if (!idle.ok()) return idle.status();
   const Duration duration = context.setup.scenario_duration;
   Result<Measurement> measurement =
       measure_rebuild(*context.set, {make_sustained_load(*context.set)}, duration / 2, duration);

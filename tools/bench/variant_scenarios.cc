@@ -68,7 +68,7 @@ BenchmarkSetup make_local_setup(const ScenarioContext& context, DiskBackend back
 Result<Measurement> measure_local_cpu(const ScenarioContext& context) {
   const Workload load = context.setup.make_main_load(AccessPattern::kUniform);
   const Result<Measurement> idle = measure_idle_rebuild(context);
-  if (!idle.ok()) return idle;
+  if (!idle.ok()) return idle.status();
   const Result<SteadyResult> steady = run_steady_load(*context.set, {load}, context.setup.scenario_duration);
   if (!steady.ok()) return steady.status();
   Measurement measurement = steady->measurement;

@@ -145,7 +145,7 @@ Duration VolumeClient::draw_interval(Duration mean_interval) {
 void VolumeClient::plan_stall(TimePoint now) {
   if (now < stall_time_) return;
   Connection& connection = connections_[random_.draw_below(connections_.size())];
-  if (!connection.session || !connection.session->is_ready()) return;
+  if (!connection.session || !connection.session->is_ready() || connection.should_stall) return;
   connection.should_stall = true;
   connection.reconnect_time = now;
   stall_time_ = now + draw_interval(options_.workload.stall_interval);

@@ -32,7 +32,7 @@ class MemberConnector {
     Duration retry_delay{};
     TimePoint next_search_time{};
     std::optional<TimePoint> displacement_time{};  // Since when another disk, or an older copy, is at the address.
-    Result<std::string> found_address = "";  // From the last background search; the next attempt tries it first.
+    Result<std::string> found_address = "";        // From the last background search; the next attempt tries it first.
   };
   using SearchPointer = std::shared_ptr<Search>;
 

@@ -97,7 +97,8 @@ void MemberTable::publish_out_of_sync_members() {
 
 void MemberTable::record_out_of_sync(uint32_t slot) {
   if (state.slots[slot].is_out_of_sync) return;
-  ECVOL_CHECK(slot == layout.get_incoming_slot() || can_record_absence(), slot, sessions.out_of_sync_members.load().bits);
+  ECVOL_CHECK(slot == layout.get_incoming_slot() || can_record_absence(), slot,
+              sessions.out_of_sync_members.load().bits);
   state.slots[slot].is_out_of_sync = true;
   get_member(slot).record_out_of_sync(checkpointer.request_checkpoint(Urgency::kNow));
   publish_out_of_sync_members();

@@ -34,8 +34,8 @@ struct Timeouts {
   Duration supervision_interval;  // While every member is in sync.
 
   Duration min_reconnect_delay;
-  Duration max_reconnect_delay;  // After failed attempts. A standby waits four times as long.
-  Duration max_flapping_delay;   // After short sessions. It exceeds the grace, so that the absence is recorded.
+  Duration max_reconnect_delay;      // After failed attempts. A standby waits four times as long.
+  Duration max_flapping_delay;       // After short sessions. It exceeds the grace, so that the absence is recorded.
   Duration stable_session_duration;  // A longer session resets the reconnect delay.
   // Recovery waits this long for a member whose first attempt another standby may have preempted.
   Duration takeover_reconnect_timeout;
