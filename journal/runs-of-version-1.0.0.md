@@ -113,7 +113,7 @@ run stayed between 936 and 938 MiB from minute 16 on. The lighter one was still 
 | `ecvol-simulate --seeds 1-200000`, split over 19 8-vCPU AMD EPYC machines with `--jobs 8` | 9354259 | All 200,000 passed | 120 to 189 s for about 10,500 seeds |
 | `scripts/mutate`, on one 32-vCPU machine | 9354259 | 60 of 60 mutations detected | About 7 min |
 
-No check of the random runs bounds the time until a spare replaces a disk that [fails every session](../docs/configuration.md#failed-sessions).
+No check of the random runs bounds the time until a spare replaces a disk that [fails every session](../docs/configuration.md#when-a-disk-is-given-up).
 Only `FailingDiskTest` and `FullDiskTest` do ([journal](history-checker.md#the-check-of-9354259)).
 
 Rarer failures may remain. A change to the engine changes the runs, so a seed may then no longer reproduce its failure.
