@@ -1,0 +1,89 @@
+#include "daemon/volume_export.h"
+
+#include <gmock/gmock.h>
+
+#include "base/task_group.h"
+#include "unit/admission/virtual_time_executor.h"
+
+namespace ecvol {
+namespace {
+
+class UnreachableConnector final : public DiskConnector {
+ public:
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions) override {
+    co_return make_error(ErrorCode::kUnavailable, "no disk exists at {}", address);
+  }
+};
+
+// Records the offset of each request as it starts.
+class RecordingVolume final : public Volume {
+ public:
+  const std::string& get_identity() const override { return identity_; }
+  uint64_t get_size() const override { return kGiB; }
+  Executor& get_executor() const override { return Executor::get_current(); }
+  Task<Status> read_bytes(uint64_t offset, MutableBytes) override { return write_zeroes(offset, 0); }
+  Task<Status> write_bytes(uint64_t offset, Bytes) override { return write_zeroes(offset, 0); }
+  Task<Status> write_zeroes(uint64_t offset, uint64_t) override {
+    offsets.push_back(offset);
+    co_return Status();
+  }
+  Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t, uint64_t) override {
+    co_return std::vector<AllocationRun>();
+  }
+
+  std::vector<uint64_t> offsets;
+
+ private:
+  const std::string identity_ = "volume";
+};
+
+// The first write has finished, and the second waits for the volume's rate limit.
+class VolumeExportTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    grant->may_write = true;
+    admission->set_limits({.max_iops = 1});
+    for (const uint64_t offset : {0, 1}) tasks.spawn(run_write(offset));
+    ASSERT_THAT(result_codes, testing::ElementsAre(ErrorCode::kOk));
+  }
+
+  Task<> run_write(uint64_t offset) {
+    Status status = co_await volume_export.wait_for_admission({RequestKind::kZero, 1});
+    if (status.ok()) status = co_await volume_export.write_zeroes(offset, 1, /*force_unit_access=*/false);
+    result_codes.push_back(status.code());
+  }
+
+  VirtualTimeExecutor executor;
+  UnreachableConnector connector;
+  Controller controller{{}, {&executor, {&executor}, {&executor}, {&executor}}, connector, {}, nullptr};
+  TaskGroup tasks;
+  ExportServices services{controller, executor, tasks, nullptr, nullptr};
+  std::shared_ptr<RecordingVolume> volume = std::make_shared<RecordingVolume>();
+  std::shared_ptr<AccessGrant> grant = std::make_shared<AccessGrant>();
+  std::shared_ptr<VolumeAdmission> admission =
+      std::make_shared<VolumeAdmission>(std::make_shared<ExecutorAdmission>(), std::make_shared<VolumeStatistics>());
+  VolumeExport volume_export{volume,
+                             std::make_shared<ExportedVolume>(services, VolumeInfo{}, nullptr),
+                             grant,
+                             {&executor, admission, nullptr}};
+  std::vector<ErrorCode> result_codes;
+};
+
+TEST_F(VolumeExportTest, RevocationStopsWaitingAndNewRequests) {
+  grant->is_revoked = true;
+  executor.advance_time(2s);
+  tasks.spawn(run_write(2));
+  executor.advance_time(2s);
+  EXPECT_THAT(volume->offsets, testing::ElementsAre(0));
+  EXPECT_THAT(result_codes, testing::ElementsAre(ErrorCode::kOk, ErrorCode::kAborted, ErrorCode::kAborted));
+}
+
+TEST_F(VolumeExportTest, FenceStopsAWaitingWrite) {
+  grant->may_write = false;
+  executor.advance_time(2s);
+  EXPECT_THAT(volume->offsets, testing::ElementsAre(0));
+  EXPECT_THAT(result_codes, testing::ElementsAre(ErrorCode::kOk, ErrorCode::kPermissionDenied));
+}
+
+}  // namespace
+}  // namespace ecvol
