@@ -75,7 +75,7 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   row.needs_every_block = !sources;
   if (!sources) {
     // A row of the table does not change under its reader, so one of these parities is wrong.
-    for (const uint32_t position : checksums.check == RowCheck::kStamp
+    for (const uint32_t position : checksums.check == RowCheck::kStamp && !checksums.stamp.is_empty()
                                        ? (row.present - row.published) & layout.get_parity_positions()
                                        : BitMask{}) {
       array.checksums.suspect_member(layout.get_member(row.row, position), row.row);

@@ -21,7 +21,7 @@ void ChecksumTable::create(const ChecksumRecord& record) {
     set_log_stamp(sequence, Stamp{.serial = sequence});
   uncovered_begin_ = record.uncovered_rows.begin;
   uncovered_end_ = record.uncovered_rows.end;
-  was_damaged_ = record.was_damaged;
+  was_damaged_ = was_damaged_earlier_ = record.was_damaged;
   distrusted_members_ |= record.distrusted_members.bits;
   exists_ = true;
 }
@@ -273,6 +273,8 @@ void ChecksumTable::uncover_rows(RowRange rows) {
 }
 
 void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
+  // A row that an earlier term has discarded is wrong on every member, until a pass has replaced it.
+  if (exists() && was_damaged_earlier_ && is_loading() && geometry_.find_table_row(layout_, row)) return;
   const std::lock_guard lock(mutex_);
   if (std::exchange(suspected_rows_[member], row).value_or(row) != row)
     distrusted_members_ |= BitMask::make_single(member).bits;
@@ -285,6 +287,7 @@ void ChecksumTable::discard_table_row(uint64_t row) {
   if (checksums.check == RowCheck::kUnused) return;
   if (table_row < geometry_.log_row_count) {
     set_log_stamp(table_row, std::nullopt);
+    record_damage();
   } else {
     const uint64_t region = (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
     uncover_rows({region * region_span_, (region + 1) * region_span_});

@@ -77,6 +77,8 @@ class ChecksumTable {
   // `rows` start the uncovered rows, and have got their entries. Fails if there was damage since `coverage`.
   bool try_cover_rows(RowRange rows, const Coverage& coverage);
   void uncover_rows(RowRange rows);
+  // An unused row of the table may no longer be zero, or a row of the log no longer valid.
+  void record_damage() { was_damaged_ = true; }
   // Gives up a row of the table or the log that cannot be decoded, which makes it unused.
   void discard_table_row(uint64_t row);
 
@@ -135,6 +137,7 @@ class ChecksumTable {
   std::atomic<uint64_t> uncovered_begin_ = 0;
   std::atomic<uint64_t> uncovered_end_ = 0;
   std::atomic<bool> was_damaged_ = false;
+  bool was_damaged_earlier_ = false;  // Before this term.
   uint64_t damage_count_ = 0;
   std::array<std::optional<uint64_t>, kMaxMemberCount> suspected_rows_;
   std::atomic<uint64_t> distrusted_members_ = 0;

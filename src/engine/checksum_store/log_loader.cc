@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "engine/array/row_reader.h"
 
@@ -54,12 +55,19 @@ class LogLoader {
     const uint64_t region_span = geometry_.get_region_span(layout_);
     for (uint64_t sequence = end; sequence-- > begin;) {
       RowRead& row = rows[sequence - begin];
+      bool has_term = false;
       while (!row.is_successful || !record_term(sequence, row)) {
         if (array_.context.scope.is_stopped()) co_return false;
         const std::vector<RowRead> again = co_await read_rows(
             array_, channels, {make_read(sequence)},
             {.deadline = array_.context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
         row = again.front();
+        // A stale block that passes for any term spoils every decoding, until the other blocks have given the term.
+        if (row.is_damaged && !(row.present & layout_.get_data_positions()).is_empty() &&
+            !std::exchange(has_term, true)) {
+          record_term(sequence, row);
+          continue;
+        }
         if (row.is_damaged && get_time() >= damage_deadline_) break;
         if (!row.is_successful) co_await array_.context.scope.sleep_for(array_.context.options.reconnect_grace);
       }
@@ -97,11 +105,11 @@ class LogLoader {
   // The row's term is not recorded, but fewer than k of its blocks can be stale, so the highest one is right. Returns
   // whether all blocks have it.
   bool record_term(uint64_t sequence, const RowRead& row) {
-    const auto [oldest, newest] =
-        std::ranges::minmax(std::span(row.blocks).first(layout_.data_count) |
-                            std::views::transform([](const Block& block) { return read_stamp(block.data()); }));
-    array_.checksums.set_log_stamp(sequence, newest);
-    return oldest == newest;
+    std::set<Stamp> stamps;
+    for (const uint32_t position : row.present & layout_.get_data_positions())
+      stamps.insert(read_stamp(row.blocks[position].data()));
+    array_.checksums.set_log_stamp(sequence, *stamps.rbegin());
+    return stamps.size() == 1;
   }
 
   Task<> apply_chunks(const std::vector<Chunk>& chunks, size_t thread) {

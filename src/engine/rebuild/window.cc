@@ -251,6 +251,7 @@ void Window::mark_lost(const Row& row, BitMask positions) {
     }
   }
   array_.overlay.invalidate_reads(row.row);
+  array_.checksum_queue.changed.notify_all();
   array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
 }
 

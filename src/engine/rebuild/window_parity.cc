@@ -67,6 +67,7 @@ void Window::decode_by_parity(Row& row) {
 
   // Any block may be the wrong one. All data reads as errors, and k blocks define a codeword that protects later
   // writes.
+  if (row.checksums->check == RowCheck::kUnused) array_.checksums.record_damage();
   mark_lost(row, layout_.get_data_positions() - row.published);
   const BitMask published = row.published.take_lowest(layout_.data_count);
   try_decode_from(row, published | (row.available - published).take_lowest(layout_.data_count - published.get_count()));
