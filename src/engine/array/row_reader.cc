@@ -131,7 +131,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     array_.overlay.refresh_snapshot(row);
     if (!row.second_choice) return;
     row.distrusted = array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost) |
-                     array_.get_marked_positions(row.row, row.first_choice & row.published, RowMark::kBad);
+                     array_.get_marked_positions(row.row, row.first_choice & row.present, RowMark::kBad);
     // A read-modify-write would carry an error of the copied member's parity to the incoming disk (P6).
     if (const IncomingCopy copy = array_.sessions.incoming_copy; copy.serial != 0) {
       row.distrusted = row.distrusted | (layout_.get_positions(row.row, BitMask::make_single(copy.member)) &
