@@ -78,10 +78,7 @@ def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_c
     cluster.finish_rebuild()
     cluster.run_admin("volume", "delete", "volume0")
     wait_until(lambda: cluster.get_status()["free_bytes"] >= volume_size, "the space of the deleted volume")
-    # The scrub goes on to the journal regions, whose 24 or 48 GiB take minutes under a sanitizer.
-    cluster.run_admin("scrub", "start")
-    wait_until(lambda: (scrub := cluster.get_status()["scrub"])["cursor_bytes"] == scrub["total_bytes"],
-               "the scrub of all rows", timeout=300)
+    cluster.run_admin("scrub", "start", "--wait", timeout=1200)  # It takes minutes under a sanitizer.
     assert cluster.get_status()["scrub"]["repaired_block_count"] == 0
 
 
