@@ -77,3 +77,40 @@ Nothing can then check a block. Three rules were tried:
 A review then showed that two flipped bits in the log, beside two dead disks, cost half of a volume, because the whole table was given up.
 The rows of the log that are intact are now loaded all the same. Their entries may be outdated, so they are only hints: a match confirms a
 distrusted block, and a mismatch proves nothing.
+
+## Cost and gain
+
+Version 1.0.0 (`5d944cb`) and `7e0548d` ran alternately on one 32-vCPU EPYC host, three times each, with
+`ecvol-bench run --runs 1 --healthy 4s --cycles 6s --duration 3s --disk-size 2GiB`. The host was noisy in the first pair. The comparison
+includes the new pacer and every other change, so it does not isolate the cost of the checksums.
+
+| Measure | 1.0.0 | `7e0548d` |
+|---|---|---|
+| Skewed: GB/s | 0.74, 0.86, 1.00 | 0.87, 1.06, 0.99 |
+| Write p99, ms | 10.49, 2.95, 1.47 | 5.24, 4.13, 1.87 |
+| Read p99, ms | 6.95, 2.00, 1.08 | 2.82, 1.93, 1.44 |
+| Healthy write p99, ms | 4.13, 1.28, 0.85 | 2.95, 1.61, 1.28 |
+| Bytes written per tenant byte | 6.93, 7.15, 7.22 | 6.85, 7.00, 7.02 |
+| Backlog, MiB | 46, 43, 43 | 55, 54, 54 |
+| Longest request, ms | | 41, 26, 39 |
+| Uniform: GB/s | 0.57, 0.68, 0.71 | 0.53, 0.70, 0.74 |
+| Write p99, ms | 4.72, 2.88, 1.61 | 4.59, 3.21, 2.62 |
+| Read p99, ms | 4.13, 2.49, 1.51 | 4.06, 2.62, 2.16 |
+| Healthy write p99, ms | 4.00, 3.28, 0.92 | 2.82, 0.97, 0.95 |
+| Bytes written per tenant byte | 8.84, 8.96, 9.17 | 8.70, 9.14, 9.20 |
+| Backlog, MiB | 74, 69, 71 | 146, 110, 92 |
+| Longest request, ms | | 21, 30, 12 |
+| Uniform without the cache: GB/s | | 0.42, 0.52, 0.43 |
+| Write p99, ms | | 2.82, 2.88, 4.13 |
+| Read p99, ms | | 3.60, 4.06, 5.37 |
+| Backlog, MiB | | 202, 149, 209 |
+| Rebuild without load, GB/s | 2.31, 2.47, 2.72 | 2.29, 2.34, 2.15 |
+| `bursts`: GB/s | 0.79, 0.79, 0.78 | 0.93, 0.98, 0.66 |
+| Write p99, ms | 8.65, 7.60, 6.42 | 45.09, 6.68, 10.22 |
+
+The rebuild under load is as fast as before. In the two quiet pairs its write p99 is higher, and the rebuild without load is slower in
+all three. Without the cache, the rebuild keeps 61% of its rate, where the target is 85%.
+
+With a full log at the real size (`tests/scale/measure_takeover.py`), the first read after a takeover took 1.69, 1.63 and 1.61 s, and the
+log was loaded after 2.75, 2.13 and 2.00 s. The peak resident memory was 2,364, 2,229 and 2,266 MiB before the takeover, and 4,839, 4,765
+and 4,574 MiB after it.

@@ -400,5 +400,5 @@ The further scenarios ran three times in the same sitting, with random seeds and
 | `unaligned` | 0.82, 0.94, 0.92 GB/s at 1.9, 1.7, 1.7 ms | |
 | `mixed_sizes` | 1.31, 1.36, 1.26 GB/s at 2.6, 2.6, 2.7 ms | |
 
-The [chart](../docs/rebuild-uniform.svg) is one run of `--scenarios rebuild --distributions uniform --healthy 6s --cycles 12s` at commit `1d3f5c6`,
+The [chart](rebuild-uniform.svg) is one run of `--scenarios rebuild --distributions uniform --healthy 6s --cycles 12s` at commit `1d3f5c6`,
 on a shared machine of the same kind, where the write p99 was 2.6 ms.
