@@ -392,3 +392,17 @@ disk in sync precede commit ac57941, since which recovery does not wait for that
 | e90ef90 | 2+1 | 600 ms, offline | | 0.9–2.6 in 100 runs, median 1.2 | |
 
 The other cells have three runs each. Commit 2ed0c80 fixes the runs that never resumed.
+
+## Failures that are open with format version 2
+
+An independent check ran seeds 1 to 100,000 and 22 campaigns at `f53c1a3`.
+
+| Reproduction | Failure |
+|---|---|
+| `ecvol-simulate --seeds 22413` | Two rows keep a wrong parity after misdirected writes and a scrub that spans controller restarts. |
+| `ecvol-simulate --seeds 18616` | Two rebuilds have not finished 20 s after excess media errors and a power loss. |
+| `ecvol-simulate --seeds 93069` | A write exceeds its bound. `f53c1a3` let every intent trim extend that bound. A review found this looser than the promise, because it applied without a full journal or a quorum, so it was reverted. |
+| `ecvol-bench campaign DIR --seed 41602 --faults 100` | After a replacement was emptied, the status showed the new disk ID with the old checkpoint for 0.5 s. |
+
+Campaign 21602 failed `write_without_quorum` at `3702d94`, probably through a fault of the checker. The tests named by the mutations
+`K2-parity` and `K3-relog` do not detect them.

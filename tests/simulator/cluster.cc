@@ -76,14 +76,6 @@ void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operati
   }
   const Result<Superblock> superblock = decode_superblock_slots(superblock_slots_);
   if (!superblock.ok() || !superblock->has_checkpoint()) return;
-  uint64_t trimmed_count = 0;
-  for (size_t journal = 1; journal < superblock->checkpoint.journals.size(); journal += 2)
-    trimmed_count += superblock->checkpoint.journals[journal].tail;
-  if (operation.host != 0 && operation.host <= nodes_.size()) {
-    Node& node = nodes_[operation.host - 1];
-    if (trimmed_count > node.trimmed_intent_count) node.trim_time = get_running_time(node);
-    node.trimmed_intent_count = std::max(node.trimmed_intent_count, trimmed_count);
-  }
   const auto members = std::span(superblock->checkpoint.slots).first(superblock->layout.get_member_count());
   const auto out_of_sync_count = std::ranges::count(members, true, &MemberRecord::is_out_of_sync);
   if (out_of_sync_count > superblock->layout.parity_count) {

@@ -60,9 +60,6 @@ struct Node {
   bool is_cut_off = false;
   TimePoint pause_time;
   Duration paused_duration{};
-  // As the node's checkpoints show them: the sum of the intent journals' tails, and the running time of its last rise.
-  uint64_t trimmed_intent_count = 0;
-  TimePoint trim_time;
 };
 
 class Cluster {

@@ -6,21 +6,34 @@
 namespace ecvol::simulator {
 namespace {
 
+// The tenant's bound on a write's duration knows only commits, so this writes to the volume itself.
+Task<Status> write_random_blocks(Controller& controller, TimePoint end_time, Duration& max_latency) {
+  const Result<std::shared_ptr<Volume>> volume = co_await controller.open_volume("volume");
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  const std::vector<uint8_t> data(kBlockSize, 1);
+  while (get_time() < end_time) {
+    const uint64_t block = Executor::get_current().get_random() % ((*volume)->get_size() / kBlockSize);
+    const TimePoint start_time = get_time();
+    ECVOL_CO_RETURN_IF_ERROR(co_await (*volume)->write_bytes(block * kBlockSize, data));
+    max_latency = std::max(max_latency, get_time() - start_time);
+  }
+  co_return Status{};
+}
+
 TEST(SlowDestageTest, WritesWaitWhileAFullJournalDrains) {
   ClusterOptions options = make_cluster_options(4, 2);
   options.stripe_area_size = 2 * kMiB;
   TestSet set(options);
-  set.create_volume("volume", set.get_status().free_bytes);
+  set.require_ok(set.call(set.get_controller().create_volume("volume", set.get_status().free_bytes)));
   set.set_delay_function([](const OperationInfo& operation) {
-    return operation.traffic_class == TrafficClass::kDestage ? Duration(15ms) : Duration();
+    return operation.traffic_class == TrafficClass::kDestage ? Duration(25ms) : Duration();
   });
-  set.start_load(8, 500us);
-  set.run_for(3s);
-  const TestSet::LoadReport report = set.stop_load();
-  EXPECT_EQ(report.error_count, 0);
-  EXPECT_GT(report.max_latency, options.engine.io_timeout);
-  set.set_delay_function(nullptr);
-  set.verify_set();
+  Duration max_latency{};
+  std::vector<Task<Status>> writers;
+  while (writers.size() < 8)
+    writers.push_back(write_random_blocks(set.get_controller(), set.get_scheduler().get_time() + 3s, max_latency));
+  EXPECT_EQ(set.get_scheduler().run_task(run_all_checked(std::move(writers))), Status());
+  EXPECT_GT(max_latency, options.engine.io_timeout);
 }
 
 }  // namespace

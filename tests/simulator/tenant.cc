@@ -160,15 +160,14 @@ uint64_t Tenant::count_parts(Request request) const {
 }
 
 // An overloaded set fails no write: a write's timeout ends no earlier than half a timeout after the controller's last
-// commit or trim of a destaged batch (J4). The parts of a long zeroing commit at any time until it ends.
+// commit (J4). The parts of a long zeroing commit at any time until it ends.
 void Tenant::check_write_duration(const OutstandingWrite& write, TimePoint start_time, bool is_acknowledged) {
   const TimePoint now = cluster_.get_running_time(*write.node);
   TimePoint& commit_time = commit_times_[write.node];
   for (const OutstandingWrite& other : outstanding_writes_) {
     if (&other != &write && other.node == write.node && count_parts(other.request) > 1) commit_time = now;
   }
-  start_time =
-      std::max(start_time, std::max(commit_time, write.node->trim_time) - cluster_.get_options().engine.io_timeout / 2);
+  start_time = std::max(start_time, commit_time - cluster_.get_options().engine.io_timeout / 2);
   const uint64_t part_count = count_parts(write.request);
   cluster_.check_duration(*write.node, now - start_time, part_count == 1 ? 1 : part_count + 1);
   if (is_acknowledged || part_count > 1) commit_time = now;
