@@ -1,7 +1,5 @@
 #include "daemon/hook_runner.h"
 
-#include <fcntl.h>
-#include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -13,42 +11,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxQueuedInvocationCount = 256;
 constexpr Duration kStopTimeout = 2s;
-
-// The child leads its own process group, and inherits no signal settings and no descriptor above standard error.
-Result<pid_t> spawn_program(std::string program, const Environment& variables) {
-  std::vector<std::string> assignments;
-  for (const auto& [name, value] : variables) assignments.push_back(fmt::format("{}={}", name, value));
-  std::vector<char*> environment;
-  environment.reserve(assignments.size());
-  for (std::string& assignment : assignments) environment.push_back(assignment.data());
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view assignment = *entry;
-    if (!variables.contains(std::string(assignment.substr(0, assignment.find('='))))) environment.push_back(*entry);
-  }
-  environment.push_back(nullptr);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigaddset(&signals, SIGPIPE);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-
-  char* const arguments[] = {program.data(), nullptr};
-  pid_t process_id = 0;
-  const int error_number =
-      posix_spawn(&process_id, program.c_str(), &actions, &attributes, arguments, environment.data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) return make_system_error(ErrorCode::kFailedPrecondition, error_number, "did not start");
-  return process_id;
-}
 
 }  // namespace
 
@@ -87,14 +49,14 @@ void HookRunner::run_invocations() {
     lock.unlock();
     if (options.program.empty()) continue;
     if (const Status status = run_program(options, variables); !status.ok()) {
-      event_log_.record_event(
-          {EventSeverity::kWarning, "hook_failed", fmt::format("'{}' {}", options.program, get_message(status))});
+      event_log_.record_event({EventSeverity::kWarning, "hook_failed", get_message(status)});
     }
   }
 }
 
 Status HookRunner::run_program(const HookOptions& options, const Environment& variables) {
-  const Result<pid_t> process_id = spawn_program(options.program, variables);
+  const Result<pid_t> process_id = start_child_process(
+      {.path = options.program, .name = options.program, .variables = variables, .leads_process_group = true});
   ECVOL_RETURN_IF_ERROR(process_id.status());
   const TimePoint start_time = Clock::now();
   int wait_status = 0;
@@ -102,14 +64,16 @@ Status HookRunner::run_program(const HookOptions& options, const Environment& va
     if (Clock::now() >= std::min(start_time + options.timeout, stop_deadline_.load())) {
       kill(-*process_id, SIGKILL);
       waitpid(*process_id, &wait_status, 0);
-      return make_error(ErrorCode::kDeadlineExceeded, "was killed after {:.1f} s",
+      return make_error(ErrorCode::kDeadlineExceeded, "'{}' was killed after {:.1f} s", options.program,
                         to_seconds(Clock::now() - start_time));
     }
     std::this_thread::sleep_for(5ms);
   }
-  if (WIFSIGNALED(wait_status)) return make_error(ErrorCode::kUnknown, "ended with signal {}", WTERMSIG(wait_status));
-  if (wait_status != 0) return make_error(ErrorCode::kUnknown, "exited with status {}", WEXITSTATUS(wait_status));
-  return {};
+  if (WIFSIGNALED(wait_status)) {
+    return make_error(ErrorCode::kUnknown, "'{}' ended with signal {}", options.program, WTERMSIG(wait_status));
+  }
+  if (wait_status == 0) return {};
+  return make_error(ErrorCode::kUnknown, "'{}' exited with status {}", options.program, WEXITSTATUS(wait_status));
 }
 
 }  // namespace ecvol

@@ -3,16 +3,14 @@
 
 #include <condition_variable>
 #include <deque>
-#include <map>
 #include <mutex>
 #include <thread>
 
 #include "daemon/configuration.h"
 #include "daemon/event_log.h"
+#include "process/child_process.h"
 
 namespace ecvol {
-
-using Environment = std::map<std::string, std::string>;
 
 // Thread-safe. Invocations run one at a time and in order, without a shell. A failure becomes a "hook_failed" event.
 class HookRunner {

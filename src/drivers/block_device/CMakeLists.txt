@@ -1,1 +1,1 @@
-ecvol_add_library(block_device ecvol_disk ecvol_io)
+ecvol_add_library(block_device ecvol_disk ecvol_io ecvol_process)

@@ -1,9 +1,7 @@
 #include "drivers/block_device/helper_launcher.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -12,12 +10,13 @@
 
 #include "drivers/block_device/drive_helper.h"
 #include "drivers/block_device/helper_protocol.h"
+#include "process/child_process.h"
 
 namespace ecvol {
 namespace {
 
 constexpr char kProcessName[] = "ecvol-drive";
-constexpr int kLauncherSocket = STDERR_FILENO + 1;
+constexpr int kLauncherSocket = kPassedDescriptor;
 constexpr int kHelperExitTimeoutMs = 100;
 
 // The launcher and the helpers hold the other end of `socket` until they exit.
@@ -77,27 +76,15 @@ Result<FileDescriptor> HelperLauncher::start_helper() {
 Status HelperLauncher::start_launcher() {
   Result<SocketPair> sockets = create_socket_pair();
   if (!sockets.ok()) return sockets.status();
-  // A hung helper must hold none of this process's sockets and pipes.
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, sockets->remote.get(), kLauncherSocket);
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    posix_spawn_file_actions_addopen(&actions, stream, "/dev/null", O_RDWR, 0);
-  }
-  posix_spawn_file_actions_addclosefrom_np(&actions, kLauncherSocket + 1);
-  // The helpers end when their sockets close. A signal to the process group must leave them to a controller that
-  // drains.
-  sigset_t blocked_signals;
-  sigfillset(&blocked_signals);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
-  char* const arguments[] = {const_cast<char*>(kProcessName), nullptr};
-  const int error_number = posix_spawn(&process_id_, "/proc/self/exe", &actions, &attributes, arguments, environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) return make_system_error(ErrorCode::kUnavailable, error_number, "cannot run /proc/self/exe");
+  // A hung helper must hold none of this process's sockets and pipes. The helpers end when their sockets close, and
+  // block signals so that one to the process group does not take them from a controller that drains.
+  const Result<pid_t> process_id = start_child_process({.path = "/proc/self/exe",
+                                                        .name = kProcessName,
+                                                        .passed_descriptor = sockets->remote.get(),
+                                                        .discards_output = true,
+                                                        .blocks_signals = true});
+  ECVOL_RETURN_IF_ERROR(process_id.status());
+  process_id_ = *process_id;
   socket_ = std::move(sockets->local);
   return {};
 }
