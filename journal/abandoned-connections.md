@@ -36,10 +36,32 @@ the closed client reset HAProxy, the second fails in HAProxy, and the third is r
 write back has stopped reading. The third probe now waits until the input, which is buffered meanwhile, has twice been seen to end at a
 request boundary.
 
-This part rests on time and is no proof. It is not applied between connections that both existed already, because it would add 40 ms
-to every overlap of a client with several connections. For those, `option nolinger` makes HAProxy reset the server as soon as it reads the
-client's close. It does not read while its server socket is full, and a late write then still overwrites its repetition on a connection
-that was already open (reproduced with a socket buffer of 16 KiB).
+This part rests on time and is no proof. At first it was not applied between connections that both existed already. For those,
+`option nolinger` made HAProxy reset the server as soon as it read the client's close. But HAProxy does not read while its server socket is
+full, and a late write then still overwrote its repetition on a connection that was already open (reproduced with a socket buffer of 16 KiB).
+
+| Option | Verdict |
+|---|---|
+| A setting of HAProxy that notices the close | The client's FIN is behind data that HAProxy has no room for, so it is never sent. |
+| `tcp-ut`, to end a blocked session | It misses a slow link, and ends the sessions that the admission holds back. |
+| Three probes only if a backlog is visible | The backlog shows after the write that it follows. |
+| Three probes for a write that equals an earlier one | It protects only a client that repeats the same bytes. |
+| Three probes for every overlap, on every connection | Direct clients would pay the cost below for nothing. |
+| **The same, on connections that begin with a PROXY header** | Chosen. The shipped configuration sends it, and the server needs no setting. |
+
+A proxy that does not announce itself sends the bytes and the acknowledgements that a live client would send. So no server can protect it
+without treating every client as a proxy, and none at all can if the proxy may take any time to notice a close.
+
+These are 4 KiB random writes by fio through HAProxy, one run of 3 s each, at a load average of 77 on 32 CPUs:
+
+| Connections × depth; range | Without the header: writes/s; p50 | With it |
+|---|---|---|
+| 1 × 64; 512 MiB | 5,500; 11 ms | 6,900; 7.1 ms |
+| 4 × 16; 512 MiB | 6,400; 9.4 ms | 4,700; 6.7 ms |
+| 4 × 16; 4 MiB | 6,200; 9.0 ms | 370; 127 ms |
+| 2 × 1; 8 KiB | 415; 4.0 ms | 13; 152 ms |
+
+QEMU has one connection and pays nothing. The history grew from 1,024 to 8,192 requests, so that it covers one confirmation.
 
 When HAProxy itself closes its sessions, it resets the server's socket (`SO_LINGER`), so a slow socket alone did not reproduce anything. A
 queue in the network did. The history recorder ran behind HAProxy across a veth pair with a token bucket, while all sessions were closed 50 times:

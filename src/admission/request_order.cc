@@ -28,7 +28,7 @@ OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTr
       id_(++order_->last_connection_id_),
       confirmed_sequence_(order_->last_sequence_),
       proxy_confirmed_sequence_(order_->last_sequence_),
-      confirmed_connection_id_(id_) {
+      confirmed_connection_id_(transport.is_proxied() ? 0 : id_) {
   if (++order_->connection_count_ > 1) order_->history_.resize(RequestOrder::kHistoryLength);
 }
 
@@ -93,7 +93,8 @@ Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint
     }
     if (can_start(range)) co_return true;
     // Without the history of the time until the confirmation, every request would void it.
-    const bool is_history_short = order_->last_sequence_ - confirmed_sequence_ > RequestOrder::kHistoryLength &&
+    const uint64_t sequence = transport_.is_proxied() ? proxy_confirmed_sequence_ : confirmed_sequence_;
+    const bool is_history_short = order_->last_sequence_ - sequence > RequestOrder::kHistoryLength &&
                                   reservation_duration == kRepeatedReservationDuration;
     order_->reservations_.push_back(
         {is_history_short ? RequestRange{0, UINT64_MAX} : range, id_, get_time() + reservation_duration});
@@ -176,7 +177,7 @@ void OrderedConnection::advance_proxy_round(uint64_t acknowledged_position) {
     if (round.step_count < kProxyStepCount) return;
     proxy_confirmed_sequence_ = round.sequence;
     confirmed_sequence_ = std::max(confirmed_sequence_, round.sequence);
-    confirmed_connection_id_ = round.connection_id;
+    if (!transport_.is_proxied()) confirmed_connection_id_ = round.connection_id;
     proxy_round_.reset();
   }
 }

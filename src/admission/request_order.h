@@ -33,6 +33,8 @@ class PeerTransport {
   static constexpr size_t kProbeCapacity = 6;
 
   virtual ~PeerTransport() = default;
+  // Whether the peer has announced that it is a proxy, whose acknowledgements say nothing about the client.
+  virtual bool is_proxied() const { return false; }
   virtual uint64_t get_sent_position() const = 0;
   // Never passes a byte that was sent after the peer closed its socket.
   virtual uint64_t query_acknowledged_position() = 0;
@@ -55,8 +57,9 @@ class OrderedRequest {
 // What the connections of one volume share. It belongs to the volume's executor, as they do.
 class RequestOrder {
  public:
-  // A write is assumed to overlap the requests that have left the history.
-  static constexpr size_t kHistoryLength = 1024;
+  // A write is assumed to overlap the requests that have left the history. A confirmation through a proxy takes about
+  // 100 ms, and the history must cover that time on a busy volume.
+  static constexpr size_t kHistoryLength = 8192;
 
  private:
   friend class OrderedConnection;
@@ -144,7 +147,8 @@ class OrderedConnection {
   // The connection was open after the requests up to this one started.
   uint64_t confirmed_sequence_;
   // The same for the client's end of a proxied connection, which is only established for the requests of successors:
-  // the connections after confirmed_connection_id_, one of which may be this connection's replacement.
+  // the connections after confirmed_connection_id_, one of which may be this connection's replacement. Behind an
+  // announced proxy that ID stays zero, so every other connection is a successor.
   uint64_t proxy_confirmed_sequence_;
   uint64_t confirmed_connection_id_;
   std::deque<Transmission> transmissions_;

@@ -2,12 +2,17 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+
 #include "nbd/protocol.h"
 
 namespace ecvol::nbd {
 namespace {
 
 constexpr size_t kExportNamePaddingLength = 124;
+// Version 1 of the PROXY protocol. As client flags, these four bytes would be invalid.
+constexpr std::string_view kProxyHeaderPrefix = "PROX";
+constexpr size_t kMaxProxyHeaderLength = 107;
 
 // Runs `task`, which may finish on another executor, and returns to the caller's.
 template <typename T>
@@ -52,12 +57,27 @@ class Handshake {
     output_ = encode_messages(Greeting{.flags = kSupportedFlags});
     ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
     ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
+    if (std::ranges::equal(view_bytes(client_flags_), kProxyHeaderPrefix)) {
+      ECVOL_CO_RETURN_IF_ERROR(co_await skip_proxy_header());
+      session_.is_proxied = true;
+      ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
+    }
     if ((client_flags_ & ~uint32_t{kSupportedFlags}) != 0) {
       co_return make_error(ErrorCode::kInvalidArgument, "unknown client flags {:#x}", uint32_t{client_flags_});
     }
     if (!options_.is_tls_required || can_start_tls()) co_return Status();
     co_return report_refusal(
         {ErrorCode::kPermissionDenied, "TLS is required, but the client lacks the fixed newstyle handshake"});
+  }
+
+  // Any client can send the header, so its addresses are ignored.
+  Task<Status> skip_proxy_header() {
+    for (size_t length = kProxyHeaderPrefix.size(); length < kMaxProxyHeaderLength; ++length) {
+      uint8_t byte = 0;
+      ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all({&byte, 1}, options_.deadline));
+      if (byte == '\n') co_return Status();
+    }
+    co_return make_error(ErrorCode::kInvalidArgument, "the PROXY header exceeds {} bytes", kMaxProxyHeaderLength);
   }
 
   Status report_refusal(Status reason) const {

@@ -59,6 +59,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
 
   void handle_events(uint32_t events) override;
   void process_batch() override;
+  bool is_proxied() const override { return session_.is_proxied; }
   uint64_t get_sent_position() const override { return channel_.get_sent_position(); }
   uint64_t query_acknowledged_position() override { return channel_.query_acknowledged_position(); }
   void send_probe() override;

@@ -135,7 +135,8 @@ def slow_down_proxied_connection(cluster, process, bytes_per_second, buffer_size
 
 
 @pytest.mark.parametrize("closing_side", ["proxy", "client"])
-@pytest.mark.parametrize("replacement, buffer_size", [("new", 16 * KIB), ("new", MIB), ("already_open", MIB)])
+@pytest.mark.parametrize("replacement", ["new", "already_open"])
+@pytest.mark.parametrize("buffer_size", [16 * KIB, MIB])
 def test_late_writes_through_haproxy_never_follow_their_repetition(cluster, proxy, work_directory, closing_side,
                                                                    buffer_size, replacement):
     process, uri = proxy
@@ -160,3 +161,13 @@ def test_late_writes_through_haproxy_never_follow_their_repetition(cluster, prox
     client.write_range(0, b"\2" * 2 * MIB)
     wait_for_connection_count(cluster, 1)
     assert set(client.read_range(0, 2 * MIB)) == {2}
+
+
+def test_connections_through_haproxy_that_share_blocks_all_keep_working(proxy):
+    _, uri = proxy
+    clients = [RawClient(uri) for _ in range(3)]
+    for value in range(1, 13):
+        clients[value % 3].write_range(0, bytes([value]) * 4096)
+        assert clients[(value + 1) % 3].read_range(0, 4096) == bytes([value]) * 4096
+    run_program("fio", "--name=shared", "--ioengine=nbd", f"--uri={uri}", "--rw=randrw", "--size=1m", "--numjobs=3",
+                "--iodepth=8", "--time_based", "--runtime=2")

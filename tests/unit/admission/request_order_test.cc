@@ -14,8 +14,10 @@ constexpr RequestRange kOtherWrite = {8192, 12288, true};
 
 class TestClient final : public PeerTransport {
  public:
-  explicit TestClient(std::shared_ptr<RequestOrder> order) : connection(std::move(order), *this) {}
+  explicit TestClient(std::shared_ptr<RequestOrder> order, bool is_behind_proxy = false)
+      : has_announced_proxy(is_behind_proxy), connection(std::move(order), *this) {}
 
+  bool is_proxied() const override { return has_announced_proxy; }
   uint64_t get_sent_position() const override { return sent_count_; }
   uint64_t query_acknowledged_position() override { return std::min(sent_count_, max_acknowledged_count_); }
   bool is_input_complete(bool /*may_buffer*/) override { return !has_backlog; }
@@ -41,6 +43,7 @@ class TestClient final : public PeerTransport {
     ++sent_count_;
   }
 
+  const bool has_announced_proxy;
   OrderedConnection connection;
   bool has_backlog = false;
   size_t executed_count = 0;
@@ -94,6 +97,27 @@ TEST_F(RequestOrderTest, AcknowledgementsOfAProxyDoNotConfirmAReplacedConnection
   run_request(older, kOtherWrite);
   run_request(older, kWrite);
   EXPECT_EQ(older.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, AcknowledgementsOfAnAnnouncedProxyNeverConfirmAConnection) {
+  TestClient proxied(order, /*is_behind_proxy=*/true);
+  run_request(older, kWrite);
+  run_request(proxied, kWrite);
+  proxied.close_socket(/*proxy_byte_count=*/2);
+  run_request(older, kWrite);
+  run_request(proxied, kWrite);
+  EXPECT_EQ(proxied.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, RequestsThatOverflowTheHistoryDoNotStarveAProxiedWrite) {
+  TestClient proxied(order, /*is_behind_proxy=*/true);
+  run_request(newer, kRead);
+  tasks.spawn(proxied.run_request(kWrite));
+  for (int index = 0; index < 500'000 && proxied.executed_count == 0; ++index) {
+    if (tasks.get_task_count() == 1) tasks.spawn(newer.run_request(kOtherWrite));
+    executor.advance_time(2us);
+  }
+  EXPECT_EQ(proxied.executed_count, 1U);
 }
 
 TEST_F(RequestOrderTest, ProxyWithABacklogConfirmsNothing) {

@@ -38,6 +38,22 @@ TEST_P(ReplyFormatTest, TransfersAnyAlignmentUpToTheMaximumSize) {
   }
 }
 
+TEST_F(ServerProtocolTest, IgnoresTheAddressesOfAProxyHeaderAndBoundsItsLength) {
+  add_export("volume");
+  const RawPeer proxy = connect_socket();
+  proxy.send_bytes("PROXY TCP4 192.0.2.1 192.0.2.2 40000 10809\r\n");
+  proxy.receive_message<Greeting>();
+  proxy.send_bytes(encode_client_flags());
+  EXPECT_EQ(proxy.exchange_option(kOptGo, encode_string("volume") + encode_messages(Uint16(0))), kRepAck);
+  ASSERT_TRUE(wait_for_connection_count(1));
+  EXPECT_TRUE(server->list_connections()[0].client.is_loopback);
+
+  const RawPeer peer = connect_socket();
+  peer.receive_message<Greeting>();
+  peer.send_bytes("PROXY " + std::string(101, 'a'));
+  EXPECT_TRUE(peer.wait_for_close());
+}
+
 TEST_P(ReplyFormatTest, ServesFlushFuaTrimAndZeroes) {
   const MemoryExport& volume = add_export("volume");
   const LibnbdHandle client = open_libnbd("volume");
