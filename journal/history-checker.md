@@ -402,7 +402,15 @@ An independent check ran seeds 1 to 100,000 and 22 campaigns at `f53c1a3`.
 | `ecvol-simulate --seeds 22413` | Two rows keep a wrong parity after misdirected writes and a scrub that spans controller restarts. |
 | `ecvol-simulate --seeds 18616` | Two rebuilds have not finished 20 s after excess media errors and a power loss. |
 | `ecvol-simulate --seeds 93069` | A write exceeds its bound. `f53c1a3` let every intent trim extend that bound. A review found this looser than the promise, because it applied without a full journal or a quorum, so it was reverted. |
-| `ecvol-bench campaign DIR --seed 41602 --faults 100` | After a replacement was emptied, the status showed the new disk ID with the old checkpoint for 0.5 s. |
 
-Campaign 21602 failed `write_without_quorum` at `3702d94`, probably through a fault of the checker. The tests named by the mutations
+Two campaigns failed too, and did so again when they were repeated:
+
+- **41602, `checkpoint_regression`.** The target of a copy was emptied, and then exchanged its address with another disk. The status named
+  that target only by its address, so the move looked like a new disk with the old progress, and the later reset like a regression. The
+  checkpoint was right: it keeps a disk's UUID and its cursor in one record. The status now has `incoming_disk_uuid`.
+- **21602, `write_without_quorum`.** A fourth of six members was cut off, and the first returned 64 ms later. Writes succeeded on the three
+  that worked, 90 ms after that cut. The campaign counted its 2 s from the time at which any p + 1 members were unreachable. It now counts
+  them for each member, from the time of that member's own fault.
+
+The tests named by the mutations
 `K2-parity` and `K3-relog` do not detect them.

@@ -137,6 +137,28 @@ TEST_F(DiskCommandTest, RiskyCommandsNeedConfirmation) {
   set_.verify_set();
 }
 
+TEST_F(DiskCommandTest, ProgressOfACopyBelongsToOneDiskInTheStatusAndInTheCheckpoint) {
+  SimulatedDisk& blank_disk = cluster_.get_disk(cluster_.add_disk());
+  SimulatedDisk& target = set_.replace_member(1);
+  set_.wait_until([](const SetStatus& status) { return status.members[1].rebuild->checkpoint_bytes > 0; });
+  const std::string old_uuid = set_.get_status().members[1].incoming_disk_uuid;
+  EXPECT_EQ(old_uuid, read_superblock(target)->disk_uuid.to_string());
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  target.power_off();
+  target.restore_image(blank_disk.get_media().copy_image());
+  target.power_on();
+  uint32_t stored_count = 0;
+  set_.wait_until([&](const SetStatus& status) {
+    const MemberStatus& member = status.members[1];
+    EXPECT_EQ(member.rebuild->checkpoint_bytes > 0, member.incoming_disk_uuid == old_uuid);
+    const MemberRecord stored = read_superblock(set_.get_disk(0))->checkpoint.slots.back();
+    EXPECT_EQ(stored.cursor > 0, stored.disk_uuid.to_string() == old_uuid);
+    return stored.cursor == 0 && ++stored_count > 1;
+  });
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  set_.verify_set();
+}
+
 TEST(DriveIdentityTest, CopyOnAnotherDriveBecomesTheMemberOnlyOnRequest) {
   for (const bool is_at_member_address : {false, true}) {
     TestSet set(3, 2);

@@ -56,9 +56,13 @@ Status Testbed::set_node_fault(const ClusterNode& node, NodeFault fault, Duratio
   record_conditions(true);
   if (fault == NodeFault::kPaused) record_pause(node, true);
   // A controller that was paused before it had to detect the unreachable disks gets that time again when it resumes.
-  if (node.kind == NodeKind::kController && previous_fault == NodeFault::kPaused && fault == NodeFault::kNone &&
-      pause_times_[node.name] < excess_unreachable_time_ + history::AvailabilityLimits{}.refusal_delay) {
-    record_condition(Condition::kExcessUnreachable, false);
+  const bool restarts_detection =
+      node.kind == NodeKind::kController && previous_fault == NodeFault::kPaused && fault == NodeFault::kNone &&
+      excess_unreachable_time_ &&
+      pause_times_[node.name] < *excess_unreachable_time_ + history::AvailabilityLimits{}.refusal_delay;
+  if (restarts_detection) {
+    detection_restart_time_ = writer_.get_time();
+    record_conditions(true);
   }
   ECVOL_RETURN_IF_ERROR(apply_node_fault(node, previous_fault, fault, latency));
   if (previous_fault == NodeFault::kPaused) record_pause(node, false);
@@ -219,36 +223,59 @@ void Testbed::detect_spare_activation(const SetStatus& status) {
   record_conditions(false);
 }
 
-Testbed::Conditions Testbed::compute_conditions() const {
-  size_t unreachable_count = 0;
-  bool has_faulty_member = false;
+bool Testbed::is_unreachable(const Member& member) const {
+  return std::ranges::all_of(member.disk_indexes, [&](size_t disk_index) {
+    const NodeFault fault = get_node_fault(get_disk(disk_index));
+    return fault == NodeFault::kKilled || fault == NodeFault::kPaused || fault == NodeFault::kCut;
+  });
+}
+
+bool Testbed::has_excess_loss() const {
+  const auto has_faulty_disk = [&](const Member& member) {
+    return std::ranges::any_of(member.disk_indexes, [&](size_t disk_index) {
+      return get_node_fault(get_disk(disk_index)) != NodeFault::kNone;
+    });
+  };
+  return std::ranges::count_if(members_, &Member::has_fault) > get_parity_count() &&
+         std::ranges::any_of(members_, has_faulty_disk);
+}
+
+// Since when the same p + 1 members have been unreachable. A controller needs time to detect each of them.
+std::optional<history::Timestamp> Testbed::get_excess_unreachable_time() const {
+  std::vector<history::Timestamp> times;
   for (const Member& member : members_) {
-    bool is_unreachable = true;
-    for (const size_t disk_index : member.disk_indexes) {
-      const NodeFault fault = get_node_fault(get_disk(disk_index));
-      is_unreachable =
-          is_unreachable && (fault == NodeFault::kKilled || fault == NodeFault::kPaused || fault == NodeFault::kCut);
-      has_faulty_member = has_faulty_member || fault != NodeFault::kNone;
-    }
-    unreachable_count += is_unreachable ? 1 : 0;
+    if (member.unreachable_time) times.push_back(*member.unreachable_time);
   }
   // The spare may already hold one of the unreachable members.
-  if (has_spare() && unreachable_count > 0) --unreachable_count;
-  const size_t lost_count = std::ranges::count_if(members_, &Member::has_fault);
-  // In the order of history::Condition.
-  return {lost_count > get_parity_count() && has_faulty_member, unreachable_count > get_parity_count(),
-          !has_working_controller()};
+  const size_t tolerated_count = get_parity_count() + (has_spare() ? 1 : 0);
+  if (times.size() <= tolerated_count) return std::nullopt;
+  std::ranges::sort(times);
+  return std::max(times[tolerated_count], detection_restart_time_);
 }
 
 // The recorded period of a condition that excuses failures contains the real one. That of kExcessUnreachable, which
 // forbids writes, lies within the real one.
 void Testbed::record_conditions(bool is_before_change) {
-  const Conditions conditions = compute_conditions();
-  for (size_t index = 0; index < conditions.size(); ++index) {
-    const auto condition = static_cast<Condition>(index);
-    const bool relaxes_check = conditions[index] == (condition != Condition::kExcessUnreachable);
-    if (relaxes_check || !is_before_change) record_condition(condition, conditions[index]);
+  const auto record_excuse = [&](Condition condition, bool& is_recorded, bool is_present) {
+    if ((is_present || !is_before_change) && std::exchange(is_recorded, is_present) != is_present)
+      writer_.append_event(history::ConditionEvent{condition, is_present});
+  };
+  record_excuse(Condition::kExcessLoss, has_excess_loss_, has_excess_loss());
+  record_excuse(Condition::kControllerDown, is_controller_down_, !has_working_controller());
+
+  for (Member& member : members_) {
+    if (!is_unreachable(member)) {
+      member.unreachable_time.reset();
+    } else if (!is_before_change && !member.unreachable_time) {
+      member.unreachable_time = writer_.get_time();
+    }
   }
+  const std::optional<history::Timestamp> time = get_excess_unreachable_time();
+  if (time == excess_unreachable_time_) return;
+  if (std::exchange(excess_unreachable_time_, time))
+    writer_.append_event(history::ConditionEvent{Condition::kExcessUnreachable, false});
+  if (time)
+    writer_.append_event(history::ConditionEvent{Condition::kExcessUnreachable, true, writer_.get_time() - *time});
 }
 
 void Testbed::record_pause(const ClusterNode& node, bool is_paused) {
@@ -257,13 +284,6 @@ void Testbed::record_pause(const ClusterNode& node, bool is_paused) {
   const auto index = std::ranges::find(controllers, node.name, &ClusterNode::name) - controllers.begin();
   writer_.append_event(history::PauseEvent{static_cast<uint32_t>(index), is_paused});
   if (is_paused) pause_times_[node.name] = writer_.get_time();
-}
-
-void Testbed::record_condition(Condition condition, bool is_present) {
-  if (std::exchange(conditions_[static_cast<size_t>(condition)], is_present) != is_present) {
-    writer_.append_event(history::ConditionEvent{condition, is_present});
-    if (condition == Condition::kExcessUnreachable && is_present) excess_unreachable_time_ = writer_.get_time();
-  }
 }
 
 }  // namespace ecvol::campaign

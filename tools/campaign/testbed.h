@@ -22,6 +22,8 @@ struct Member {
   bool has_fault = false;   // An injected fault may have left it unreachable, stale or damaged.
   bool is_suspect = false;  // It has a fault, or the controller reported it as lost. That excuses no error.
   bool is_reset = false;    // Its superblocks were emptied, rolled back or corrupted, so it may need `disk replace`.
+  // Since when none of its disks can answer.
+  std::optional<history::Timestamp> unreachable_time;
 };
 
 // Of a cluster's first disk.
@@ -82,13 +84,12 @@ class Testbed {
   void detect_spare_activation(const SetStatus& status);
 
  private:
-  using Conditions = std::array<bool, 3>;
-
   Status apply_node_fault(const ClusterNode& node, NodeFault previous_fault, NodeFault fault, Duration latency) const;
-  Conditions compute_conditions() const;
+  bool is_unreachable(const Member& member) const;
+  bool has_excess_loss() const;
+  std::optional<history::Timestamp> get_excess_unreachable_time() const;
   void record_conditions(bool is_before_change);
   void record_pause(const ClusterNode& node, bool is_paused);
-  void record_condition(history::Condition condition, bool is_present);
 
   LocalCluster cluster_;
   Superblock first_superblock_;  // From the start of the campaign.
@@ -98,8 +99,12 @@ class Testbed {
   std::map<std::string, NodeFault> node_faults_;
   std::map<std::string, uint64_t> fault_counts_;
   std::map<std::string, history::Timestamp> pause_times_;  // By node name.
-  Conditions conditions_{};
-  history::Timestamp excess_unreachable_time_{};  // The start of the latest period of kExcessUnreachable.
+  // The conditions as the history has them.
+  bool has_excess_loss_ = false;
+  bool is_controller_down_ = false;
+  std::optional<history::Timestamp> excess_unreachable_time_;
+  // When a controller resumed that had been paused before it could detect the unreachable members.
+  history::Timestamp detection_restart_time_{};
 };
 
 }  // namespace ecvol::campaign

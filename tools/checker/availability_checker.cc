@@ -28,7 +28,7 @@ bool AvailabilityChecker::overlaps_any(const Periods& periods, Period period, Du
 
 void AvailabilityChecker::add_condition(Timestamp time, const ConditionEvent& event) {
   has_conditions_ = true;
-  update_periods(conditions_[static_cast<size_t>(event.condition)], time, event.is_present);
+  update_periods(conditions_[static_cast<size_t>(event.condition)], time - event.age, event.is_present);
 }
 
 void AvailabilityChecker::add_pause(Timestamp time, const PauseEvent& event) {

@@ -51,7 +51,8 @@ struct EventFormatter {
     return fmt::format("read_back {} {}", event.volume_index, event.unreadable_bytes);
   }
   std::string operator()(const ConditionEvent& event) const {
-    return fmt::format("{} {:d}", kConditionNames[static_cast<size_t>(event.condition)], event.is_present);
+    return fmt::format("{} {:d} {}", kConditionNames[static_cast<size_t>(event.condition)], event.is_present,
+                       event.age.count());
   }
   std::string operator()(const DiskResetEvent& event) const { return fmt::format("disk_reset {}", event.member_index); }
   std::string operator()(const StatusEvent& event) const {
@@ -130,7 +131,8 @@ std::optional<EventBody> parse_body(FieldReader& fields) {
   if (const auto type = find_enum<RequestType>(kRequestNames, name)) return parse_request(*type, fields);
   if (const auto outcome = find_enum<Outcome>(kOutcomeNames, name)) return parse_reply(*outcome, fields);
   if (const auto condition = find_enum<Condition>(kConditionNames, name)) {
-    return ConditionEvent{*condition, fields.read_flag()};
+    return ConditionEvent{*condition, fields.read_flag(),
+                          Duration(fields.has_field() ? fields.read_integer<int64_t>() : 0)};
   }
   if (name == "volume") {
     return VolumeEvent{fields.read_integer<uint32_t>(), fields.read_integer<uint64_t>(), fields.read_remainder()};

@@ -97,6 +97,7 @@ struct ReadBackEvent {
 struct ConditionEvent {
   Condition condition = Condition::kExcessLoss;
   bool is_present = false;
+  Duration age{};  // For how long the condition has been present already. Only kExcessUnreachable has an age.
 };
 
 // The recorded period contains the real pause of the controller at this address.

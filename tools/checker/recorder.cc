@@ -18,7 +18,9 @@ StatusEvent convert_status(const SetStatus& status) {
     const bool is_in_sync = member.state == MemberState::kInSync;
     if (!is_in_sync || !member.is_reachable) ++lost_count;
     if (member.rebuild && member.state != MemberState::kCatchingUp) {
-      std::string disk_id = fmt::format("{:x}", std::hash<std::string>{}(member.disk_uuid + member.incoming_address));
+      const std::string target =
+          member.incoming_address.empty() ? member.disk_uuid : "copy " + member.incoming_disk_uuid;
+      std::string disk_id = fmt::format("{:x}", std::hash<std::string>{}(target));
       event.rebuilds.push_back({member.index, std::move(disk_id), member.rebuild->checkpoint_bytes});
     } else if (is_in_sync) {
       event.in_sync_mask |= 1U << member.index;

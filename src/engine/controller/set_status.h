@@ -44,8 +44,9 @@ struct MemberStatus {
   MemberState state = MemberState::kAbsent;
   std::string reason;  // Why the member is not in sync.
   bool is_reachable = false;
-  bool is_offline = false;       // By the operator's request.
-  std::string incoming_address;  // Set while a working disk is copied; `rebuild` then describes the copy.
+  bool is_offline = false;         // By the operator's request.
+  std::string incoming_address;    // Set while a working disk is copied; `rebuild` then describes the copy.
+  std::string incoming_disk_uuid;  // Changes, and the copy starts again, if that disk comes back empty.
   std::optional<RebuildStatus> rebuild;
   uint64_t dirty_bytes = 0;
   // As of the disk's last session with this controller. Each is empty where the kernel does not know it.

@@ -32,6 +32,7 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
   }
   if (checkpoint.slots.size() > layout.get_incoming_slot() && checkpoint.copied_member == index) {
     member.incoming_address = checkpoint.slots.back().address;
+    member.incoming_disk_uuid = checkpoint.slots.back().disk_uuid.to_string();
     set_rebuild(checkpoint.slots.back());
     if (!member.is_reachable && reachable_slots.contains(layout.get_incoming_slot()))
       member.state = MemberState::kRebuilding;

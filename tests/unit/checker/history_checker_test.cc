@@ -308,6 +308,16 @@ TEST_F(HistoryCheckerTest, CatchesWriteAcceptedWithoutQuorum) {
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kWriteWithoutQuorum));
 }
 
+TEST_F(HistoryCheckerTest, CountsTheAgeOfUnreachableMembersTowardTheRefusalDelay) {
+  advance_time(10s);
+  add_event(ConditionEvent{Condition::kExcessUnreachable, true, 1500ms});
+  add_write(0, 8);
+  EXPECT_THAT(get_violations(), IsEmpty());
+  advance_time(600ms);
+  add_write(0, 8);
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kWriteWithoutQuorum));
+}
+
 TEST_F(HistoryCheckerTest, CatchesServiceThatDoesNotResume) {
   add_event(LoadEvent{0, true});
   for (const Duration resume_time : {9s, 11s}) {
