@@ -383,7 +383,7 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const TimePoint zeroing_deadline = get_time() + context_.options.io_timeout / 4;
   const auto is_idle = [&] {
     const uint64_t zero_size = freeing_extent_count_ * layout_.get_extent_row_count() * kBlockSize;
-    return *idle_count == volume_count && !is_changing_ && !is_storing_outdated_rows_ &&
+    return *idle_count == volume_count && !is_changing_ && rewrite_count_ == 0 &&
            (zero_size == 0 || (zero_size > kMaxDrainedZeroSize && get_time() >= zeroing_deadline));
   };
   if (!co_await context_.scope.wait_until(changed_, is_idle, deadline))

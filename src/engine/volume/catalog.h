@@ -99,6 +99,8 @@ class Catalog {
   void load_unowned_extents();
   bool is_system_extent(uint32_t extent) const;
   Task<> commit_restoration();
+  // Runs `rewrite`, a store that changes no volume, so that drain() waits for it.
+  Task<bool> rewrite_rows(Task<bool> rewrite);
   Task<> store_outdated_rows();
   Task<> repair_bad_blocks();
   Task<bool> repair_extent(uint32_t extent);
@@ -126,7 +128,7 @@ class Catalog {
   uint64_t reserved_extent_count_ = 0;  // By volumes and system extents.
   uint64_t freeing_extent_count_ = 0;
   std::vector<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.
-  bool is_storing_outdated_rows_ = false;
+  size_t rewrite_count_ = 0;                                   // Of rewrite_rows() in progress.
   bool is_changing_ = false;
   Notifier changed_;
 };

@@ -29,11 +29,16 @@ std::optional<uint32_t> find_extent_with_lost_block(const Array& array, uint32_t
 
 }  // namespace
 
-Task<> Catalog::store_outdated_rows() {
-  is_storing_outdated_rows_ = true;
-  co_await store_.store_outdated_rows();
-  is_storing_outdated_rows_ = false;
+Task<bool> Catalog::rewrite_rows(Task<bool> rewrite) {
+  ++rewrite_count_;
+  const bool is_committed = co_await rewrite;
+  --rewrite_count_;
   changed_.notify_all();
+  co_return is_committed;
+}
+
+Task<> Catalog::store_outdated_rows() {
+  co_await rewrite_rows(store_.store_outdated_rows());
 }
 
 Task<> Catalog::repair_bad_blocks() {
@@ -61,9 +66,10 @@ Task<bool> Catalog::repair_extent(uint32_t extent) {
     std::set<uint64_t> lost_rows;
     for (const BlockLocation block : list_lost_blocks(array_, rows)) lost_rows.insert(block.row);
     for (const uint64_t row : lost_rows) {
-      if (services_.is_closed || !co_await store_.store_row(row)) co_return false;
+      if (services_.is_closed || !co_await rewrite_rows(store_.store_row(row))) co_return false;
     }
-    co_return co_await catalog_lane_.wait_until_trimmed(kNoDeadline);
+    co_return co_await catalog_lane_.wait_until_trimmed(kNoDeadline,
+                                                        [&](uint64_t row) { return lost_rows.contains(row); });
   }
   if (free_extents_.erase(extent) != 0) {
     context_.scope.get_tasks().spawn(free_extents({extent}, nullptr));

@@ -1,5 +1,6 @@
 // Zero writes, and the release of the extents that they cover (V5).
 #include <algorithm>
+#include <set>
 
 #include "engine/volume/volume_state.h"
 
@@ -91,19 +92,27 @@ Task<> VolumeState::release_zeroed_extents([[maybe_unused]] std::shared_ptr<Volu
   // The delay lets the destage finish by itself, and merges the releases of a sequence of trims.
   while (zeroed_extents_.has_whole_extent() && co_await context_.scope.sleep_for(2 * context_.options.destage_delay)) {
     const uint64_t change_count = zeroed_extents_.get_change_count();
+    // A row that cannot be destaged stays in the journal. It keeps its own extent, and delays no other (P7).
+    std::set<uint64_t> journaled_extents;
+    const auto record_carried_row = [&](uint64_t row) {
+      journaled_extents.insert(row / context_.layout.get_extent_row_count());
+      return false;
+    };
     // A record that names an extent must not be replayed after another volume has written to it.
-    if (!co_await lane_.wait_until_trimmed(kNoDeadline) ||
+    if (!co_await lane_.wait_until_trimmed(kNoDeadline, record_carried_row) ||
         !(co_await services_.checkpointer.commit_checkpoint(kNoDeadline)).ok() || is_retired_ || services_.is_closed ||
         !services_.is_map_complete) {
       break;
     }
     std::vector<uint64_t> volume_extents = zeroed_extents_.take_whole_extents(change_count);
-    std::erase_if(volume_extents, [this](uint64_t volume_extent) {
+    std::erase_if(volume_extents, [&](uint64_t volume_extent) {
       const RowRange blocks = extent_map_.get_blocks(volume_extent);
-      const bool is_in_use = std::ranges::any_of(entries_, [&](const WriteEntry& entry) {
-        return entry.kind != WriteKind::kRemainder && entry.blocks.overlaps(blocks);
-      });
-      // The write in progress decides, when it ends, whether the extent is still zero.
+      const bool is_in_use = journaled_extents.contains(extent_map_.get_address(blocks.begin) /
+                                                        context_.layout.get_extent_block_count()) ||
+                             std::ranges::any_of(entries_, [&](const WriteEntry& entry) {
+                               return entry.kind != WriteKind::kRemainder && entry.blocks.overlaps(blocks);
+                             });
+      // A write in progress decides, when it ends, whether the extent is still zero.
       if (is_in_use) zeroed_extents_.add_range(volume_extent, blocks, blocks);
       return is_in_use;
     });

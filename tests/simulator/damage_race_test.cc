@@ -1,0 +1,73 @@
+// Repairs of damaged rows that overlap a stop, a copy or other writes.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+constexpr uint64_t kDamagedBlock = 21;
+
+TEST(CatalogRepairTest, CleanStopWaitsForTheRepairOfACatalogRow) {
+  for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {
+    TestSet set(4, 2);
+    set.create_full_volume();
+    const Layout layout = read_superblock(set.get_disk(0))->layout;
+    for (const uint32_t position : {0, 1, 2})
+      set.get_disk(layout.get_member(0, position)).get_media().corrupt_block(layout.get_row_offset(0) / kBlockSize);
+    bool is_repairing = false;
+    set.set_delay_function([&](const OperationInfo& operation) {
+      if (!set.is_data_record_write(operation)) return Duration();
+      is_repairing = true;
+      return delay;
+    });
+    set.require_ok(set.call(set.get_controller().start_scrub(1)));
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_repairing; }, 10s));
+    set.get_scheduler().run_task(set.get_cluster().stop_and_check_parity(set.get_node(), set.get_member_addresses()));
+    set.set_delay_function(nullptr);
+    set.restart_controller();
+    EXPECT_EQ(set.get_status().bad_block_count, 0);
+    set.verify_set();
+  }
+}
+
+TEST(CarriedRowTest, TrimmedExtentIsReleasedWhileAnotherRowCannotBeDestaged) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t extent_size = set.get_status().extent_bytes;
+  const Home home = set.find_home(volume, kDamagedBlock);
+  set.get_disk(home.member_index).get_media().set_media_error(home.disk_block);
+  for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
+  set.require_ok(set.write_blocks(volume, kDamagedBlock));
+  set.run_for(200ms);
+  ASSERT_NE(set.get_status().destage_backlog_bytes, 0);
+  set.start_request(volume, {RequestType::kWriteZeroes, 4 * extent_size, extent_size});
+  set.run_for(300ms);
+  EXPECT_EQ(set.call(set.get_controller().get_volume_info(volume.name))->allocated_bytes, volume.size - extent_size);
+  set.restart_controller();
+  for (const uint32_t distance : {1, 2}) set.get_disk((home.member_index + distance) % 6).power_on();
+  set.verify_set();
+}
+
+// The volume ends within a row, so its zeros are no full row there, and their destage needs the row's other blocks.
+TEST(CarriedRowTest, ExtentIsNotReleasedWhileItsZerosCannotBeDestaged) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  const Home home = set.find_home(volume, 0);
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+  set.get_disk(home.member_index).get_media().set_media_error(home.disk_block);
+  for (const uint32_t position : {1, 2}) set.remove_member(layout.get_member(row, position));
+  set.start_request(volume, {RequestType::kWriteZeroes, 0, kBlockSize});
+  set.run_for(300ms);
+  ASSERT_NE(set.get_status().destage_backlog_bytes, 0);
+  EXPECT_EQ(set.get_status().counters.at("freed_extents"), 0);
+  for (const uint32_t position : {1, 2}) set.get_disk(layout.get_member(row, position)).power_on();
+  set.wait_until([](const SetStatus& status) { return status.counters.at("freed_extents") == 1; });
+  set.verify_set();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
