@@ -9,7 +9,7 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
       validity(shared_validity),
       checkpointer(shared_checkpointer),
       overlay(context.layout, validity),
-      checksums(context.layout, context.options.checksum_cache_size),
+      checksums(context.layout, validity, context.options.checksum_cache_size),
       extent_states_(context.layout.extent_count) {
   context.scope.watch(zeroed_);
   context.scope.watch(checksum_queue.changed);
@@ -68,6 +68,7 @@ std::vector<HomeWrites> Array::publish_blocks(const std::vector<RowUpdate>& upda
     parts[member].writes.reserve(4 * updates.size() / parts.size());
   }
   for (const RowUpdate& update : updates) overlay.prefetch_update(update);
+  if (!is_replayed) clear_incoming_damage(updates);
   for (const RowUpdate& update : updates) {
     overlay.publish_row(update, batch_id, is_replayed);
     for (const PositionBlock& content : update.blocks) {
@@ -79,6 +80,19 @@ std::vector<HomeWrites> Array::publish_blocks(const std::vector<RowUpdate>& upda
   }
   std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });
   return parts;
+}
+
+// The incoming disk gets the copied member's new blocks too.
+void Array::clear_incoming_damage(const std::vector<RowUpdate>& updates) {
+  const uint32_t slot = context.layout.get_incoming_slot();
+  if (validity.count_marks(slot, RowMark::kBad) == 0) return;
+  const uint32_t member = sessions.incoming_copy.load().member;
+  for (const RowUpdate& update : updates) {
+    for (const auto& [position, block] : update.blocks) {
+      if (block && context.layout.get_member(update.row, position) == member)
+        validity.clear_damage(slot, {update.row, update.row + 1});
+    }
+  }
 }
 
 void Array::distribute_writes(std::vector<HomeWrites> parts, std::vector<LogRecord> records, Callback on_settled) {

@@ -59,6 +59,7 @@ class Array {
 
  private:
   std::vector<HomeWrites> publish_blocks(const std::vector<RowUpdate>& updates, uint64_t batch_id, bool is_replayed);
+  void clear_incoming_damage(const std::vector<RowUpdate>& updates);
   void distribute_writes(std::vector<HomeWrites> parts, std::vector<LogRecord> records, Callback on_settled);
   void post_writes(uint32_t slot, HomeWrites writes);
 

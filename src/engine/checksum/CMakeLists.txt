@@ -1,1 +1,1 @@
-ecvol_add_library(checksum ecvol_format)
+ecvol_add_library(checksum ecvol_metadata)

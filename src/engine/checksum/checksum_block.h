@@ -63,6 +63,8 @@ static_assert(sizeof(LogRecord) == kLogRecordSize);
 
 // The table's entry for a data block. That of a zero block is 0, so free extents need none.
 uint32_t compute_entry(const uint8_t* block);
+// The entry of a block whose value is unknown, so that its check fails even without its lost mark (M8).
+inline constexpr uint32_t kLostEntry = UINT32_MAX;
 
 // A block of the table or the log, with a header that binds `payload` to its location and its stamp.
 Block encode_stamped_block(BlockLocation location, Stamp stamp, Bytes payload);

@@ -22,7 +22,6 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   uncovered_begin_ = record.uncovered_rows.begin;
   uncovered_end_ = record.uncovered_rows.end;
   was_damaged_ = was_damaged_earlier_ = record.was_damaged;
-  distrusted_members_ |= record.distrusted_members.bits;
   exists_ = true;
 }
 
@@ -275,9 +274,7 @@ void ChecksumTable::uncover_rows(RowRange rows) {
 void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
   // A row that an earlier term has discarded is wrong on every member, until a pass has replaced it.
   if (exists() && was_damaged_earlier_ && is_loading() && geometry_.find_table_row(layout_, row)) return;
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(suspected_rows_[member], row).value_or(row) != row)
-    distrusted_members_ |= BitMask::make_single(member).bits;
+  validity_.suspect_member(member, row);
 }
 
 void ChecksumTable::discard_table_row(uint64_t row) {

@@ -10,6 +10,7 @@
 #include "base/small_mutex.h"
 #include "engine/checksum/checksum_block.h"
 #include "engine/checksum/region_changes.h"
+#include "engine/metadata/validity.h"
 
 namespace ecvol {
 
@@ -30,7 +31,8 @@ using TableBlocks = absl::flat_hash_map<uint64_t, TableBlock>;
 // Thread-safe. It does no I/O. A method that changes entries appends the change to `records`, which the caller logs.
 class ChecksumTable {
  public:
-  ChecksumTable(const Layout& layout, uint64_t cache_size) : layout_(layout), cache_size_(cache_size) {}
+  ChecksumTable(const Layout& layout, Validity& validity, uint64_t cache_size)
+      : layout_(layout), validity_(validity), cache_size_(cache_size) {}
   // Precedes every other method but exists() and find_checksums(). The table is loading until finish_load().
   void create(const ChecksumRecord& record);
   bool exists() const { return exists_.load(); }
@@ -82,10 +84,9 @@ class ChecksumTable {
   // Gives up a row of the table or the log that cannot be decoded, which makes it unused.
   void discard_table_row(uint64_t row);
 
-  // A member that has returned wrong bytes in two rows is distrusted: where neither an entry nor a spare parity can
-  // check its blocks, they count as wrong. One such row may be the very damage that has cost the entries.
+  // Counts a wrong block towards the distrust of its member, unless an earlier term may have discarded its row.
   void suspect_member(uint32_t member, uint64_t row);
-  BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
+  BitMask get_distrusted_members() const { return validity_.get_distrusted_members(); }
 
  private:
   struct Region {
@@ -120,6 +121,7 @@ class ChecksumTable {
   void find_stamp(uint64_t table_row, RowChecksums& checksums) const;
 
   const Layout& layout_;
+  Validity& validity_;
   const uint64_t cache_size_;
   ChecksumGeometry geometry_;
   uint64_t region_span_ = 0;
@@ -139,8 +141,6 @@ class ChecksumTable {
   std::atomic<bool> was_damaged_ = false;
   bool was_damaged_earlier_ = false;  // Before this term.
   uint64_t damage_count_ = 0;
-  std::array<std::optional<uint64_t>, kMaxMemberCount> suspected_rows_;
-  std::atomic<uint64_t> distrusted_members_ = 0;
 };
 
 }  // namespace ecvol

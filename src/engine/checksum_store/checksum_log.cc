@@ -39,8 +39,6 @@ ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
   const ChecksumTable::Coverage coverage = array_.checksums.get_coverage();
   record.uncovered_rows = coverage.uncovered_rows;
   record.was_damaged = coverage.was_damaged;
-  const bool is_recomputing = record.was_damaged && record.uncovered_rows.get_count() != 0;
-  record.distrusted_members = is_recomputing ? array_.checksums.get_distrusted_members() : BitMask{};
   return record;
 }
 

@@ -123,6 +123,11 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   array_.start();
   checkpointer_.continue_log(takeover.newest.checkpoint, std::move(takeover.state_log));
   for (const auto& [member, errors] : takeover.errors_by_member) checkpointer_.record_errors(member, errors);
+  if (validity_.has_omitted_marks()) {
+    ScrubRecord& scrub = membership_.get_scrub_record();
+    scrub = {
+        .is_started = true, .completed_count = scrub.completed_count, .start_unix_seconds = scrub.start_unix_seconds};
+  }
   takeover.reservations->stop_heartbeats();
   membership_.start();
   Result<std::vector<RecoveredJournal>> journals = co_await read_journals(takeover.slow_members);

@@ -1,5 +1,7 @@
 #include "engine/membership/member_copier.h"
 
+#include <map>
+
 #include "engine/membership/member_connector.h"
 
 namespace ecvol {
@@ -62,11 +64,12 @@ void MemberCopier::update_copy(bool may_switch) {
     return;
   }
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.
-  const bool is_complete = validity_.try_finish_sync(incoming_slot_);
+  const bool is_complete =
+      validity_.count_marks(incoming_slot_, RowMark::kBad) == 0 && validity_.try_finish_sync(incoming_slot_);
   if (!is_complete && !table_.is_given_up(member)) return;
   const bool is_drained = table_.journals.try_retire_member(member);
   if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
-    // A repair of the source may mark a row of the target meanwhile, and writes to a dirty row must be omitted (A4).
+    // The target may disconnect meanwhile, and must not hold the tails then.
     validity_.set_omittable(incoming_slot_, target.get_sync_state() != SyncState::kRecording);
     if (target.get_sync_state() == SyncState::kExpendable) validity_.set_expendable(incoming_slot_);
     checkpointer_.request_checkpoint(Urgency::kNextInterval);
@@ -84,18 +87,22 @@ void MemberCopier::update_copy(bool may_switch) {
   }
 }
 
-// Gives `member` the cursor and the dirty rows of the incoming slot. Neither omits a write meanwhile.
+// Gives `member` the cursor and the invalid rows of the incoming slot. Neither omits a write meanwhile.
 void MemberCopier::move_validity(uint32_t member) {
   validity_.set_omittable(member, false);
   validity_.set_omittable(incoming_slot_, false);
   uint64_t cursor = validity_.get_cursor(incoming_slot_);
-  std::vector<uint64_t> rows = validity_.list_marks(incoming_slot_, RowMark::kDirty, {0, cursor}, kMaxMovedMarkCount);
-  if (rows.size() == kMaxMovedMarkCount) {
-    cursor = rows.back();
-    rows.pop_back();
+  std::map<RowMark, std::vector<uint64_t>> rows_by_mark;
+  for (const RowMark mark : {RowMark::kDirty, RowMark::kBad}) {
+    rows_by_mark[mark] = validity_.list_marks(incoming_slot_, mark, {0, cursor}, kMaxMovedMarkCount);
+    if (rows_by_mark[mark].size() == kMaxMovedMarkCount) cursor = rows_by_mark[mark].back();
   }
   validity_.reset_slot(member, cursor);
-  for (const uint64_t row : rows) validity_.add_mark(member, RowMark::kDirty, row);
+  for (const auto& [mark, rows] : rows_by_mark) {
+    for (const uint64_t row : rows) {
+      if (row < cursor) validity_.add_mark(member, mark, row);
+    }
+  }
 }
 
 void MemberCopier::switch_to_copy(bool has_lost_fragments) {

@@ -18,11 +18,12 @@ StateLogKeeper::StateLogKeeper(Context& context, Sessions& sessions, Validity& v
 }
 
 void StateLogKeeper::continue_log(const Checkpoint& checkpoint, std::vector<uint8_t> bytes) {
-  if (bytes.size() <= kStateLogPartSize || bytes.size() > capacity_) return;
+  if (bytes.size() <= kStateLogPartSize || bytes.size() > capacity_ || validity_.has_omitted_marks()) return;
   log_ = std::make_shared<StateLog>(std::move(bytes), checkpoint.state_log_crc, checkpoint.state_log_snapshot_length);
 }
 
 std::shared_ptr<const StateLog> StateLogKeeper::extend_log(Checkpoint& checkpoint, bool is_next_log_staged) {
+  has_checksums_ = checkpoint.checksums.geometry.exists() && checkpoint.checksums.uncovered_rows.get_count() == 0;
   collect_changes(checkpoint);
   if (!compaction_changes_ && !next_log_ && should_compact()) {
     context_.scope.get_tasks().spawn(compact_log());
@@ -46,7 +47,8 @@ void StateLogKeeper::collect_changes(Checkpoint& checkpoint) {
   for (std::shared_ptr<StateLog>* log : {&log_, &next_log_}) {
     if (!*log) continue;
     // A burst of changes takes longer to write and to replay than the snapshot that replaces it.
-    if (changes.size() <= kMaxChangesLength && (*log)->bytes.size() + changes.size() <= capacity_) {
+    const bool has_room = changes.size() <= kMaxChangesLength && (*log)->bytes.size() + changes.size() <= capacity_;
+    if (has_room && (has_checksums_ || !(*log)->has_omitted_marks)) {
       (*log)->append_bytes(changes);
     } else {
       log->reset();
@@ -55,7 +57,7 @@ void StateLogKeeper::collect_changes(Checkpoint& checkpoint) {
 }
 
 bool StateLogKeeper::should_compact() const {
-  if (!log_ || (widened_mark_count_ && validity_.count_damage_marks() <= *widened_mark_count_ / 2)) return true;
+  if (!log_ || (grouped_mark_count_ && validity_.count_damage_marks() <= *grouped_mark_count_ / 2)) return true;
   // Half of the remaining capacity is left for the changes during the compaction.
   return log_->bytes.size() - log_->snapshot_length >
          std::min(kMaxChangesLength, (capacity_ - log_->snapshot_length) / 2);
@@ -63,13 +65,13 @@ bool StateLogKeeper::should_compact() const {
 
 Task<> StateLogKeeper::compact_log() {
   compaction_changes_.emplace();
-  SnapshotBuilder builder(context_.layout, validity_, capacity_ * 3 / 4,
+  SnapshotBuilder builder(context_.layout, validity_, capacity_ * 3 / 4, has_checksums_,
                           std::bind_front(&StateLogKeeper::report_overflow, this));
   std::optional<StateLog> snapshot;
   while (!(snapshot = builder.encode_next_part())) {
     if (!co_await context_.scope.sleep_for(1us)) co_return;
   }
-  widened_mark_count_ = builder.has_widened_marks() ? std::optional(validity_.count_damage_marks()) : std::nullopt;
+  grouped_mark_count_ = builder.has_grouped_marks() ? std::optional(validity_.count_damage_marks()) : std::nullopt;
   snapshot->append_bytes(*compaction_changes_);
   if (snapshot->bytes.size() <= capacity_) next_log_ = std::make_shared<StateLog>(*std::move(snapshot));
   compaction_changes_.reset();
@@ -87,11 +89,11 @@ void StateLogKeeper::report_overflow(uint32_t slot, RowMark mark) {
     context_.emit_event(EventSeverity::kWarning, "state_log_overflow",
                         "member {} missed more rows than the state log holds and will be rebuilt in full", slot);
     sessions_.changed.notify_all();
-  } else if (!widened_mark_count_) {
+  } else if (!grouped_mark_count_) {
     context_.emit_event(EventSeverity::kCritical, "state_log_overflow",
-                        "the {} damaged blocks of member {} exceed the state log of {} bytes, so it records whole "
-                        "ranges; after a restart, the other blocks of those ranges count as damaged too",
-                        validity_.count_marks(slot, mark), slot, capacity_);
+                        "the {} damaged blocks of member {} exceed the state log of {} bytes; after a restart, {}",
+                        validity_.count_marks(slot, mark), slot, capacity_,
+                        has_checksums_ ? "a scrub finds them again" : "the blocks around them count as damaged too");
   }
 }
 

@@ -37,8 +37,9 @@ class StateLogKeeper {
   std::shared_ptr<StateLog> next_log_;  // The same.
   // The changes since the start of the running compaction.
   std::optional<std::vector<uint8_t>> compaction_changes_;
-  // The number of damage marks at the last compaction, if it had to widen them.
-  std::optional<uint64_t> widened_mark_count_;
+  // The number of damage marks at the last compaction, if it had to record them in groups.
+  std::optional<uint64_t> grouped_mark_count_;
+  bool has_checksums_ = false;  // For every row, by the checkpoint that is being built.
   bool has_compacted_ = false;  // The first snapshot of a term is not counted as a compaction.
   Notifier compacted_;
 };

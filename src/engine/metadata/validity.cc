@@ -53,15 +53,18 @@ Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_sl
 BitMask Validity::get_invalid_members(uint64_t row) const {
   BitMask invalid;
   for (const uint32_t member : BitMask{partly_invalid_slots_.load()} & layout_.get_all_members()) {
-    // The cursor is read on both sides of the marks: it advances after rows behind it are marked, and a reset lowers it
-    // before the marks are removed.
-    if (row >= get_cursor(member) ||
-        std::ranges::any_of(kInvalidMarks, [&](RowMark mark) { return has_mark(member, mark, row); }) ||
-        row >= get_cursor(member)) {
-      invalid.insert(member);
-    }
+    if (!is_block_valid(member, row)) invalid.insert(member);
   }
   return invalid;
+}
+
+bool Validity::is_block_valid(uint32_t slot, uint64_t row) const {
+  // The cursor is read on both sides of the marks: it advances after rows behind it are marked, and a reset lowers it
+  // before the marks are removed.
+  return row < get_cursor(slot) &&
+         std::ranges::none_of(
+             kInvalidMarks, [&](RowMark mark) { return has_mark(slot, mark, row); }) &&
+         row < get_cursor(slot);
 }
 
 bool Validity::has_mark(uint32_t slot, RowMark mark, uint64_t row) const {
@@ -147,6 +150,12 @@ void Validity::complete_repair(uint32_t slot, uint64_t generation, RowRange rang
   change_marks(slot, RowMark::kBad, range, false);
 }
 
+void Validity::suspect_member(uint32_t member, uint64_t row) {
+  const std::lock_guard lock(slots_[member].mutex);
+  if (std::exchange(slots_[member].suspected_row, row).value_or(row) != row)
+    distrusted_members_ |= BitMask::make_single(member).bits;
+}
+
 void Validity::set_connected(uint32_t slot, bool is_connected) {
   const std::lock_guard lock(slots_[slot].mutex);
   slots_[slot].is_connected = is_connected;
@@ -176,6 +185,8 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   Slot& state = slots_[slot];
   const std::lock_guard lock(state.mutex);
   ++state.generation;
+  state.suspected_row.reset();
+  distrusted_members_ &= ~BitMask::make_single(slot).bits;
   state.cursor = cursor;
   update_summary(slot);
   for (const RowMark mark : kInvalidMarks) change_marks(slot, mark, {0, layout_.get_row_count()}, false);
@@ -210,6 +221,8 @@ void Validity::update_summary(uint32_t slot) {
 std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
   Encoder log;
   checkpoint.has_bad_blocks = false;
+  const bool is_recomputing = checkpoint.checksums.was_damaged && checkpoint.checksums.uncovered_rows.get_count() != 0;
+  checkpoint.checksums.distrusted_members = is_recomputing ? get_distrusted_members() : BitMask{};
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
     Slot& state = slots_[slot];
     decltype(state.changes) changes;
@@ -229,6 +242,13 @@ std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
 std::optional<RowSet::Part> Validity::copy_next_part(uint32_t slot, RowMark mark, uint64_t row) const {
   const std::lock_guard lock(slots_[slot].mutex);
   return slots_[slot].marks[to_index(mark)].copy_next_part(row);
+}
+
+bool Validity::is_fully_marked(uint32_t slot, RowMark mark, RowRange range) const {
+  uint64_t row_count = mark == RowMark::kLost ? 0 : range.get_count();
+  if (mark == RowMark::kLost)
+    visit_data_rows(layout_, slot, range, [&](RowRange rows) { row_count += rows.get_count(); });
+  return count_marks(slot, mark, range) >= row_count;
 }
 
 uint64_t Validity::count_damage_marks() const {
@@ -252,7 +272,7 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     MarkChange change;
     decoder(change);
     if (!decoder.is_ok() || change.slot >= slots_.size() || to_index(change.mark) >= kRowMarks.size() ||
-        change.kind > MarkChange::Kind::kInsertData || change.first_row > layout_.get_row_count() ||
+        change.kind > MarkChange::Kind::kOmission || change.first_row > layout_.get_row_count() ||
         change.row_count > layout_.get_row_count() - change.first_row) {
       return false;
     }
@@ -262,7 +282,9 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
                                               change.kind != MarkChange::Kind::kErase);
     };
     const RowRange range{change.first_row, change.first_row + change.row_count};
-    if (change.kind == MarkChange::Kind::kInsertData) {
+    if (change.kind == MarkChange::Kind::kOmission) {
+      has_omitted_marks_ = true;
+    } else if (change.kind == MarkChange::Kind::kInsertData) {
       visit_data_rows(layout_, change.slot, range, add_change);
     } else {
       add_change(range);
@@ -277,6 +299,7 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     }
     update_summary(slot);
   }
+  distrusted_members_ = checkpoint.checksums.distrusted_members.bits;
   return true;
 }
 

@@ -21,8 +21,8 @@ inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kBad, RowMark
 
 // An entry of the state log.
 struct MarkChange {
-  // kInsertData skips the rows in which the slot holds parity.
-  enum class Kind : uint8_t { kErase, kInsert, kInsertData };
+  // kInsertData skips the rows in which the slot holds parity. kOmission says that the snapshot lacks some such marks.
+  enum class Kind : uint8_t { kErase, kInsert, kInsertData, kOmission };
 
   uint8_t slot = 0;
   RowMark mark = RowMark::kDirty;
@@ -42,6 +42,7 @@ class Validity {
 
   // The members whose stored block in `row` must not be read.
   BitMask get_invalid_members(uint64_t row) const;
+  bool is_block_valid(uint32_t slot, uint64_t row) const;
   bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const;
   uint64_t count_marks(uint32_t slot, RowMark mark) const { return slots_[slot].mark_counts[to_index(mark)].load(); }
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
@@ -67,6 +68,12 @@ class Validity {
   void complete_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows);
   void complete_repair(uint32_t slot, uint64_t generation, RowRange range);
 
+  // A member that has returned wrong bytes in two rows is distrusted until its slot is reset: where neither an entry
+  // nor a spare parity can check its blocks, they count as wrong. One such row may be the very damage that has cost the
+  // entries.
+  void suspect_member(uint32_t member, uint64_t row);
+  BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
+
   // For the membership.
   void set_connected(uint32_t slot, bool is_connected);
   void set_omittable(uint32_t slot, bool is_omittable);
@@ -78,13 +85,17 @@ class Validity {
   void reset_slot(uint32_t slot, uint64_t cursor);
 
   // For the state log.
-  // Stores the cursors in `checkpoint`, and returns the encoded changes since the last call.
+  // Stores the cursors and the distrusted members in `checkpoint`, and returns the encoded changes since the last call.
   std::vector<uint8_t> take_changes(Checkpoint& checkpoint);
   std::optional<RowSet::Part> copy_next_part(uint32_t slot, RowMark mark, uint64_t row) const;
+  // Whether every row of `range` has the mark, as far as it can: only data blocks can be lost.
+  bool is_fully_marked(uint32_t slot, RowMark mark, RowRange range) const;
   // Counts every mark but kDirty.
   uint64_t count_damage_marks() const;
   // Loads the cursors, and a log that starts with a snapshot. An empty log has no marks.
   [[nodiscard]] bool decode_state(const Checkpoint& checkpoint, Bytes log);
+  // Whether the decoded log lacked damage marks, which a scrub then has to find again.
+  bool has_omitted_marks() const { return has_omitted_marks_; }
 
  private:
   struct alignas(64) Slot {
@@ -97,6 +108,7 @@ class Validity {
     bool is_connected = false;
     std::atomic<bool> is_omittable = false;  // Written under the mutex.
     bool is_expendable = false;
+    std::optional<uint64_t> suspected_row;
   };
 
   static size_t to_index(RowMark mark) { return static_cast<size_t>(mark); }
@@ -107,6 +119,8 @@ class Validity {
   const Layout layout_;
   std::vector<Slot> slots_;
   std::atomic<uint64_t> partly_invalid_slots_ = 0;
+  std::atomic<uint64_t> distrusted_members_ = 0;
+  bool has_omitted_marks_ = false;
 };
 
 }  // namespace ecvol

@@ -20,7 +20,9 @@ bool StreamedWindow::prepare_sources() {
     if (array_.get_extent_state(row / layout_.get_extent_row_count()) != ExtentState::kAllocated) return false;
     for (auto& [position, block] : array_.overlay.get_blocks(row)) {
       const uint32_t member = layout_.get_member(row, position);
-      if (member == target_.member && position >= layout_.data_count) return false;
+      if (member == target_.member &&
+          (position >= layout_.data_count || array_.validity.has_mark(target_.slot, RowMark::kBad, row)))
+        return false;
       patches_.push_back({(row - rows_.begin) * kBlockSize, member, std::move(block)});
     }
   }

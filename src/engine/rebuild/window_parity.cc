@@ -91,16 +91,18 @@ void Window::set_entries() {
     // A set that had checksums waits for a parity that can check the row. One that had none loses nothing.
     const bool is_checked = row.available.get_count() > layout_.data_count || row.unreachable.is_empty() ||
                             (row.checksums && row.checksums->check == RowCheck::kNone);
-    if (!is_checked || (row.is_skipped && !row.unreachable.is_empty())) {
+    if (!is_checked || (row.is_skipped && (!row.unreachable.is_empty() || !row.checksums))) {
       result_.are_entries_complete = false;
       continue;
     }
-    // What is neither available nor decodable is lost, and its entry does not matter.
     const CodewordBuffers blocks = get_buffers(row);
     const BitMask decoded = row.sources.is_empty() ? BitMask{} : layout_.get_data_positions() - row.available;
     array_.context.code.compute_positions(kBlockSize, row.sources, blocks, decoded, blocks);
-    for (const uint32_t position : (row.available | decoded) & layout_.get_data_positions())
-      table.set_entry({row.row, position}, compute_entry(blocks[position]), records);
+    const BitMask known =
+        (row.available | decoded) - array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
+    for (const uint32_t position : layout_.get_data_positions())
+      table.set_entry({row.row, position}, known.contains(position) ? compute_entry(blocks[position]) : kLostEntry,
+                      records);
   }
   if (!records.empty()) array_.checksum_queue.append_records(std::move(records), nullptr);
 }

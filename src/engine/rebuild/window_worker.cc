@@ -11,11 +11,11 @@ Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vecto
                                               std::optional<WindowTarget> target) {
   co_await fence.wait_until_exclusive();
   std::vector<uint64_t> valid_rows;
-  if (target && target->slot == target->member) {
+  if (target) {
     // A destage or a zeroing may have replaced a bad block while the fence waited for it. If that write is omitted, the
     // row becomes dirty, and this window must not clear the mark.
     std::erase_if(rows, [&](uint64_t row) {
-      const bool is_valid = !array_.validity.get_invalid_members(row).contains(target->member);
+      const bool is_valid = array_.validity.is_block_valid(target->slot, row);
       if (is_valid) valid_rows.push_back(row);
       return is_valid;
     });

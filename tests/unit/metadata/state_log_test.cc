@@ -41,7 +41,7 @@ class SnapshotBuilderTest : public testing::Test {
 TEST_F(SnapshotBuilderTest, MarksMayChangeBetweenTheParts) {
   add_random_marks(3, RowMark::kBad, 600'000, layout_.get_row_count());
   validity_.take_changes(checkpoint_);
-  SnapshotBuilder builder(layout_, validity_, UINT64_MAX, nullptr);
+  SnapshotBuilder builder(layout_, validity_, UINT64_MAX, /*has_checksums=*/false, nullptr);
   std::optional<StateLog> log;
   int part_count = 0;
   for (; !(log = builder.encode_next_part()); ++part_count) {
@@ -62,7 +62,7 @@ TEST_F(SnapshotBuilderTest, GivesUpDirtyRowsBeforeItWidensDamage) {
   EXPECT_EQ(list_marks(restored_, 1, RowMark::kLost), list_marks(validity_, 1, RowMark::kLost));
 }
 
-TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDropped) {
+TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDroppedWithoutChecksums) {
   for (const uint32_t member : layout_.get_all_members()) {
     for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
   }
@@ -76,6 +76,25 @@ TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDropped) {
   }
 }
 
+TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoCheckedBlockGainsAMark) {
+  const uint64_t catalog_row_count = layout_.get_first_volume_extent() * layout_.get_extent_row_count();
+  for (const uint32_t member : layout_.get_all_members()) {
+    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
+    validity_.add_mark(member, RowMark::kBad, member);
+  }
+  const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB, /*has_checksums=*/true);
+  EXPECT_LE(log.bytes.size(), 3 * kKiB);
+  restore_log(log);
+  EXPECT_TRUE(restored_.has_omitted_marks());
+  for (const uint32_t member : layout_.get_all_members()) {
+    EXPECT_TRUE(restored_.has_mark(member, RowMark::kBad, member));
+    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) {
+      for (const uint64_t row : list_marks(restored_, member, mark))
+        ASSERT_TRUE(row < catalog_row_count || validity_.has_mark(member, mark, row));
+    }
+  }
+}
+
 TEST_F(SnapshotBuilderTest, LossOfWholeExtentsIsRecordedExactlyInLittleSpace) {
   const uint64_t extent_row_count = layout_.get_extent_row_count();
   for (uint64_t row = 0; row < 4000 * extent_row_count; ++row) {
@@ -83,7 +102,9 @@ TEST_F(SnapshotBuilderTest, LossOfWholeExtentsIsRecordedExactlyInLittleSpace) {
       validity_.add_mark(5, RowMark::kLost, row);
   }
   ASSERT_GT(make_snapshot(layout_, validity_).bytes.size(), 3 * kKiB);
-  restore_log(make_snapshot(layout_, validity_, 3 * kKiB));
+  const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
+  EXPECT_EQ(make_snapshot(layout_, validity_, 3 * kKiB, /*has_checksums=*/true).bytes, log.bytes);
+  restore_log(log);
   EXPECT_EQ(list_marks(restored_, 5, RowMark::kLost), list_marks(validity_, 5, RowMark::kLost));
 }
 
