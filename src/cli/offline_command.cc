@@ -92,15 +92,24 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
   ECVOL_RETURN_IF_ERROR(report.status());
   std::string text = fmt::format("Checked {}: ", format_count(report->checked_row_count, "row"));
   if (report->mismatched_row_count == 0) {
-    text += "every parity matches its data.";
+    text += report->unverified_row_count == 0 ? "every parity and every checksum matches its data."
+                                              : "every parity matches its data.";
   } else {
     text += fmt::format("{} mismatched. First rows: {}. Start ecvold and run `ecvol scrub start --wait`.",
                         report->mismatched_row_count, absl::StrJoin(report->first_mismatched_rows, ", "));
     context.exit_code = kExitError;
   }
+  for (size_t member = 0; member < report->corrupt_block_counts.size(); ++member) {
+    if (const uint64_t count = report->corrupt_block_counts[member]; count != 0)
+      text += fmt::format("\nMember {} has {} with a wrong checksum.", member, format_count(count, "data block"));
+  }
+  if (report->unverified_row_count != 0)
+    text += fmt::format("\nNo checksums exist for {}.", format_count(report->unverified_row_count, "row"));
   context.print_result({{"checked_row_count", report->checked_row_count},
                         {"mismatched_row_count", report->mismatched_row_count},
-                        {"first_mismatched_rows", report->first_mismatched_rows}},
+                        {"first_mismatched_rows", report->first_mismatched_rows},
+                        {"corrupt_block_counts", report->corrupt_block_counts},
+                        {"unverified_row_count", report->unverified_row_count}},
                        text);
   return {};
 }
@@ -222,7 +231,7 @@ void add_offline_commands(CLI::App& app, CommandContext& context) {
 
   add_disk_arguments(add_command(
       app, context,
-      {"check", "Compare all parity with its data, read-only, after a clean stop", "ecvol check /dev/nvme{1..12}n1"},
+      {"check", "Verify all parity and checksums, read-only, after a clean stop", "ecvol check /dev/nvme{1..12}n1"},
       [&context, options] { return run_check(context, *options); }));
   add_disk_arguments(add_command(
       app, context, {"adopt", "Make copies of a set's disks a set of their own", "ecvol adopt /dev/nvme{13..24}n1"},

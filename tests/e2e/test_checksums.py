@@ -95,6 +95,19 @@ def test_writes_to_a_row_do_not_spread_its_corrupt_block(filled_set, positions):
     filled_set.cluster.check_parity()
 
 
+def test_check_finds_a_write_that_every_member_has_lost(filled_set):
+    cluster = filled_set.cluster
+    paths = [Path(disk["file"]) for disk in cluster.disks[:6]]
+    old_blocks = [path.read_bytes()[filled_set.offset:filled_set.offset + BLOCK_SIZE] for path in paths]
+    filled_set.write(0, b"x" * BLOCK_SIZE)
+    cluster.check_parity()
+    for path, block in zip(paths, old_blocks):
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), block, filled_set.offset)
+    result = run_ecvol("check", *(disk["uri"] for disk in cluster.disks[:6]), expected_status=1)
+    assert f"Member {filled_set.index} has 1 data block with a wrong checksum." in result.stdout
+
+
 def test_rebuild_beside_a_corrupt_block_loses_nothing(filled_set):
     filled_set.flip_bit()
     filled_set.replace_member(1)

@@ -1,5 +1,7 @@
 #include "simulator/cluster.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -233,8 +235,10 @@ Task<> Cluster::stop_and_check_parity(Node& node, std::vector<std::string> membe
   if (!report.ok()) scheduler_.fail("check_set failed: {}", report.status().ToString());
   if (report->checked_row_count == 0) scheduler_.fail("check_set has checked no row");
   if (report->mismatched_row_count > 0) {
-    scheduler_.fail("P5: {} of {} rows have wrong parity, the first is row {}", report->mismatched_row_count,
-                    report->checked_row_count, report->first_mismatched_rows.at(0));
+    scheduler_.fail(
+        "P5: {} of {} rows have wrong parity or a wrong checksum, the first is row {}; wrong checksums by member: {}",
+        report->mismatched_row_count, report->checked_row_count, report->first_mismatched_rows.at(0),
+        fmt::join(report->corrupt_block_counts, " "));
   }
 }
 

@@ -1,10 +1,10 @@
 // Reads a set or a disk without a controller, and writes nothing.
 #include <algorithm>
-#include <cstring>
 #include <deque>
 
 #include "engine/controller/offline.h"
 #include "engine/controller/status_report.h"
+#include "engine/controller/stored_checksums.h"
 #include "engine/membership/takeover.h"
 
 namespace ecvol {
@@ -12,27 +12,6 @@ namespace {
 
 constexpr uint64_t kCheckRowCount = 256;
 constexpr size_t kMaxListedRowCount = 20;
-
-void compare_parity(const Layout& layout, RowRange rows, const std::vector<AlignedBuffer>& buffers,
-                    CheckReport& report) {
-  const ErasureCode code(layout.data_count, layout.parity_count);
-  const AlignedBuffer computed(layout.parity_count * kBlockSize);
-  for (uint64_t row = rows.begin; row < rows.end; ++row) {
-    CodewordBuffers stored;
-    CodewordBuffers expected;
-    for (const uint32_t position : layout.get_all_members()) {
-      stored[position] = buffers[layout.get_member(row, position)].data() + (row - rows.begin) * kBlockSize;
-      if (position >= layout.data_count)
-        expected[position] = computed.data() + (position - layout.data_count) * kBlockSize;
-    }
-    code.compute_positions(kBlockSize, layout.get_data_positions(), stored, layout.get_parity_positions(), expected);
-    bool is_equal = true;
-    for (const uint32_t position : layout.get_parity_positions())
-      is_equal &= std::memcmp(stored[position], expected[position], kBlockSize) == 0;
-    ++report.checked_row_count;
-    if (!is_equal && ++report.mismatched_row_count <= kMaxListedRowCount) report.first_mismatched_rows.push_back(row);
-  }
-}
 
 struct OpenDisk {
   DiskHandle disk;
@@ -84,6 +63,95 @@ Task<Result<std::vector<OpenDisk>>> open_stopped_set(DiskConnector& connector, s
   co_return members;
 }
 
+// Reads consecutive rows of all members.
+class RowBuffer {
+ public:
+  RowBuffer(std::vector<OpenDisk>& members, uint64_t max_row_count)
+      : members_(members), layout_(members.front().superblock.layout) {
+    for (size_t index = 0; index < members.size(); ++index) buffers_.emplace_back(max_row_count * kBlockSize);
+  }
+
+  Task<Status> read_rows(RowRange rows) {
+    first_row_ = rows.begin;
+    std::vector<Task<Status>> reads;
+    for (const uint32_t member : layout_.get_all_members()) {
+      reads.push_back(members_[member].disk.read_bytes(
+          layout_.get_row_offset(rows.begin), buffers_[member].get_bytes().first(rows.get_count() * kBlockSize)));
+    }
+    co_return co_await run_all_checked(std::move(reads));
+  }
+
+  Task<Result<CodewordBuffers>> read_row(uint64_t row) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await read_rows({row, row + 1}));
+    co_return get_blocks(row);
+  }
+
+  CodewordBuffers get_blocks(uint64_t row) const {
+    CodewordBuffers blocks;
+    for (const uint32_t position : layout_.get_all_members())
+      blocks[position] = buffers_[layout_.get_member(row, position)].data() + (row - first_row_) * kBlockSize;
+    return blocks;
+  }
+
+ private:
+  std::vector<OpenDisk>& members_;
+  const Layout layout_;
+  std::vector<AlignedBuffer> buffers_;
+  uint64_t first_row_ = 0;
+};
+
+class RowChecker {
+ public:
+  RowChecker(const Layout& layout, const Validity& validity)
+      : layout_(layout),
+        validity_(validity),
+        code_(layout.data_count, layout.parity_count),
+        parity_buffer_(layout.parity_count * kBlockSize) {
+    report_.corrupt_block_counts.resize(layout.get_member_count());
+    for (const uint32_t position : layout.get_parity_positions())
+      parities_[position] = parity_buffer_.data() + (position - layout.data_count) * kBlockSize;
+  }
+
+  void check_row(uint64_t row, const CodewordBuffers& blocks, const RowChecksums& checksums) {
+    const RowEvidence evidence{.row = row, .blocks = blocks, .available = layout_.get_all_members()};
+    code_.compute_positions(kBlockSize, layout_.get_data_positions(), blocks, layout_.get_parity_positions(),
+                            parities_);
+    bool is_right = find_differing_blocks(evidence, layout_.get_data_positions(), parities_).is_empty();
+    for (const uint32_t position :
+         checksums.can_verify() ? find_corrupt_blocks(layout_, checksums, evidence, evidence.available) : BitMask{}) {
+      const uint32_t member = layout_.get_member(row, position);
+      if (validity_.has_mark(member, RowMark::kLost, row)) continue;
+      ++report_.corrupt_block_counts[member];
+      is_right = false;
+    }
+    ++report_.checked_row_count;
+    if (!checksums.can_verify() && checksums.check != RowCheck::kUnused) ++report_.unverified_row_count;
+    if (!is_right && ++report_.mismatched_row_count <= kMaxListedRowCount) report_.first_mismatched_rows.push_back(row);
+  }
+
+  const CheckReport& get_report() const { return report_; }
+
+ private:
+  const Layout& layout_;
+  const Validity& validity_;
+  const ErasureCode code_;
+  const AlignedBuffer parity_buffer_;
+  CodewordBuffers parities_;
+  CheckReport report_;
+};
+
+Task<Status> load_marks(std::vector<OpenDisk>& members, const Checkpoint& checkpoint, Validity& validity) {
+  const AlignedBuffer buffer(round_up(checkpoint.state_log_length + 1, kBlockSize));
+  const MutableBytes blocks = buffer.get_bytes().first(round_up(checkpoint.state_log_length, kBlockSize));
+  const Bytes log = blocks.first(checkpoint.state_log_length);
+  for (OpenDisk& member : members) {
+    if ((co_await member.disk.read_bytes(member.superblock.get_state_log_offset(), blocks)).ok() &&
+        compute_crc32c(log) == checkpoint.state_log_crc && validity.decode_state(checkpoint, log))
+      co_return Status{};
+  }
+  co_return make_error(ErrorCode::kDataLoss, "no member has a valid state log of {} bytes", log.size());
+}
+
 // The superblocks of the same set at the addresses that `superblock` records, except those of its own disk.
 Task<std::vector<Superblock>> read_other_members(DiskConnector& connector, const Superblock& superblock) {
   std::vector<Task<Result<Superblock>>> probes;
@@ -115,19 +183,24 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
   Result<std::vector<OpenDisk>> members = co_await open_stopped_set(connector, std::move(addresses));
   if (!members.ok()) co_return members.status();
   const Layout layout = members->front().superblock.layout;
-  std::vector<AlignedBuffer> buffers;
-  buffers.reserve(members->size());
-  for (size_t index = 0; index < members->size(); ++index) buffers.emplace_back(kCheckRowCount * kBlockSize);
-  CheckReport report;
-  for (uint64_t row = 0; row < layout.get_row_count(); row += kCheckRowCount) {
-    const RowRange rows{row, std::min(layout.get_row_count(), row + kCheckRowCount)};
-    std::vector<Task<Status>> reads;
-    for (const uint32_t member : layout.get_all_members()) {
-      reads.push_back((*members)[member].disk.read_bytes(
-          layout.get_row_offset(row), buffers[member].get_bytes().first(rows.get_count() * kBlockSize)));
+  const Checkpoint checkpoint = std::ranges::max_element(*members, {}, [](const OpenDisk& member) {
+                                  return member.superblock.checkpoint.id;
+                                })->superblock.checkpoint;
+  Validity validity(layout);
+  ECVOL_CO_RETURN_IF_ERROR(co_await load_marks(*members, checkpoint, validity));
+  RowBuffer table_buffer(*members, 1);
+  StoredChecksums stored_checksums(layout, validity, [&](uint64_t row) { return table_buffer.read_row(row); });
+  ECVOL_CO_RETURN_IF_ERROR(co_await stored_checksums.load_log(checkpoint.checksums));
+  RowBuffer buffer(*members, kCheckRowCount);
+  RowChecker checker(layout, validity);
+  for (uint64_t first_row = 0; first_row < layout.get_row_count(); first_row += kCheckRowCount) {
+    const RowRange rows{first_row, std::min(layout.get_row_count(), first_row + kCheckRowCount)};
+    ECVOL_CO_RETURN_IF_ERROR(co_await buffer.read_rows(rows));
+    for (uint64_t row = rows.begin; row < rows.end; ++row) {
+      const Result<RowChecksums> checksums = co_await stored_checksums.read_checksums(row);
+      if (!checksums.ok()) co_return checksums.status();
+      checker.check_row(row, buffer.get_blocks(row), *checksums);
     }
-    ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(reads)));
-    compare_parity(layout, rows, buffers, report);
     if (progress_handler) progress_handler(rows.end * kBlockSize, layout.get_row_count() * kBlockSize);
   }
   for (OpenDisk& member : *members) {
@@ -138,7 +211,7 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
                            member.disk.get_address());
     }
   }
-  co_return report;
+  co_return checker.get_report();
 }
 
 Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string address) {

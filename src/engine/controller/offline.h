@@ -25,12 +25,14 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
 
 struct CheckReport {
   uint64_t checked_row_count = 0;
-  uint64_t mismatched_row_count = 0;
+  uint64_t mismatched_row_count = 0;  // Their parity differs from their data, or they have a corrupt block.
   std::vector<uint64_t> first_mismatched_rows;
+  std::vector<uint64_t> corrupt_block_counts;  // By member: data blocks that fail their checksum.
+  uint64_t unverified_row_count = 0;           // They have no checksums, so only their parity is compared.
 };
 
-// Compares every row's parity with its data, and writes nothing. Fails with kFailedPrecondition unless the set was
-// stopped cleanly with every member in sync.
+// Compares every row's parity with its data, and every data block that is not listed as bad with its checksum. It
+// writes nothing. Fails with kFailedPrecondition unless the set was stopped cleanly with every member in sync.
 Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::string> addresses,
                                     ProgressHandler progress_handler);
 
