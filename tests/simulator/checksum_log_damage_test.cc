@@ -63,6 +63,37 @@ TEST(LogDamageTest, DistrustedMemberCostsOnlyTheRowsWhoseEntriesAreLost) {
   EXPECT_LE(set.get_status().bad_block_count, 4);
 }
 
+// The window first counts the second dead disk as unreachable, and then finds that its replacement lacks the row.
+TEST(LogDamageTest, RowThatBecomesUndecodableDuringItsWindowIsDiscarded) {
+  TestSet set(4, 2);
+  set.create_full_volume();
+  set.run_for(200ms);
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  const uint64_t row = list_log_rows(superblock).front();
+  const uint64_t disk_block = layout.get_row_offset(row) / kBlockSize;
+  const auto get_member = [&](uint32_t position) { return layout.get_member(row, position); };
+  set.get_disk(get_member(2)).get_media().set_media_error(disk_block);
+  bool is_row_requested = false;
+  set.get_disk(get_member(3)).set_delay_function([&](const OperationInfo& operation) {
+    const bool reads_row = operation.operation == DiskOperation::kRead && operation.first_block <= disk_block &&
+                           disk_block < operation.first_block + operation.block_count;
+    is_row_requested |= reads_row;
+    return reads_row ? Duration(80ms) : Duration();
+  });
+  for (const uint32_t position : {0, 1}) set.remove_member(get_member(position));
+  set.replace_member(get_member(0));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_row_requested; }, 10s));
+  set.replace_member(get_member(1));
+  set.wait_for_state(SetState::kHealthy);
+  set.set_delay_function(nullptr);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.data_lost"], 0);
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  set.restart_controller();
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+  set.verify_set();
+}
+
 // The pass that replaces a discarded row frees little, so the next one needs a reserve of its own.
 TEST(LogDamageTest, LogThatFillsDuringAnEarlyPassKeepsRoomForTheNextPass) {
   ClusterOptions options = make_cluster_options(4, 2);

@@ -61,15 +61,17 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   const Layout& layout = array.context.layout;
   RowEvidence evidence = make_evidence(row);
   BitMask corrupt = find_corrupt_blocks(layout, checksums, evidence, row.present - row.published - row.verified);
-  if (!corrupt.is_empty())
-    corrupt = corrupt - array.get_marked_positions(row.row, corrupt - row.answered, RowMark::kLost);
+  // Lost marks that the state log has widened may cover rows of the checksum table, whose stamps still decide.
+  const BitMask unchecked =
+      checksums.check == RowCheck::kStamp ? BitMask{} : layout.get_data_positions() - row.answered;
+  if (!corrupt.is_empty()) corrupt = corrupt - array.get_marked_positions(row.row, corrupt & unchecked, RowMark::kLost);
   for (const uint32_t position : corrupt)
     array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false);
   evidence.available = row.verified = row.present = row.present - corrupt;
   if (row.has_choice(row.present - row.distrusted)) return true;
   if (row.present.get_count() < layout.data_count) return false;
 
-  evidence.lost = array.get_marked_positions(row.row, layout.get_data_positions() - row.answered, RowMark::kLost);
+  evidence.lost = array.get_marked_positions(row.row, unchecked, RowMark::kLost);
   DecodedBlocks decoded(layout.get_all_members() - ((row.present & layout.get_data_positions()) - evidence.lost));
   const std::optional<BitMask> sources = solve_row(layout, array.context.code, checksums, evidence, decoded.buffers);
   row.needs_every_block = !sources;

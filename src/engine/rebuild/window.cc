@@ -184,13 +184,7 @@ bool Window::decode_by_checksums(Row& row) {
       unreachable.is_empty() || (row.available | unreachable).get_count() < layout_.data_count;
   result_.corrupt_row_count += is_beyond_repair ? 1 : 0;
   if (is_beyond_repair && row.checksums->check == RowCheck::kStamp) {
-    array_.checksums.discard_table_row(row.row);
-    array_.checksum_queue.changed.notify_all();
-    array_.context.emit_event(
-        EventSeverity::kCritical, "checksums_lost",
-        "the row at offset {} of the checksum table cannot be decoded; its checksums are recomputed",
-        layout_.get_row_offset(row.row));
-    row.checksums->check = RowCheck::kUnused;
+    discard_table_row(row);
     return false;
   }
   if (!is_beyond_repair || row.available.get_count() < layout_.data_count) {
@@ -205,6 +199,16 @@ bool Window::decode_by_checksums(Row& row) {
   accept_sources(row, *sources);
   array_.context.counters.corrupt_rows.add();
   return true;
+}
+
+void Window::discard_table_row(Row& row) {
+  array_.checksums.discard_table_row(row.row);
+  array_.checksum_queue.changed.notify_all();
+  array_.context.emit_event(
+      EventSeverity::kCritical, "checksums_lost",
+      "the row at offset {} of the checksum table cannot be decoded; its checksums are recomputed",
+      layout_.get_row_offset(row.row));
+  row.checksums->check = RowCheck::kUnused;
 }
 
 void Window::report_corruption(const Row& row, BitMask positions) {
@@ -229,6 +233,8 @@ void Window::handle_undecodable_row(Row& row) {
       row.published |
       layout_.get_positions(row.row, layout_.get_all_members() - array_.validity.get_invalid_members(row.row));
   if (known.get_count() >= layout_.data_count || target_->slot != target_->member || known.contains(position)) return;
+  // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
+  if (row.checksums && row.checksums->check == RowCheck::kStamp) discard_table_row(row);
   mark_lost(row, layout_.get_data_positions() - known);
   // Any k blocks define a codeword, so zeros in place of a lost block make the row decodable again.
   std::memset(get_output(row), 0, kBlockSize);

@@ -47,6 +47,7 @@ class Window {
   Task<> read_row_checksums();
   void decode_row(Row& row);
   void handle_undecodable_row(Row& row);
+  void discard_table_row(Row& row);
   void mark_lost(const Row& row, BitMask positions);
   void mark_invalid(uint64_t row, uint32_t position, RowMark mark);
   void report_corruption(const Row& row, BitMask positions);
