@@ -36,7 +36,8 @@ Task<> FaultInjector::kill_disk_with_spare() {
   record_fault("kill_disk_with_spare", disks);
   disks[0]->power_off();
   co_await crash_controller_sometimes();
-  co_await wait_for_spare(*disks[0], cluster_.get_disk(address));
+  // The spare may have replaced an absent member at once, and then be the disk that died.
+  if (SimulatedDisk& spare = cluster_.get_disk(address); &spare != disks[0]) co_await wait_for_spare(*disks[0], spare);
   replacement_times_[disks[0]] = get_time();
 }
 
