@@ -159,18 +159,27 @@ uint64_t Tenant::count_parts(Request request) const {
   return divide_rounding_up(request.length, cluster_.get_options().format.max_request_size);
 }
 
-// An overloaded set fails no write: a write's timeout ends no earlier than half a timeout after the controller's last
-// commit (J4). The parts of a long zeroing commit at any time until it ends.
+// An overloaded volume fails no write: a write's timeout ends no earlier than half a timeout after the volume's last
+// commit (J4). Commits of other volumes do not count, so a starved volume fails the run. The parts of a long zeroing
+// commit at any time until it ends.
 void Tenant::check_write_duration(const OutstandingWrite& write, TimePoint start_time, bool is_acknowledged) {
   const TimePoint now = cluster_.get_running_time(*write.node);
-  TimePoint& commit_time = commit_times_[write.node];
+  Progress& progress = progress_[{write.node, write.volume}];
+  TimePoint& commit_time = progress.commit_time;
   for (const OutstandingWrite& other : outstanding_writes_) {
-    if (&other != &write && other.node == write.node && count_parts(other.request) > 1) commit_time = now;
+    if (&other != &write && other.node == write.node && other.volume == write.volume && count_parts(other.request) > 1)
+      commit_time = now;
   }
   start_time = std::max(start_time, commit_time - cluster_.get_options().engine.io_timeout / 2);
   const uint64_t part_count = count_parts(write.request);
   cluster_.check_duration(*write.node, now - start_time, part_count == 1 ? 1 : part_count + 1);
-  if (is_acknowledged || part_count > 1) commit_time = now;
+  if (!is_acknowledged && part_count == 1) return;
+  progress = {.commit_time = now};
+  if (!are_long_rounds_permitted_) return;
+  for (const VolumeModel& other : volumes_) {
+    Progress& other_progress = progress_[{write.node, &other}];
+    if (++other_progress.commit_counts[write.volume] <= 2) other_progress.commit_time = now;
+  }
 }
 
 Executor* Tenant::find_conflicting_executor(const Node& node, const VolumeModel& volume, Request request) const {

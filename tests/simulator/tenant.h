@@ -36,8 +36,16 @@ class Tenant {
   Task<Status> send_request(Node& node, VolumeModel& volume, Request request);
   // Reads the whole volume and returns the first error.
   Task<Status> verify_volume(Node& node, VolumeModel& volume);
+  // For a load in which one round over all volumes outlasts the I/O timeout. The next two commits of each other volume
+  // then extend the bound on a volume's writes: the rounds of two lanes may differ by one.
+  void permit_long_rounds() { are_long_rounds_permitted_ = true; }
 
  private:
+  struct Progress {
+    TimePoint commit_time;
+    std::map<const VolumeModel*, int> commit_counts;  // Of the other volumes, since this one's commit.
+  };
+
   struct OutstandingWrite {
     Node* node;
     VolumeModel* volume;
@@ -68,8 +76,9 @@ class Tenant {
   Scheduler& scheduler_;
   std::deque<VolumeModel> volumes_;
   std::list<OutstandingWrite> outstanding_writes_;
-  std::map<const Node*, TimePoint> commit_times_;
+  std::map<std::pair<const Node*, const VolumeModel*>, Progress> progress_;
   std::map<std::pair<const Node*, const VolumeModel*>, Connections> connections_;
+  bool are_long_rounds_permitted_ = false;
 };
 
 }  // namespace ecvol::simulator

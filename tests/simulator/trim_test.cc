@@ -172,6 +172,7 @@ TEST(TrimOverloadTest, ManyVolumesTrimAtOnceWithoutErrorsAndWritesPassThem) {
   set.fill_volume(light);
   set.wait_until_destaged();
   // The destage takes several I/O timeouts.
+  set.get_tenant().permit_long_rounds();
   set.set_delay_function([&](const OperationInfo& operation) {
     return operation.is_write() && operation.traffic_class == TrafficClass::kDestage &&
                    !set.is_in_stripe_area(operation)

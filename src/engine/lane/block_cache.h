@@ -20,6 +20,8 @@ struct CacheBudget {
   alignas(64) std::atomic<uint64_t> dirty_bytes = 0;      // Admitted, and not yet published by a destage.
   alignas(64) std::atomic<uint64_t> journal_bytes = 0;    // Held by untrimmed records.
   alignas(64) std::atomic<uint64_t> unsettled_bytes = 0;  // Data that is published and not yet trimmed.
+  // Lanes whose large request has waited long for journal space. Other writes leave the freed space to them.
+  alignas(64) std::atomic<uint32_t> starved_lane_count = 0;
 };
 
 // One volume's share of dirty_bytes. It must outlive the volume's blocks in the cache.

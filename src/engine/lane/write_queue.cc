@@ -22,6 +22,8 @@ constexpr size_t kMaxSharedRecordCount = 12;
 constexpr double kMinSharedOverlapRatio = 2.0 / 3;
 constexpr double kOverlapSampleCount = 32;
 constexpr size_t kMaxSharedReadCredit = 32;
+// A request that has waited for this fraction of the I/O timeout takes precedence.
+constexpr int kOverdueTimeoutDivisor = 8;
 
 }  // namespace
 
@@ -51,7 +53,10 @@ void WriteQueue::enqueue_request(WriteStream& stream, std::shared_ptr<WriteReque
   }
   overlap_ratio_ += ((whole_record_count_ > 0 ? 1 : 0) - overlap_ratio_) / kOverlapSampleCount;
   stream.requests.push_back(std::move(request));
-  if (!std::exchange(stream.is_listed, true)) streams_.push_back(&stream);
+  if (!std::exchange(stream.is_listed, true)) {
+    stream.turn_time = get_time();
+    streams_.push_back(&stream);
+  }
   if (std::exchange(is_sleeping_, false)) wake_.notify_all();
 }
 
@@ -113,8 +118,11 @@ bool WriteQueue::try_share_read() {
 
 bool WriteQueue::can_admit(const WriteStream& stream) const {
   const uint64_t dirty_bytes = budget_.dirty_bytes.load(std::memory_order_relaxed);
-  if (is_catalog_ || (dirty_bytes + stream.account.dirty_bytes < context_.options.max_dirty_bytes &&
-                      budget_.journal_bytes.load(std::memory_order_relaxed) < context_.options.max_journal_bytes)) {
+  const uint64_t max_dirty_bytes = context_.options.max_dirty_bytes;
+  const bool has_cache_space = dirty_bytes + stream.account.dirty_bytes < max_dirty_bytes ||
+                               (dirty_bytes < max_dirty_bytes && is_overdue(stream.turn_time));
+  if (is_catalog_ ||
+      (has_cache_space && budget_.journal_bytes.load(std::memory_order_relaxed) < context_.options.max_journal_bytes)) {
     return true;
   }
   context_.counters.throttled_writes.add();
@@ -128,6 +136,14 @@ bool WriteQueue::try_reserve(uint64_t block_count) {
   return is_reserved;
 }
 
+bool WriteQueue::is_overdue(TimePoint start_time) const {
+  return get_time() > start_time + context_.options.io_timeout / kOverdueTimeoutDivisor;
+}
+
+void WriteQueue::set_starved(bool is_starved) {
+  if (std::exchange(is_starved_, is_starved) != is_starved) budget_.starved_lane_count += is_starved ? 1 : -1;
+}
+
 bool WriteQueue::append_whole_record() {
   const uint64_t reserved_count = 1 + record_limit_.payload_block_count;
   if (streams_.empty() || !try_reserve(reserved_count)) return false;
@@ -135,6 +151,8 @@ bool WriteQueue::append_whole_record() {
   std::vector<DirtyAccount*> accounts;
   RecordSize room = record_limit_;
   size_t request_count = 0;
+  const bool must_yield = !is_catalog_ && budget_.starved_lane_count.load(std::memory_order_relaxed) != 0;
+  const TimePoint now = get_time();
   // Each stream gives one request per turn, until a whole round adds none.
   for (size_t idle_count = 0; idle_count < streams_.size() && room.payload_block_count > 0;) {
     WriteStream& stream = *streams_.front();
@@ -142,7 +160,7 @@ bool WriteQueue::append_whole_record() {
     WriteRequest& request = *stream.requests.front();
     RecordSize size;
     const RecordSize limit{std::min(room.payload_block_count, part_limit_.payload_block_count), room.run_count};
-    if (request.state == WriteRequest::State::kQueued &&
+    if (request.state == WriteRequest::State::kQueued && (!must_yield || is_overdue(stream.turn_time)) &&
         record.writes.size() + request.writes.size() <= get_max_record_write_count(context_.layout) &&
         measure_writes(request.writes, limit, size) == request.writes.size() && can_admit(stream)) {
       room = {room.payload_block_count - size.payload_block_count, room.run_count - size.run_count};
@@ -152,6 +170,7 @@ bool WriteQueue::append_whole_record() {
       request.state = WriteRequest::State::kSubmitted;
       submitted_.push_back(std::move(stream.requests.front()));
       stream.requests.pop_front();
+      stream.turn_time = now;
       ++request_count;
       idle_count = 0;
     } else {
@@ -207,19 +226,33 @@ size_t WriteQueue::count_part_writes(std::span<const BlockWrite> writes) const {
   return std::min(measure_writes(writes, part_limit_, size), get_max_record_write_count(context_.layout));
 }
 
-void WriteQueue::start_large_request() {
+WriteStream* WriteQueue::find_oldest_large_stream() const {
+  WriteStream* oldest = nullptr;
   for (WriteStream* stream : streams_) {
+    if (oldest != nullptr && oldest->turn_time <= stream->turn_time) continue;
     const std::span<const BlockWrite> writes = stream->requests.front()->writes;
-    if (count_part_writes(writes) == writes.size() || !can_admit(*stream)) continue;
+    if (count_part_writes(writes) != writes.size() && can_admit(*stream)) oldest = stream;
+  }
+  return oldest;
+}
+
+void WriteQueue::start_large_request() {
+  if (WriteStream* const stream = find_oldest_large_stream()) {
+    const std::span<const BlockWrite> writes = stream->requests.front()->writes;
     LargeRequest request{.stream = stream};
     for (size_t end = 0; end < writes.size();)
       request.part_ends.push_back(end += count_part_writes(writes.subspan(end)));
-    if (!try_reserve(request.part_ends.size() * context_.layout.get_request_part_journal_block_count())) return;
+    const bool must_yield = !is_catalog_ && !is_starved_ && budget_.starved_lane_count.load() != 0;
+    if (must_yield || !try_reserve(request.part_ends.size() * context_.layout.get_request_part_journal_block_count())) {
+      if (!large_refusal_time_) large_refusal_time_ = get_time();
+      return set_starved(is_overdue(*large_refusal_time_));
+    }
     cache_.charge_account(stream->account, writes.size());
     stream->requests.front()->state = WriteRequest::State::kSubmitted;
     large_request_ = std::move(request);
-    return;
   }
+  large_refusal_time_.reset();
+  set_starved(false);
 }
 
 bool WriteQueue::append_request_part() {
@@ -238,6 +271,7 @@ bool WriteQueue::append_request_part() {
   if (is_last) {
     submitted_.push_back(std::move(stream.requests.front()));
     stream.requests.pop_front();
+    stream.turn_time = get_time();
     std::erase(streams_, &stream);
     stream.is_listed = !stream.requests.empty();
     if (stream.is_listed) streams_.push_back(&stream);

@@ -24,10 +24,13 @@ struct WriteStream {
   DirtyAccount account;
   std::list<std::shared_ptr<WriteRequest>> requests;
   bool is_listed = false;
+  TimePoint turn_time;  // Since when its first request has waited for admission.
 };
 
 // Belongs to the lane's executor. Volumes take turns, and one whose dirty data exceeds the unused part of the cache
 // waits, so that an overload slows the volumes that cause it. A request reserves its journal space at admission (J4).
+// No volume starves (J12): after a long wait it is no longer held back by its own dirty data, and a large request gets
+// journal space before the small ones, which need less.
 class WriteQueue {
  public:
   // `on_commit` is called after each record has entered the cache. `committer` may be null.
@@ -61,12 +64,16 @@ class WriteQueue {
   bool is_sharing() const;
   bool can_admit(const WriteStream& stream) const;
   bool try_reserve(uint64_t block_count);
+  bool is_overdue(TimePoint start_time) const;
+  void set_starved(bool is_starved);
   // Each returns whether it appended a record.
   bool append_whole_record();
   bool append_request_part();
   void append_carried_rows();
   // The length of the longest prefix of `writes` that fits one part of a large request.
   size_t count_part_writes(std::span<const BlockWrite> writes) const;
+  // Among those whose first request is large and may be admitted. Null if there is none.
+  WriteStream* find_oldest_large_stream() const;
   void start_large_request();
   void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
                      uint64_t reserved_count);
@@ -96,6 +103,8 @@ class WriteQueue {
   double overlap_ratio_ = 0;  // The fraction of recent requests that arrived while a whole record was in flight.
   size_t shared_read_credit_ = 0;
   TimePoint whole_record_time_ = TimePoint::min();
+  std::optional<TimePoint> large_refusal_time_;  // Since when a large request has found no journal space.
+  bool is_starved_ = false;
   bool is_waiting_for_space_ = false;
   bool is_sleeping_ = false;
   Notifier wake_;

@@ -82,6 +82,8 @@ struct Context {
   Scope scope;
   // When a write to any volume, or a part of a large one, recently committed.
   alignas(64) std::atomic<TimePoint> commit_time = TimePoint::min();
+  // When more than p members were last lost or much slower than the others.
+  alignas(64) std::atomic<TimePoint> excess_slowness_time = TimePoint::min();
 };
 
 }  // namespace ecvol

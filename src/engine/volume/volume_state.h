@@ -117,7 +117,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   ExtentMap extent_map_;
   ZeroedExtents zeroed_extents_;
   WriteStream stream_;
-  WriteEntries entries_;  // In arrival order.
+  WriteEntries entries_;                      // In arrival order.
+  TimePoint commit_time_ = TimePoint::min();  // Of this volume's latest write.
   uint64_t zeroing_round_ = 0;
   size_t unqueued_count_ = 0;
   size_t failed_count_ = 0;

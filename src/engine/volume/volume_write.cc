@@ -82,7 +82,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     if (!request->is_finished() && !try_extend_deadline(deadline)) break;
   }
   if (request->state == WriteRequest::State::kCommitted) {
-    const TimePoint now = get_time();
+    const TimePoint now = commit_time_ = get_time();
     if (now - kCommitTimeResolution > context_.commit_time.load(std::memory_order_relaxed))
       context_.commit_time.store(now, std::memory_order_relaxed);
     if (is_zeros) entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
@@ -97,10 +97,14 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 }
 
 // An overload slows writes down and fails none (J4): the timeout applies only once the set's writes stop committing.
+// With more than p members lost or slow, a wait is an outage (P4), and only this volume's commits extend it.
 void VolumeState::extend_deadline(TimePoint& deadline) const {
   // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
-  if (services_.sessions.has_quorum())
-    deadline = std::max(deadline, context_.commit_time.load() + context_.options.io_timeout / 2);
+  if (!services_.sessions.has_quorum()) return;
+  const Duration timeout = context_.options.io_timeout;
+  const bool is_outage =
+      services_.sessions.has_excess_loss() || get_time() < context_.excess_slowness_time.load() + timeout;
+  deadline = std::max(deadline, (is_outage ? commit_time_ : context_.commit_time.load()) + timeout / 2);
 }
 
 bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
