@@ -46,6 +46,14 @@ void DiskMedia::flush_block(uint64_t index, uint64_t write_serial) {
   if (is_damaged(index)) update_damage(index);
 }
 
+void DiskMedia::flush_writes_before(uint64_t end_serial) {
+  for (uint64_t index = 0; index < entries_.size(); ++index) {
+    const std::vector<Version>& versions = entries_[index].volatile_versions;
+    while (!versions.empty() && versions.front().write_serial < end_serial)
+      flush_block(index, versions.front().write_serial);
+  }
+}
+
 void DiskMedia::lose_power() {
   const auto survival_percent = random_.draw_choice<uint64_t>({0, 0, 50, 50, 90});
   for (Entry& entry : entries_) {

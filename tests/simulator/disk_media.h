@@ -27,6 +27,8 @@ class DiskMedia {
   void write_block(uint64_t index, Block content, uint64_t write_serial, bool is_torn);
   // Makes the write durable, unless a later write of the block already is.
   void flush_block(uint64_t index, uint64_t write_serial);
+  // Makes every write with a serial below `end_serial` durable.
+  void flush_writes_before(uint64_t end_serial);
   // Keeps, drops or tears each volatile write.
   void lose_power();
   void discard_volatile_writes();

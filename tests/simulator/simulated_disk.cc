@@ -203,6 +203,7 @@ void SimulatedDisk::replace_reservation(uint64_t key) {
   abort_pending_writes();
   reservation_key_ = key;
   ++reservation_serial_;
+  reservation_write_serial_ = next_write_serial_;
   std::fill(has_outstanding_write_.begin(), has_outstanding_write_.end(), false);
 }
 
@@ -392,6 +393,8 @@ WriteFault SimulatedDisk::take_write_fault(const Operation& operation, uint64_t 
 
 void SimulatedDisk::execute_flush(const Operation& operation) {
   Session& session = *operation.session;
+  if (session.options.access == DiskAccess::kReserve && reservation_write_serial_)
+    media_.flush_writes_before(*std::exchange(reservation_write_serial_, std::nullopt));
   for (; session.flushed_write_count < operation.covered_write_count; ++session.flushed_write_count) {
     const Session::CompletedWrite& write = session.unflushed_writes.front();
     for (uint64_t index = 0; index < write.block_count; ++index) {

@@ -154,6 +154,7 @@ class SimulatedDisk {
   uint64_t power_cycle_count_ = 0;
   uint64_t address_serial_ = 0;
   uint64_t next_write_serial_ = 1;
+  std::optional<uint64_t> reservation_write_serial_;  // The reservation's first, until its first flush.
   std::map<HostId, Link> links_;
   std::vector<Callback> held_messages_;
   std::vector<std::shared_ptr<Session>> sessions_;

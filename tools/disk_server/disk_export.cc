@@ -32,7 +32,10 @@ DiskExport::DiskExport(DiskDevice& device, EventLoop& loop, TrafficClass traffic
       loop_(loop),
       traffic_class_(traffic_class),
       generation_(generation),
-      completions_(get_max_extra_delay(traffic_class)) {}
+      completions_(get_max_extra_delay(traffic_class)) {
+  if (generation && device.volatile_cache != nullptr)
+    device.volatile_cache->adopt_earlier_blocks(*generation, unflushed_blocks_);
+}
 
 NbdExportProperties DiskExport::get_properties() const {
   return {.is_read_only = !generation_,

@@ -52,6 +52,13 @@ Status VolatileCache::write_bytes(uint64_t offset, Bytes data, bool force_unit_a
   return {};
 }
 
+void VolatileCache::adopt_earlier_blocks(uint64_t generation, BlockSet& unflushed_blocks) {
+  const std::lock_guard lock(mutex_);
+  if (generation <= generation_) return;
+  generation_ = generation;
+  for (const auto& [index, block] : blocks_) unflushed_blocks.insert(index);
+}
+
 // `data` lies within one block.
 Status VolatileCache::cache_bytes(uint64_t offset, Bytes data, BlockSet& unflushed_blocks) {
   const uint64_t index = offset / kBlockSize;

@@ -22,6 +22,8 @@ class VolatileCache {
 
   Status read_bytes(uint64_t offset, MutableBytes buffer);
   Status write_bytes(uint64_t offset, Bytes data, bool force_unit_access, BlockSet& unflushed_blocks);
+  // The first call with a reservation's `generation` adds every cached block to `unflushed_blocks`.
+  void adopt_earlier_blocks(uint64_t generation, BlockSet& unflushed_blocks);
   // These write cached blocks to the file and drop them.
   Status write_back_blocks(BlockSet& blocks);
   Status write_back_range(uint64_t offset, uint64_t length);
@@ -37,6 +39,7 @@ class VolatileCache {
   const BackingFile& file_;
   std::mutex mutex_;
   BlockMap blocks_;  // By block index.
+  uint64_t generation_ = 0;
   std::mt19937_64 random_generator_{std::random_device()()};
 };
 

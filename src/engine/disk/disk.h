@@ -1,7 +1,8 @@
 // The engine's only access to storage. NBD disks, local block devices and simulated disks implement it.
 //
 // Durability contract: a completed write is volatile until a flush that was submitted after its completion succeeds on
-// the same connection, unless it has force_unit_access. Volatile writes may be lost, reordered or torn at 512 bytes.
+// the same connection, unless it has force_unit_access. A flush on a kReserve connection also covers every write of the
+// earlier reservations. Volatile writes may be lost, reordered or torn at 512 bytes.
 // Requests that are outstanding together may execute in any order, and a read that overlaps a write may be torn.
 #pragma once
 

@@ -64,10 +64,11 @@ bool DiskHandle::is_request_queued(TimePoint start_time) const {
 
 Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offset, uint64_t length, uint8_t* data) {
   const uint64_t max_length = data != nullptr ? kMiB : kMaxDiskZeroSize;
-  for (uint64_t done = 0; done < length; done += max_length) {
+  // A flush is one request without a length.
+  for (uint64_t done = 0; done < (operation == DiskOperation::kFlush ? 1 : length); done += max_length) {
     AwaitedRequest request;
     request.operation = operation;
-    request.force_unit_access = operation != DiskOperation::kRead;
+    request.force_unit_access = operation == DiskOperation::kWrite || operation == DiskOperation::kWriteZeroes;
     request.offset = offset + done;
     request.length = std::min(max_length, length - done);
     const iovec buffer{data != nullptr ? data + done : nullptr, request.length};
@@ -103,6 +104,10 @@ Task<Status> DiskHandle::read_bytes(uint64_t offset, MutableBytes buffer) {
 
 Task<Status> DiskHandle::write_bytes(uint64_t offset, MutableBytes data) {
   return execute_requests(DiskOperation::kWrite, offset, data.size(), data.data());
+}
+
+Task<Status> DiskHandle::flush_writes() {
+  return execute_requests(DiskOperation::kFlush, 0, 0, nullptr);
 }
 
 Task<Status> DiskHandle::write_zeroes(uint64_t offset, uint64_t length) {

@@ -51,6 +51,9 @@ class DiskHandle {
   Task<Status> write_bytes(uint64_t offset, MutableBytes data);
   Task<Status> write_zeroes(uint64_t offset, uint64_t length);
 
+  // Makes the writes of earlier reservations durable.
+  Task<Status> flush_writes();
+
   // Fails with kNotFound if the disk has no superblock.
   Task<Result<Superblock>> read_superblock();
   // What the last read_superblock() found besides a valid superblock. A promise repairs it.

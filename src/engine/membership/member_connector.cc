@@ -259,7 +259,11 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
                          format_size_with_bytes(disk.get_size()),
                          format_size_with_bytes(table_.layout.get_required_disk_size()));
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await disk.write_promise(superblock, context_.term));
+  // Reads would otherwise verify blocks that an earlier session has left in the disk's volatile cache (A6).
+  std::vector<Task<Status>> writes;
+  writes.push_back(disk.write_promise(superblock, context_.term));
+  writes.push_back(disk.flush_writes());
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(writes)));
   ECVOL_CO_RETURN_IF_ERROR(check_identity(superblock));
 
   if (table_.state.slots[slot].address != address) {

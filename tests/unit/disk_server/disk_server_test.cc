@@ -225,6 +225,15 @@ TEST_F(DiskServerTest, FlushCoversOnlyItsOwnConnection) {
   EXPECT_TRUE(read_file(0, kMiB) == data);
 }
 
+TEST_F(DiskServerTest, FlushCoversTheWritesOfEarlierReservations) {
+  options.has_volatile_cache = true;
+  start_server();
+  const std::string data = make_random_bytes(kMiB, 1);
+  ASSERT_EQ(write_bytes(connect_disk(kReserve), 0, data), ErrorCode::kOk);
+  ASSERT_EQ(flush_writes(connect_disk(kReserve)), ErrorCode::kOk);
+  EXPECT_TRUE(read_file(0, kMiB) == data);
+}
+
 TEST_F(DiskServerTest, ForcedZeroesAreDurableOverAnotherConnectionsCachedZeroes) {
   options.has_volatile_cache = true;
   start_server();
