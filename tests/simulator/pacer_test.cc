@@ -39,8 +39,8 @@ class SlowSet : public TestSet {
     }
   };
 
-  explicit SlowSet(const SlowSetOptions& options)
-      : TestSet(make_options(options.pacer)), options_(options), volume_(create_full_volume()) {
+  explicit SlowSet(const SlowSetOptions& options, uint64_t seed = 1)
+      : TestSet(make_options(options.pacer, seed)), options_(options), volume_(create_full_volume()) {
     for (uint32_t index = 0; index < kMemberCount; ++index) add_queue(get_disk(index), index);
   }
   ~SlowSet() {
@@ -99,8 +99,8 @@ class SlowSet : public TestSet {
   }
 
  private:
-  static ClusterOptions make_options(const PacerOptions& pacer) {
-    ClusterOptions options = make_cluster_options(kDataCount, kMemberCount - kDataCount);
+  static ClusterOptions make_options(const PacerOptions& pacer, uint64_t seed) {
+    ClusterOptions options = make_cluster_options(kDataCount, kMemberCount - kDataCount, seed);
     options.stripe_area_size = 16 * kMiB;
     options.format.extent_stripe_count = 64;
     options.format.segment_size = 128 * kKiB;
@@ -177,17 +177,25 @@ TEST_P(SlowHardwareTest, UnreachableFloorKeepsShortQueuesAndIsNotReportedAsTheLi
   set.expect_short_queues();
 }
 
+// The p99 of one run rests on a few requests and varies by a factor of two, so the limit applies to the mean of
+// several.
 TEST_P(SlowHardwareTest, LightLoadKeepsTwiceItsLatencyAndLeavesMostOfTheBottleneck) {
-  SlowSet set(GetParam());
-  set.start_clients(4, 20ms, RequestType::kRead);
-  set.remove_member(0);
-  const auto baseline = set.measure(2s);
-  set.start_rebuild();
-  set.run_for(500ms);
-  const auto measurement = set.measure(3s);
-  EXPECT_LT(to_seconds(measurement.p99), 2 * to_seconds(baseline.p99) + set.get_row_seconds());
-  EXPECT_GT(measurement.rebuild_rate, 0.3 * set.get_full_rate());
-  set.expect_short_queues();
+  double p99_sum = 0;
+  double limit_sum = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SlowSet set(GetParam(), seed);
+    set.start_clients(4, 20ms, RequestType::kRead);
+    set.remove_member(0);
+    const auto baseline = set.measure(8s);
+    set.start_rebuild();
+    set.run_for(500ms);
+    const auto measurement = set.measure(3s);
+    p99_sum += to_seconds(measurement.p99);
+    limit_sum += 2 * to_seconds(baseline.p99) + set.get_row_seconds();
+    EXPECT_GT(measurement.rebuild_rate, 0.3 * set.get_full_rate());
+    set.expect_short_queues();
+  }
+  EXPECT_LT(p99_sum, limit_sum);
 }
 
 TEST_P(SlowHardwareTest, SaturatingLoadAndRebuildShareTheBottleneck) {
