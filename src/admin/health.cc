@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <optional>
 
 #include "base/units.h"
 
@@ -23,13 +22,18 @@ bool is_out_of_sync(const MemberStatus& member) {
   return member.state != MemberState::kInSync;
 }
 
+std::string describe_state(const MemberStatus& member) {
+  if (member.is_offline) return "is offline";
+  if (member.state == MemberState::kFailed) return "has failed";
+  return member.state == MemberState::kCatchingUp ? "is catching up" : "is " + get_name(member.state);
+}
+
 // For example "member 3 is absent, member 5 is rebuilding".
 std::string describe_members(const SetStatus& status) {
   std::vector<std::string> phrases;
   for (const MemberStatus& member : status.members) {
     if (!is_out_of_sync(member)) continue;
-    const std::string state = member.state == MemberState::kCatchingUp ? "catching up" : get_name(member.state);
-    phrases.push_back(fmt::format("member {} is {}", member.index, member.is_offline ? "offline" : state));
+    phrases.push_back(fmt::format("member {} {}", member.index, describe_state(member)));
   }
   return fmt::format("{}", fmt::join(phrases, ", "));
 }
@@ -113,45 +117,48 @@ HealthReport make_warning(std::string code, std::string summary, std::string act
           std::move(command_arguments)};
 }
 
-// The most serious condition that has not cost redundancy yet.
-std::optional<HealthReport> find_warning(const SetStatus& status) {
-  const auto make_member_warning = [](const MemberStatus& member, std::string code, std::string_view symptom) {
-    const bool is_being_copied = !member.incoming_address.empty();
-    return make_warning(std::move(code), fmt::format("member {} {}", member.index, symptom),
-                        is_being_copied ? "Wait until its copy is complete" : "Replace it before it fails",
-                        is_being_copied ? "rebuild wait" : fmt::format("disk replace {} NEW_DISK", member.index));
-  };
+HealthReport make_member_warning(const MemberStatus& member, std::string code, std::string_view symptom) {
+  const bool is_being_copied = !member.incoming_address.empty();
+  return make_warning(std::move(code), fmt::format("member {} {}", member.index, symptom),
+                      is_being_copied ? "Wait until its copy is complete" : "Replace it before it fails",
+                      is_being_copied ? "rebuild wait" : fmt::format("disk replace {} NEW_DISK", member.index));
+}
+
+// The conditions that have not cost redundancy yet, the most serious first.
+std::vector<HealthReport> list_warnings(const SetStatus& status) {
+  std::vector<HealthReport> warnings;
   for (const MemberStatus& member : status.members) {
     if (member.checksum_error_count < kCorruptingErrorCount) continue;
-    return make_member_warning(member, "MEMBER_CORRUPTING",
-                               "has returned " + format_count(member.checksum_error_count, "corrupt block"));
+    warnings.push_back(make_member_warning(
+        member, "MEMBER_CORRUPTING", "has returned " + format_count(member.checksum_error_count, "corrupt block")));
   }
-  if (const auto member = std::ranges::find_if(status.members, &MemberStatus::is_slow);
-      member != status.members.end()) {
-    return make_member_warning(*member, "MEMBER_SLOW",
-                               fmt::format("is slow, at {:.1f} ms for a request", member->latency_seconds * 1000));
+  for (const MemberStatus& member : status.members) {
+    if (!member.is_slow || is_down(member)) continue;
+    warnings.push_back(make_member_warning(
+        member, "MEMBER_SLOW", fmt::format("is slow, at {:.1f} ms for a request", member.latency_seconds * 1000)));
   }
-  if (!status.duplicate_disks.empty()) {
-    const DuplicateDisk& disk = status.duplicate_disks.front();
-    return make_warning("DUPLICATE_DISK",
-                        fmt::format("disk {} is a copy of member {}", disk.address, disk.member_index),
-                        "Detach or erase the copy, which could be taken for the member if that fails", "");
+  for (const DuplicateDisk& disk : status.duplicate_disks) {
+    warnings.push_back(make_warning("DUPLICATE_DISK",
+                                    fmt::format("disk {} is a copy of member {}", disk.address, disk.member_index),
+                                    "Detach or erase the copy, which could be taken for the member if that fails", ""));
   }
   if (status.checksums.state == ChecksumState::kNoTable && status.checksums.missing_bytes != 0) {
-    return make_warning("NO_CHECKSUMS", "the set has no space for its checksums",
-                        fmt::format("Delete volumes to free {}", format_size(status.checksums.missing_bytes)),
-                        "volume list");
+    warnings.push_back(make_warning(
+        "NO_CHECKSUMS", "the set has no space for its checksums",
+        fmt::format("Delete volumes to free {}", format_size(status.checksums.missing_bytes)), "volume list"));
   }
   if (status.checksums.state == ChecksumState::kRecomputing) {
-    return make_warning("CHECKSUMS_LOST", "damaged checksums are being computed again",
-                        "Find the cause, and wait. Until then, a corrupt block there is not noticed", "events");
+    warnings.push_back(make_warning("CHECKSUMS_LOST", "damaged checksums are being computed again",
+                                    "Find the cause, and wait. Until then, only parity verifies the affected blocks",
+                                    "events"));
   }
   for (const SpareStatus& spare : status.spares) {
     if (spare.is_usable) continue;
-    return make_warning("SPARE_UNUSABLE", fmt::format("spare {} is unusable: {}", spare.address, spare.reason),
-                        "Correct its fault, or remove it and add another", "disk remove-spare " + spare.address);
+    warnings.push_back(
+        make_warning("SPARE_UNUSABLE", fmt::format("spare {} is unusable: {}", spare.address, spare.reason),
+                     "Correct its fault, or remove it and add another", "disk remove-spare " + spare.address));
   }
-  return std::nullopt;
+  return warnings;
 }
 
 }  // namespace
@@ -171,10 +178,12 @@ HealthReport assess_health(const SetStatus& status) {
       status.tolerated_failure_count < status.parity_count || std::ranges::any_of(status.members, is_out_of_sync);
   HealthReport report =
       is_degraded ? assess_redundancy(status) : HealthReport{.code = "OK", .summary = "every member is in sync"};
-  if (const std::optional<HealthReport> warning = find_warning(status); warning && is_degraded) {
-    report.summary += "; " + warning->summary;
-  } else if (warning) {
-    report = *warning;
+  for (const HealthReport& warning : list_warnings(status)) {
+    if (report.severity == EventSeverity::kInfo) {
+      report = warning;
+    } else {
+      report.summary += "; " + warning.summary;
+    }
   }
   for (const MemberStatus& member : status.members) {
     if (!member.incoming_address.empty()) report.summary += fmt::format("; member {} is being copied", member.index);

@@ -23,7 +23,8 @@ std::string describe_pacer_limit(const SetStatus& status) {
       {"backlog", "limited by the destage backlog"},
       {"floor", fmt::format("held at the floor of {}", format_rate(status.pacer.min_bytes_per_second))},
       {"share", "held at its guaranteed share beside the tenants"},
-      {"cap", fmt::format("limited by the cap of {}", format_rate(status.pacer.max_bytes_per_second))}};
+      {"cap",
+       fmt::format("limited by the cap of {} for allocated extents", format_rate(status.pacer.max_bytes_per_second))}};
   const auto entry = descriptions.find(status.pacer_limit);
   return entry != descriptions.end() ? entry->second : status.pacer_limit;
 }
@@ -50,7 +51,7 @@ std::string describe_member(const MemberStatus& member) {
   std::vector<std::string> notes;
   if (!member.reason.empty()) notes.push_back(member.reason);
   if (member.is_offline && member.reason.empty()) notes.emplace_back("taken offline by the operator");
-  if (member.is_slow) notes.emplace_back("far slower than the other members");
+  if (member.is_slow && member.is_reachable) notes.emplace_back("far slower than the other members");
   if (!member.incoming_address.empty()) notes.push_back("being copied to " + member.incoming_address);
   if (member.dirty_bytes > 0) notes.push_back(format_size(member.dirty_bytes) + " to catch up");
   return fmt::format("{}", fmt::join(notes, "; "));
@@ -137,9 +138,9 @@ std::string format_status(const SetStatus& status, const std::string& command_pr
 }
 
 std::string format_pacer_options(const PacerOptions& options) {
-  return fmt::format("floor {}, cap {}, latency goal {}", format_rate(options.min_bytes_per_second),
-                     options.max_bytes_per_second == 0 ? "none" : format_rate(options.max_bytes_per_second),
-                     format_duration(options.latency_goal));
+  const auto format_limit = [](uint64_t rate) { return rate == 0 ? "none" : format_rate(rate); };
+  return fmt::format("floor {}, cap {}, latency goal {}", format_limit(options.min_bytes_per_second),
+                     format_limit(options.max_bytes_per_second), format_duration(options.latency_goal));
 }
 
 std::string format_disk_list(const SetStatus& status) {

@@ -180,11 +180,12 @@ void add_catalog_commands(CLI::App& app, CommandContext& context) {
 void add_volume_commands(CLI::App& app, CommandContext& context) {
   CLI::App& group = add_command_group(app, "volume", "Create, list, show, grow and delete volumes");
   const std::shared_ptr<Json> arguments = make_arguments();
-  // `message` may refer to {name} and {size}.
+  // `message` may refer to {name}, {new_name} and {size}.
   const auto add_change_command = [&](const CommandDescription& description, const std::string& message) -> CLI::App& {
     CLI::App& command =
         add_request_command(group, context, description, "volume/" + description.name, arguments, [=](const Json&) {
           return fmt::format(fmt::runtime(message), fmt::arg("name", arguments->value("name", "")),
+                             fmt::arg("new_name", arguments->value("new_name", "")),
                              fmt::arg("size", format_size(arguments->value("size_bytes", uint64_t{0}))));
         });
     add_request_option<std::string>(command, "NAME", arguments, "name", "1 to 128 letters, digits, '.', '_' and '-'")
@@ -232,7 +233,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
                      "Deleted volume {name}.");
   add_request_option<std::string>(
       add_change_command({"rename", "Rename a volume, also while it is open", "ecvol volume rename db db-old"},
-                         "Renamed volume {name}."),
+                         "Renamed volume {name} to {new_name}."),
       "NEW_NAME", arguments, "new_name", "The configuration's rules for this name apply at once")
       ->required();
   add_change_command({"protect", "Make `volume delete` refuse a volume", "ecvol volume protect db"},

@@ -91,6 +91,19 @@ TEST(HealthTest, WarnsBeforeRedundancyIsLost) {
   expect_warning("MEMBER_DOWN", "member 0 is absent; member 2 has returned 10 corrupt blocks");
 }
 
+TEST(HealthTest, OneWarningHidesNoOther) {
+  SetStatus status = make_healthy_status();
+  status.members[1].checksum_error_count = 10;
+  status.members[4].is_slow = true;
+  status.members[4].latency_seconds = 0.05;
+  status.spares.push_back({"/dev/spare", false, "no answer"});
+  const HealthReport report = assess_health(status);
+  EXPECT_EQ(report.code, "MEMBER_CORRUPTING");
+  EXPECT_EQ(report.summary,
+            "member 1 has returned 10 corrupt blocks; member 4 is slow, at 50.0 ms for a request; "
+            "spare /dev/spare is unusable: no answer");
+}
+
 TEST(HealthTest, AdviceInAnOutageFollowsItsCause) {
   SetStatus status = make_healthy_status();
   lose_member(status, 3);
