@@ -27,6 +27,11 @@ def test_package_runs_a_set_and_documents_every_command(package_root, work_direc
     run_program(package_root / "usr/bin/ecvold", "--config", package_root / "usr/share/ecvol/ecvold.toml",
                 "--print-config")
 
+    version = run_program(ecvol, "--version").stdout.split()[1]
+    assert f"\n## {version}\n" in (package_root / "usr/share/doc/ecvol/CHANGELOG.md").read_text()
+    for name in ("ecvold", "ecvol-disk", "ecvol-bench"):
+        assert run_program(package_root / "usr/bin" / name, "--version").stdout == f"{name} {version}\n"
+
     pages = {path.name: gzip.decompress(path.read_bytes()).decode().replace("\\-", "-")
              for path in (package_root / "usr/share/man/man1").iterdir()}
     assert sorted(pages) == sorted(f"{path.name}.1.gz" for path in (package_root / "usr/bin").iterdir())

@@ -9,7 +9,7 @@
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   CLI::App app("Benchmark, load generator and history checker for ecvol", "ecvol-bench");
-  app.set_version_flag("--version", ECVOL_VERSION);
+  app.set_version_flag("--version", "ecvol-bench " ECVOL_VERSION);
   app.require_subcommand(1);
   ecvol::add_history_command(app);
   ecvol::add_campaign_command(app);
