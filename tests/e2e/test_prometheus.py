@@ -9,7 +9,7 @@ import urllib.parse
 import pytest
 
 from daemon_support import fetch_url
-from harness import REPOSITORY, find_free_port, wait_until, write_pattern
+from harness import BIN_DIRECTORY, MIB, REPOSITORY, find_free_port, run_ecvol, run_program, wait_until, write_pattern
 
 RULES_PATH = REPOSITORY / "packaging/prometheus/alerts.yml"
 
@@ -52,12 +52,43 @@ def test_metrics_pass_promtool_and_are_documented(cluster):
     assert [name for name in exported_names if name.removeprefix("ecvol_") not in documentation] == []
 
 
-def test_dashboard_queries_are_valid(work_directory):
+def test_every_dashboard_query_returns_the_labels_of_its_legend(monitored_cluster):
+    cluster, run_query = monitored_cluster
+    uri = cluster.create_volume("db", "8MiB")
+    cluster.run_admin("volume", "set", "db", "--max-iops", 20)
+    write_pattern(uri, 1)
+    wait_until(lambda: run_query('ecvol_volume_requests_total{volume="db"} > 0'), "a scrape of the volume")
+
+    # These faults make every error counter rise, and leave a member that is behind and one that is rebuilding.
+    offset = json.loads(run_ecvol("examine", cluster.disks[0]["uri"], "--json").stdout)["stripe_area_offset"]
+    for disk, fault in zip(cluster.disks, ("media-error", "flip-bits")):
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], fault, offset, 16 * MIB)
+    cluster.run_admin("scrub", "start", "--wait")
+    cluster.run_verb("kill", "disk2")
+    cluster.wait_for_state("degraded")
+    cluster.start_slow_rebuild(2, cluster.disks[6]["uri"])
+    cluster.run_verb("kill", "disk3")
+    for _ in range(10):
+        write_pattern(uri, 2, MIB)
+    cluster.run_admin("volume", "set", "db", "--max-iops", 1)
+    run_program("qemu-io", "-f", "raw", *["-c", "read 0 4k"] * 3, uri)
+
+    def check_query(target):
+        expression = target["expr"].replace("$__rate_interval", "5m").replace("$instance", ".+")
+        series = wait_until(lambda: run_query(expression), f"a result of {expression}")
+        assert set(re.findall(r"{{(\w+)}}", target["legendFormat"])) <= series[0]["metric"].keys(), expression
+
     panels = json.loads((REPOSITORY / "packaging/grafana/ecvol.json").read_text())["panels"]
-    rules = [{"record": "query", "expr": target["expr"].replace("$__rate_interval", "1m")}
-             for panel in panels for target in panel["targets"]]
-    (work_directory / "rules.yml").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
-    subprocess.run(["promtool", "check", "rules", "--lint=none", work_directory / "rules.yml"], check=True)
+    targets = [target for panel in panels for target in panel["targets"]]
+    error_targets = [target for target in targets if "ecvol_volume_errors_total" in target["expr"]]
+    for target in targets:
+        if target not in error_targets:
+            check_query(target)
+    for name in ("disk4", "disk5"):
+        cluster.run_verb("kill", name)
+    run_program("qemu-io", "-f", "raw", "-c", "write 0 4k", uri, expected_status=1)
+    for target in error_targets:
+        check_query(target)
 
 
 def test_alert_fires_without_redundancy_and_clears(monitored_cluster):
