@@ -1,33 +1,39 @@
-"""A small 5+2 set that crashed during a rebuild, with dirty rows and a non-empty journal.
+"""A small 5+2 set that crashed during a rebuild, with dirty rows, a non-empty journal and a non-empty checksum log.
 
-`/usr/bin/python3 tests/e2e/stored_set.py OUTPUT.tar.xz` creates one with the built programs. The archive of a released
-format version is never created again: it stands for the disks that users have.
+`/usr/bin/python3 tests/e2e/stored_set.py` creates the archive of the built programs' format version. The archive of a
+released version is never created again: it stands for the disks that users have.
 """
 
 import hashlib
 import io
 import random
 import struct
-import sys
 import tarfile
 import tempfile
 import time
+from functools import cache
 from pathlib import Path
 
 import nbd
 
+from checksum_reader import ChecksumReader
 from format_reader import BLOCK_SIZE, DIRTY, SLOT_SIZE, SetReader, compute_crc, read_superblock
-from harness import MIB, Cluster, wait_until
+from harness import BIN_DIRECTORY, MIB, Cluster, run_program, wait_until
 
-VERSION_1_ARCHIVE = Path(__file__).with_name("stored_set_version_1.tar.xz")
 MEMBER_COUNT = 7
 GEOMETRY = {"data": 5, "parity": 2, "disk_size": 44 * MIB}
-REBUILDING_MEMBER, DIRTY_MEMBER = 1, 4
+REBUILDING_MEMBER, CORRUPTED_MEMBER, DIRTY_MEMBER = 1, 3, 4
 VOLUME_SIZES = {"first": 6 * MIB, "second": 3 * MIB + BLOCK_SIZE, "blank": MIB}
 PHASE_COUNT = 5
+STORED_MAX_IOPS = 123456
+REBUILD_RATE = "1MiB"
 # Checkpoints are 400 ms apart, so that a crash soon after a destage finds its intents untrimmed.
 CLUSTER_ARGUMENTS = [f"--controller-argument=--set={setting}" for setting in (
-    "engine.lease_duration=2s", "engine.checkpoint_interval=1s", "pacer.max_bytes_per_second=1MiB")]
+    "engine.lease_duration=2s", "engine.checkpoint_interval=1s", f"pacer.max_bytes_per_second={REBUILD_RATE}")]
+
+
+def get_archive_path(format_version):
+    return Path(__file__).with_name(f"stored_set_version_{format_version}.tar.xz")
 
 
 def list_writes(phase):
@@ -73,11 +79,30 @@ def write_phase(cluster, phase):
             handles[name].zero(len(data), offset)
 
 
-def crash_during_rebuild(cluster):
-    """Returns the members' disk images. `cluster` was started with CLUSTER_ARGUMENTS and GEOMETRY."""
+def create_volumes(cluster):
+    """`cluster` was started with CLUSTER_ARGUMENTS and GEOMETRY."""
     for name, size in VOLUME_SIZES.items():
         cluster.create_volume(name, size)
     write_phase(cluster, 0)
+
+
+def fill_version_2_fields(cluster):
+    """Gives the set volume attributes, merged regions of the checksum table, error counts and a finished scrub."""
+    cluster.run_admin("volume", "set", "first", "--max-iops", STORED_MAX_IOPS)
+    cluster.run_admin("volume", "protect", "second")
+    while cluster.get_status()["counters"]["merged_regions"] == 0:
+        write_phase(cluster, 0)
+    cluster.empty_cache()
+    disk = cluster.disks[CORRUPTED_MEMBER]
+    offset = SetReader([Path(disk["file"]).read_bytes() for disk in cluster.disks[:MEMBER_COUNT]]).stripe_area_offset
+    run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "flip-bits", offset + MIB, 3 * BLOCK_SIZE)
+    cluster.run_admin("rebuild", "set", "--cap", 0)
+    cluster.run_admin("scrub", "start", "--wait")
+    cluster.run_admin("rebuild", "set", "--cap", REBUILD_RATE)
+
+
+def crash_during_rebuild(cluster):
+    """Follows create_volumes(), and returns the members' disk images."""
     cluster.run_verb("kill", REBUILDING_MEMBER)
     cluster.wait_for_state("degraded")
     cluster.run_admin("disk", "replace", REBUILDING_MEMBER, cluster.disks[MEMBER_COUNT]["uri"])
@@ -123,7 +148,7 @@ def remove_addresses(images):
     return [edit_slots(image, edit_slot) for image in images]
 
 
-def check_crash_state(reader):
+def check_crash_state(reader, format_version):
     """Asserts that the set needs every part of the format."""
     assert not reader.state.is_stopped
     assert MIB <= reader.state.slots[REBUILDING_MEMBER].cursor * BLOCK_SIZE < 2 * MIB
@@ -132,23 +157,31 @@ def check_crash_state(reader):
     assert {header.descriptor[0] for header in headers} >= {0, 1, 3}
     assert {header.width for header in headers} == {1, 2}
     assert any(reader.journals[1::2])
+    if format_version >= 2:
+        checksum_reader = ChecksumReader(reader)
+        assert checksum_reader.stamps and checksum_reader.entries
+        assert reader.state.slots[CORRUPTED_MEMBER].checksum_error_count > 0
 
 
-def load_images(path):
-    with tarfile.open(path) as archive:
+@cache
+def load_images(format_version):
+    with tarfile.open(get_archive_path(format_version)) as archive:
         return [file.read() for entry in archive if (file := archive.extractfile(entry))]
 
 
-def create_archive(path):
+def create_archive():
     with tempfile.TemporaryDirectory(prefix="ecvol-") as directory:
         cluster = Cluster(Path(directory, "cluster"))
         try:
             cluster.start_nodes(*CLUSTER_ARGUMENTS, **GEOMETRY)
+            create_volumes(cluster)
+            fill_version_2_fields(cluster)
             images = remove_addresses(crash_during_rebuild(cluster))
         finally:
             cluster.delete_nodes()
-    check_crash_state(SetReader(images))
-    with tarfile.open(path, "w:xz") as archive:
+    [format_version] = struct.unpack_from("<I", images[0], 16)
+    check_crash_state(SetReader(images), format_version)
+    with tarfile.open(get_archive_path(format_version), "w:xz") as archive:
         for member, image in enumerate(images):
             entry = tarfile.TarInfo(f"member{member}.img")
             entry.size = len(image)
@@ -156,4 +189,4 @@ def create_archive(path):
 
 
 if __name__ == "__main__":
-    create_archive(sys.argv[1])
+    create_archive()

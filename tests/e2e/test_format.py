@@ -1,4 +1,4 @@
-"""On-disk format version 1 stays readable, is what docs/format.md says, and other versions are refused."""
+"""Each released on-disk format stays readable and is what docs/format.md says, and other versions are refused."""
 
 import struct
 from pathlib import Path
@@ -8,16 +8,12 @@ import pytest
 from checksum_reader import ChecksumReader
 from format_reader import BLOCK_SIZE, SetReader
 from harness import run_ecvol, wait_until
-from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, VERSION_1_ARCHIVE,
-                        check_crash_state, connect_volume, crash_during_rebuild, edit_slots, get_expected_volumes,
-                        load_images)
+from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER,
+                        check_crash_state, connect_volume, crash_during_rebuild, create_volumes, edit_slots,
+                        get_expected_volumes, load_images)
 
+FROZEN_VERSIONS = [1]
 UNKNOWN_FORMATS = [(3, 0, "format version 3"), (1, 0x40, "feature flags 0x40")]
-
-
-@pytest.fixture(scope="module")
-def stored_images():
-    return load_images(VERSION_1_ARCHIVE)
 
 
 def list_different_blocks(volumes):
@@ -51,7 +47,9 @@ def set_format(image, version, flags):
     return edit_slots(image, lambda slot: slot[:16] + struct.pack("<II", version, flags) + slot[24:])
 
 
-def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, stored_images):
+@pytest.mark.parametrize("version", FROZEN_VERSIONS)
+def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, version):
+    stored_images = load_images(version)
     stored_cursor = SetReader(stored_images).state.slots[REBUILDING_MEMBER].cursor
     cluster = start_on_images(start_cluster, stored_images)
     cluster.run_verb("restart", "controller0")
@@ -75,8 +73,8 @@ def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, stored_imag
     assert reader.list_wrong_entries(range(0, reader.rows[0], 5)) == []
 
 
-def test_stored_set_gains_checksums_while_degraded_and_across_crashes(start_cluster, stored_images):
-    cluster = start_on_images(start_cluster, stored_images)
+def test_stored_set_gains_checksums_while_degraded_and_across_crashes(start_cluster):
+    cluster = start_on_images(start_cluster, load_images(1))
     for _ in range(3):
         cluster.run_verb("restart", "controller0")
         cluster.wait_for_state("rebuilding")
@@ -93,20 +91,23 @@ def test_stored_set_gains_checksums_while_degraded_and_across_crashes(start_clus
     assert list_different_blocks(read_volumes(cluster)) == []
 
 
-def test_documented_format_reads_the_stored_set(stored_images):
-    reader = SetReader(stored_images)
-    check_crash_state(reader)
+@pytest.mark.parametrize("version", FROZEN_VERSIONS)
+def test_documented_format_reads_the_stored_set(version):
+    reader = SetReader(load_images(version))
+    check_crash_state(reader, version)
     assert list_different_blocks(reader.read_volumes()) == []
 
 
 def test_documented_format_reads_a_new_crashed_set(start_cluster):
-    images = crash_during_rebuild(start_cluster(*CLUSTER_ARGUMENTS, **GEOMETRY))
+    cluster = start_cluster(*CLUSTER_ARGUMENTS, **GEOMETRY)
+    create_volumes(cluster)
+    images = crash_during_rebuild(cluster)
     assert list_different_blocks(SetReader(images).read_volumes()) == []
 
 
 @pytest.mark.parametrize("version, flags, expected_text", UNKNOWN_FORMATS)
-def test_unknown_format_is_refused_and_left_unchanged(start_cluster, stored_images, version, flags, expected_text):
-    images = [set_format(image, version, flags) for image in stored_images]
+def test_unknown_format_is_refused_and_left_unchanged(start_cluster, version, flags, expected_text):
+    images = [set_format(image, version, flags) for image in load_images(1)]
     cluster = start_on_images(start_cluster, images)
     addresses = [disk["uri"] for disk in cluster.disks]
     assert expected_text in run_ecvol("examine", addresses[0], expected_status=1).stderr
