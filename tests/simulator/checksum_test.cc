@@ -166,6 +166,23 @@ TEST_P(ChecksumTest, ScrubRepairsAWrongParityOfARowThatIsWrittenAllTheTime) {
   expect_no_loss();
 }
 
+TEST_P(ChecksumTest, WriteDoesNotBuildOnAParityThatIsKnownToBeWrong) {
+  const uint32_t index = superblock.layout.get_member(home.disk_block - get_disk_block(0), 5);
+  set.get_disk(index).get_media().flip_bits(home.disk_block);
+  // The first write carries the error into the new parity, which stays in the overlay while its data is not at home.
+  bool is_writing = false;
+  set.get_disk(home.member_index).set_delay_function([&](const OperationInfo& operation) {
+    const bool is_hit = operation.is_write() && operation.first_block == home.disk_block;
+    return is_hit && !std::exchange(is_writing, true) ? Duration(60ms) : 0ns;
+  });
+  ASSERT_TRUE(set.write_blocks(volume, kDamagedBlock).ok());
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_writing; }, 1s));
+  ASSERT_TRUE(set.call(set.get_controller().start_scrub(1)).ok());
+  set.wait_until([&](const SetStatus& status) { return status.members[index].checksum_error_count == 1; });
+  ASSERT_TRUE(set.write_blocks(volume, kDamagedBlock).ok());
+  expect_no_loss();
+}
+
 TEST_P(ChecksumTest, CopyOfAMemberDoesNotInheritItsWrongParity) {
   const uint32_t index = superblock.layout.get_member(home.disk_block - get_disk_block(0), 5);
   DiskMedia& old_media = set.get_disk(index).get_media();
@@ -326,6 +343,21 @@ TEST_P(ChecksumTest, CrashesDuringMergesKeepEveryEntry) {
   set.wait_until_destaged();
   set.complete_scrub();
   for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
+  expect_no_loss();
+}
+
+TEST_P(ChecksumTest, EntryOfARegionWithFewChangesSurvivesItsLogRow) {
+  const auto get_record = [&] { return read_superblock(set.get_disk(0))->checkpoint.checksums; };
+  const auto write_other_region_until_log_is_freed = [&] {
+    set.wait_until_destaged();
+    for (const uint64_t head = get_record().log_head; get_record().log_tail < head;)
+      set.require_ok(set.write_blocks(volume, volume.size / kBlockSize - 1));
+  };
+  write_other_region_until_log_is_freed();
+  ASSERT_TRUE(set.write_blocks(volume, kDamagedBlock).ok());
+  write_other_region_until_log_is_freed();
+  set.restart_controller();
+  EXPECT_TRUE(set.read_blocks(volume, kDamagedBlock).ok());
   expect_no_loss();
 }
 
