@@ -86,7 +86,12 @@ TEST(NetworkTest, RecoveryCopiesAFullWindowIntoOneSegment) {
   // All fragments of the first window reach the disks, and the controller gets no reply.
   for (uint32_t index = 0; index < set.get_cluster().get_member_count(); ++index)
     set.get_disk(index).set_link_state(set.get_node().host, LinkState::kRepliesBlocked);
-  set.run_for(1500us);
+  bool has_written_fragment = false;
+  set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+    has_written_fragment |= set.is_data_record_write(operation);
+  });
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return has_written_fragment; }, 1s));
+  set.run_for(Scheduler::kMaxStall);
   set.crash_controller();
   set.set_delay_function(nullptr);
   std::map<std::string, uint64_t> copied_block_counts;

@@ -47,6 +47,34 @@ TEST_P(PauseTest, FailsNoRequestAndDisconnectsNoDisk) {
 
 INSTANTIATE_TEST_SUITE_P(, PauseTest, testing::Combine(testing::Bool(), testing::Values(0U, 2U)));
 
+TEST(StarvedThreadTest, FailsNoRequest) {
+  constexpr uint64_t kLength = 128 * kKiB;
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.separate_destage_thread_count = 3;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  for (size_t index = 0; index < set.get_node().executors.size(); ++index) {
+    SCOPED_TRACE(fmt::format("executor_index={}", index));
+    // The bound on a request's duration omits the time in which the controller counts as paused.
+    set.get_cluster().set_controller_paused(set.get_node(), true);
+    for (SimulatedExecutor* executor : set.get_node().executors)
+      executor->set_paused(executor == set.get_node().executors[index]);
+    // The writes overfill the journal, and the reads begin after the lease has ended.
+    std::vector<std::shared_ptr<std::optional<Status>>> results;
+    for (const RequestType type : {RequestType::kWrite, RequestType::kRead}) {
+      for (uint64_t count = 0; count < 200; ++count)
+        results.push_back(set.start_request(volume, {type, count * kLength % (volume.size - kLength), kLength}));
+      set.run_for(3 * options.engine.io_timeout / 2);
+    }
+    set.get_cluster().set_controller_paused(set.get_node(), false);
+    set.run_for(options.engine.io_timeout);
+    EXPECT_EQ(std::ranges::count_if(results, [](const auto& result) { return *result != Status(); }), 0);
+    set.wait_until_destaged();
+  }
+  EXPECT_EQ(set.get_status().counters.at("disconnects"), 0);
+  set.verify_set();
+}
+
 TEST(PauseDuringOutageTest, PostponesTheErrorByNoMoreThanItsDuration) {
   TestSet set(4, 2);
   VolumeModel& volume = set.create_full_volume();

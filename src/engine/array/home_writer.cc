@@ -33,6 +33,7 @@ void HomeWriter::start() {
   context_.scope.get_tasks().spawn_on(get_executor(), write_items());
   context_.scope.get_tasks().spawn_on(get_executor(), settle_items());
   context_.scope.get_tasks().spawn_on(get_executor(), follow_sessions());
+  context_.scope.get_tasks().spawn_on(get_executor(), measure_disk_wait());
 }
 
 void HomeWriter::enqueue_writes(HomeWrites writes) {
@@ -102,6 +103,33 @@ void HomeWriter::settle_front(std::deque<Item>& items) {
 void HomeWriter::publish_lag() {
   const std::deque<Item>& items = !flushed_.empty() ? flushed_ : !written_.empty() ? written_ : queued_;
   sessions_.get_statistics(slot_).oldest_unsettled_time = items.empty() ? kNoDeadline : items.front().start_time;
+}
+
+// An interval counts if the writer waited for one answer throughout, less the time in which the thread was busy or got
+// no CPU. So the total includes neither a queue in the controller nor an answer that waited to be read.
+Task<> HomeWriter::measure_disk_wait() {
+  const Duration interval = context_.timeouts.disk_wait_sample_interval;
+  std::atomic<Duration>& total = sessions_.get_statistics(slot_).disk_wait;
+  const auto has_items = [this] { return !queued_.empty() || !written_.empty() || !flushed_.empty(); };
+  while (co_await context_.scope.wait_until(wake_, has_items)) {
+    const TimePoint start_time = get_time();
+    const Duration occupied_duration = get_executor().get_occupied_duration();
+    const uint64_t committed_sequence = checkpointer_.get_committed_sequence();
+    if (!co_await context_.scope.sleep_for(interval)) co_return;
+    if (!is_waiting_for_disk(start_time, committed_sequence)) continue;
+    const Duration lateness = get_time() - (start_time + interval);
+    const Duration busy_duration = std::max(lateness, get_executor().get_occupied_duration() - occupied_duration);
+    total = total.load() + std::max(interval - busy_duration, Duration::zero());
+  }
+}
+
+// Whether the disk still owes a session, an answer to a request from before `time`, or the confirmation of a checkpoint
+// that k other members had confirmed by then.
+bool HomeWriter::is_waiting_for_disk(TimePoint time, uint64_t committed_sequence) const {
+  if (session_id_ == kNoSession) return !queued_.empty();
+  if (channels_.has_request_since(slot_, time)) return true;
+  return !flushed_.empty() && flushed_.front().settle_sequence <= committed_sequence &&
+         !checkpointer_.is_settled(slot_, session_id_, flushed_.front().settle_sequence);
 }
 
 void HomeWriter::restart_items(SessionId session_id) {

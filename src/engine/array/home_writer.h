@@ -57,6 +57,8 @@ class HomeWriter {
   void forward_stale_items();
   void settle_front(std::deque<Item>& items);
   void publish_lag();
+  Task<> measure_disk_wait();
+  bool is_waiting_for_disk(TimePoint time, uint64_t committed_sequence) const;
 
   Context& context_;
   Sessions& sessions_;

@@ -21,7 +21,7 @@ std::vector<Executor*> get_large_write_executors(const ControllerExecutors& exec
 }
 
 // Gives each slot's home writer to the destage thread that has the least work, besides its lanes.
-std::vector<Channels*> assign_home_writers(Sessions& sessions, size_t slot_count, size_t lane_count,
+std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
                                            const std::vector<Channels*>& channels) {
   // All lanes together cost about three times as much as all writers.
   const size_t lane_cost = 3 * slot_count;
@@ -32,7 +32,6 @@ std::vector<Channels*> assign_home_writers(Sessions& sessions, size_t slot_count
     const auto least = std::ranges::min_element(costs);
     *least += lane_count;
     assigned.push_back(channels[least - costs.begin()]);
-    sessions.set_writer_thread(assigned.size() - 1, assigned.back()->get_pause_detector());
   }
   return assigned;
 }
@@ -63,8 +62,7 @@ ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeo
       recovery_(context_, sessions_, space_, bulk_channels_, takeover.newest.checkpoint.is_stopped),
       journal_maintenance_(context_, sessions_, space_, checkpointer_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
-             assign_home_writers(sessions_, context_.layout.get_slot_count(), foreground_channels_.size(),
-                                 destage_channels_)),
+             assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
       checksum_store_(array_, helper_channels_, membership_.get_checksum_record()),
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),

@@ -26,7 +26,8 @@ class Checkpointer {
   // Any thread.
   // Returns the sequence of a checkpoint that reflects everything done before this call.
   uint64_t request_checkpoint(Urgency urgency);
-  bool is_committed(uint64_t sequence) const { return committed_sequence_.load() >= sequence; }
+  uint64_t get_committed_sequence() const { return committed_sequence_.load(); }
+  bool is_committed(uint64_t sequence) const { return get_committed_sequence() >= sequence; }
   // Whether writes that were flushed in this session before `sequence` was requested are settled on the slot (J3).
   bool is_settled(uint32_t slot, SessionId session_id, uint64_t sequence) const {
     return slots_[slot].confirmed_sequence.load() >= sequence && sessions_.get_session_id(slot) == session_id;

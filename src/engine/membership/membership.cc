@@ -150,17 +150,11 @@ void Membership::update_expendable_slots() {
 
 // A disk that answers just often enough to keep its session would hold the journal tails until writes time out.
 void Membership::evict_lagging_member() {
-  const Timeouts& timeouts = context_.timeouts;
-  const auto has_lag = [&](uint32_t slot, Duration lag) { return sessions_.get_write_lag(slot) > lag; };
-  uint32_t responsive_count = 0;
-  for (const uint32_t member : sessions_.get_connected_members())
-    responsive_count += has_lag(member, timeouts.max_responsive_lag) ? 0 : 1;
-  if (responsive_count < layout_.data_count) return;
-  for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
-    if (!table_.has_session(slot) || !has_lag(slot, timeouts.eviction_lag)) continue;
+  for (const uint32_t slot : lag_monitor_.find_slow_slots()) {
+    if (slot >= table_.state.slots.size() || !table_.has_session(slot)) continue;
     if (!table_.state.slots[slot].is_out_of_sync && !table_.check_failure_budget(slot).ok()) continue;
     table_.record_out_of_sync(slot);
-    connector_.evict_disk(slot, fmt::format("writes take more than {} s", to_seconds(timeouts.eviction_lag)));
+    connector_.evict_disk(slot, fmt::format("writes take more than {} s", to_seconds(context_.timeouts.eviction_lag)));
     context_.counters.evictions.add();
     context_.emit_event(EventSeverity::kWarning, "member_slow", "disk {} is too slow and is left out for {} s",
                         table_.state.slots[slot].address, to_seconds(context_.options.absence_timeout));

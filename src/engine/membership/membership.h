@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "engine/membership/disk_commands.h"
+#include "engine/membership/lag_monitor.h"
 #include "engine/membership/member_connector.h"
 #include "engine/membership/spare_pool.h"
 
@@ -74,6 +75,7 @@ class Membership {
   MemberConnector connector_;
   MemberCopier copier_{table_};
   SparePool spares_{table_};
+  LagMonitor lag_monitor_{context_, sessions_};
   DiskCommands commands_{table_, copier_};
 
   Checkpoint committed_;

@@ -51,7 +51,10 @@ class Channels {
   Channels(Context& context, Sessions& sessions, DiskConnector& connector, Executor& executor,
            TrafficClass traffic_class);
   Executor& get_executor() const { return executor_; }
-  const PauseDetector& get_pause_detector() const { return pause_detector_; }
+  // Whether a request of this thread that was submitted by `time` is still unanswered.
+  bool has_request_since(uint32_t slot, TimePoint time) const {
+    return !channels_[slot].requests.empty() && channels_[slot].requests.front().start_time <= time;
+  }
   // Follows the sessions until the scope stops, then completes every request.
   Task<> run();
 

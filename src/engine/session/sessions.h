@@ -44,6 +44,8 @@ struct SlotStatistics {
   std::atomic<uint64_t> disconnect_count = 0;
   // Since when the oldest home write waits to be settled.
   std::atomic<TimePoint> oldest_unsettled_time = kNoDeadline;
+  // The total time in which the slot's home writer had nothing to do but wait for the disk.
+  std::atomic<Duration> disk_wait{};
 };
 
 // Identifies one copy of a working member onto the incoming slot.
@@ -69,7 +71,7 @@ class Sessions {
   bool has_excess_loss() const { return get_lost_members().get_count() > context_.layout.parity_count; }
   // Whether a request gives up waiting. While more than p members are lost it does so a quarter of the I/O timeout
   // before `deadline`, because the client's bound (P4) includes the transfer of payloads, which precedes the timeout.
-  // A pause of the controller postpones `deadline` by its duration.
+  // A pause of the controller postpones `deadline` by its duration, and outside an outage so does that of one thread.
   bool try_expire_request(TimePoint deadline, TimePoint now) {
     deadline = postpone_deadline(deadline, now);
     if (now < deadline && (now < get_outage_deadline(deadline) || !has_excess_loss())) return false;
@@ -103,12 +105,8 @@ class Sessions {
   void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
   std::string get_end_reason(uint32_t slot) const;
   DiskActivity& get_activity(uint32_t slot) { return slots_[slot].activity; }
-  // Names the thread of the slot's home writer, before that starts.
-  void set_writer_thread(uint32_t slot, const PauseDetector& detector) {
-    slots_[slot].writer_pause_detector = &detector;
-  }
-  // For how long the slot's oldest unsettled home write has waited while its writer's thread ran.
-  Duration get_write_lag(uint32_t slot) const;
+  // Registers a thread that requests may wait for. It must be called before any request starts.
+  void add_thread(const PauseDetector& detector) { thread_pause_detectors_.push_back(&detector); }
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
   const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
 
@@ -130,7 +128,6 @@ class Sessions {
     std::atomic<SessionId> session_id = kNoSession;
     Session session;
     std::string end_reason;
-    const PauseDetector* writer_pause_detector = nullptr;
     alignas(64) SlotStatistics statistics;
     DiskActivity activity;
   };
@@ -139,8 +136,9 @@ class Sessions {
   TimePoint postpone_deadline(TimePoint deadline, TimePoint now) const {
     // The heartbeats end when the scope stops.
     if (now < get_outage_deadline(deadline) || context_.scope.is_stopped()) return deadline;
-    return deadline + pause_detector.get_paused_duration(deadline - context_.options.io_timeout, now);
+    return deadline + get_paused_duration(deadline - context_.options.io_timeout, now);
   }
+  Duration get_paused_duration(TimePoint start_time, TimePoint now) const;
   void change_outage_state(OutageState expected, OutageState next) {
     outage_state_.compare_exchange_strong(expected, next);
   }
@@ -149,6 +147,7 @@ class Sessions {
   Validity& validity_;
   mutable std::mutex mutex_;
   std::vector<Slot> slots_;
+  std::vector<const PauseDetector*> thread_pause_detectors_;
   std::atomic<uint64_t> connected_slots_ = 0;
   std::atomic<OutageState> outage_state_ = OutageState::kNone;
   SessionId last_session_id_ = kNoSession;

@@ -20,6 +20,7 @@ struct Timeouts {
         takeover_reconnect_timeout(options.lease_duration / 4),
         max_responsive_lag(options.absence_timeout / 2),
         eviction_lag(3 * options.absence_timeout / 2),
+        disk_wait_sample_interval(options.absence_timeout / 40),
         switch_confirmation_delay(options.lease_duration / 4),
         copy_target_timeout(std::max(options.spare_timeout, options.absence_timeout)),
         spare_poll_interval(std::clamp<Duration>(options.spare_timeout / 4, 10ms, 1s)),
@@ -40,9 +41,11 @@ struct Timeouts {
   // Recovery waits this long for a member whose first attempt another standby may have preempted.
   Duration takeover_reconnect_timeout;
 
-  // A member whose home writes lag by `eviction_lag` is left out if k others stay below `max_responsive_lag`.
+  // A member whose home writes lag by `eviction_lag` is left out if k others stay below `max_responsive_lag`, and if
+  // its disk causes the lag.
   Duration max_responsive_lag;
   Duration eviction_lag;
+  Duration disk_wait_sample_interval;  // A disk that answers within this time causes no wait.
 
   Duration switch_confirmation_delay;  // Until the source of a copy is asked to confirm the switch.
   Duration copy_target_timeout;        // The target needs time to connect, however short the spare timeout is.
