@@ -33,6 +33,12 @@ uint64_t get_multiplier(std::string_view unit) {
 
 }  // namespace
 
+Result<uint64_t> parse_count(std::string_view text) {
+  uint64_t count = 0;
+  if (absl::SimpleAtoi(std::string(text), &count)) return count;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not a non-negative integer", text);
+}
+
 Result<uint64_t> parse_size(std::string_view text) {
   const std::string normalized = normalize_text(text);
   const size_t number_length = std::min(normalized.find_first_not_of("0123456789."), normalized.size());

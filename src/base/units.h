@@ -9,6 +9,8 @@
 
 namespace ecvol {
 
+// Accepts a non-negative decimal integer.
+Result<uint64_t> parse_count(std::string_view text);
 // Accepts a byte count, or a number with a unit in any case: K, M, G, T and KiB, MiB, ... are powers of 1024; KB, MB,
 // ... are powers of 1000. A fraction is allowed where the result is a whole number of bytes.
 Result<uint64_t> parse_size(std::string_view text);

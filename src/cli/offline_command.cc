@@ -138,9 +138,9 @@ std::string describe_role(const DiskDescription& disk) {
     case DiskRole::kOutdated:
       return fmt::format("an outdated copy of member {}", index);
     case DiskRole::kRetired:
-      return "retired: it was replaced, and the set no longer uses it";
+      return "retired: the set no longer uses it";
     default:
-      return "claimed by the set, and not a member";
+      return "claimed by the set, and not a member: a spare, or a replacement that never started";
   }
 }
 
@@ -175,6 +175,7 @@ std::string format_description(const DiskDescription& disk) {
       {"strip size:", format_size(disk.strip_size)},
       {"journal:", fmt::format("{} at offset {}", format_size(disk.journal_size), disk.journal_offset)},
       {"stripe area:", fmt::format("{} at offset {}", format_size(disk.stripe_area_size), disk.stripe_area_offset)}};
+  if (set.members.empty()) return format_table(fields);
   TableRows members = {{"INDEX", "DISK", "UUID", "STATE", ""}};
   for (const MemberStatus& member : set.members) {
     const std::string progress = member.rebuild ? "rebuilt to " + format_percentage(member.rebuild->checkpoint_bytes,

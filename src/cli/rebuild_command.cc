@@ -90,7 +90,7 @@ void add_rebuild_commands(CLI::App& app, CommandContext& context) {
   add_pause_commands(rebuild, context);
   add_rebuild_set_command(rebuild, context);
 
-  CLI::App& scrub = add_command_group(app, "scrub", "Check and repair parity online");
+  CLI::App& scrub = add_command_group(app, "scrub", "Check and repair data, parity and metadata online");
   const auto is_waiting = std::make_shared<bool>(false);
   add_admin_command(scrub, context, {"start", "Start a scrub", "ecvol scrub start --wait"}, [&context, is_waiting] {
     return run_scrub_start(context, *is_waiting);

@@ -118,8 +118,10 @@ void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& argumen
   };
   add_switch("--read-only,!--no-read-only", "read_only", "Refuse every client's writes");
   add_switch("--single-writer,!--no-single-writer", "single_writer", "Let one client write at a time");
-  add_request_option<uint64_t>(command, "--max-iops", arguments, "max_iops", "Requests per second; 0 is unlimited")
-      ->check(CLI::NonNegativeNumber);
+  add_parsed_option(
+      command, "--max-iops", parse_count, [=](uint64_t iops) { (*arguments)["max_iops"] = iops; },
+      "Requests per second; 0 is unlimited")
+      ->type_name("COUNT");
   add_rate_option(
       command, "--max-bandwidth", [=](uint64_t rate) { (*arguments)["max_bytes_per_second"] = rate; },
       "Bytes per second, such as 400MB; 0 is unlimited");

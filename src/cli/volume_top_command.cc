@@ -124,7 +124,7 @@ void add_volume_top_command(CLI::App& volume_group, CommandContext& context) {
       top, "--interval", [=](Duration interval) { options->interval = std::max<Duration>(interval, 10ms); },
       "Time between reports (default: 1s)");
   top.add_option("-n,--count", options->report_count, "Number of reports (default: until interrupted)")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1, 1'000'000'000));
   top.add_option("--sort", options->sort_key, "The order of the volumes (default: iops)")
       ->check(CLI::IsMember({"iops", "bytes", "latency"}));
 }

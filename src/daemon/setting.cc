@@ -56,12 +56,7 @@ Codec<bool> make_boolean_codec() {
 }
 
 Codec<uint64_t> make_count_codec(uint64_t minimum, uint64_t maximum) {
-  const auto parse_text = [](const std::string& text) -> Result<uint64_t> {
-    uint64_t value = 0;
-    if (absl::SimpleAtoi(text, &value)) return value;
-    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a non-negative integer", text);
-  };
-  return limit_range<uint64_t>({parse_text, [](uint64_t value) { return std::to_string(value); }}, minimum, maximum);
+  return limit_range<uint64_t>({parse_count, [](uint64_t value) { return std::to_string(value); }}, minimum, maximum);
 }
 
 Codec<uint64_t> make_size_codec(uint64_t minimum, uint64_t maximum) {

@@ -31,6 +31,7 @@ def test_every_command_has_json_timeout_and_example():
 @pytest.mark.parametrize("arguments, expected_text", [
     (["volume", "create", "a", "--size", "4 parsecs"], "4 parsecs"),
     (["volume", "create", "a"], "--size"),
+    (["volume", "set", "a", "--max-iops", "5k"], "'5k' is not a non-negative integer"),
     (["disk", "offline", "three"], "three"),
     (["disk", "offline", "4294967296"], "4294967296"),
     (["rebuild", "wait", "--timeout", "soon"], "soon"),
