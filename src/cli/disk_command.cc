@@ -79,6 +79,12 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
   add_index_argument(online, arguments);
   add_address_argument(online, arguments, "The disk's new address, if it has moved");
 
+  add_index_argument(
+      add_disk_command({"clear-errors", "Reset a member's error counts after their cause has been removed",
+                        "ecvol disk clear-errors 3"},
+                       "Reset the error counts of member {index}."),
+      arguments);
+
   CLI::App& add_spare = add_disk_command({"add-spare", "Reserve a disk that replaces a lost member automatically",
                                           "ecvol disk add-spare /dev/disk/by-id/nvme-SPARE"},
                                          "Added the spare {address}.");

@@ -126,6 +126,9 @@ void AdminApi::add_disk_operations() {
     return run_change(arguments, controller_.set_disk_online(arguments.read_value<uint32_t>("index"),
                                                              arguments.read_value<std::string>("address", "")));
   };
+  operations_["disk/clear-errors"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, controller_.clear_disk_errors(arguments.read_value<uint32_t>("index")));
+  };
   operations_["disk/add-spare"] = [this](RequestArguments& arguments) {
     const auto address = arguments.read_value<std::string>("address");
     Task<Status> task = controller_.add_spare(address, arguments.read_value<bool>("force", false));

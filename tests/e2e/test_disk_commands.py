@@ -1,7 +1,9 @@
 """`ecvol disk` on real processes: which disks it refuses, spares, cancellation, confirmation and the list."""
 
+import json
+
 from daemon_support import list_event_types, run_json
-from harness import BIN_DIRECTORY, run_program, verify_pattern, wait_until, write_pattern
+from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, verify_pattern, wait_until, write_pattern
 
 
 def test_member_of_another_running_set_is_refused_with_force(start_cluster):
@@ -68,6 +70,31 @@ def test_risky_commands_need_confirmation_and_background_work_can_be_cancelled(c
     cluster.finish_rebuild()
     verify_pattern(uri, 1)
     cluster.check_parity()
+
+
+def test_error_counts_survive_a_restart_until_they_are_cleared(cluster):
+    def get_error_counts():
+        member = run_json(cluster, "disk", "list")["members"][2]
+        return member["media_error_count"], member["checksum_error_count"]
+
+    uri = cluster.create_volume("db", "32MiB")
+    write_pattern(uri, 1, 32 * MIB)
+    cluster.empty_cache()
+    disk = cluster.disks[2]
+    offset = json.loads(run_ecvol("examine", disk["uri"], "--json").stdout)["stripe_area_offset"]
+    for fault, start in (("flip-bits", 4 * MIB), ("media-error", 6 * MIB)):
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], fault, offset + start, MIB)
+    cluster.run_admin("scrub", "start", "--wait")
+    expected_counts = get_error_counts()
+    assert min(expected_counts) > 0
+    cluster.empty_cache()
+    assert get_error_counts() == expected_counts
+    assert "member 2 has returned" in cluster.run_admin("health", expected_status=1).stdout
+
+    cluster.run_admin("disk", "clear-errors", 2)
+    cluster.empty_cache()
+    verify_pattern(uri, 1, 32 * MIB)
+    assert get_error_counts() == (0, 0)
 
 
 def test_slow_member_is_named(cluster):

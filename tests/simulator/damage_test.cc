@@ -105,6 +105,22 @@ TEST_F(DamageTest, WriteSurvivesMediaErrorsInItsRow) {
   set.verify_set();
 }
 
+TEST_F(DamageTest, ErrorCountsAreClearedOnlyAfterTheRepair) {
+  const uint32_t member = get_index(0);
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  get_media().set_media_error(home.disk_block);
+  set.restart_controller();
+  set.require_ok(set.read_blocks(volume, kDamagedBlock));
+  EXPECT_EQ(set.call(set.get_controller().clear_disk_errors(member)).code(), ErrorCode::kFailedPrecondition);
+  EXPECT_GT(set.get_status().members[member].media_error_count, 0);
+
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.run_for(1s);
+  EXPECT_EQ(set.call(set.get_controller().clear_disk_errors(member)), Status());
+  set.restart_controller();
+  EXPECT_EQ(set.get_status().members[member].media_error_count, 0);
+}
+
 TEST_F(DamageTest, RebuildRepairsUnreadableSurvivor) {
   get_media().set_media_error(home.disk_block);
   set.remove_member(get_index(1));

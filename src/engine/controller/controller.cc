@@ -237,7 +237,7 @@ class Controller::Implementation {
     event_handler_({severity, "state_changed",
                     fmt::format("the set is {}: {}", get_state_name(status.state),
                                 status.reason.empty()
-                                    ? fmt::format("it tolerates {} more disk failures", status.tolerated_failure_count)
+                                    ? fmt::format("further disk failures tolerated: {}", status.tolerated_failure_count)
                                     : status.reason),
                     EventEffect::kStateChange});
   }
@@ -379,6 +379,12 @@ Task<Status> Controller::set_disk_offline(uint32_t index, bool needs_confirmatio
 Task<Status> Controller::set_disk_online(uint32_t index, std::string address) {
   return implementation_->run_operation(Implementation::Requirement::kMembership, [=](const ActivePointer& active) {
     return active->get_membership().get_commands().set_online(index, address);
+  });
+}
+
+Task<Status> Controller::clear_disk_errors(uint32_t index) {
+  return implementation_->run_operation(Implementation::Requirement::kService, [index](const ActivePointer& active) {
+    return active->get_membership().get_commands().clear_errors(index);
   });
 }
 

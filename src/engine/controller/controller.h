@@ -75,6 +75,8 @@ class Controller {
   Task<Status> set_disk_offline(uint32_t index, bool needs_confirmation = false);
   // `address` is empty, or a further address at which to look for the member.
   Task<Status> set_disk_online(uint32_t index, std::string address);
+  // Resets the member's media and checksum error counts, once its damaged blocks are repaired.
+  Task<Status> clear_disk_errors(uint32_t index);
   // `force` overwrites a disk that is not blank.
   Task<Status> add_spare(std::string address, bool force = false);
   Task<Status> remove_spare(std::string address);

@@ -154,4 +154,17 @@ Task<Status> DiskCommands::set_online(uint32_t member, std::string address) {
   co_return co_await commit_change();
 }
 
+Task<Status> DiskCommands::clear_errors(uint32_t member) {
+  ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
+  // A takeover distrusts a member by its checksum error count together with these blocks.
+  if (const uint64_t block_count = table_.validity.count_marks(member, RowMark::kBad); block_count != 0) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "member {} has {} damaged blocks that are not repaired yet",
+                         member, block_count);
+  }
+  SlotStatistics& statistics = table_.sessions.get_statistics(member);
+  context_.emit_event(EventSeverity::kInfo, "errors_cleared", "member {} had {} media errors and {} checksum errors",
+                      member, statistics.media_error_count.exchange(0), statistics.checksum_error_count.exchange(0));
+  co_return co_await commit_change();
+}
+
 }  // namespace ecvol

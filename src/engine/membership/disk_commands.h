@@ -17,6 +17,8 @@ class DiskCommands {
   // With `needs_confirmation`, refuses to give up the last redundancy.
   Task<Status> set_offline(uint32_t member, bool needs_confirmation);
   Task<Status> set_online(uint32_t member, std::string address);
+  // Resets the member's media and checksum error counts. Refuses while it has blocks that await their repair.
+  Task<Status> clear_errors(uint32_t member);
 
  private:
   Status check_member_index(uint32_t member) const;
