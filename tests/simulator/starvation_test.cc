@@ -25,12 +25,13 @@ VolumeModel& create_unloaded_volume(TestSet& set, const std::string& name, uint6
 
 class StarvationTest : public testing::TestWithParam<uint64_t> {
  protected:
-  // Writes one large request after the other, while small writes to four other volumes saturate the set.
+  // Writes one large request after the other, while small writes to many other volumes saturate the set.
   static void write_beside_small_writes(ClusterOptions options, Duration destage_latency, const std::string& counter) {
     options.stripe_area_size = 2 * kMiB;
     TestSet set(options);
     VolumeModel& large = create_unloaded_volume(set, "large", 4 * kLargeBlockCount * kBlockSize);
-    for (int index = 0; index < 4; ++index) set.fill_volume(set.create_volume(fmt::format("small{}", index), kMiB));
+    for (int index = 0; index < 14; ++index)
+      set.fill_volume(set.create_volume(fmt::format("small{}", index), kMiB / 4));
     set.wait_until_destaged();
     set.set_delay_function(delay_destage(destage_latency));
     const uint64_t wait_count = set.get_status().counters[counter];
@@ -51,9 +52,11 @@ TEST_P(StarvationTest, LargeWriteGetsJournalSpaceBesideSmallWrites) {
 
 TEST_P(StarvationTest, VolumeWithDirtyDataGetsCacheSpaceBesideOthers) {
   ClusterOptions options = make_cluster_options(4, 2, GetParam());
-  options.engine.max_dirty_bytes = 2 * kLargeBlockCount * kBlockSize;
-  options.engine.destage_batch_row_count = 4;
-  write_beside_small_writes(options, 4ms, "throttled_writes");
+  // The destage reaches a block more than one I/O timeout after its write.
+  options.format.segment_count = 1024;
+  options.engine.max_dirty_bytes = 6 * kLargeBlockCount * kBlockSize;
+  options.engine.destage_batch_row_count = 1;
+  write_beside_small_writes(options, 15ms, "throttled_writes");
 }
 
 // The journal still drains, but each trim takes several round trips to the slow member, which the set cannot leave out.
@@ -64,7 +67,7 @@ TEST_P(StarvationTest, WriteEndsInTimeWhileOneMemberIsDeadAndAnotherIsSlow) {
   for (int index = 0; index < 4; ++index) set.fill_volume(set.create_volume(fmt::format("volume{}", index), kMiB / 2));
   set.remove_member(0);
   set.get_disk(1).set_delay_function([](const OperationInfo& operation) {
-    return operation.traffic_class == TrafficClass::kDestage ? Duration(40ms) : Duration(12ms);
+    return operation.traffic_class == TrafficClass::kDestage ? Duration(90ms) : Duration(15ms);
   });
   set.start_load(32, 200us);
   set.run_for(5s);
