@@ -10,10 +10,12 @@ from pathlib import Path
 import nbd
 import pytest
 
+from format_reader import divide_rounding_up
 from harness import MIB, Cluster, check_logs, run_ecvol, verify_pattern, wait_until, write_pattern
 
 BLOCK_SIZE = 4096
 CHECKSUM_LOG_SIZE = 1024 * MIB
+JOURNAL_SIZE = 2048 * MIB
 
 
 @pytest.fixture
@@ -39,12 +41,47 @@ def make_block(volume_index: int, offset: int) -> bytes:
     return f"{volume_index} {offset} ".encode().ljust(BLOCK_SIZE, b"x")
 
 
+def compute_capacity(data_count: int, disk_size: int) -> int:
+    """Follows docs/format.md and docs/checksums.md, for disks whose journal and logs have their largest size."""
+    strip_size = 64 * 1024
+    metadata_size = 32 * 1024 + 2 * (64 + 1) * MIB + JOURNAL_SIZE
+    stripe_count = (disk_size - MIB) // strip_size - divide_rounding_up(metadata_size, strip_size)
+    extent_stripe_count = 1 << (divide_rounding_up(stripe_count, 2**20) - 1).bit_length()
+    extent_count = stripe_count // extent_stripe_count
+    extent_row_count = extent_stripe_count * strip_size // BLOCK_SIZE
+    catalog_block_count = 1 + 4096 * 256 // BLOCK_SIZE + divide_rounding_up(extent_count * 8, BLOCK_SIZE)
+    catalog_extent_count = 2 * divide_rounding_up(catalog_block_count, extent_row_count * data_count)
+    region_count = divide_rounding_up(extent_count * extent_row_count, 16 * data_count * (1020 // data_count))
+    table_row_count = CHECKSUM_LOG_SIZE // BLOCK_SIZE // data_count + 2 * 16 * region_count
+    table_extent_count = divide_rounding_up(table_row_count, extent_row_count)
+    return (extent_count - catalog_extent_count - table_extent_count) * extent_row_count * data_count * BLOCK_SIZE
+
+
+def check_scrub(cluster: Cluster, allocated_row_count: int) -> None:
+    """The scrub reads the allocated rows and then each member's journal once. It never stops making progress."""
+    def count_read_bytes(status):
+        return sum(member["read_bytes"] for member in status["members"])
+
+    initial_status = cluster.get_status()
+    cluster.run_admin("scrub", "start")
+    wait_until(lambda: (scrub := cluster.get_status()["scrub"])["cursor_bytes"] == scrub["total_bytes"],
+               "the scrub of all rows", timeout=300)
+    # Besides the allocated rows, a scrub reads the last row of each run of free rows that it has zeroed.
+    max_read_bytes = len(initial_status["members"]) * (2 * allocated_row_count * BLOCK_SIZE + JOURNAL_SIZE)
+    while (status := cluster.get_status())["scrub"]["completed_count"] == 0:
+        assert count_read_bytes(status) - count_read_bytes(initial_status) <= max_read_bytes
+        wait_until(lambda: (later_status := cluster.get_status())["scrub"]["completed_count"] != 0 or
+                   count_read_bytes(later_status) >= count_read_bytes(status) + JOURNAL_SIZE // 8,
+                   "256 MiB of the journal's scrub")
+    assert status["scrub"]["repaired_block_count"] == 0
+
+
 @pytest.mark.parametrize(("data", "parity", "disk_size"), [(10, 2, 7_680 * 10**9), (20, 4, 30_720 * 10**9)])
 def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_cluster, data, parity, disk_size):
     cluster = sparse_cluster
     cluster.start_nodes("--extra-disks", 1, data=data, parity=parity, disk_size=disk_size)
     status = cluster.get_status()
-    assert status["capacity_bytes"] > 0.997 * data * disk_size
+    assert status["capacity_bytes"] == compute_capacity(data, disk_size)
     extent_size = status["extent_bytes"]
     volume_size = status["capacity_bytes"] // 2 // extent_size * extent_size
     offsets = [0, volume_size // 2 // BLOCK_SIZE * BLOCK_SIZE, volume_size - BLOCK_SIZE]
@@ -78,8 +115,7 @@ def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_c
     cluster.finish_rebuild()
     cluster.run_admin("volume", "delete", "volume0")
     wait_until(lambda: cluster.get_status()["free_bytes"] >= volume_size, "the space of the deleted volume")
-    cluster.run_admin("scrub", "start", "--wait", timeout=1200)  # It takes minutes under a sanitizer.
-    assert cluster.get_status()["scrub"]["repaired_block_count"] == 0
+    check_scrub(cluster, allocated_row_count)
 
 
 def test_two_thousand_connections_are_served_at_once(cluster):

@@ -53,18 +53,33 @@ class SlowSet : public TestSet {
     add_queue(replace_member(0), 0);
     max_queueing_delay_ = {};
   }
+  // The same process takes the set over again, after a standby has owned it.
+  void start_next_term() {
+    const uint64_t first_term = get_status().term;
+    const auto set_links = [&](LinkState state) {
+      for (uint32_t index = 0; index < kMemberCount; ++index) get_disk(index).set_link_state(get_node().host, state);
+    };
+    Node& standby = get_cluster().start_controller();
+    set_links(LinkState::kCutOff);
+    run_for(5s);
+    get_cluster().crash_controller(standby);
+    set_links(LinkState::kOpen);
+    wait_until([&](const SetStatus& status) { return status.term > first_term && status.state == SetState::kHealthy; });
+  }
   void set_bytes_per_second(double bytes_per_second) { options_.bytes_per_second = bytes_per_second; }
+  // Of each tenant's read and journal write, whatever the rebuild does.
+  void set_tenant_delay(Duration delay) { tenant_delay_ = delay; }
   // The rate of a rebuild that has the bottleneck to itself, and reads at most k + 1 members.
   double get_full_rate() const {
     return options_.bytes_per_second / (options_.bottleneck == Bottleneck::kSharedLink ? kDataCount + 2 : 1);
   }
   // The time for which the smallest window occupies the bottleneck.
   double get_row_seconds() const { return kBlockSize / get_full_rate(); }
-  // Each client sends 4 KiB requests, with a random delay of `mean_interval` on average after each reply.
-  void start_clients(uint32_t client_count, Duration mean_interval, RequestType type) {
+  // Each client sends requests, with a random delay of `mean_interval` on average after each reply.
+  void start_clients(uint32_t client_count, Duration mean_interval, RequestType type, uint64_t length = kBlockSize) {
     are_clients_running_ = true;
     for (uint32_t index = 0; index < client_count; ++index)
-      clients_.spawn_on(get_scheduler().get_main_executor(), run_client(mean_interval, type));
+      clients_.spawn_on(get_scheduler().get_main_executor(), run_client(mean_interval, type, length));
   }
   void start_reads(uint32_t read_count) {
     for (uint64_t index = 0; index < read_count; ++index)
@@ -117,7 +132,9 @@ class SlowSet : public TestSet {
       max_queueing_delay_ = std::max(max_queueing_delay_, end_time - now);
       const double seconds = static_cast<double>(operation.block_count * kBlockSize) / options_.bytes_per_second;
       end_time = std::max(end_time, now) + Duration(std::llround(seconds * 1e9));
-      return end_time - now + options_.latency;
+      const bool is_for_tenant = is_data_record_write(operation) ||
+                                 (operation.traffic_class == TrafficClass::kForeground && is_in_stripe_area(operation));
+      return end_time - now + options_.latency + (is_for_tenant ? tenant_delay_ : Duration());
     });
   }
 
@@ -126,13 +143,13 @@ class SlowSet : public TestSet {
     return rebuild ? rebuild->cursor_bytes : 0;
   }
 
-  Task<> run_client(Duration mean_interval, RequestType type) {
+  Task<> run_client(Duration mean_interval, RequestType type, uint64_t length) {
     Random& random = get_scheduler().get_random();
     while (are_clients_running_) {
       co_await sleep_for(random.draw_duration({}, 2 * mean_interval));
-      const uint64_t offset = random.draw_between(0, volume_.size / kBlockSize - 1) * kBlockSize;
+      const uint64_t offset = random.draw_between(0, (volume_.size - length) / kBlockSize) * kBlockSize;
       const TimePoint start_time = get_time();
-      require_ok(co_await get_tenant().send_request(get_node(), volume_, {type, offset, kBlockSize}));
+      require_ok(co_await get_tenant().send_request(get_node(), volume_, {type, offset, length}));
       latencies_.record_latency(get_time() - start_time);
     }
   }
@@ -141,6 +158,7 @@ class SlowSet : public TestSet {
   VolumeModel& volume_;
   std::array<TimePoint, kMemberCount> queue_end_times_{};
   Duration max_queueing_delay_{};
+  Duration tenant_delay_{};
   LatencyHistogram latencies_;
   TaskGroup clients_;
   bool are_clients_running_ = false;
@@ -273,7 +291,7 @@ TEST(PacerTest, FloorOverridesTheTenantsLatency) {
   set.start_rebuild();
   set.run_for(500ms);
   const auto measurement = set.measure(2s);
-  EXPECT_NEAR(measurement.rebuild_rate / kFloor, 1, 0.1);
+  EXPECT_NEAR(measurement.rebuild_rate / kFloor, 1, 0.05);
   EXPECT_EQ(measurement.get_usual_limit(), "floor");
 }
 
@@ -286,6 +304,78 @@ TEST(PacerTest, CapOverridesTheFloorAndTheShare) {
   const auto measurement = set.measure(2s);
   EXPECT_NEAR(measurement.rebuild_rate / kCap, 1, 0.1);
   EXPECT_EQ(measurement.get_usual_limit(), "cap");
+}
+
+TEST(PacerTest, FloorEqualToTheCapFixesTheRate) {
+  constexpr uint64_t kRate = 3'000'000;
+  SlowSet set({.bytes_per_second = 25e6, .pacer = {.min_bytes_per_second = kRate, .max_bytes_per_second = kRate}});
+  set.start_clients(16, 0s, RequestType::kRead);
+  set.start_rebuild();
+  set.run_for(500ms);
+  EXPECT_NEAR(set.measure(2s).rebuild_rate / kRate, 1, 0.1);
+}
+
+TEST(PacerTest, FrequentBurstsKeepTheFloorOnAverage) {
+  constexpr uint64_t kFloor = 2'500'000;
+  SlowSet set({.bytes_per_second = 25e6, .pacer = {.min_bytes_per_second = kFloor}});
+  set.start_rebuild();
+  const TimePoint start_time = set.get_scheduler().get_time();
+  for (int index = 0; index < 20; ++index) {
+    set.start_clients(32, 0s, RequestType::kRead);
+    set.run_for(150ms);
+    set.stop_clients();
+    set.run_for(50ms);
+  }
+  EXPECT_GT(set.get_status().members[0].rebuild.value().cursor_bytes,
+            0.98 * kFloor * to_seconds(set.get_scheduler().get_time() - start_time - 250ms));
+}
+
+// The parameter is the type and the length of the requests.
+class TenantDelayTest : public testing::TestWithParam<std::pair<RequestType, uint64_t>> {
+ protected:
+  // The rate as a fraction of the cap, under a load that takes `delay` also before the rebuild.
+  static double measure_rate(Duration delay, const std::string& expected_limit) {
+    constexpr uint64_t kCap = 3'000'000;
+    SlowSet set({.bytes_per_second = 100e6,
+                 .latency = 5ms,
+                 .pacer = {.min_bytes_per_second = kCap / 4, .max_bytes_per_second = kCap}});
+    set.set_tenant_delay(delay);
+    // The share of so little traffic is below the floor.
+    set.start_clients(2, 100ms, GetParam().first, GetParam().second);
+    set.remove_member(0);
+    set.run_for(2s);
+    set.start_rebuild();
+    set.run_for(1s);
+    const auto measurement = set.measure(3s);
+    EXPECT_EQ(measurement.get_usual_limit(), expected_limit);
+    return measurement.rebuild_rate / kCap;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Requests, TenantDelayTest,
+                         testing::Values(std::pair{RequestType::kWrite, kBlockSize},
+                                         std::pair{RequestType::kWrite, 68 * kKiB},
+                                         std::pair{RequestType::kRead, 68 * kKiB}));
+
+TEST_P(TenantDelayTest, LatencyThatTheLoadHasWithoutARebuildKeepsTheRate) {
+  EXPECT_NEAR(measure_rate(30ms, "cap"), 1, 0.1);
+}
+
+TEST(PacerTest, LatenciesOfAnEarlierTermDoNotRaiseTheTarget) {
+  const auto measure_p99 = [](Duration earlier_delay) {
+    SlowSet set({.bytes_per_second = 12.5e6});
+    set.set_tenant_delay(earlier_delay);
+    set.start_clients(32, 20ms, RequestType::kRead);
+    set.run_for(2s);
+    set.stop_clients();
+    set.set_tenant_delay({});
+    set.start_next_term();
+    set.start_rebuild();
+    set.start_clients(4, 10ms, RequestType::kRead);
+    return to_seconds(set.measure(2s).p99);
+  };
+  // A baseline of the earlier term more than triples it.
+  EXPECT_LT(measure_p99(100ms), 2.25 * measure_p99(0ms));
 }
 
 // Every disk is late, so decoding around any of them only lengthens the queues.
@@ -302,7 +392,7 @@ TEST(PacerTest, BurstOfReadsDoesNotMultiplyItself) {
   set.start_reads(kReadCount);
   set.run_for(4s);
   EXPECT_GE(count_read_blocks() - initial_count, kReadCount);
-  EXPECT_LT(count_read_blocks() - initial_count, 2 * kReadCount);
+  EXPECT_LT(count_read_blocks() - initial_count, 1.3 * kReadCount);
 }
 
 TEST(WorkerCostTest, ForegroundThreadGetsAWindowOnlyIfItIsIdleAndTheRebuildThreadsShareTheirCpus) {
