@@ -14,10 +14,10 @@ def encode_request(command: int, offset: int, length: int) -> bytes:
 class RawClient:
     """Uses simple replies. Raises ConnectionError when the connection ends."""
 
-    def __init__(self, uri: str, max_segment_size: int = 0) -> None:
+    def __init__(self, uri: str, max_segment_size: int = 0, timeout: float = 60) -> None:
         address = urlsplit(uri)
         self.socket = socket.socket()
-        self.socket.settimeout(60)
+        self.socket.settimeout(timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_size)
         self.socket.connect((address.hostname, address.port))

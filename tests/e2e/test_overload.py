@@ -74,3 +74,21 @@ def test_clients_leave_descriptors_for_the_disks_and_the_admin_socket(start_clus
     cluster.wait_for_state("healthy")
     clients[-1].write_range(0, bytes(4096))
     assert any("connections is reached" in event["message"] for event in run_json(cluster, "events"))
+
+
+def test_disk_returns_while_clients_fill_a_low_descriptor_limit(start_cluster):
+    cluster = start_cluster()
+    uri = cluster.create_volume("db", "4MiB")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster.run_verb("kill", "disk0")
+    run_program("prlimit", "--nofile=1024:1024", BIN_DIRECTORY / "ecvol", "cluster", "restart", cluster.directory,
+                "controller")
+    cluster.wait_for_state("degraded")
+    clients = []
+    with suppress(ConnectionError, TimeoutError):
+        while True:
+            clients.append(RawClient(uri, timeout=20))
+    assert 128 <= len(clients) < 1024
+    cluster.run_verb("restart", "disk0")
+    cluster.wait_for_state("healthy")
+    clients[-1].write_range(0, bytes(4096))
