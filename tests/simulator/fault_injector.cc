@@ -62,7 +62,12 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
   for (const uint64_t end_count = injected_fault_count_ + fault_count; injected_fault_count_ < end_count;) {
     co_await sleep_for(random_.draw_duration({}, max_interval));
     if (faults_.get_task_count() >= max_concurrent_count) continue;
-    if (has_excess_faults_) add_excess_media_errors();
+    if (has_excess_faults_) {
+      add_excess_media_errors();
+    } else if (!cluster_.get_options().engine.added_checksum_table && random_.draw_one_in(4)) {
+      co_await faults_.join();
+      co_await corrupt_block_without_checksum();
+    }
     co_await wait_for_disk_operations();
     monitor_.poll_status();
     faults_.spawn((this->*random_.draw_element(choices).inject)());

@@ -95,6 +95,7 @@ class FaultInjector {
   Task<> misdirect_writes();
   Task<> disturb_writes(WriteFault::Kind kind, std::string name);
   Task<> repair_corruption(SimulatedDisk& disk);
+  Task<> corrupt_block_without_checksum();
   Task<> upgrade_controllers();
 
   Cluster& cluster_;

@@ -45,6 +45,7 @@ class Monitor {
   // Permits the disk's rebuild to start again, because the disk has lost content.
   void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
 
+  void set_bad_blocks_expected(bool is_expected) { are_bad_blocks_expected_ = is_expected; }
   // From now on the faults exceed promise P1. Any request may fail, but none may get a wrong answer.
   void permit_data_loss() { is_data_loss_permitted_ = true; }
   bool is_data_loss_permitted() const { return is_data_loss_permitted_; }
@@ -93,6 +94,7 @@ class Monitor {
   PromiseRead failed_promise_read_;  // The last read of a promise that a failed takeover has left.
   TimePoint resumption_deadline_ = kNoDeadline;
 
+  bool are_bad_blocks_expected_ = false;
   bool is_data_loss_permitted_ = false;
   bool is_stopped_ = false;
 };

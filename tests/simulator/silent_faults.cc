@@ -94,6 +94,38 @@ Task<> FaultInjector::repair_corruption(SimulatedDisk& disk) {
   release_disks({&disk});
 }
 
+// Runs alone, on an idle set: without checksums, a write to a corrupt row is outside the promises.
+Task<> FaultInjector::corrupt_block_without_checksum() {
+  if (parity_count_ < 2 || cluster_.get_options().engine.added_checksum_table) co_return;
+  co_await wait_until([&] { return monitor_.count_lost_members() == 0; }, "a healthy set");
+  workload_.suspend();
+  co_await wait_until_destaged();
+  co_await wait_until([&] { return monitor_.get_status().freeing_bytes == 0; }, "the end of freeing");
+  SimulatedDisk* const disk = random_.draw_element(monitor_.get_set_disks());
+  if (const std::vector<uint64_t> blocks = get_written_home_blocks(*disk); !blocks.empty()) {
+    record_fault("corrupt_block", {disk});
+    monitor_.set_bad_blocks_expected(true);
+    disk->get_media().corrupt_block(random_.draw_element(blocks));
+    co_await complete_scrub();
+    Node& node = *monitor_.get_active_node();
+    const Result<std::vector<BadBlock>> bad_blocks =
+        co_await cluster_.call_node(node, node.controller->list_bad_blocks(9));
+    if (!bad_blocks.ok() || bad_blocks->size() > 1) scheduler_.fail("one corrupt block is not listed as at most one");
+    for (const BadBlock& block : *bad_blocks) {
+      if (block.volume_name.empty()) continue;  // The controller repairs the catalog by itself.
+      record_command("resolve_bad_block");
+      co_await repeat_until_accepted("resolve", [&](Controller& controller) {
+        return controller.resolve_bad_block(block.volume_name, block.offset, BadBlockChoice::kDecoded);
+      });
+    }
+    co_await wait_until_destaged();
+    co_await wait_until([&] { return monitor_.get_status().bad_block_count == 0; }, "the repair of the bad block");
+    co_await wait_until_destaged();
+    monitor_.set_bad_blocks_expected(false);
+  }
+  workload_.resume();
+}
+
 // The set, which is like one of format version 1, is taken over by a release with checksums.
 Task<> FaultInjector::upgrade_controllers() {
   if (cluster_.get_options().engine.added_checksum_table) co_return;
