@@ -1,0 +1,171 @@
+"""Upgrades sets that release 1.0.0 has left crashed with a full journal: healthy, degraded and during a rebuild.
+
+Usage, after `scripts/build release all`:
+PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py BIN_DIRECTORY_OF_1.0.0
+It prints one line for each set, and fails at the first wrong block.
+"""
+
+import json
+import os
+import random
+import sys
+import tempfile
+import time
+from pathlib import Path
+from unittest.mock import patch
+
+import nbd
+
+import harness
+from format_reader import BLOCK_SIZE
+from harness import MIB, Cluster, check_logs, run_ecvol, wait_until
+
+MEMBER_COUNT = 12
+LOST_MEMBER, HUNG_MEMBER, CORRUPTED_MEMBER = 1, 4, 7
+VOLUME_NAMES = ["first", "second", "third"]
+VOLUME_SIZE = 96 * MIB
+# The old controller then waits for the hung member, whose home writes hold the journal's tail.
+LONG_TIMEOUTS = ["engine.absence_timeout=120s", "engine.io_timeout=300s"]
+RATE_CAP = "pacer.max_bytes_per_second=2MiB"
+
+
+def connect_volume(cluster, name):
+    client = nbd.NBD()
+    client.connect_uri(f"{cluster.uri}/{name}")
+    return client
+
+
+def write_until_blocked(cluster, contents, generator):
+    """Applies the acknowledged writes to `contents`. Returns their size, and the unanswered one of each volume."""
+    clients = {name: connect_volume(cluster, name) for name in contents}
+    blocked_writes, written_size = {}, 0
+    while len(blocked_writes) < len(clients):
+        name = generator.choice(sorted(clients.keys() - blocked_writes.keys()))
+        data = generator.randbytes(generator.choice([1, 1, 1, 3, 20, 100]) * BLOCK_SIZE)
+        offset = generator.randrange((VOLUME_SIZE - len(data)) // BLOCK_SIZE) * BLOCK_SIZE
+        cookie = clients[name].aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
+        deadline = time.monotonic() + 3
+        while not (is_answered := clients[name].aio_command_completed(cookie)) and time.monotonic() < deadline:
+            clients[name].poll(100)
+        if is_answered:
+            contents[name][offset:offset + len(data)] = data
+            written_size += len(data)
+        else:
+            blocked_writes[name] = offset, data
+    return written_size, blocked_writes
+
+
+def crash_old_set(cluster, scenario, contents):
+    generator = random.Random(scenario)
+    cluster.start_nodes("--extra-disks", 2, *(f"--controller-argument=--set={setting}"
+                                              for setting in [*LONG_TIMEOUTS, RATE_CAP]),
+                        data=MEMBER_COUNT - 2, parity=2, disk_size="128MiB")
+    for name in VOLUME_NAMES:
+        cluster.create_volume(name, VOLUME_SIZE)
+        contents[name] = bytearray(generator.randbytes(VOLUME_SIZE))
+        client = connect_volume(cluster, name)
+        for offset in range(0, VOLUME_SIZE, MIB):
+            client.pwrite(contents[name][offset:offset + MIB], offset)
+    if scenario != "healthy":
+        cluster.run_verb("kill", f"disk{LOST_MEMBER}")
+        cluster.wait_for_state("degraded")
+    if scenario == "rebuilding":
+        cluster.run_admin("disk", "replace", LOST_MEMBER, cluster.disks[MEMBER_COUNT]["uri"])
+        wait_until(lambda: cluster.get_status()["members"][LOST_MEMBER]["rebuild"]["checkpoint_bytes"] > 8 * MIB,
+                   "a cursor within the volumes")
+        cluster.run_admin("rebuild", "pause")
+    cluster.run_verb("pause", f"disk{HUNG_MEMBER}")
+    written_size, blocked_writes = write_until_blocked(cluster, contents, generator)
+    assert cluster.get_status()["counters"]["journal_space_waits"] > 0
+    cluster.run_verb("kill", "controller0")
+    cluster.run_verb("kill", f"disk{HUNG_MEMBER}")
+    return written_size, blocked_writes
+
+
+def verify_volumes(cluster, contents, blocked_writes):
+    """The first call fixes whether each of `blocked_writes` has taken effect, and removes it."""
+    for name, expected in contents.items():
+        client = connect_volume(cluster, name)
+        actual = b"".join(client.pread(8 * MIB, offset) for offset in range(0, VOLUME_SIZE, 8 * MIB))
+        offset, data = blocked_writes.pop(name, (0, b""))
+        if actual[offset:offset + len(data)] == data:
+            expected[offset:offset + len(data)] = data
+        is_equal = actual == expected
+        assert is_equal, f"volume {name} differs from its acknowledged writes"
+
+
+def restart_controller(cluster):
+    cluster.run_verb("restart", "controller0")
+    wait_until(lambda: cluster.get_status()["state"] in ("healthy", "degraded", "rebuilding"), "the recovery")
+    return cluster.get_status()
+
+
+def upgrade_set(cluster, scenario, contents, blocked_writes):
+    """Returns the status after the first recovery, and the number of crashes while checksums were computed."""
+    description = cluster.directory / "cluster.json"
+    text = description.read_text()
+    description.write_text(text.replace(LONG_TIMEOUTS[0], RATE_CAP).replace(LONG_TIMEOUTS[1], RATE_CAP))
+    # A degraded set loses the hung member too, so that p are missing.
+    dead_indexes = {"healthy": [], "degraded": [LOST_MEMBER, HUNG_MEMBER], "rebuilding": [LOST_MEMBER]}[scenario]
+    for index, disk in enumerate(cluster.disks):
+        if index not in dead_indexes:
+            cluster.run_verb("restart", disk["name"])
+    first_status = restart_controller(cluster)
+    crash_count = 0
+    while cluster.get_status()["checksums"]["state"] != "complete" and crash_count < 4:
+        crash_count += cluster.get_status()["checksums"]["state"] == "computing"
+        restart_controller(cluster)
+        verify_volumes(cluster, contents, blocked_writes)
+    assert crash_count > 0
+    cluster.run_admin("rebuild", "set", "--cap", 0)
+    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
+    verify_volumes(cluster, contents, blocked_writes)
+    for index, disk in zip(dead_indexes if scenario == "degraded" else [], cluster.disks[MEMBER_COUNT:]):
+        cluster.run_admin("disk", "replace", index, disk["uri"])
+    cluster.run_admin("rebuild", "resume")
+    cluster.wait_for_state("healthy")
+    return first_status, crash_count
+
+
+def check_checksums(cluster, contents):
+    """Overwrites the stripe area of a member with garbage, which only checksums can survive."""
+    assert not any(member["checksum_error_count"] for member in cluster.get_status()["members"])
+    cluster.check_parity()
+    disk = cluster.disks[CORRUPTED_MEMBER]
+    layout = json.loads(run_ecvol("examine", "--json", disk["uri"]).stdout)
+    with open(disk["file"], "r+b") as file:
+        os.pwrite(file.fileno(), os.urandom(layout["stripe_area_size"]), layout["stripe_area_offset"])
+    restart_controller(cluster)
+    verify_volumes(cluster, contents, {})
+    cluster.run_admin("rebuild", "set", "--cap", 0)
+    cluster.run_admin("scrub", "start", "--wait")
+    assert cluster.get_status()["bad_block_count"] == 0
+    cluster.check_parity()
+
+
+def check_upgrade(cluster, scenario, old_bin_directory):
+    contents: dict[str, bytearray] = {}
+    with patch.object(harness, "BIN_DIRECTORY", old_bin_directory):
+        written_size, blocked_writes = crash_old_set(cluster, scenario, contents)
+    status, crash_count = upgrade_set(cluster, scenario, contents, blocked_writes)
+    check_checksums(cluster, contents)
+    print(f"{scenario}: the journal was full after {written_size / MIB:.0f} MiB; the set opened {status['state']} with "
+          f"{status['counters']['recovered_records']} records and {status['counters']['replayed_intents']} intents, "
+          f"and gained its checksums across {crash_count} crashes", flush=True)
+
+
+def main():
+    for scenario in sys.argv[2:] or ["healthy", "degraded", "rebuilding"]:
+        with tempfile.TemporaryDirectory(prefix="ecvol-upgrade-", dir="/dev/shm") as directory:
+            cluster = Cluster(Path(directory) / "cluster")
+            try:
+                check_upgrade(cluster, scenario, Path(sys.argv[1]))
+            except AssertionError:
+                check_logs(cluster.directory.glob("controller*.log"))
+                raise
+            finally:
+                cluster.delete_nodes()
+
+
+if __name__ == "__main__":
+    main()
