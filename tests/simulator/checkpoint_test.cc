@@ -36,7 +36,10 @@ TEST(CheckpointTest, ChangeIsOnKMembersWhenItIsConfirmed) {
 TEST(CheckpointTest, SlowMemberThatSkipsCheckpointsKeepsItsNewestSlot) {
   TestSet set(3, 2);
   set.create_full_volume();
-  stagger_superblock_writes(set, 3ms);
+  // The member skips odd and even numbers of checkpoints.
+  set.get_disk(4).set_delay_function([&](const OperationInfo& operation) {
+    return is_superblock_write(operation) ? set.get_scheduler().get_random().draw_duration(5ms, 25ms) : 0ns;
+  });
   std::vector<uint64_t> written_blocks;
   set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
     if (&disk == &set.get_disk(4) && operation.is_write() && operation.first_block * kBlockSize < kSuperblockPairSize)

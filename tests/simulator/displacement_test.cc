@@ -88,11 +88,16 @@ TEST_F(DisplacementTest, SpareReplacesAMemberWhoseSourceAndTargetHaveDied) {
 }
 
 TEST_F(DisplacementTest, CopyResumesAfterALongOutageOfAllDisks) {
-  const SimulatedDisk& target = set_.replace_member(2);
+  SimulatedDisk& target = set_.replace_member(2);
   set_.run_for(500ms);
   for (SimulatedDisk& disk : set_.get_cluster().get_disks()) disk.power_off();
   set_.run_for(3 * options_.spare_timeout);
-  for (SimulatedDisk& disk : set_.get_cluster().get_disks()) disk.power_on();
+  // The members have a quorum before the target returns.
+  for (SimulatedDisk& disk : set_.get_cluster().get_disks()) {
+    if (&disk != &target) disk.power_on();
+  }
+  set_.run_for(options_.spare_timeout / 2);
+  target.power_on();
   verify_member(2, target);
 }
 

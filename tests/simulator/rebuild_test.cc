@@ -303,18 +303,23 @@ TEST(RebuildTest, WidestGeometryReplacesDeadAndWorkingDisks) {
 }
 
 TEST(RebuildTest, CaughtUpRowsAreDurable) {
-  TestSet set(3, 2);
-  set.create_full_volume();
-  set.remove_member(0);
-  set.start_load();
-  set.run_for(20ms);
-  set.stop_load();
-  set.wait_until_destaged();
-  set.get_disk(0).power_on();
-  set.wait_for_state(SetState::kHealthy);
-  set.crash_and_discard_caches();
-  set.restart_controller();
-  set.verify_set();
+  // Without checksums no window is streamed.
+  for (const ClusterOptions& options : {make_cluster_options(3, 2), remove_checksums(make_cluster_options(3, 2))}) {
+    TestSet set(options);
+    set.create_full_volume();
+    set.remove_member(0);
+    set.start_load();
+    set.run_for(20ms);
+    set.stop_load();
+    set.wait_until_destaged();
+    set.get_disk(0).power_on();
+    set.wait_for_state(SetState::kHealthy);
+    set.crash_and_discard_caches();
+    set.restart_controller();
+    set.verify_volumes();
+    EXPECT_EQ(set.get_status().members[0].checksum_error_count, 0);
+    set.verify_set();
+  }
 }
 
 TEST(RebuildTest, DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService) {

@@ -36,5 +36,37 @@ TEST(SlowDestageTest, WritesWaitWhileAFullJournalDrains) {
   EXPECT_GT(max_latency, options.engine.io_timeout);
 }
 
+// No destage runs, so only the commits show that the set makes progress.
+TEST(SlowJournalTest, WritesWaitBehindOtherVolumesWithoutErrors) {
+  constexpr uint64_t kWriteSize = 4 * kBlockSize;
+  constexpr uint64_t kWriteCount = 16;
+  ClusterOptions options = make_cluster_options(3, 2);
+  options.stripe_area_size = 2 * kMiB;
+  options.format.segment_count = 512;
+  options.engine.destage_delay = 10s;
+  options.separate_destage_thread_count = 1;
+  TestSet set(options);
+  std::vector<VolumeModel*> volumes;
+  for (int index = 0; index < 12; ++index) {
+    volumes.push_back(&set.create_volume(fmt::format("volume{}", index), kWriteCount * kWriteSize));
+    set.fill_volume(*volumes.back());
+  }
+  set.get_tenant().permit_long_rounds();
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(25ms) : 0ns; });
+  std::vector<std::shared_ptr<std::optional<Status>>> results;
+  for (VolumeModel* volume : volumes) {
+    for (uint64_t index = 0; index < kWriteCount; ++index)
+      results.push_back(set.start_request(*volume, {RequestType::kWrite, index * kWriteSize, kWriteSize}));
+  }
+  const TimePoint start_time = set.get_scheduler().get_time();
+  ASSERT_TRUE(set.get_scheduler().run_until(
+      [&] { return std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }); }, 5s));
+  EXPECT_EQ(std::ranges::count_if(results, [](const auto& result) { return !(*result)->ok(); }), 0);
+  EXPECT_GT(set.get_scheduler().get_time() - start_time, 2 * options.engine.io_timeout);
+  set.set_delay_function(nullptr);
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
