@@ -8,6 +8,10 @@ namespace {
 
 constexpr uint64_t kDamagedBlock = 21;
 
+bool is_write_of_block(const OperationInfo& operation, uint64_t disk_block) {
+  return operation.is_write() && disk_block - operation.first_block < operation.block_count;
+}
+
 TEST(CatalogRepairTest, CleanStopWaitsForTheRepairOfACatalogRow) {
   for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {
     TestSet set(4, 2);
@@ -29,6 +33,27 @@ TEST(CatalogRepairTest, CleanStopWaitsForTheRepairOfACatalogRow) {
     EXPECT_EQ(set.get_status().bad_block_count, 0);
     set.verify_set();
   }
+}
+
+// The simulated disk fails the run if two writes of one block are outstanding (A4).
+TEST(ParityRepairTest, RowWithoutChecksumsIsRepairedOnlyAfterItsHomeWriteHasEnded) {
+  TestSet set(remove_checksums(make_cluster_options(4, 2)));
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, kDamagedBlock);
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  SimulatedDisk& parity_disk =
+      set.get_disk(layout.get_member(home.disk_block - layout.get_row_offset(0) / kBlockSize, 5));
+  // A read-modify-write carries the error into the new parity, whose write is then delayed.
+  parity_disk.get_media().flip_bits(home.disk_block);
+  bool is_writing = false;
+  parity_disk.set_delay_function([&](const OperationInfo& operation) {
+    return is_write_of_block(operation, home.disk_block) && !std::exchange(is_writing, true) ? Duration(60ms) : 0ns;
+  });
+  set.require_ok(set.write_blocks(volume, kDamagedBlock));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_writing; }, 1s));
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().scrub.repaired_block_count, 1);
+  set.verify_set();
 }
 
 TEST(CarriedRowTest, TrimmedExtentIsReleasedWhileAnotherRowCannotBeDestaged) {
