@@ -36,6 +36,40 @@ TEST(CatalogRepairTest, CleanStopWaitsForTheRepairOfACatalogRow) {
 }
 
 // The simulated disk fails the run if two writes of one block are outstanding (A4).
+TEST(CopyRepairTest, RowIsCopiedAgainOnlyAfterItsHomeWriteHasEnded) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 1s));
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, kDamagedBlock);
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+  SimulatedDisk& incoming_disk = set.replace_member(home.member_index);
+  set.wait_until([&](const SetStatus& status) {
+    const std::optional<RebuildStatus>& rebuild = status.members[home.member_index].rebuild;
+    return rebuild && rebuild->checkpoint_bytes > row * kBlockSize;
+  });
+  set.require_ok(set.get_controller().set_pacer_options({}));
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  bool is_writing = false;
+  incoming_disk.set_delay_function([&](const OperationInfo& operation) {
+    return is_write_of_block(operation, home.disk_block) && !std::exchange(is_writing, true) ? Duration(60ms) : 0ns;
+  });
+  set.require_ok(set.write_blocks(volume, kDamagedBlock));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_writing; }, 1s));
+  // The other three data blocks of the row are lost while that write is outstanding.
+  for (const uint32_t position : layout.get_data_positions()) {
+    if (layout.get_member(row, position) != home.member_index)
+      set.get_disk(layout.get_member(row, position)).get_media().corrupt_block(home.disk_block);
+  }
+  set.start_request(volume, {RequestType::kRead, kDamagedBlock / 8 * 8 * kBlockSize, 8 * kBlockSize});
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count != 0; });
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  const std::string address = set.get_cluster().get_address(incoming_disk);
+  set.wait_until([&](const SetStatus& status) { return status.members[home.member_index].address == address; });
+  set.require_ok(set.read_blocks(volume, kDamagedBlock));
+  set.fill_volume(volume);
+  set.verify_set();
+}
+
 TEST(ParityRepairTest, RowWithoutChecksumsIsRepairedOnlyAfterItsHomeWriteHasEnded) {
   TestSet set(remove_checksums(make_cluster_options(4, 2)));
   VolumeModel& volume = set.create_full_volume();

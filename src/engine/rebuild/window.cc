@@ -244,9 +244,10 @@ void Window::handle_undecodable_row(Row& row) {
 }
 
 void Window::mark_lost(const Row& row, BitMask positions) {
-  // The row's codeword may change, so an incoming disk copies it again.
+  // The row's codeword may change, so an incoming disk copies it again. Its block is bad and not dirty, because a home
+  // write of it may be outstanding (A4).
   const uint32_t incoming = layout_.get_incoming_slot();
-  if (row.row < array_.validity.get_cursor(incoming)) array_.validity.add_mark(incoming, RowMark::kDirty, row.row);
+  if (row.row < array_.validity.get_cursor(incoming)) array_.validity.add_mark(incoming, RowMark::kBad, row.row);
   if (!row.checksums || row.checksums->check != RowCheck::kUnused) {
     for (const uint32_t position : positions)
       array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
@@ -264,7 +265,8 @@ void Window::mark_lost(const Row& row, BitMask positions) {
 void Window::mark_invalid(uint64_t row, uint32_t position, RowMark mark) {
   // A block that is invalid already is decoded by its own walker.
   if (array_.validity.get_invalid_members(row).contains(layout_.get_member(row, position))) return;
-  array_.overlay.try_mark_invalid(row, position, std::nullopt, mark);
+  array_.overlay.try_mark_invalid(row, position, std::nullopt, mark,
+                                  /*marks_published=*/position >= layout_.data_count);
   array_.sessions.changed.notify_all();
 }
 
