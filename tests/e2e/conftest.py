@@ -1,5 +1,6 @@
 """Fixtures for tests that drive the built programs. ECVOL_BIN_DIR names the directory that holds them."""
 
+import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
@@ -8,6 +9,25 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, check_logs
+
+# These take minutes under a sanitizer. They start first, so that no worker runs one while the others are idle.
+LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_random_faults", "test_member_moves_onto_a_hot_spare",
+                      "test_run_measures_the_headline", "test_many_volumes_trim_at_once")
+
+
+def pytest_configure() -> None:
+    """Gives each parallel worker its own CPUs, so that a test's time limits do not depend on the other tests."""
+    if (worker_name := os.environ.get("PYTEST_XDIST_WORKER")) is None:
+        return
+    cpus = sorted(os.sched_getaffinity(0))
+    # A worker that replaces a crashed one gets the next number.
+    group_count = min(int(os.environ["PYTEST_XDIST_WORKER_COUNT"]), len(cpus))
+    index = int(worker_name.removeprefix("gw")) % group_count
+    os.sched_setaffinity(0, cpus[index * len(cpus) // group_count:(index + 1) * len(cpus) // group_count])
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: not item.name.startswith(LONGEST_TEST_NAMES))
 
 
 @pytest.fixture

@@ -16,6 +16,9 @@ MIB = 1024 * 1024
 SLOW_REBUILD_RATE = "256KiB"
 # An argument of `ecvol cluster up` that keeps the rate of start_slow_rebuild() across controller restarts.
 SLOW_REBUILD = f"--controller-argument=--set=pacer.max_bytes_per_second={SLOW_REBUILD_RATE}"
+# A worker's few CPUs would give most roles one thread, which hides the races between threads of one role.
+SEVERAL_THREADS = [f"--controller-argument=--set=resources.{role}_thread_count=3"
+                   for role in ("foreground", "destage", "rebuild")]
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|check failed|terminate called", re.IGNORECASE)
 
 
@@ -67,7 +70,7 @@ class Cluster:
     def start_nodes(self, *arguments: object, data: object = 4, parity: object = 2,
                     disk_size: object = "256MiB") -> None:
         result = run_ecvol("cluster", "up", self.directory, "--json", "--data", data, "--parity", parity,
-                           "--disk-size", disk_size, *arguments)
+                           "--disk-size", disk_size, *SEVERAL_THREADS, *arguments)
         description = json.loads(result.stdout)
         self.disks, self.controllers = description["disks"], description["controllers"]
         self.select_controller(0)

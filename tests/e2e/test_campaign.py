@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness import BIN_DIRECTORY, check_logs, run_program
+from harness import BIN_DIRECTORY, SEVERAL_THREADS, check_logs, run_program
 
 BENCH = BIN_DIRECTORY / "ecvol-bench"
 
@@ -17,7 +17,8 @@ def can_use_loop_devices():
 
 def run_campaign(directory, *arguments):
     result = run_program(BENCH, "campaign", directory, "--json", "--volumes", 2, "--rate", 200, "--disk-size", "128MiB",
-                         "--max-request-size", "8MiB", *arguments, expected_status=None, timeout=900)
+                         "--max-request-size", "8MiB", *SEVERAL_THREADS, *arguments, expected_status=None,
+                         timeout=900)
     print(result.stderr)
     check_logs(directory.glob("controller*.log"))
     assert result.returncode == 0, result.stdout

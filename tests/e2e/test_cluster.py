@@ -95,3 +95,20 @@ def test_directory_with_other_files_is_refused(work_directory):
     assert "not empty" in run_ecvol("cluster", "up", work_directory, expected_status=1).stderr
     assert "holds no cluster" in run_ecvol("cluster", "down", work_directory, "--delete", expected_status=1).stderr
     assert (work_directory / "disk0.img").read_text() == "user data"
+
+
+def test_pinned_polling_threads_serve_a_rebuild(start_cluster):
+    """This is the default on a large machine. With fewer than three CPUs, the threads only poll."""
+    settings = ["pin_threads=true", "foreground_poll_duration=200us", "background_poll_duration=200us",
+                "foreground_thread_count=1", "destage_thread_count=1", "rebuild_thread_count=1"]
+    cluster = start_cluster(*(f"--controller-argument=--set=resources.{setting}" for setting in settings))
+    uri = cluster.create_volume("volume", "16MiB")
+    write_pattern(uri, 1)
+    cluster.run_verb("kill", "disk1")
+    cluster.wait_for_state("degraded")
+    cluster.start_slow_rebuild(1, cluster.disks[-1]["uri"])
+    write_pattern(uri, 2)
+    cluster.finish_rebuild()
+    cluster.empty_cache()
+    verify_pattern(uri, 2)
+    cluster.check_parity()

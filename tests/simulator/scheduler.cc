@@ -1,5 +1,7 @@
 #include "simulator/scheduler.h"
 
+#include <absl/base/dynamic_annotations.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
@@ -78,10 +80,14 @@ void SimulatedExecutor::run_callbacks() {
 }
 
 Scheduler::Scheduler(uint64_t seed, bool is_tracing) : seed_(seed), is_tracing_(is_tracing), random_(seed) {
+  // One thread has no data races, so TSan skips the memory accesses. It still checks the order of the locks.
+  ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_BEGIN();
   create_executor();
 }
 
-Scheduler::~Scheduler() = default;
+Scheduler::~Scheduler() {
+  ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_END();
+}
 
 SimulatedExecutor& Scheduler::create_executor() {
   return *executors_.emplace_back(std::make_unique<SimulatedExecutor>(*this));
