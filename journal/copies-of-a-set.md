@@ -13,13 +13,42 @@ and one that lists them under other names than the superblocks record.
 | Prove an alias by a write | **Chosen** as its complement. Two addresses are one disk if both change and show the same nonce. A running controller supplies the changes. On an idle set, the standby repeats the promise of one listed disk, which changes nothing else. |
 | Compare write counts instead of a nonce | Two controllers that start from identical disks write identical counts and terms. |
 | Give a set a new UUID whenever it has moved | A move is the common case. Monitoring labels would change, and a member that arrives late would need a full rebuild. |
-| A lineage of term nonces in each checkpoint | It would recognize a disk of a diverged copy with the same UUIDs. An uncommitted checkpoint looks diverged too, and the rules for that were not worth it. Not built, so `ecvol adopt` is the only protection if an operator mixes two such sets. |
+| A lineage of term nonces in each checkpoint | It would recognize a disk of a diverged copy with the same UUIDs. An uncommitted checkpoint looks diverged too, which at first seemed to need many rules. It was built later, [as below](#a-copy-that-has-run). |
 
 A moved set forgets the addresses that were not listed. Without that, it would connect to the original of a member whose copy was
 down, after the takeover had passed every check.
 
 `ecvol adopt` changes the set UUID and keeps the disk UUIDs, because the journal's checksums are seeded with them. Its first version used the
 check of `format`, which also watches the recorded peers, and so refused every copy of a set that was running again.
+
+## A copy that has run
+
+A copy that starts while the originals are unreachable is byte for byte a moved set, so it must be allowed to start. Afterwards the two had
+the same UUIDs and counted the same terms. One disk of the copy in the original's chassis brought the newer checkpoint: the original's
+disks counted as outdated, or the copy's as a current member.
+
+**Both have run.** Each term has a nonce, and a checkpoint lists the terms of its ancestry. The objection that an uncommitted checkpoint looks
+diverged needs one rule only: compare a lineage with what the other side knows to be *committed*. Every later checkpoint of one set
+descends from that. This needs no sign of a move, so it also covers a copy on another machine with the same device names.
+
+**Only the copy has run.** The originals are then true ancestors, and look like members that missed the move. Only their location differs, so a
+move records the addresses or the serial numbers that it has left. A disk there with a checkpoint from before the move is not used.
+
+| Option | Verdict |
+|---|---|
+| After a move, accept no late member without `disk online` | Disk servers that boot at different times would each need a command. |
+| Keep the former addresses for ever | Two controllers that reach the same disks over different networks move the set at each failover, and would lose a member that was absent. A takeover that finds its members at former addresses therefore forgets that move. |
+| Fall back to the originals if the copy has too few disks | That would silently serve old data. |
+
+**What no controller can decide.** An original that has not run since the copy, has no serial number, and is attached at an address of the copy
+has exactly the bytes and the location of that member after a rollback. It is treated as one: it catches up, or is rebuilt. The copy's data
+stays right. Two sets that diverged more than 64 terms ago, and whose term numbers are that far apart, are compared by their checkpoint ids only.
+
+## Serial numbers
+
+The checkpoint stores each member's model, serial number and slot. A drive with another serial number is no member, also at a takeover.
+Refusing that without exception would stop a set whose drives were all copied, or whose new host adapter reports other numbers, and
+`disk online` needs a running set. So k other drives and no recorded one count as a move.
 
 ## Duplicates of one member
 

@@ -62,8 +62,11 @@ def parse_superblock(body, version):
 
     def read_member():
         return reader.read_struct("disk_uuid address confirmed cursor is_out_of_sync is_rebuilding is_offline "
-                                  "has_lost_fragments" + " media_error_count checksum_error_count" * (version >= 2),
-                                  disk_uuid=read_pair, address=reader.read_bytes, confirmed=read_pair)
+                                  "has_lost_fragments" + (version >= 2)
+                                  * " media_error_count checksum_error_count model serial_number drive_slot",
+                                  disk_uuid=read_pair, address=reader.read_bytes, confirmed=read_pair,
+                                  model=reader.read_bytes, serial_number=reader.read_bytes,
+                                  drive_slot=reader.read_bytes)
 
     def read_journal_state():
         return reader.read_struct("tail term start_sequence previous_term complete_sequence oldest_term")
@@ -86,6 +89,10 @@ def parse_superblock(body, version):
             "next_region uncovered_begin uncovered_end was_damaged distrusted_members",
             extents=lambda: reader.read_list(read_pair))
         superblock.checksum_field_range = start, reader.tell()
+        superblock.lineage = reader.read_struct(
+            "committed_id terms former_locations", committed_id=read_pair,
+            terms=lambda: reader.read_list(lambda: reader.read_ints(3)),
+            former_locations=lambda: reader.read_list(read_pair))
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     assert reader.read() == b""
     return superblock

@@ -66,6 +66,38 @@ def test_copied_set_leaves_the_original_alone_and_can_be_adopted(start_cluster, 
     verify_pattern(uri, 1)
 
 
+def test_copy_that_ran_without_the_originals_never_mixes_with_them(start_cluster, work_directory):
+    cluster = start_cluster("--extra-disks", 3, **GEOMETRY)
+    write_pattern(cluster.create_volume("volume", "8MiB"), 1)
+    with stop_disks(cluster) as paths:
+        for original, copy in zip(paths[:3], paths[3:]):
+            shutil.copyfile(original, copy)
+    for disk in cluster.disks[:3]:
+        cluster.run_verb("kill", disk["name"])
+    socket_path, port = work_directory / "copy.sock", find_free_port()
+    uri = f"nbd://127.0.0.1:{port}/volume"
+    # Two terms make the copy's checkpoint newer than the original's.
+    for _ in range(2):
+        with run_daemon(socket_path, *list_uris(cluster.disks[3:]), port=port):
+            wait_until(lambda: get_status(socket_path)["state"] == "healthy", "the copy")
+            write_pattern(uri, 2)
+    with stop_disks(cluster):
+        pass
+    originals, socket_path = list_uris(cluster.disks[:3]), work_directory / "original.sock"
+    with run_daemon(socket_path, *originals, port=port):
+        wait_until(lambda: get_status(socket_path)["state"] == "healthy", "the original")
+        write_pattern(uri, 3)
+
+    with stop_disks(cluster):
+        shutil.copyfile(paths[3], paths[0])
+    image = paths[0].read_bytes()
+    with run_daemon(socket_path, *originals, port=port):
+        wait_until(lambda: get_status(socket_path)["state"] in ("healthy", "degraded", "rebuilding"), "the takeover")
+        verify_pattern(uri, 3)
+        wait_until(lambda: "another copy of the set" in get_status(socket_path)["members"][0]["reason"], "the refusal")
+    assert paths[0].read_bytes() == image
+
+
 def test_partial_copy_of_a_member_is_named_and_not_used(start_cluster, work_directory):
     cluster = start_cluster("--extra-disks", 3, **GEOMETRY)
     write_pattern(cluster.create_volume("volume", "8MiB"), 1)

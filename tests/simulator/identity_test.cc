@@ -89,6 +89,160 @@ TEST_F(CopiedSetTest, MovedSetDoesNotConnectToTheOriginalOfAMissingMember) {
   set_.verify_volumes();
 }
 
+TEST_F(CopiedSetTest, MovedSetLeavesListedOriginalsAloneWhenTheyReturn) {
+  std::vector<std::string> addresses = copies_;
+  addresses.insert(addresses.end(), originals_.begin(), originals_.end());
+  set_powered(originals_, false);
+  set_powered({copies_[4]}, false);
+  start_controller(addresses, copies_);
+  set_.wait_for_state(SetState::kDegraded);
+  set_powered(originals_, true);
+  set_.fill_volume(volume_);
+  set_.run_for(1s);
+  EXPECT_THAT(set_.get_status().members[4].reason, HasSubstr("another copy of the set"));
+  set_.crash_controller();
+  start_controller(addresses, copies_);
+  set_.wait_for_state(SetState::kDegraded);
+  EXPECT_THAT(get_message(set_.call(set_.get_controller().set_disk_online(4, originals_[4]))),
+              HasSubstr("another copy of the set"));
+  set_.verify_volumes();
+  set_.crash_controller();
+
+  // The originals' configuration with one disk of the copy.
+  addresses.erase(addresses.begin() + 1, addresses.begin() + 5);
+  start_controller(addresses, {});
+  set_.run_for(1s);
+  EXPECT_EQ(set_.get_status().outage_cause, OutageCause::kCopiedSet);
+}
+
+TEST_F(CopiedSetTest, SetThatMovesBackFindsTheMemberThatMissedTheMove) {
+  for (const uint32_t member : {0, 1, 2, 3})
+    cluster_.swap_addresses(set_.get_disk(member), cluster_.get_disk(copies_[member]));
+  set_powered(originals_, false);
+  start_controller({copies_.begin(), copies_.begin() + 4}, copies_);
+  set_.wait_for_state(SetState::kDegraded);
+  set_.fill_volume(volume_);
+  stop_controller();
+  for (const uint32_t member : {0, 1, 2, 3})
+    cluster_.swap_addresses(set_.get_disk(member), cluster_.get_disk(originals_[member]));
+  set_powered({originals_[4]}, true);
+  start_controller(originals_, originals_);
+  set_.wait_for_state(SetState::kHealthy);
+  set_.verify_volumes();
+}
+
+// The copy has run without the originals, and has lost the volume. The parameter is its number of terms.
+class DivergedSetTest : public CopiedSetTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  DivergedSetTest() {
+    set_powered(originals_, false);
+    for (uint32_t count = 0; count < GetParam(); ++count) {
+      start_controller(copies_, copies_);
+      set_.wait_for_state(SetState::kHealthy);
+      if (count == 0) set_.require_ok(set_.call(set_.get_controller().delete_volume(volume_.name)));
+      set_.run_for(1s);
+      stop_controller();
+    }
+    // Member 4 is absent from the original, so the copy of it is newer than what it has confirmed.
+    set_powered({originals_.begin(), originals_.begin() + 4}, true);
+    for (int count = 0; count < 2; ++count) {
+      if (count != 0) stop_controller();
+      start_controller(originals_, originals_);
+      set_.wait_for_state(SetState::kDegraded);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(FewerEqualAndMoreTerms, DivergedSetTest, testing::Values(1, 2, 3));
+
+TEST_P(DivergedSetTest, DiskOfTheCopyAtAMembersAddressIsNeitherUsedNorWritten) {
+  SimulatedDisk& copy = cluster_.get_disk(copies_[4]);
+  const uint64_t write_count = read_superblock(copy)->write_count;
+  const uint64_t term = set_.get_status().term;
+  cluster_.swap_addresses(copy, set_.get_disk(4));
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) {
+      set_.crash_controller();
+      start_controller(originals_, originals_);
+    }
+    set_.run_for(1s);
+    ASSERT_EQ(set_.get_status().state, SetState::kDegraded);
+    EXPECT_EQ(set_.get_status().term, term + (is_restarted ? 1 : 0));
+    EXPECT_THAT(set_.get_status().members[4].reason, HasSubstr("another copy of the set"));
+    EXPECT_EQ(read_superblock(copy)->write_count, write_count);
+    set_.verify_volumes();
+  }
+  set_.require_ok(set_.call(set_.get_controller().replace_disk(4, originals_[4], {.force = true})));
+  set_.wait_for_state(SetState::kHealthy);
+  set_.verify_volumes();
+}
+
+TEST_P(DivergedSetTest, DiskOfTheOriginalAtAnAddressOfTheCopyIsNotWritten) {
+  stop_controller();
+  const uint64_t write_count = read_superblock(set_.get_disk(0))->write_count;
+  cluster_.swap_addresses(set_.get_disk(0), cluster_.get_disk(copies_[0]));
+  start_controller(copies_, copies_);
+  set_.run_for(1s);
+  EXPECT_EQ(set_.get_status().state, SetState::kDegraded);
+  EXPECT_EQ(set_.get_status().volume_count, 0);
+  EXPECT_EQ(read_superblock(set_.get_disk(0))->write_count, write_count);
+}
+
+TEST_P(DivergedSetTest, ControllerThatIsGivenBothUsesNeither) {
+  stop_controller();
+  start_controller(cluster_.get_all_addresses(), {});
+  set_.run_for(1s);
+  EXPECT_EQ(set_.get_status().outage_cause, OutageCause::kCopiedSet);
+  EXPECT_THAT(get_message(adopt_disks({copies_[0], copies_[1], copies_[2], originals_[3]}).status()),
+              HasSubstr("another copy of the set"));
+}
+
+// Each drive reports a serial number, and the set has recorded those of the originals.
+class RecordedDriveTest : public CopiedSetTest {
+ protected:
+  RecordedDriveTest() {
+    for (const std::string& address : cluster_.get_all_addresses())
+      cluster_.get_disk(address).set_serial_number("serial of " + address);
+    start_controller(originals_, originals_);
+    set_.wait_for_state(SetState::kHealthy);
+    stop_controller();
+    for (uint32_t member = 0; member < copies_.size(); ++member)
+      cluster_.get_disk(copies_[member]).restore_image(set_.get_disk(member).get_media().copy_image());
+  }
+};
+
+TEST_F(RecordedDriveTest, DeadDriveIsNamedAfterARestart) {
+  set_.get_disk(1).power_off();
+  start_controller(originals_, originals_);
+  set_.wait_for_state(SetState::kDegraded);
+  EXPECT_EQ(set_.get_status().members[1].serial_number, "serial of " + originals_[1]);
+}
+
+TEST_F(RecordedDriveTest, PartialCopyAtTheRecordedAddressIsNotTheMemberAfterARestart) {
+  SimulatedDisk& copy = cluster_.get_disk(copies_[1]);
+  DiskImage image = copy.get_media().copy_image();
+  std::fill(image.begin() + cluster_.get_layout().stripe_area_offset / kBlockSize, image.end(), Block());
+  copy.restore_image(image);
+  cluster_.swap_addresses(copy, set_.get_disk(1));
+  start_controller(originals_, {originals_[0], originals_[2], originals_[3], originals_[4]});
+  set_.wait_for_state(SetState::kDegraded);
+  set_.run_for(1s);
+  EXPECT_THAT(set_.get_status().members[1].reason, HasSubstr("holds a copy of drive serial of " + originals_[1]));
+  set_.verify_volumes();
+}
+
+TEST_F(RecordedDriveTest, CopyOfTheWholeSetAtTheSameAddressesStartsAndRefusesAnOriginal) {
+  for (const uint32_t member : {0, 1, 2, 3})
+    cluster_.swap_addresses(set_.get_disk(member), cluster_.get_disk(copies_[member]));
+  set_.get_disk(4).power_off();
+  start_controller(originals_, {originals_.begin(), originals_.begin() + 4});
+  set_.wait_for_state(SetState::kDegraded);
+  EXPECT_EQ(set_.get_status().members[0].serial_number, "serial of " + copies_[0]);
+  set_.get_disk(4).power_on();
+  set_.run_for(1s);
+  EXPECT_THAT(set_.get_status().members[4].reason, HasSubstr("another copy of the set"));
+  set_.verify_volumes();
+}
+
 TEST_F(CopiedSetTest, AdoptedCopyRunsBesideTheOriginal) {
   start_controller(originals_, originals_);
   set_.wait_for_state(SetState::kHealthy);

@@ -25,6 +25,10 @@ Task<Result<Superblock>> read_unused_disk(DiskConnector& connector, std::string 
 
 Status check_assembly(const Assembly& assembly, const std::vector<FoundDisk>& disks) {
   if (assembly.newest == nullptr) return make_error(ErrorCode::kNotFound, "no disk holds a checkpoint of a set");
+  if (!assembly.foreign_indexes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "disk {} belongs to another copy of the set than the other disks",
+                      disks[*assembly.foreign_indexes.begin()].address);
+  }
   if (!assembly.duplicates.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "disk {} and another listed disk are both member {}",
                       assembly.duplicates.front().address, assembly.duplicates.front().member_index);
@@ -80,7 +84,11 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
   std::vector<Task<Status>> writes;
   for (size_t index = 0; index < addresses.size(); ++index) {
     Checkpoint& checkpoint = superblocks[index]->checkpoint;
-    for (MemberRecord& record : checkpoint.slots) record.address = address_by_uuid[record.disk_uuid];
+    for (MemberRecord& record : checkpoint.slots) {
+      record.address = address_by_uuid[record.disk_uuid];
+      record.serial_number.clear();
+    }
+    checkpoint.lineage.former_locations.clear();
     checkpoint.spare_addresses.clear();
     writes.push_back(rewrite_disk(connector, addresses[index], *superblocks[index]));
   }

@@ -49,7 +49,7 @@ struct MemberStatus {
   std::string incoming_disk_uuid;  // Changes, and the copy starts again, if that disk comes back empty.
   std::optional<RebuildStatus> rebuild;
   uint64_t dirty_bytes = 0;
-  // As of the disk's last session with this controller. Each is empty where the kernel does not know it.
+  // As of the disk's last session. Each is empty where the kernel does not know it.
   std::string model;
   std::string serial_number;
   std::string slot;

@@ -13,6 +13,9 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
                       .disk_uuid = record.disk_uuid.to_string(),
                       .is_reachable = reachable_slots.contains(index),
                       .is_offline = record.is_offline,
+                      .model = record.model,
+                      .serial_number = record.serial_number,
+                      .slot = record.drive_slot,
                       .media_error_count = record.media_error_count,
                       .checksum_error_count = record.checksum_error_count};
   const auto set_rebuild = [&](const MemberRecord& target) {

@@ -47,6 +47,14 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
 
+Superblock remove_optional_fields(Superblock superblock) {
+  for (MemberRecord& record : superblock.checkpoint.slots) record.model = record.serial_number = record.drive_slot = "";
+  Lineage& lineage = superblock.checkpoint.lineage;
+  if (!lineage.terms.empty()) lineage.terms = {lineage.terms.back()};
+  lineage.former_locations.clear();
+  return superblock;
+}
+
 Result<Superblock> decode_slot(Bytes slot) {
   SlotHeader header;
   std::memcpy(&header, slot.data(), sizeof(header));
@@ -101,7 +109,8 @@ void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
 }
 
 AlignedBuffer encode_superblock(const Superblock& superblock) {
-  const std::vector<uint8_t> body = encode_value(superblock);
+  std::vector<uint8_t> body = encode_value(superblock);
+  if (sizeof(SlotHeader) + body.size() > kSuperblockSlotSize) body = encode_value(remove_optional_fields(superblock));
   AlignedBuffer slot(round_up(sizeof(SlotHeader) + body.size(), kBlockSize));
   ECVOL_CHECK(slot.size() <= kSuperblockSlotSize);
   std::ranges::fill(slot.get_bytes(), 0);

@@ -8,6 +8,7 @@
 
 #include "base/archive.h"
 #include "engine/format/checksum_geometry.h"
+#include "engine/format/lineage.h"
 #include "engine/format/metadata_layout.h"
 
 namespace ecvol {
@@ -28,14 +29,6 @@ struct Uuid {
   static void visit_fields(auto& self, auto& archive) { archive(self.high, self.low); }
 };
 
-struct CheckpointId {
-  uint64_t term = 0;
-  uint64_t sequence = 0;
-
-  auto operator<=>(const CheckpointId&) const = default;
-  static void visit_fields(auto& self, auto& archive) { archive(self.term, self.sequence); }
-};
-
 struct MemberRecord {
   Uuid disk_uuid;
   std::string address;
@@ -49,11 +42,16 @@ struct MemberRecord {
   // Both count from the time at which the disk was claimed.
   uint64_t media_error_count = 0;
   uint64_t checksum_error_count = 0;
+  // The drive of the last session. Each is empty where the kernel does not know it.
+  std::string model{};
+  std::string serial_number{};
+  std::string drive_slot{};
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_rebuilding,
             self.is_offline, self.has_lost_fragments);
-    if (archive.has_version(2)) archive(self.media_error_count, self.checksum_error_count);
+    if (archive.has_version(2))
+      archive(self.media_error_count, self.checksum_error_count, self.model, self.serial_number, self.drive_slot);
   }
 };
 
@@ -113,12 +111,14 @@ struct Checkpoint {
   ScrubRecord scrub;
   std::vector<std::string> spare_addresses;
   ChecksumRecord checksums;
+  Lineage lineage;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
             self.copied_member, self.journals, self.state_log_length, self.state_log_crc, self.has_bad_blocks,
             self.scrub, self.spare_addresses);
-    if (archive.has_version(2)) archive(self.state_log_snapshot_length, self.journal_region, self.checksums);
+    if (archive.has_version(2))
+      archive(self.state_log_snapshot_length, self.journal_region, self.checksums, self.lineage);
   }
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
   // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
@@ -146,7 +146,8 @@ struct Superblock {
   uint64_t get_state_log_offset() const { return locate_state_log(layout, uses_second_log_half, has_backup); }
 };
 
-// The result is padded to whole blocks. Without a checkpoint it fits one 512-byte sector.
+// The result is padded to whole blocks. Without a checkpoint it fits one 512-byte sector. If many addresses near
+// kMaxAddressLength leave no room in the slot, the drives' descriptions and the earlier terms' lineage are omitted.
 AlignedBuffer encode_superblock(const Superblock& superblock);
 // Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
 // kUnimplemented if either has an unknown format version or feature flag.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,14 @@
 namespace ecvol {
 
 struct FoundDisk {
+  DiskLocation get_location() const { return {address, serial_number}; }
+  bool is_drive_of(const MemberRecord& record) const {
+    return !serial_number.empty() && serial_number == record.serial_number;
+  }
+
   std::string address;
   const Superblock* superblock = nullptr;  // Null if it is unreadable.
+  std::string serial_number{};
 };
 
 // A disk with the identity of a member that is not used as that member.
@@ -34,10 +41,13 @@ struct Assembly {
   const Superblock* newest = nullptr;
   std::map<uint32_t, size_t> disk_by_member;  // Indexes into the list of disks.
   std::vector<DuplicateDisk> duplicates;
+  std::set<size_t> foreign_indexes;  // The disks of another copy of the set (M11).
+  bool is_on_other_drives = false;   // The whole set was copied, so no member has its recorded serial number.
 };
 
 // Considers the set that most of `disks` belong to, and its newest checkpoint below `id_limit`. Of several current
 // disks of one member, it takes the one at the recorded address, or else none: a partial copy has the same superblock.
+// For that reason it also takes no drive with another serial number than the recorded one, unless all have another.
 Assembly assemble_set(const std::vector<FoundDisk>& disks, CheckpointId id_limit = {UINT64_MAX, UINT64_MAX});
 
 }  // namespace ecvol

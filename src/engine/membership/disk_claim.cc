@@ -15,7 +15,7 @@ Task<Result<DiskHandle>> reserve_new_disk(MemberTable& table, std::string addres
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
   // This controller itself writes its spares, and may have written the expendable disk until a moment ago.
   const auto is_own_disk = [&](const Result<Superblock>& superblock) {
-    return superblock.ok() && superblock->set_uuid == table.set_uuid &&
+    return superblock.ok() && table.is_of_this_set(*superblock) &&
            (!superblock->has_checkpoint() || superblock->disk_uuid == options.expendable_uuid);
   };
   if (options.force && !is_own_disk(checked))
@@ -44,6 +44,9 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
   if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
   if (superblock.ok()) {
     ECVOL_CO_RETURN_IF_ERROR(table.check_term(*superblock));
+    const Status lineage_status =
+        table.check_lineage(*superblock, {disk.get_address(), disk.get_drive_identity().serial_number});
+    if (!lineage_status.ok()) co_return options.force ? Status{} : lineage_status;
     if (const std::optional<uint32_t> slot = table.find_slot(*superblock)) {
       // The current disk may have taken the address of its older copy since the caller's probe.
       const bool is_current = table.is_current_disk(table.state.slots[*slot], *superblock);

@@ -16,6 +16,7 @@ struct Observation {
   bool is_probed = false;  // A read has succeeded or failed.
   bool is_slow = false;
   std::optional<Superblock> superblock;
+  std::string serial_number;
   Status error;
   TimePoint first_read_time;
   TimePoint read_time;

@@ -49,7 +49,7 @@ class Member {
   std::optional<TimePoint> get_failure_time() const { return failure_time_; }
   // Why the disk has no session.
   const std::string& get_reason() const { return reason_; }
-  // As of the last session.
+  // As of the last session, also one of an earlier term.
   const DriveIdentity& get_drive_identity() const { return drive_identity_; }
 
   // Both forget the previous disk. `sequence` is the checkpoint that names the new one.
@@ -63,6 +63,7 @@ class Member {
   void record_failure(ConnectionState state, std::string reason, TimePoint now);
   // For a disk that is known to be unreachable before the first attempt.
   void presume_unreachable(TimePoint now);
+  void restore_drive_identity(DriveIdentity identity) { drive_identity_ = std::move(identity); }
   // The operator has named a disk as the member, so it may be another drive.
   void forget_drive_identity() { drive_identity_ = {}; }
   void set_offline(TimePoint now);

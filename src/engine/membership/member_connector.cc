@@ -23,7 +23,12 @@ Task<DiskProbe> probe_disk(MemberTable& table, std::string address) {
       co_await DiskHandle::open_read_only(table.connector, address, table.context.options.absence_timeout);
   if (!disk.ok()) co_return DiskProbe{address, absl::UnavailableError(disk.status().message())};
   Result<Superblock> superblock = co_await disk->read_superblock();
-  co_return DiskProbe{address, std::move(superblock), disk->get_drive_identity()};
+  DriveIdentity identity = disk->get_drive_identity();
+  if (superblock.ok()) {
+    if (const Status status = table.check_lineage(*superblock, {address, identity.serial_number}); !status.ok())
+      superblock = status;
+  }
+  co_return DiskProbe{address, std::move(superblock), std::move(identity)};
 }
 
 MemberConnector::MemberConnector(MemberTable& table, std::vector<std::string> addresses)

@@ -23,6 +23,7 @@ MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity&
     Member& member = get_member(slot);
     const bool is_observed = takeover.observed_members.contains(slot);
     member.assign_disk(!is_observed && record.confirmed == CheckpointId{} ? kFirstSequence : 0, get_time());
+    member.restore_drive_identity({record.model, record.serial_number, record.drive_slot});
     if (!is_observed) member.presume_unreachable(get_time());
     if (record.is_out_of_sync) member.record_out_of_sync(kFirstSequence);
     if (record.is_offline) member.set_offline(get_time());
@@ -32,17 +33,28 @@ MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity&
   publish_out_of_sync_members();
 }
 
+bool MemberTable::is_of_this_set(const Superblock& superblock) const {
+  return superblock.set_uuid == set_uuid && !superblock.checkpoint.lineage.has_diverged_from(state.lineage);
+}
+
+Status MemberTable::check_lineage(const Superblock& superblock, DiskLocation location) const {
+  if (superblock.set_uuid != set_uuid || !superblock.has_checkpoint()) return {};
+  if (is_of_this_set(superblock) && superblock.checkpoint.id.term >= state.lineage.find_move_term(location)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "disk {} belongs to another copy of the set; disk replace --force overwrites it", location.address);
+}
+
 std::optional<uint32_t> MemberTable::find_slot(const Superblock& superblock) const {
-  return superblock.set_uuid == set_uuid ? state.find_slot(superblock.disk_uuid) : std::nullopt;
+  return is_of_this_set(superblock) ? state.find_slot(superblock.disk_uuid) : std::nullopt;
 }
 
 bool MemberTable::is_current_disk(const MemberRecord& record, const Superblock& superblock) const {
-  return superblock.set_uuid == set_uuid && superblock.disk_uuid == record.disk_uuid &&
+  return is_of_this_set(superblock) && superblock.disk_uuid == record.disk_uuid &&
          superblock.checkpoint.id >= record.confirmed;
 }
 
 Status MemberTable::check_term(const Superblock& superblock) {
-  if (superblock.set_uuid == set_uuid && superblock.promised_term > context.term) context.scope.stop();
+  if (superblock.promised_term > context.term && is_of_this_set(superblock)) context.scope.stop();
   return context.scope.is_stopped() ? context.make_wait_error("a disk's superblock") : Status{};
 }
 

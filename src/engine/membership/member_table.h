@@ -50,6 +50,10 @@ class MemberTable {
   Member& get_member(uint32_t slot) { return slots.at(slot).member; }
   const Member& get_member(uint32_t slot) const { return slots.at(slot).member; }
 
+  // False also for a disk of a copy of the set that has diverged from it (M11).
+  bool is_of_this_set(const Superblock& superblock) const;
+  // Fails if the disk has this set's UUID and belongs to another copy of the set.
+  Status check_lineage(const Superblock& superblock, DiskLocation location) const;
   // The slot whose disk has `superblock`, or of whose disk it is a copy.
   std::optional<uint32_t> find_slot(const Superblock& superblock) const;
   // Whether `superblock` is of the disk of `record`, and not older than what that disk has confirmed (M2).

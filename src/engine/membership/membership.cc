@@ -177,6 +177,10 @@ Checkpoint Membership::build_checkpoint() {
   state.journals = table_.journals.get_states();
   state.journal_region = table_.journals.get_region_state();
   for (uint32_t slot = 0; slot < state.slots.size(); ++slot) {
+    const DriveIdentity& drive = table_.get_member(slot).get_drive_identity();
+    state.slots[slot].model = drive.model;
+    state.slots[slot].serial_number = drive.serial_number;
+    state.slots[slot].drive_slot = drive.slot;
     state.slots[slot].media_error_count = sessions_.get_statistics(slot).media_error_count;
     state.slots[slot].checksum_error_count = sessions_.get_statistics(slot).checksum_error_count;
   }
@@ -198,6 +202,7 @@ void Membership::handle_confirmation(uint32_t slot, CheckpointId id) {
 
 void Membership::handle_commit(const Checkpoint& checkpoint) {
   committed_sequence_ = checkpoint.id.sequence;
+  table_.state.lineage.committed_id = checkpoint.id;
   bool is_changed = table_.activate_disks(committed_sequence_);
   for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
     Member& member = table_.get_member(slot);

@@ -115,7 +115,8 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint() {
   });
   std::vector<FoundDisk> disks;
   for (const Disk& disk : state_->disks)
-    disks.push_back({disk.address, disk.reserved ? &disk.reserved->superblock : nullptr});
+    disks.push_back(
+        {disk.address, disk.reserved ? &disk.reserved->superblock : nullptr, disk.observation.serial_number});
   const Assembly newest = assemble_set(disks);
   if (!has_quorum(newest)) co_return get_first_error();
 

@@ -65,8 +65,9 @@ Standby::Survey Standby::survey_disks() {
   do {
     survey = {};
     for (const std::string& address : trusted_addresses_) {
-      const std::optional<Superblock>& superblock = observer_.observe_address(address).superblock;
-      survey.disks.push_back({address, superblock ? &*superblock : nullptr});
+      const Observation& observation = observer_.observe_address(address);
+      survey.disks.push_back(
+          {address, observation.superblock ? &*observation.superblock : nullptr, observation.serial_number});
     }
     survey.assembly = assemble_set(survey.disks);
   } while (extend_trust(survey));
@@ -78,7 +79,8 @@ Standby::Survey Standby::survey_disks() {
 bool Standby::is_at_recorded_address(const Superblock& newest) {
   return std::ranges::any_of(newest.checkpoint.slots, [&](const MemberRecord& record) {
     const std::optional<Superblock>& superblock = observer_.observe_address(record.address).superblock;
-    return trusted_addresses_.contains(record.address) && superblock && superblock->set_uuid == newest.set_uuid;
+    return trusted_addresses_.contains(record.address) && superblock && superblock->set_uuid == newest.set_uuid &&
+           !superblock->checkpoint.lineage.has_diverged_from(newest.checkpoint.lineage);
   });
 }
 
@@ -132,6 +134,23 @@ Task<bool> Standby::check_for_originals(const Survey& survey) {
   co_return false;
 }
 
+bool Standby::check_for_mixed_copies(const Survey& survey) {
+  const Assembly& assembly = survey.assembly;
+  const uint32_t parity_count = assembly.newest->layout.parity_count;
+  const auto is_listed_member = [&](const auto& entry) {
+    return std::ranges::count(standby_options_.addresses, survey.disks[entry.second].address) != 0;
+  };
+  if (assembly.foreign_indexes.size() <= parity_count ||
+      std::ranges::count_if(assembly.disk_by_member, is_listed_member) > parity_count) {
+    return false;
+  }
+  status_handler_(
+      assembly.newest, {}, Condition::kCopiedSet,
+      fmt::format("disk {} and {} more belong to another copy of the set; list the disks of one copy only",
+                  survey.disks[*assembly.foreign_indexes.begin()].address, assembly.foreign_indexes.size() - 1));
+  return true;
+}
+
 Standby::Activity Standby::assess_activity(const Survey& survey) {
   const Superblock& newest = *survey.assembly.newest;
   const Duration lease_duration = std::max(options_.lease_duration, Duration(newest.checkpoint.lease_nanoseconds));
@@ -145,7 +164,9 @@ Standby::Activity Standby::assess_activity(const Survey& survey) {
   }
   for (size_t index = 0; index < survey.disks.size(); ++index) {
     const Superblock* const superblock = survey.disks[index].superblock;
-    if (superblock == nullptr || superblock->set_uuid != newest.set_uuid) continue;
+    if (superblock == nullptr || superblock->set_uuid != newest.set_uuid ||
+        survey.assembly.foreign_indexes.contains(index))
+      continue;
     const std::optional<uint32_t> member = newest.checkpoint.find_slot(superblock->disk_uuid);
     if (!member || *member >= newest.layout.get_member_count()) continue;
     const Observation& observation = observer_.observe_address(survey.disks[index].address);
@@ -213,8 +234,10 @@ void Standby::report_missing_members(const Survey& survey, const Activity& activ
                   newest.layout.get_member_count(), newest.layout.data_count, describe_first_error(missing_addresses));
   for (const DuplicateDisk& duplicate : survey.assembly.duplicates) {
     if (!activity.reachable.contains(duplicate.member_index))
-      reason += fmt::format("; {} is one of several disks of member {}", duplicate.address, duplicate.member_index);
+      reason += fmt::format("; {} may be a copy of member {}", duplicate.address, duplicate.member_index);
   }
+  for (const size_t index : survey.assembly.foreign_indexes)
+    reason += fmt::format("; {} belongs to another copy of the set", survey.disks[index].address);
   if (!is_at_recorded_address(newest)) reason += "; the set has moved, so only the listed disks are used";
   status_handler_(&newest, activity.reachable, Condition::kTooFewMembers, std::move(reason));
 }
@@ -228,7 +251,7 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
     }
     co_return std::nullopt;
   }
-  if (co_await check_for_originals(survey)) co_return std::nullopt;
+  if (check_for_mixed_copies(survey) || co_await check_for_originals(survey)) co_return std::nullopt;
   const Superblock& newest = *survey.assembly.newest;
   const Activity activity = assess_activity(survey);
   const uint64_t term = newest.checkpoint.id.term;
@@ -279,6 +302,29 @@ std::vector<ReservedDisks::Disk> Standby::choose_disks(const Survey& survey, Bit
   return all_disks;
 }
 
+// A set that has moved may be a copy, so it records where the originals would be (M11).
+void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
+                               const std::vector<ReservedDisks::Disk>& disks, bool has_moved, uint64_t term) const {
+  bool has_recorded_drive = false;
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    const FoundDisk disk{.address = disks[index].address, .serial_number = disks[index].observation.serial_number};
+    checkpoint.lineage.forget_move(disk.get_location());
+    has_recorded_drive |= disk.is_drive_of(checkpoint.slots[member]);
+  }
+  for (MemberRecord& record : checkpoint.slots) {
+    if (has_moved && !has_recorded_drive) checkpoint.lineage.add_former_location(record.address, term);
+    if (assembly.is_on_other_drives)
+      checkpoint.lineage.add_former_location(std::exchange(record.serial_number, ""), term);
+  }
+  for (const auto& [member, index] : assembly.disk_by_member) checkpoint.move_slot(member, disks[index].address);
+  if (!has_moved) return;
+  const auto is_untrusted = [&](const std::string& address) { return !trusted_addresses_.contains(address); };
+  for (MemberRecord& record : checkpoint.slots) {
+    if (is_untrusted(record.address)) record.address.clear();
+  }
+  std::erase_if(checkpoint.spare_addresses, is_untrusted);
+}
+
 // `survey` is valid until the first suspension.
 Task<Result<TakeoverResult>> Standby::take_over(const Survey& survey, Activity activity) {
   TakeoverResult result{.observed_members = activity.reachable,
@@ -306,18 +352,13 @@ Task<Result<TakeoverResult>> Standby::take_over(const Survey& survey, Activity a
           std::max(result.old_lease_end_time, disk.change_time + Duration(superblock.checkpoint.lease_nanoseconds));
     }
   }
-  for (const auto& [member, index] : loaded->assembly.disk_by_member) {
-    checkpoint.move_slot(member, disks[index].address);
+  for (const auto& [member, index] : loaded->assembly.disk_by_member)
     result.errors_by_member[member] = disks[index].errors;
-  }
-  if (has_moved) {
-    const auto is_untrusted = [&](const std::string& address) { return !trusted_addresses_.contains(address); };
-    for (MemberRecord& record : checkpoint.slots) {
-      if (is_untrusted(record.address)) record.address.clear();
-    }
-    std::erase_if(checkpoint.spare_addresses, is_untrusted);
-  }
+  record_locations(checkpoint, loaded->assembly, disks, has_moved, result.term);
   ECVOL_CO_RETURN_IF_ERROR(co_await result.reservations->write_promises(loaded->assembly, result.term));
+  const auto promised_disk = std::ranges::find(disks, result.term, &ReservedDisks::Disk::promised_term);
+  checkpoint.lineage.begin_term(checkpoint.id, result.term,
+                                static_cast<uint32_t>(promised_disk->reserved->superblock.promise_nonce));
   co_return result;
 }
 

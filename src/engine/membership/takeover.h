@@ -82,6 +82,8 @@ class Standby {
   bool extend_trust(const Survey& survey);
   // Returns whether a member's recorded address holds the same member as a trusted address does.
   Task<bool> check_for_originals(const Survey& survey);
+  // Returns whether the disks of two copies of the set are listed, and the intended copy is uncertain.
+  bool check_for_mixed_copies(const Survey& survey);
   Activity assess_activity(const Survey& survey);
   bool should_take_over(const Superblock& newest, const Activity& activity);
   void report_missing_members(const Survey& survey, const Activity& activity);
@@ -89,6 +91,8 @@ class Standby {
   std::string describe_first_error(const std::vector<std::string>& addresses);
   Task<std::optional<TakeoverResult>> try_take_over();
   std::vector<ReservedDisks::Disk> choose_disks(const Survey& survey, BitMask& slow_members);
+  void record_locations(Checkpoint& checkpoint, const Assembly& assembly, const std::vector<ReservedDisks::Disk>& disks,
+                        bool has_moved, uint64_t term) const;
   Task<Result<TakeoverResult>> take_over(const Survey& survey, Activity activity);
 
   const EngineOptions& options_;

@@ -44,9 +44,11 @@ TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
       .state_log_crc = UINT32_MAX,
       .scrub = {true, true, cursor, kMax, kMax, kMax, kMax},
       .spare_addresses = std::vector(kMaxSpareCount, address)};
+  const Superblock without_optional_fields = superblock;
+  superblock.checkpoint.slots[0].model.resize(kSuperblockSlotSize, 'm');
   const AlignedBuffer slot = encode_superblock(superblock);
   EXPECT_LE(slot.size(), kSuperblockSlotSize);
-  EXPECT_EQ(encode_value(decode_slots(slot.get_bytes()).value()), encode_value(superblock));
+  EXPECT_EQ(encode_value(decode_slots(slot.get_bytes()).value()), encode_value(without_optional_fields));
 
   superblock.checkpoint = {};
   EXPECT_TRUE(decode_slots(encode_superblock(superblock).get_bytes().first(512)).ok());
