@@ -36,3 +36,18 @@ The printed export name carries the volume's identity. Protecting plain names to
 |---|---|
 | A name that was used before needs the identity | It breaks every script that deletes and creates a volume and then opens it by name. |
 | Refuse to delete a volume whose clients were lost in a restart | A client that reconnects cannot be matched with the lost one, so every deletion after a failover would need to be forced. |
+| **Record the clients of the plain name, and refuse the name's next volume to those that never finished** | Chosen. |
+
+A client is recorded with the volume when it opens the plain name, and removed when its last connection ends with `NBD_CMD_DISC`, or with a
+close or a reset that does not come from a proxy. Deleting or renaming the volume moves the remaining clients to the catalog's header, in the
+same transaction. A script whose clients end, even by `SIGKILL`, notices nothing. The record is written in the background, because a set
+that cannot commit still answers reads. So a controller that crashes within one commit of a client's first connection does not record it.
+
+The rest cannot be decided. After a restart, these two histories send a server the same bytes from the same address:
+
+1. The lost client reconnects and finishes. A script then re-creates the volume and opens it by name, which 1.0.0 documents.
+2. The lost client stays idle, and another program on its host opens the volume and finishes. The volume is re-created, and the lost client
+   opens it by name.
+
+The first must succeed, so the second does too. A label or the identity in the export name tells them apart. Every URI and every QEMU and
+libvirt setting that `ecvol volume show` prints has the identity, and the guide for VM hosts uses only those.

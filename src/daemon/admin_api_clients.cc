@@ -2,6 +2,7 @@
 #include <set>
 
 #include "daemon/admin_api.h"
+#include "engine/volume/name_holders.h"
 
 namespace ecvol {
 namespace {
@@ -153,6 +154,8 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
                    {"stored_settings", stored_settings},
                    {"writer", record.writer.empty() ? Json() : Json(record.writer)},
                    {"fenced_clients", record.fenced_clients},
+                   {"name_holders", list_name_holders(volume->attributes)},
+                   {"former_name_holders", volume->former_name_holders},
                    {"listen_address", format_address(dependencies_.nbd_address)},
                    {"tls_mode", get_tls_mode(dependencies_.get_tls_options())},
                    {"identities", describe_identities(*access, *volume)},

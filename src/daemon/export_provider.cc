@@ -38,8 +38,7 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume((*volume)->get_identity());
   ECVOL_CO_RETURN_IF_ERROR(exported_volume.status());
   Executor& executor = (*volume)->get_executor();
-  Result<std::shared_ptr<AccessGrant>> grant =
-      (*exported_volume)->add_grant(request.client, address->client_label, executor);
+  Result<std::shared_ptr<AccessGrant>> grant = (*exported_volume)->add_grant(request.client, *address, executor);
   if (!grant.ok()) co_return hide_error(grant.status());
   std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
   if (!pools) pools = std::make_shared<ExecutorAdmission>();

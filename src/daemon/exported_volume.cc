@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include "engine/volume/name_holders.h"
+
 namespace ecvol {
 namespace {
 
@@ -66,6 +68,7 @@ std::vector<VolumeConnection> ExportedVolume::list_connections() const {
 
 void ExportedVolume::set_info(VolumeInfo info) {
   const std::lock_guard lock(mutex_);
+  info_.former_name_holders = info.former_name_holders;
   if (info.name == info_.name && info.attributes == info_.attributes) return;
   info_ = std::move(info);
   record_ = WriterRecord::load(info_.attributes);
@@ -110,14 +113,23 @@ ExportedVolume::RequestPath ExportedVolume::get_request_path(Executor& executor,
   return request_path_;
 }
 
-Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientInfo& client, const std::string& label,
-                                                               Executor& executor) {
+Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientInfo& client,
+                                                               const VolumeAddress& address, Executor& executor) {
   const std::lock_guard lock(mutex_);
   const Result<NbdExportProperties> properties = policy_->authorize_client(client, info_.name, info_.attributes);
   ECVOL_RETURN_IF_ERROR(properties.status());
+  const std::string client_name = format_client_name(client, address.client_label);
+  if (address.identity.empty() && std::ranges::count(info_.former_name_holders, client_name) != 0) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "client {0} may still be using an earlier volume named {1}; open {1}@{2}, or once that client has "
+        "ended, use `ecvol volume readmit {1} --client {0}`",
+        client_name, info_.name, identity_);
+  }
   auto grant = grants_.emplace_back(std::make_shared<AccessGrant>());
   grant->client = client;
-  grant->client_name = format_client_name(client, label);
+  grant->client_name = client_name;
+  grant->uses_plain_name = address.identity.empty();
   grant->properties = *properties;
   grant->executor = &executor;
   grant->may_write = properties->supports_multiple_connections && !record_.is_fenced(grant->client_name);
@@ -244,9 +256,54 @@ Task<Status> ExportedVolume::fence_if_duplicate(std::shared_ptr<AccessGrant> gra
   });
 }
 
-void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, NbdCloseCause cause) {
+bool ExportedVolume::is_name_held_by(const std::string& client_name) const {
+  return std::ranges::any_of(grants_,
+                             [&](const auto& grant) { return grant->holds_name && grant->client_name == client_name; });
+}
+
+void ExportedVolume::change_name_holder(const std::string& client_name, bool is_holder,
+                                        std::shared_ptr<Volume> handle) {
+  unstored_name_holders_[client_name] = is_holder;
+  services_.tasks.spawn_on(services_.control_executor, store_name_holders(shared_from_this(), std::move(handle)));
+}
+
+// No client waits for this, because a set that cannot commit may still answer reads.
+Task<> ExportedVolume::store_name_holders(std::shared_ptr<ExportedVolume> self, std::shared_ptr<Volume> handle) {
+  // spawn_on() may start this task while its caller holds the mutex.
+  co_await yield_execution();
+  const auto edit_attributes = [&](VolumeInfo& info) {
+    const std::lock_guard lock(self->mutex_);
+    for (const auto& [client_name, is_holder] : std::exchange(self->unstored_name_holders_, {}))
+      set_name_holder(info.attributes, client_name, is_holder);
+    handle.reset();
+    return Status();
+  };
+  while (true) {
+    const Status status =
+        co_await self->services_.controller.update_volume_attributes(self->identity_, edit_attributes);
+    if (status.ok()) co_return;
+    const std::lock_guard lock(self->mutex_);
+    const auto is_connected = [&](const auto& entry) { return self->is_name_held_by(entry.first); };
+    if (absl::IsUnavailable(status) && std::ranges::any_of(self->unstored_name_holders_, is_connected)) continue;
+    // A later term may have recorded the client again.
+    std::erase_if(self->unstored_name_holders_, [](const auto& entry) { return !entry.second; });
+    co_return;
+  }
+}
+
+void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant, std::shared_ptr<Volume> handle) {
+  if (!grant->uses_plain_name) return;
+  const std::lock_guard lock(mutex_);
+  if (!is_name_held_by(grant->client_name)) change_name_holder(grant->client_name, true, std::move(handle));
+  grant->holds_name = true;
+}
+
+void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, NbdCloseCause cause,
+                                  std::shared_ptr<Volume> handle) {
   const std::lock_guard lock(mutex_);
   if (std::erase(grants_, grant) == 0 || cause == NbdCloseCause::kServer) return;
+  if (grant->holds_name && cause != NbdCloseCause::kConnectionLost && !is_name_held_by(grant->client_name))
+    change_name_holder(grant->client_name, false, std::move(handle));
   const bool is_client_gone = cause == NbdCloseCause::kDisconnectCommand
                                   ? grant->is_writer || grant->fence_release != AccessGrant::FenceRelease::kNone
                                   : grant->fence_release == AccessGrant::FenceRelease::kOnClose;
@@ -301,10 +358,16 @@ Task<Result<std::string>> ExportedVolume::evict_client(std::string client_name) 
 }
 
 Task<Status> ExportedVolume::readmit_client(std::string client_name) {
+  bool was_name_holder = false;
+  ECVOL_CO_RETURN_IF_ERROR(co_await services_.controller.update_volume_attributes(identity_, [&](VolumeInfo& info) {
+    const auto is_selected = [&](const std::string& holder) { return client_name.empty() || holder == client_name; };
+    was_name_holder = std::erase_if(info.former_name_holders, is_selected) != 0;
+    return Status();
+  }));
   co_return co_await update_record([&](WriterRecord& record) -> Status {
     if (client_name.empty()) {
       record.fenced_clients.clear();
-    } else if (std::erase(record.fenced_clients, client_name) == 0) {
+    } else if (std::erase(record.fenced_clients, client_name) == 0 && !was_name_holder) {
       return make_error(ErrorCode::kNotFound,
                         "client '{:.200}' of volume '{}' is not fenced; the fenced clients are [{}]", client_name,
                         info_.name, absl::StrJoin(record.fenced_clients, ", "));

@@ -9,6 +9,7 @@
 #include <functional>
 #include <mutex>
 
+#include "admin/volume_address.h"
 #include "base/event.h"
 #include "base/task_group.h"
 #include "daemon/access_policy.h"
@@ -32,12 +33,14 @@ struct AccessGrant {
 
   NbdClientInfo client;
   std::string client_name;
+  bool uses_plain_name = false;  // The export name has no identity.
   NbdExportProperties properties;
   Executor* executor = nullptr;
   PeerTransport* transport = nullptr;    // Used on `executor`. Null unless the connection is open.
   std::atomic<bool> is_revoked = false;  // The connection must be closed.
   std::atomic<bool> may_write = false;   // Otherwise a write needs acquire_write_access().
   // Guarded by the volume's mutex.
+  bool holds_name = false;  // It uses the plain name, and has finished its handshake.
   bool is_acquiring = false;
   bool is_writer = false;
   bool is_superseded = false;  // Another connection has become the writer in its place.
@@ -74,15 +77,17 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void set_policy(std::shared_ptr<const AccessPolicy> policy);
 
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
-  Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const std::string& label,
+  Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const VolumeAddress& address,
                                                  Executor& executor);
-  // These two run on the grant's executor. The first fails with kPermissionDenied if the client is fenced.
+  // These three run on the grant's executor. `handle` keeps the volume from being deleted until the change is recorded.
+  void open_grant(const std::shared_ptr<AccessGrant>& grant, std::shared_ptr<Volume> handle);
+  // Fails with kPermissionDenied if the client is fenced.
   Task<Status> acquire_write_access(std::shared_ptr<AccessGrant> grant);
-  void remove_grant(const std::shared_ptr<AccessGrant>& grant, NbdCloseCause cause);
+  void remove_grant(const std::shared_ptr<AccessGrant>& grant, NbdCloseCause cause, std::shared_ptr<Volume> handle);
 
   // Fences a client and revokes its grants. An empty name selects the writer. Returns the name.
   Task<Result<std::string>> evict_client(std::string client_name);
-  // An empty name selects all fenced clients.
+  // Lets a fenced client write, and a former holder of the name open it. An empty name selects all of them.
   Task<Status> readmit_client(std::string client_name);
 
  private:
@@ -94,7 +99,10 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   Task<Status> become_writer(std::shared_ptr<AccessGrant> grant);
   Task<Status> fence_if_duplicate(std::shared_ptr<AccessGrant> grant);
   static Task<> release_client(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
+  static Task<> store_name_holders(std::shared_ptr<ExportedVolume> self, std::shared_ptr<Volume> handle);
   // These require the mutex.
+  bool is_name_held_by(const std::string& client_name) const;
+  void change_name_holder(const std::string& client_name, bool is_holder, std::shared_ptr<Volume> handle);
   void update_grants();
   Status make_refusal(const AccessGrant& grant) const;
   void record_event(EventSeverity severity, std::string type, const std::string& message) const;
@@ -107,7 +115,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   WriterRecord record_;
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;
-  std::vector<std::shared_ptr<AccessGrant>> grants_;  // Oldest first.
+  std::vector<std::shared_ptr<AccessGrant>> grants_;   // Oldest first.
+  std::map<std::string, bool> unstored_name_holders_;  // Whether each of these clients now holds the name.
 };
 
 }  // namespace ecvol

@@ -4,6 +4,7 @@ namespace ecvol {
 
 std::shared_ptr<RequestOrder> VolumeExport::handle_open(PeerTransport& transport) {
   grant_->transport = &transport;
+  exported_volume_->open_grant(grant_, volume_);
   return request_path_.order;
 }
 

@@ -14,7 +14,7 @@ class VolumeExport final : public NbdExport {
         exported_volume_(std::move(exported_volume)),
         grant_(std::move(grant)),
         request_path_(std::move(request_path)) {}
-  ~VolumeExport() override { exported_volume_->remove_grant(grant_, close_cause_); }
+  ~VolumeExport() override { exported_volume_->remove_grant(grant_, close_cause_, volume_); }
 
   uint64_t get_size() const override { return volume_->get_size(); }
   Executor& get_executor() const override { return volume_->get_executor(); }

@@ -133,7 +133,7 @@ size_t Channel::receive_from_socket(std::span<iovec> buffers, size_t length) {
   if (result == 0) {
     is_input_finished_ = has_peer_closed_ = true;
   } else if (errno != EAGAIN) {
-    has_failed_ = true;
+    record_socket_error();
   }
   return 0;
 }
@@ -224,6 +224,11 @@ size_t Channel::round_to_segments(size_t length) const {
   return length < static_cast<size_t>(segment_size) ? length : length - length % segment_size;
 }
 
+void Channel::record_socket_error() {
+  has_failed_ = true;
+  is_peer_unreachable_ |= errno != ECONNRESET && errno != EPIPE;
+}
+
 size_t Channel::handle_send_result(ssize_t result) {
   if (result > 0) {
     sent_position_ += result;
@@ -232,7 +237,7 @@ size_t Channel::handle_send_result(ssize_t result) {
   if (result < 0 && errno == EAGAIN) {
     is_writable_ = false;
   } else if (result == 0 || errno != EINTR) {
-    has_failed_ = true;
+    record_socket_error();
   }
   return 0;
 }

@@ -37,6 +37,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
 
   // False after close(), and after an error of the socket.
   bool is_open() const { return socket_ && !has_failed_; }
+  // The socket has failed without a reset, as it does when the peer stops answering.
+  bool is_peer_unreachable() const { return is_peer_unreachable_; }
   // The peer has closed its sending side. Input may still be buffered.
   bool has_peer_closed() const { return has_peer_closed_ && !is_suspended(); }
   // The same, but asks the kernel instead of relying on the events so far.
@@ -85,6 +87,7 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   size_t receive_from_socket(std::span<iovec> buffers, size_t length);
   size_t decrypt_input(const iovec& buffer);
   size_t send_to_socket(std::span<const iovec> buffers, bool has_more);
+  void record_socket_error();
   size_t handle_send_result(ssize_t result);
   Status check_usable(TimePoint deadline) const;
 
@@ -103,6 +106,7 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   bool has_peer_closed_ = false;
   bool is_input_finished_ = false;
   bool has_failed_ = false;
+  bool is_peer_unreachable_ = false;
 };
 
 // How far to read ahead after a payload of `payload_length` bytes. Small messages are received many at a time and

@@ -36,7 +36,8 @@ struct NbdExportProperties {
 
 enum class NbdCloseCause : uint8_t {
   kServer,             // The client may connect again.
-  kConnectionLost,     // The client, or a proxy, closed or reset the connection without NBD_CMD_DISC.
+  kConnectionLost,     // It timed out, or a proxy ended it. The client may not know that yet.
+  kClientClose,        // The client closed or reset the connection without NBD_CMD_DISC.
   kDisconnectCommand,  // The client has finished.
 };
 

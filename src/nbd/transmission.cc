@@ -53,7 +53,10 @@ void Transmission::close() {
   abandon_pending_request();
   is_closed_ = true;
   const bool is_lost = channel_.has_peer_closed() || !channel_.is_open();
-  if (is_lost && close_cause_ == NbdCloseCause::kServer) close_cause_ = NbdCloseCause::kConnectionLost;
+  if (is_lost && close_cause_ == NbdCloseCause::kServer) {
+    const bool is_client_close = !session_.is_proxied && !channel_.is_peer_unreachable();
+    close_cause_ = is_client_close ? NbdCloseCause::kClientClose : NbdCloseCause::kConnectionLost;
+  }
   channel_.close();
   release_backlog_memory();
   output_.clear();

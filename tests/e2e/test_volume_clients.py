@@ -86,6 +86,47 @@ def test_idle_client_never_reaches_a_new_volume_of_the_same_name(cluster, start_
     assert "client_refused" in list_event_types(cluster)
 
 
+def start_plain_name_qemu(cluster, start_qemu):
+    """The export name is the one that 1.0.0 prints."""
+    port = cluster.uri.rpartition(":")[2]
+    host = cluster.uri.removeprefix("nbd://").rpartition(":")[0]
+    client = start_qemu(block_device=f"driver=nbd,server.type=inet,server.host={host},server.port={port},export=db,"
+                        "reconnect-delay=1")
+    # The holder is recorded before any later change of a volume.
+    cluster.create_volume("other", "4MiB")
+    return client
+
+
+@pytest.mark.parametrize("command", [("delete", "db"), ("rename", "db", "db-old")], ids=["delete", "rename"])
+def test_idle_client_of_the_plain_name_never_reaches_a_new_volume(cluster, start_qemu, command):
+    client = start_plain_name_qemu(cluster, start_qemu)
+    restart_controller(cluster)
+    cluster.run_admin("volume", *command)
+    restart_controller(cluster)
+    plain_uri = cluster.create_volume("db", "8MiB")
+    assert not client.write_value(1)
+    assert not client.is_successful("read 0 4k")
+    volume = show_volume(cluster)
+    verify_pattern(volume["uri"], 0, MIB)
+    assert "volume readmit db" in run_program("qemu-img", "info", plain_uri, expected_status=1).stderr
+    client.process.kill()
+    client.process.wait()
+    cluster.run_admin("volume", "readmit", "db", "--client", *volume["former_name_holders"])
+    restart_controller(cluster)
+    write_pattern(plain_uri, 7, MIB)
+
+
+@pytest.mark.parametrize("ending", ["quit", "kill"])
+def test_plain_name_is_reusable_after_its_client_has_ended(cluster, start_qemu, ending):
+    client = start_plain_name_qemu(cluster, start_qemu)
+    restart_controller(cluster)
+    assert client.write_value(1)
+    client.quit() if ending == "quit" else client.process.kill()
+    for value in range(2, 12):
+        cluster.run_admin("volume", "delete", "db")
+        write_pattern(cluster.create_volume("db", "8MiB"), value, MIB)
+
+
 def test_former_writer_stays_fenced_across_a_restart_and_readers_stay(cluster, start_qemu):
     reader = nbd.NBD()
     reader.connect_uri(f"{cluster.uri}/db")

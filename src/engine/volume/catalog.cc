@@ -153,12 +153,17 @@ Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, st
 
 VolumeInfo Catalog::describe_entry(const Entry& entry) const {
   const VolumeEntry& volume = entry.volume;
+  std::vector<std::string> former_name_holders;
+  for (const FormerNameHolder& holder : store_.get_former_name_holders()) {
+    if (holder.name == volume.name && holder.volume_id != volume.id) former_name_holders.push_back(holder.client_name);
+  }
   return {.name = volume.name,
           .size_bytes = volume.size,
           .allocated_bytes = std::min(volume.size, entry.allocated_extent_count * layout_.get_extent_size()),
           .open_count = *entry.open_count,
           .identity = get_identity(volume.id),
-          .attributes = volume.attributes};
+          .attributes = volume.attributes,
+          .former_name_holders = std::move(former_name_holders)};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {
@@ -269,6 +274,12 @@ Task<> Catalog::commit_volume(VolumeEntry volume) {
   entry.volume = std::move(volume);
 }
 
+void Catalog::retire_name(VolumeEntry& volume) {
+  std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
+  retire_name_holders(volume.name, volume.id, volume.attributes, holders);
+  store_.set_former_name_holders(std::move(holders));
+}
+
 Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(new_name));
   const TimePoint deadline = context_.get_io_deadline();
@@ -278,6 +289,7 @@ Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
   if (volume_ids_.contains(new_name))
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
   VolumeEntry volume = (*entry)->volume;
+  retire_name(volume);
   volume.name = std::move(new_name);
   co_return co_await change_volume(std::move(volume), 0, deadline);
 }
@@ -290,7 +302,13 @@ Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor
   VolumeInfo info = describe_entry(**entry);
   ECVOL_CO_RETURN_IF_ERROR(editor(info));
   VolumeEntry volume = (*entry)->volume;
-  if (info.attributes == volume.attributes) co_return Status{};
+  std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
+  const size_t removed_count = std::erase_if(holders, [&](const FormerNameHolder& holder) {
+    return holder.name == volume.name && holder.volume_id != volume.id &&
+           std::ranges::count(info.former_name_holders, holder.client_name) == 0;
+  });
+  if (info.attributes == volume.attributes && removed_count == 0) co_return Status{};
+  store_.set_former_name_holders(std::move(holders));
   volume.attributes = std::move(info.attributes);
   co_return co_await change_volume(std::move(volume), 0, deadline);
 }
@@ -343,6 +361,7 @@ Task<Status> Catalog::delete_volume(std::string name) {
 Task<> Catalog::commit_deletion(Entry entry) {
   const uint32_t volume_id = entry.volume.id;
   co_await run_on(entry.state->get_executor(), entry.state->retire_volume());
+  retire_name(entry.volume);
   if (!co_await store_.erase_volume(volume_id)) co_return;
   std::vector<uint32_t> extents;
   for (uint32_t extent = 0; extent < layout_.extent_count; ++extent) {

@@ -88,6 +88,7 @@ class Catalog {
   Task<> run_change(Task<> change, std::shared_ptr<bool> is_finished);
   // Adds or replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
   Task<Status> change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline);
+  void retire_name(VolumeEntry& volume);
   Task<> commit_volume(VolumeEntry volume);
   Task<> commit_deletion(Entry entry);
   Task<> count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "engine/format/layout.h"
-#include "engine/volume/volume.h"
+#include "engine/volume/name_holders.h"
 
 namespace ecvol {
 
@@ -16,12 +16,15 @@ inline constexpr size_t kMaxVolumeAttributesSize = 3 * kKiB;
 // What remains of a block after its seal: a magic, a checksum, a generation and the block's index.
 inline constexpr size_t kCatalogBodySize = kBlockSize - 28;
 
+static_assert(kMaxFormerNameHoldersSize + 7 <= kCatalogBodySize, "the header's other fields take up to 7 bytes");
+
 struct CatalogHeader {
   uint32_t last_volume_id = 0;
   bool are_all_blocks_sealed = false;  // No block of format version 1 is left.
   bool is_being_restored = false;      // The catalog counts as damaged.
+  std::vector<FormerNameHolder> former_name_holders;
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.last_volume_id, self.are_all_blocks_sealed, self.is_being_restored);
+    archive(self.last_volume_id, self.are_all_blocks_sealed, self.is_being_restored, self.former_name_holders);
   }
 };
 

@@ -38,6 +38,11 @@ std::vector<uint64_t> CatalogStore::remove_from_table(uint32_t volume_id) {
   return {1 + table_index};
 }
 
+void CatalogStore::set_former_name_holders(std::vector<FormerNameHolder> holders) {
+  is_header_changed_ |= holders != header_.former_name_holders;
+  header_.former_name_holders = std::move(holders);
+}
+
 Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
   const std::optional<size_t> table_index = choose_table_block(entry);
   ECVOL_CHECK(table_index.has_value());
@@ -45,8 +50,9 @@ Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
   if (indexes.empty() || indexes.front() != 1 + *table_index) indexes.push_back(1 + *table_index);
   if (entry.id > header_.last_volume_id) {
     header_.last_volume_id = entry.id;
-    indexes.push_back(0);
+    is_header_changed_ = true;
   }
+  if (std::exchange(is_header_changed_, false)) indexes.push_back(0);
   table_indexes_[entry.id] = *table_index;
   table_[*table_index].push_back(std::move(entry));
   remaining_sizes_[*table_index] = get_remaining_size(table_[*table_index]);
@@ -54,7 +60,9 @@ Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
 }
 
 Task<bool> CatalogStore::erase_volume(uint32_t volume_id) {
-  co_return co_await store_blocks(remove_from_table(volume_id));
+  std::vector<uint64_t> indexes = remove_from_table(volume_id);
+  if (std::exchange(is_header_changed_, false)) indexes.push_back(0);
+  co_return co_await store_blocks(std::move(indexes));
 }
 
 Task<bool> CatalogStore::store_extent_owners(std::vector<uint32_t> extents, ExtentOwner owner) {

@@ -29,12 +29,16 @@ class CatalogStore {
 
   // These include the changes that are not committed yet.
   uint32_t get_last_volume_id() const { return header_.last_volume_id; }
+  const std::vector<FormerNameHolder>& get_former_name_holders() const { return header_.former_name_holders; }
   std::vector<VolumeEntry> list_volumes() const;
   ExtentOwner get_extent_owner(uint32_t extent) const {
     return extent_map_[extent / kExtentEntriesPerBlock][extent % kExtentEntriesPerBlock];
   }
   // Whether the table can hold `entry`, in place of the one with the same id.
   bool can_store_volume(const VolumeEntry& entry) const { return choose_table_block(entry).has_value(); }
+
+  // They are committed with the next change of a volume.
+  void set_former_name_holders(std::vector<FormerNameHolder> holders);
 
   // These commit in the order in which they start, and return false if the scope stops. A volume changes atomically.
   Task<bool> store_volume(VolumeEntry entry);
@@ -72,6 +76,7 @@ class CatalogStore {
   WriteStream stream_;
   std::string damage_;
   bool is_header_lost_ = false;
+  bool is_header_changed_ = false;
   bool has_lost_volumes_ = false;
   std::set<uint64_t> outdated_rows_;  // Of the first copy.
   uint64_t generation_ = 0;           // The highest of any block.

@@ -24,9 +24,11 @@ struct VolumeInfo {
   uint32_t open_count = 0;
   std::string identity;  // "<set UUID>:<volume id>". No other volume ever has it, and a rename keeps it.
   VolumeAttributes attributes;
+  // The clients that had opened an earlier volume by this name, and may still be running (V6).
+  std::vector<std::string> former_name_holders;
 };
 
-// Changes the `attributes` of its argument, or returns the reason to leave them.
+// Changes the `attributes` of its argument or removes `former_name_holders`, or returns the reason to leave them.
 using AttributeEditor = std::function<Status(VolumeInfo&)>;
 
 struct AllocationRun {

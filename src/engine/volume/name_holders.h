@@ -1,0 +1,29 @@
+// The clients that may still open a name to reach a volume that has been deleted or renamed (V6).
+#pragma once
+
+#include "engine/volume/volume.h"
+
+namespace ecvol {
+
+// The oldest entries are dropped beyond these sizes in bytes.
+inline constexpr size_t kMaxNameHoldersSize = 512;         // Of one volume's attribute.
+inline constexpr size_t kMaxFormerNameHoldersSize = 4000;  // Of the list in the catalog's header.
+
+struct FormerNameHolder {
+  bool operator==(const FormerNameHolder&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.name, self.volume_id, self.client_name); }
+
+  std::string name;
+  uint32_t volume_id = 0;  // Of the volume that had the name.
+  std::string client_name;
+};
+
+// The clients that have opened a volume by its name alone, and are not known to have finished.
+std::vector<std::string> list_name_holders(const VolumeAttributes& attributes);
+void set_name_holder(VolumeAttributes& attributes, const std::string& client_name, bool is_holder);
+
+// Moves the holders in `attributes` to `former_holders`, as the volume gives up `name`.
+void retire_name_holders(const std::string& name, uint32_t volume_id, VolumeAttributes& attributes,
+                         std::vector<FormerNameHolder>& former_holders);
+
+}  // namespace ecvol
