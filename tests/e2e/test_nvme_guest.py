@@ -57,9 +57,13 @@ def get_disconnected_members(guest):
     return {member["index"] for member in get_status(guest)["members"] if member["disconnect_count"] > 0}
 
 
-def install_set(guest):
+def install_package(guest):
     guest.run_command("tar --extract --file /dev/vdb --directory /root && dpkg --install /root/*.deb")
     guest.run_command(f"udevadm wait --timeout 120 {' '.join(MEMBER_PATHS)}")
+
+
+def install_set(guest):
+    install_package(guest)
     assert set(guest.run_command("cat /sys/block/nvme*/queue/max_hw_sectors_kb").split()) == {"128"}
     assert set(guest.run_command("cat /sys/block/nvme*/queue/logical_block_size").split()) == {"512", "4096"}
 
@@ -179,3 +183,69 @@ def test_set_keeps_its_promises_through_the_faults_of_nvme_drives(guest, servers
     assert "requests_with_error" not in result.stdout
     addresses = [member["address"] for member in get_status(guest)["members"]]
     guest.run_command(f"systemctl stop ecvold@set && ecvol check {' '.join(addresses)}")
+
+
+def get_unit_property(guest, unit, name):
+    return guest.run_command(f"systemctl show --value --property {name} {unit}")
+
+
+def start_units_from_example(guest):
+    """Follows docs/installation.md, with the first six drives as a 4+2 set."""
+    guest.run_command(f"ecvol format --data 4 --parity 2 {' '.join(MEMBER_PATHS[:6])} 2>&1 | cat")
+    guest.run_command("cp /usr/share/ecvol/ecvold.toml /etc/ecvol/set.toml")
+    guest.run_command("sed --in-place s/EXAMPLE_/QEMU_NVMe_Ctrl_drive/ /etc/ecvol/set.toml")
+    guest.run_command("systemd-analyze --man=no verify ecvold@set.service ecvol-scrub@set.timer")
+    guest.run_command("systemctl enable --now ecvold@set.service ecvol-scrub@set.timer")
+    guest.run_command("systemctl is-active remote-fs-pre.target ecvol-scrub@set.timer")
+    wait_for_state(guest, "healthy")
+    # `ecvol` finds the unit's socket by itself.
+    guest.run_command("ecvol volume create db --size 64MiB")
+
+
+def check_reload(guest):
+    guest.run_command("echo 'unknown_key = 1' >>/etc/ecvol/set.toml && ! systemctl reload ecvold@set")
+    guest.run_command("sed --in-place /unknown_key/d /etc/ecvol/set.toml && systemctl reload ecvold@set")
+
+
+def check_scrub_unit(guest):
+    guest.run_command("ecvol disk offline 5 && systemctl start ecvol-scrub@set.service")
+    assert get_status(guest)["scrub"]["start_unix_seconds"] == 0
+    guest.run_command("ecvol disk online 5")
+    wait_for_state(guest, "healthy")
+    guest.run_command("systemctl start ecvol-scrub@set.service")
+    assert get_status(guest)["scrub"]["completed_count"] == 1
+
+
+def replace_configured_disks(guest):
+    for index in range(3):
+        guest.run_command(f"ecvol disk replace {index} {MEMBER_PATHS[6 + index]} && ecvol rebuild wait")
+        guest.unplug_drive(index)
+    guest.run_command("systemctl restart ecvold@set")
+    wait_for_state(guest, "healthy")
+    assert guest.run_command("ecvol disk list | grep '^0 '").split()[-7:-4] == ["Ctrl", "drive6", "7"]
+
+
+def check_watchdog_and_standby(guest):
+    # The standby gets its own ports, and one current member.
+    guest.run_command("sed 's/809/810/; s/drive0/drive3/' /etc/ecvol/set.toml >/etc/ecvol/standby.toml")
+    guest.run_command("systemctl start ecvold@standby")
+    assert "/run/ecvol/standby.sock" in guest.run_command("! ecvol status 2>&1")
+    guest.run_command("systemctl kill --kill-whom main --signal STOP ecvold@set")
+    wait_until(lambda: get_unit_property(guest, "ecvold@set", "NRestarts") == "1", "the watchdog", timeout=120)
+    guest.run_command("systemctl stop ecvold@set")
+    guest.run_command("timeout 120 sh -c 'until ecvol --socket /run/ecvol/standby.sock health; do sleep 1; done'")
+
+
+def test_units_do_what_the_installation_page_says(guest):
+    install_package(guest)
+    start_units_from_example(guest)
+    guest.run_command(f"ecvol disk add-spare {MEMBER_PATHS[11]} && ! mkfs.ext4 -q {MEMBER_PATHS[11]}")
+    check_reload(guest)
+    check_scrub_unit(guest)
+    replace_configured_disks(guest)
+    check_watchdog_and_standby(guest)
+
+    guest.run_command("dpkg --remove ecvol")
+    assert get_unit_property(guest, "ecvold@standby", "ActiveState") == "inactive"
+    guest.run_command("journalctl --unit ecvold@standby | grep 'stopped cleanly'")
+    guest.run_command("dpkg --purge ecvol && test ! -e /var/lib/ecvol && test -e /etc/ecvol/set.toml")
