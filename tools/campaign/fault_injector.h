@@ -21,6 +21,11 @@ class FaultInjector {
   Status run_episode();
 
  private:
+  static constexpr Duration kTakeoverTimeout = 10s;
+
+  static const char* get_fault_name(NodeFault fault) {
+    return fault == NodeFault::kKilled ? "kill" : fault == NodeFault::kPaused ? "pause" : "cut";
+  }
   void sleep_randomly(Duration max_duration);
   size_t draw_member();
   const ClusterNode& draw_disk(size_t member_index);
