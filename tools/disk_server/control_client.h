@@ -27,18 +27,6 @@ class DiskControlClient {
   Status set_cut_processes(const std::vector<int>& process_ids) const {
     return send_command(fmt::format("cut-processes {}", fmt::join(process_ids, " "))).status();
   }
-  // "latency DURATION": delays every completion.
-  Status set_extra_latency(Duration latency) const {
-    return send_command(fmt::format("latency {}us", latency / 1us)).status();
-  }
-  // "media-error OFFSET LENGTH": reads that overlap the range fail with EIO. A write heals the bytes that it covers.
-  Status add_media_error(uint64_t offset, uint64_t length) const {
-    return send_command(fmt::format("media-error {} {}", offset, length)).status();
-  }
-  // "no-space on|off": writes fail with ENOSPC.
-  Status set_no_space(bool is_full) const { return send_command(is_full ? "no-space on" : "no-space off").status(); }
-  // "clear": removes all faults.
-  Status clear_faults() const { return send_command("clear").status(); }
 
  private:
   std::string socket_path_;

@@ -268,7 +268,7 @@ TEST_F(DiskServerTest, PreallocationKeepsTheContent) {
 TEST_F(DiskServerTest, WriteHealsOnlyTheMediaErrorsThatItCovers) {
   start_server();
   DiskConnection& connection = connect_disk(kReserve);
-  ASSERT_TRUE(control.add_media_error(kBlockSize, 3 * kBlockSize).ok());
+  ASSERT_TRUE(control.send_command(fmt::format("media-error {} {}", kBlockSize, 3 * kBlockSize)).ok());
   EXPECT_EQ(read_bytes(connection, 0), zero_block);
   EXPECT_EQ(read_bytes(connection, 0, kMiB), "DATA_LOSS");
   ASSERT_EQ(write_bytes(connection, 2 * kBlockSize, block), ErrorCode::kOk);
@@ -306,7 +306,7 @@ TEST_F(DiskServerTest, LosesTheNextWritesToARange) {
   ASSERT_EQ(write_bytes(connection, kBlockSize, block), ErrorCode::kOk);
   ASSERT_TRUE(control.send_command("lose-writes 0 8KiB 9").ok());
   ASSERT_EQ(write_zeroes(connection, 0, 2 * kBlockSize), ErrorCode::kOk);
-  ASSERT_TRUE(control.clear_faults().ok());
+  ASSERT_TRUE(control.send_command("clear").ok());
   ASSERT_EQ(write_zeroes(connection, 0, kBlockSize), ErrorCode::kOk);
   EXPECT_EQ(read_bytes(connection, 0, 2 * kBlockSize), zero_block + block);
   EXPECT_THAT(control.send_command("status").value(), HasSubstr("lost_writes=2 misdirected_writes=0"));
@@ -324,13 +324,13 @@ TEST_F(DiskServerTest, MisdirectsAWriteWithinTheRange) {
 TEST_F(DiskServerTest, InjectsAndClearsLatencyAndLackOfSpace) {
   start_server();
   DiskConnection& connection = connect_disk(kReserve);
-  ASSERT_TRUE(control.set_no_space(true).ok() && control.set_extra_latency(30ms).ok());
+  ASSERT_TRUE(control.send_command("no-space on").ok() && control.send_command("latency 30ms").ok());
   EXPECT_THAT(control.send_command("status").value(), HasSubstr("latency_us=30000 no_space=true"));
   EXPECT_EQ(write_bytes(connection, 0, block), ErrorCode::kResourceExhausted);
   const TimePoint start = std::chrono::steady_clock::now();
   EXPECT_EQ(read_bytes(connection, 0), zero_block);
   EXPECT_GE(std::chrono::steady_clock::now() - start, 30ms);
-  ASSERT_TRUE(control.clear_faults().ok());
+  ASSERT_TRUE(control.send_command("clear").ok());
   EXPECT_EQ(write_bytes(connection, 0, block), ErrorCode::kOk);
   for (const char* command : {"unknown", "latency soon", "media-error 8MiB 1", "no-space maybe"}) {
     EXPECT_EQ(control.send_command(command).status().code(), ErrorCode::kInvalidArgument) << command;
