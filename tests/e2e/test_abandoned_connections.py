@@ -171,3 +171,14 @@ def test_connections_through_haproxy_that_share_blocks_all_keep_working(proxy):
         assert clients[(value + 1) % 3].read_range(0, 4096) == bytes([value]) * 4096
     run_program("fio", "--name=shared", "--ioengine=nbd", f"--uri={uri}", "--rw=randrw", "--size=1m", "--numjobs=3",
                 "--iodepth=8", "--time_based", "--runtime=2")
+
+
+def test_client_that_haproxy_has_dropped_never_reaches_a_new_volume_by_the_plain_name(cluster, proxy):
+    process, uri = proxy
+    idle_client = RawClient(uri)
+    process.kill()
+    wait_for_connection_count(cluster, 0)
+    cluster.run_admin("volume", "delete", "db")
+    result = run_program("qemu-img", "info", cluster.create_volume("db", "4MiB"), expected_status=1)
+    assert "may still be using an earlier volume named db" in result.stderr
+    idle_client.close()

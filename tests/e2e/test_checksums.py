@@ -9,8 +9,9 @@ import nbd
 import pytest
 
 from checksum_reader import ChecksumReader
+from daemon_support import list_event_types
 from format_reader import BLOCK_SIZE, SetReader
-from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, wait_until
+from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, verify_pattern, wait_until, write_pattern
 
 VOLUME_SIZE = 8 * MIB
 STRIP_SIZE = 64 * 1024
@@ -148,6 +149,28 @@ def test_loss_of_any_size_is_recorded_and_the_rebuild_ends(start_cluster):
     cluster.run_admin("rebuild", "wait", "--timeout", 120)
     # Each of the two members holds a data block in four of five rows.
     assert cluster.get_status()["bad_block_count"] == 2 * 15 * MIB // BLOCK_SIZE * 4 // 5
+
+
+def test_damage_that_overflows_the_state_log_stops_nothing(start_cluster):
+    cluster = start_cluster("--format-argument=--state-log-size=4KiB", disk_size="64MiB")
+    size = 64 * MIB
+    uri = cluster.create_volume("db", size)
+    write_pattern(uri, 7, size)
+    cluster.empty_cache()
+    # The repairs fall behind the reads that find the damage.
+    cluster.run_admin("rebuild", "set", "--cap", "64KiB")
+    layout, term = examine_disk(cluster, 0), cluster.get_status()["term"]
+    for disk in cluster.disks[:2]:
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "media-error",
+                    layout["stripe_area_offset"] + 4 * MIB, 14 * MIB)
+    # Each read marks only its own row, and every second row is the most expensive pattern for the log.
+    run_program("qemu-img", "bench", "-f", "raw", "-d", 16, "-s", BLOCK_SIZE, "-S", 2 * BLOCK_SIZE,
+                "-c", size // (2 * BLOCK_SIZE), uri)
+    wait_until(lambda: "state_log_overflow" in list_event_types(cluster), "the overflow")
+    assert cluster.get_status()["term"] == term
+    cluster.empty_cache()
+    verify_pattern(uri, 7, size)
+    assert cluster.get_status()["bad_block_count"] == 0
 
 
 def test_write_that_cannot_be_destaged_stops_no_other_write(filled_set):
