@@ -34,7 +34,7 @@ def start_load(cluster):
     return subprocess.Popen([BIN_DIRECTORY / "ecvol-bench", "load", "--address", cluster.uri.removeprefix("nbd://"),
                              "--rate", "200000", "--duration", "4s", "--threads", "6", "--volume",
                              *(f"volume{index}" for index in range(LOADED_VOLUME_COUNT))],
-                            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+                            stdout=subprocess.DEVNULL)
 
 
 def wait_until_loaded(cluster):
@@ -61,6 +61,7 @@ def measure_takeover(cluster):
     cluster.run_verb("restart", "controller1")
     load = start_load(cluster)
     time.sleep(2)
+    assert load.poll() is None, f"the first load exited with {load.returncode}"
     first_memory = read_peak_memory(cluster, 0)
     start_time = time.monotonic()
     cluster.run_verb("kill", "controller0")
@@ -71,7 +72,7 @@ def measure_takeover(cluster):
     load = start_load(cluster)
     status = wait_until_loaded(cluster)
     loaded_seconds = time.monotonic() - start_time
-    load.wait()
+    assert load.wait() == 0, f"the second load exited with {load.returncode}"
     print(f"log {status['checksums']['log_bytes'] / MIB:.0f} MiB; first read after {read_seconds:.2f} s; "
           f"log loaded after {loaded_seconds:.2f} s; peak memory {first_memory:.0f} MiB before and "
           f"{read_peak_memory(cluster, 1):.0f} MiB after the takeover", flush=True)

@@ -16,6 +16,9 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   shards_ = std::vector<Shard>(std::min<uint64_t>(regions_.size(), kMaxShardCount));
   shard_slot_count_ = std::min(divide_rounding_up(regions_.size(), shards_.size()) * region_block_count_,
                                cache_size_ / (kBlockSize + sizeof(CacheSlot)) / shards_.size());
+  // After uniform writes, no region's vector then grows.
+  loaded_entry_capacity_ =
+      (record.log_head - record.log_tail) * layout_.data_count * kLogBlockRecordCount / regions_.size() * 9 / 8;
   log_stamps_.resize(geometry_.log_row_count);
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
     set_log_stamp(sequence, Stamp{.serial = sequence});
@@ -181,6 +184,7 @@ void ChecksumTable::load_records(std::span<const LogRecord> records) {
 void ChecksumTable::load_record(const LogRecord& record, uint64_t region_index) {
   Region& region = regions_[region_index];
   if (record.get_kind() == LogRecord::Kind::kEntry) {
+    if (region.loaded_entries.empty()) region.loaded_entries.reserve(loaded_entry_capacity_);
     region.loaded_entries.emplace_back(get_index(record.get_location()), record.get_entry());
     return;
   }

@@ -127,6 +127,7 @@ class ChecksumTable {
   uint64_t region_span_ = 0;
   uint64_t region_block_count_ = 0;
   uint64_t shard_slot_count_ = 0;
+  uint64_t loaded_entry_capacity_ = 0;  // With which a region starts.
   std::atomic<bool> exists_ = false;
   std::atomic<bool> is_loading_ = true;
   std::vector<Region> regions_;

@@ -3,6 +3,10 @@
 #include "engine/checksum_store/log_loader.h"
 
 namespace ecvol {
+namespace {
+// A full log of 1 GiB takes 26 CPUs about 0.7 s (journal/checksums.md).
+constexpr double kMaxLoadedBytesPerSecond = 1.5e9;
+}  // namespace
 
 ChecksumStore::ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record)
     : array_(array),
@@ -95,7 +99,11 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
 }
 
 Task<bool> ChecksumStore::wait_until_loaded(TimePoint deadline) {
-  return context_.scope.wait_until(progressed_, [this] { return is_loaded_.load(); }, deadline);
+  const uint64_t log_size = (record_.log_head - record_.log_tail) * context_.layout.data_count * kBlockSize;
+  const bool can_finish = static_cast<double>(log_size) <= kMaxLoadedBytesPerSecond * to_seconds(deadline - get_time());
+  co_return can_finish ? co_await context_.scope.wait_until(
+                             progressed_, [this] { return is_loaded_.load(); }, deadline)
+                       : is_loaded_.load();
 }
 
 Task<bool> ChecksumStore::drain(TimePoint deadline) {

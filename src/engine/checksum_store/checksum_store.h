@@ -19,7 +19,7 @@ class ChecksumStore {
   void start(bool was_stopped_cleanly);
   // Gives a set of format version 1 a table in the zeroed `geometry.extents`, with every row uncovered.
   Task<Status> create_table(ChecksumGeometry geometry);
-  // Also true for a set without a table.
+  // Also true for a set without a table. False at once if the log is too long to be loaded by `deadline`.
   Task<bool> wait_until_loaded(TimePoint deadline);
   // Ends all writes, so that no row is half written at a clean stop.
   Task<bool> drain(TimePoint deadline);
