@@ -25,6 +25,13 @@ std::string format_json(const Json& document, int indent) {
   return document.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
+Status make_decode_error(const Json::exception& exception) {
+  return make_error(ErrorCode::kInternal,
+                    "the controller's answer has an unknown form, so it probably runs another version; restart it "
+                    "after an upgrade ({})",
+                    exception.what());
+}
+
 std::string escape_control_characters(std::string_view text) {
   std::string escaped;
   for (const char character : text) {

@@ -23,13 +23,16 @@ std::string escape_control_characters(std::string_view text);
 Json encode_error(const Status& error);
 Status decode_error(const Json& document);
 
+// For a document that lacks a field or has one of another type.
+Status make_decode_error(const Json::exception& exception);
+
 template <typename T>
 Result<T> decode_json(const Result<Json>& document) {
   if (!document.ok()) return document.status();
   try {
     return document->get<T>();
   } catch (const Json::exception& exception) {
-    return make_error(ErrorCode::kInternal, "unexpected JSON document: {}", exception.what());
+    return make_decode_error(exception);
   }
 }
 

@@ -45,7 +45,7 @@ CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDe
     try {
       status = run_action();
     } catch (const Json::exception& exception) {
-      status = make_error(ErrorCode::kInternal, "unexpected JSON document: {}", exception.what());
+      status = make_decode_error(exception);
     }
     if (status.ok()) return;
     context.print_error(status);

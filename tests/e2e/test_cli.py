@@ -1,9 +1,12 @@
 """The commands of ecvol: results, text, exit statuses and bad input."""
 
+import http.server
 import json
 import re
 import shlex
+import socketserver
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -49,6 +52,21 @@ def test_missing_controller_is_an_error_and_unknown_health(work_directory):
     result = run_ecvol("status", "--socket", socket_path, "--json", expected_status=1)
     assert str(socket_path) in result.stderr and json.loads(result.stdout)["error"]["code"] == "UNAVAILABLE"
     run_ecvol("--socket", socket_path, "health", expected_status=3)
+
+
+@pytest.mark.parametrize("arguments, expected_status", [(["status"], 1), (["health"], 3), (["volume", "show", "a"], 1)])
+def test_answer_of_another_version_is_named(work_directory, arguments, expected_status):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def send_answer(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 20\r\n\r\n{"state": "healthy"}')
+
+        do_GET = do_POST = send_answer
+
+    with socketserver.UnixStreamServer(str(work_directory / "admin.sock"), Handler) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        result = run_ecvol("--socket", work_directory / "admin.sock", *arguments, expected_status=expected_status)
+    assert "another version" in result.stderr
 
 
 def test_bash_completion_offers_subcommands_and_visible_options():
