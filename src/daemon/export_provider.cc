@@ -1,7 +1,5 @@
 #include "daemon/export_provider.h"
 
-#include <absl/strings/escaping.h>
-
 #include "admin/volume_address.h"
 #include "daemon/volume_export.h"
 
@@ -68,12 +66,11 @@ void ExportProvider::report_refusal(const NbdClientInfo& client, const Status& r
     interval_refusal_count_ = 0;
   }
   if (++interval_refusal_count_ > kMaxLoggedRefusalCount) return;
-  services_.record_event(
-      {EventSeverity::kWarning, "client_refused",
-       fmt::format("refused the client at {}: {}{}", client.peer_address, absl::Utf8SafeCHexEscape(reason.message()),
-                   interval_refusal_count_ == kMaxLoggedRefusalCount
-                       ? "; further refusals in this minute are not logged"
-                       : "")});
+  services_.record_event({EventSeverity::kWarning, "client_refused",
+                          fmt::format("refused the client at {}: {}{}", client.peer_address, get_message(reason),
+                                      interval_refusal_count_ == kMaxLoggedRefusalCount
+                                          ? "; further refusals in this minute are not logged"
+                                          : "")});
 }
 
 std::shared_ptr<const AccessPolicy> ExportProvider::get_policy() const {
