@@ -142,7 +142,7 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   tasks.spawn(pacer_.run());
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
   // A long log loads while the set serves, and reads are verified by parity until then.
-  co_await checksum_store_.wait_until_loaded(get_time() + context_.options.lease_duration / 4);
+  co_await checksum_store_.wait_until_loaded(get_time() + context_.timeouts.checksum_load_timeout);
   if (!array_.checksums.exists() && context_.options.added_checksum_table) tasks.spawn(add_checksum_table());
   is_serving_ = true;
   status_handler_();
@@ -159,8 +159,8 @@ bool ActiveSet::is_ready_to_scan(BitMask slow_members) const {
 Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slow_members) {
   // The first checkpoint repeats the journal states that were read. It voids any newer, uncommitted one, whose segments
   // recovery is about to reuse.
-  while (!(co_await checkpointer_.commit_checkpoint(get_time() + 2 * context_.options.absence_timeout)).ok()) {
-    if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
+  while (!(co_await checkpointer_.commit_checkpoint(get_time() + context_.timeouts.first_checkpoint_timeout)).ok()) {
+    if (context_.scope.is_stopped()) co_return context_.make_wait_error("the journals");
     // Members that are connected or still connecting are only slow, and would be as slow for a standby.
     const BitMask members = sessions_.get_connected_members() | membership_.get_undecided_members();
     if (members.get_count() < context_.layout.data_count) set_recovery_problem("too few members confirm a checkpoint");
@@ -173,7 +173,7 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
     const uint64_t ticket = sessions_.changed.get_ticket();
     Result<std::vector<RecoveredJournal>> journals =
         co_await recovery_.read_journals(membership_.get_members_with_lost_fragments());
-    if (context_.scope.is_stopped()) co_return context_.make_wait_error("");
+    if (context_.scope.is_stopped()) co_return context_.make_wait_error("the journals");
     // No problem is reported yet, because a standby would take over and repeat the same attempt.
     if (!journals.ok() && !std::exchange(slow_members, {}).is_empty()) continue;
     set_recovery_problem(get_message(journals.status()));
@@ -308,7 +308,7 @@ Task<Status> ActiveSet::drain() {
   if (!is_serving() || !sessions_.has_quorum()) {
     co_return absl::UnavailableError("the set is not in service, so the next start has to recover it");
   }
-  const TimePoint deadline = get_time() + 4 * context_.options.io_timeout;
+  const TimePoint deadline = get_time() + context_.timeouts.drain_timeout;
   ECVOL_CO_RETURN_IF_ERROR(co_await catalog_->drain(deadline));
   if (!co_await checksum_store_.drain(deadline)) co_return context_.make_wait_error("the checksum log");
   co_return co_await membership_.record_clean_stop();

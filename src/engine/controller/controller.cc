@@ -154,7 +154,7 @@ class Controller::Implementation {
   // Keeps `duplicate` in the status while it holds the superblock of `disk_uuid` and is not that member.
   Task<> report_duplicate(std::shared_ptr<ActiveSet> active, DuplicateDisk duplicate, Uuid disk_uuid) {
     Context& context = active->get_context();
-    while (co_await context.scope.sleep_for(4 * context.options.absence_timeout)) {
+    while (co_await context.scope.sleep_for(context.timeouts.duplicate_probe_interval)) {
       const Result<Superblock> superblock =
           co_await probe_superblock(resources.connector, duplicate.address, context.options.absence_timeout);
       // Another address of the member's own disk shows this term's promise.

@@ -31,7 +31,7 @@ Checkpointer::Checkpointer(Context& context, Sessions& sessions, Validity& valid
     : context_(context),
       sessions_(sessions),
       log_keeper_(context, sessions, validity),
-      heartbeat_interval_(context.options.lease_duration / 5),
+      heartbeat_interval_(context.timeouts.heartbeat_interval),
       slots_(context.layout.get_slot_count()) {
   for (Notifier* notifier : {&requested_, &built_, &progressed_}) context.scope.watch(*notifier);
   for (Slot& slot : slots_) context.scope.watch(slot.confirmed);
@@ -233,10 +233,10 @@ void Checkpointer::update_commit_and_lease() {
     sequences.push_back(slots_[member].confirmed_sequence);
     start_times.push_back(slots_[member].lease_start_time);
   }
-  // Any p + 1 members include one that a new controller has to reserve (M4). The margin covers clock drift.
+  // Any p + 1 members include one that a new controller has to reserve (M4).
   const BootTime lease_start_time = get_nth_largest(start_times, context_.layout.parity_count + 1);
   const bool had_lease = has_lease();
-  lease_end_time_ = std::max(lease_end_time_.load(), lease_start_time + context_.options.lease_duration * 49 / 50);
+  lease_end_time_ = std::max(lease_end_time_.load(), lease_start_time + context_.timeouts.usable_lease_duration);
 
   const uint64_t sequence = get_nth_largest(sequences, context_.layout.data_count);
   std::shared_ptr<const Version> committed;

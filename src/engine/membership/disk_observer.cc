@@ -25,14 +25,14 @@ bool DiskObserver::has_probed_all() const {
 
 Task<> DiskObserver::poll_disk(std::string address) {
   Observation& observation = observations_[address];
-  const Duration period = options_.lease_duration / 16;
+  const Duration period = timeouts_.standby_poll_interval;
   do {
     Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, options_.absence_timeout);
     Status status = disk.status();
     while (status.ok() && !scope_.is_stopped()) {
       const TimePoint start_time = get_time();
       Result<Superblock> superblock = co_await disk->read_superblock();
-      observation.is_slow = get_time() - start_time > options_.lease_duration / 4;
+      observation.is_slow = get_time() - start_time > timeouts_.slow_probe_duration;
       status = superblock.status();
       if (!status.ok()) break;
       const std::optional<Superblock>& previous = observation.superblock;

@@ -6,6 +6,7 @@
 
 #include "base/scope.h"
 #include "engine/membership/disk_handle.h"
+#include "engine/session/timeouts.h"
 
 namespace ecvol {
 
@@ -40,6 +41,7 @@ class DiskObserver {
   Task<> poll_disk(std::string address);
 
   const EngineOptions& options_;
+  const Timeouts timeouts_{options_};
   DiskConnector& connector_;
   Scope& scope_;
   std::map<std::string, Observation> observations_;

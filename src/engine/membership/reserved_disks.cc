@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/metadata/state_log.h"
+#include "engine/session/timeouts.h"
 
 namespace ecvol {
 namespace {
@@ -87,7 +88,7 @@ Task<> ReservedDisks::hold_disk(std::shared_ptr<State> state, size_t index, Disk
   state->changed.notify_all();
   for (bool is_first_write = true; disk.error.ok(); is_first_write = false) {
     co_await state->changed.wait_until([&] { return state->is_stopped || disk.promised_term != state->term; },
-                                       get_time() + options.lease_duration / 5);
+                                       get_time() + Timeouts(options).heartbeat_interval);
     if (state->is_stopped) break;
     auto& [handle, superblock] = *disk.reserved;
     // Until the checkpoint is loaded the previous promise is repeated, so a takeover that fails to load it leaves none.

@@ -50,7 +50,7 @@ Task<std::optional<TakeoverResult>> Standby::wait_for_takeover() {
   while (!scope_.is_stopped()) {
     const uint64_t ticket = observer_.probed.get_ticket();
     if (std::optional<TakeoverResult> takeover = co_await try_take_over()) co_return takeover;
-    co_await observer_.probed.wait(ticket, get_time() + options_.lease_duration / 16);
+    co_await observer_.probed.wait(ticket, get_time() + timeouts_.standby_poll_interval);
   }
   co_return std::nullopt;
 }
@@ -127,7 +127,7 @@ Task<bool> Standby::check_for_originals(const Survey& survey) {
                     fmt::format("checking whether {} and {} are the same disk", address, recorded_address));
     if (is_idle) {
       co_await renew_nonce(connector_, address, superblock, options_.absence_timeout);
-      co_await scope_.sleep_for(options_.lease_duration / 4);
+      co_await scope_.sleep_for(timeouts_.slow_probe_duration);
     }
     co_return true;
   }
@@ -154,7 +154,7 @@ bool Standby::check_for_mixed_copies(const Survey& survey) {
 Standby::Activity Standby::assess_activity(const Survey& survey) {
   const Superblock& newest = *survey.assembly.newest;
   const Duration lease_duration = std::max(options_.lease_duration, Duration(newest.checkpoint.lease_nanoseconds));
-  const Duration recent_duration = options_.lease_duration / 3;
+  const Duration recent_duration = timeouts_.recent_heartbeat_duration;
   Activity activity{.is_settled = observer_.has_probed_all()};
   // A slow disk may still be receiving a checkpoint that another one has held for a lease duration.
   CheckpointId old_id;
@@ -184,7 +184,7 @@ Standby::Activity Standby::assess_activity(const Survey& survey) {
     if (chosen != survey.assembly.disk_by_member.end() && chosen->second == index) {
       activity.reachable.insert(*member);
       // The read that is in flight may be the first slow one.
-      if (observation.is_slow || get_time() - observation.read_time > options_.lease_duration / 2)
+      if (observation.is_slow || get_time() - observation.read_time > timeouts_.stale_probe_duration)
         activity.slow.insert(*member);
       if (is_stopped || observation.get_silence() >= lease_duration) activity.silent.insert(*member);
     } else if (observation.has_changed() && observation.get_silence() < recent_duration) {

@@ -96,6 +96,7 @@ class Standby {
   Task<Result<TakeoverResult>> take_over(const Survey& survey, Activity activity);
 
   const EngineOptions& options_;
+  const Timeouts timeouts_{options_};
   DiskConnector& connector_;
   const StandbyOptions standby_options_;
   StatusHandler status_handler_;

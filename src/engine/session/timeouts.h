@@ -1,4 +1,4 @@
-// The durations that sessions and the membership derive from the configured ones.
+// The durations that the engine derives from the configured ones.
 #pragma once
 
 #include <algorithm>
@@ -25,7 +25,24 @@ struct Timeouts {
         copy_target_timeout(std::max(options.spare_timeout, options.absence_timeout)),
         spare_poll_interval(std::clamp<Duration>(options.spare_timeout / 4, 10ms, 1s)),
         spare_retry_delay(4 * options.absence_timeout),
-        spare_probe_interval(options.lease_duration / 5) {}
+        spare_probe_interval(options.lease_duration / 5),
+        heartbeat_interval(options.lease_duration / 5),
+        usable_lease_duration(options.lease_duration * 49 / 50),
+        standby_poll_interval(options.lease_duration / 16),
+        slow_probe_duration(options.lease_duration / 4),
+        stale_probe_duration(options.lease_duration / 2),
+        recent_heartbeat_duration(options.lease_duration / 3),
+        duplicate_probe_interval(4 * options.absence_timeout),
+        first_checkpoint_timeout(2 * options.absence_timeout),
+        checksum_load_timeout(options.lease_duration / 4),
+        redundant_read_timeout(options.absence_timeout / 8),
+        drain_timeout(4 * options.io_timeout),
+        stop_zeroing_timeout(options.io_timeout / 4),
+        commit_allowance(options.io_timeout / 2),
+        late_request_duration(options.io_timeout / 10),
+        zero_admission_timeout(options.io_timeout / 4),
+        max_zeroing_step_duration(options.absence_timeout / 8),
+        min_repair_pass_interval(options.absence_timeout / 2) {}
 
   Duration silence_check_interval;
   // For a request or a connection that a disk passes over while it answers later requests.
@@ -53,6 +70,26 @@ struct Timeouts {
   Duration spare_poll_interval;
   Duration spare_retry_delay;     // After a spare has failed a probe or a claim.
   Duration spare_probe_interval;  // As often as an idle member is written, so that other sets see that it is in use.
+
+  Duration heartbeat_interval;
+  Duration usable_lease_duration;  // The margin covers the drift between two controllers' clocks.
+  Duration standby_poll_interval;
+  Duration slow_probe_duration;   // A takeover does not wait for a disk whose superblock read takes longer,
+  Duration stale_probe_duration;  // nor for one whose last completed read is older than this.
+  Duration recent_heartbeat_duration;
+  Duration duplicate_probe_interval;
+
+  Duration first_checkpoint_timeout;  // Then a recovery checks whether too few members are connected.
+  Duration checksum_load_timeout;     // Then the set serves while the checksum log loads.
+  Duration redundant_read_timeout;    // For further members' blocks of a catalog row that is already decodable.
+  Duration drain_timeout;
+  Duration stop_zeroing_timeout;  // Then a stop no longer waits for a large amount of zeroing.
+
+  Duration commit_allowance;        // The part of the I/O timeout that a change needs for one commit.
+  Duration late_request_duration;   // A large request that is older runs more of its parts at once.
+  Duration zero_admission_timeout;  // Without a commit for this time, zeros no longer wait for their budget.
+  Duration max_zeroing_step_duration;
+  Duration min_repair_pass_interval;
 };
 
 }  // namespace ecvol

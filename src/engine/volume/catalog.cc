@@ -185,7 +185,7 @@ Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline)
   const auto needs_no_zeroing = [&] {
     return extent_count <= totals_.free_bytes / layout_.get_extent_size() || extent_count > count_unreserved_extents();
   };
-  co_await context_.scope.wait_until(changed_, needs_no_zeroing, deadline - context_.options.io_timeout / 2);
+  co_await context_.scope.wait_until(changed_, needs_no_zeroing, deadline - context_.timeouts.commit_allowance);
   co_return co_await wait_for_turn(deadline);
 }
 
@@ -241,7 +241,7 @@ Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttri
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_space(count_extents(size), size));
   if (volume_ids_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kUnknown) {
-    co_return make_error(ErrorCode::kResourceExhausted, "no room for volume {}: the set holds at most {} volumes",
+    co_return make_error(ErrorCode::kResourceExhausted, "cannot create volume {}: the set holds at most {} volumes",
                          quote_name(name), layout_.max_volume_count);
   }
   VolumeEntry volume{store_.get_last_volume_id() + 1, size, std::move(name), std::move(attributes)};
@@ -399,7 +399,7 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const auto idle_count = std::make_shared<size_t>(0);
   const size_t volume_count = entries_.size();
   for (const auto& [id, entry] : entries_) context_.scope.get_tasks().spawn(count_when_idle(entry.state, idle_count));
-  const TimePoint zeroing_deadline = get_time() + context_.options.io_timeout / 4;
+  const TimePoint zeroing_deadline = get_time() + context_.timeouts.stop_zeroing_timeout;
   const auto is_idle = [&] {
     const uint64_t zero_size = freeing_extent_count_ * layout_.get_extent_row_count() * kBlockSize;
     return *idle_count == volume_count && !is_changing_ && rewrite_count_ == 0 &&

@@ -189,7 +189,7 @@ Task<> Catalog::zero_extents() {
     const TimePoint start_time = get_time();
     co_await array_.zero_rows(std::move(ranges));
     const uint64_t zeroed_size = extents.size() * extent_size;
-    const bool is_fast = get_time() - start_time < context_.options.absence_timeout / 8;
+    const bool is_fast = get_time() - start_time < context_.timeouts.max_zeroing_step_duration;
     step_size = std::max(is_fast ? std::max(step_size, 2 * zeroed_size) : zeroed_size / 2, kMaxZeroSize);
     array_.sessions.changed.notify_all();
     // This makes the dirty rows of absent members durable (J3).

@@ -44,7 +44,7 @@ Task<> Catalog::store_outdated_rows() {
 Task<> Catalog::repair_bad_blocks() {
   Duration pass_duration{};
   // With many bad blocks a pass is long, and it then takes a twentieth of the time.
-  while (co_await context_.scope.sleep_for(std::max(context_.options.absence_timeout / 2, 20 * pass_duration))) {
+  while (co_await context_.scope.sleep_for(std::max(context_.timeouts.min_repair_pass_interval, 20 * pass_duration))) {
     pass_duration = {};
     for (uint32_t first_extent = 0; !totals_.is_damaged;) {
       const TimePoint start_time = get_time();

@@ -17,16 +17,17 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
   }
 
   Task<std::vector<CatalogRow>> read_rows(TimePoint deadline) {
-    TimePoint spare_deadline = kNoDeadline;
+    TimePoint redundant_read_deadline = kNoDeadline;
     while (true) {
       const uint64_t ticket = answered_.get_ticket();
       const bool is_decodable = refresh_rows();
-      if (array_.context.scope.is_stopped() || get_time() >= std::min(deadline, spare_deadline)) break;
+      if (array_.context.scope.is_stopped() || get_time() >= std::min(deadline, redundant_read_deadline)) break;
       for (const uint32_t member : layout_.get_all_members()) submit_reads(member);
       if (is_decodable && std::ranges::max(request_counts_) == 0) break;
-      spare_deadline = is_decodable ? std::min(spare_deadline, get_time() + array_.context.options.absence_timeout / 8)
-                                    : kNoDeadline;
-      co_await answered_.wait(ticket, std::min({deadline, spare_deadline, get_time() + kMemberPollInterval}));
+      redundant_read_deadline =
+          is_decodable ? std::min(redundant_read_deadline, get_time() + array_.context.timeouts.redundant_read_timeout)
+                       : kNoDeadline;
+      co_await answered_.wait(ticket, std::min({deadline, redundant_read_deadline, get_time() + kMemberPollInterval}));
     }
     co_return std::exchange(rows_, {});
   }

@@ -86,7 +86,7 @@ Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer) {
   } else {
     for (uint64_t done = 0; done < buffer.size();) {
       std::vector<Task<Status>> parts;
-      const bool is_late = get_time() > start_time + context_.options.io_timeout / 10;
+      const bool is_late = get_time() > start_time + context_.timeouts.late_request_duration;
       while (done < buffer.size() &&
              parts.size() < (is_late ? kLateConcurrentReadPartCount : kConcurrentReadPartCount)) {
         const uint64_t length = std::min(buffer.size() - done, kReadPartSize - (offset + done) % kBlockSize);

@@ -40,7 +40,7 @@ Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, Ti
   const TimePoint start_time = deadline - context_.options.io_timeout;
   const auto is_admitted = [&] {
     return services_.dirty_zero_bytes < context_.options.max_dirty_bytes / 4 || !services_.sessions.has_quorum() ||
-           get_time() >= std::max(start_time, context_.commit_time.load()) + context_.options.io_timeout / 4;
+           get_time() >= std::max(start_time, context_.commit_time.load()) + context_.timeouts.zero_admission_timeout;
   };
   while (!is_admitted() && co_await context_.scope.sleep_for(kBudgetPollInterval)) {
   }

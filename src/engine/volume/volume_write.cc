@@ -104,7 +104,8 @@ void VolumeState::extend_deadline(TimePoint& deadline) const {
   const Duration timeout = context_.options.io_timeout;
   const bool is_outage =
       services_.sessions.has_excess_loss() || get_time() < context_.excess_slowness_time.load() + timeout;
-  deadline = std::max(deadline, (is_outage ? commit_time_ : context_.commit_time.load()) + timeout / 2);
+  deadline =
+      std::max(deadline, (is_outage ? commit_time_ : context_.commit_time.load()) + context_.timeouts.commit_allowance);
 }
 
 bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
