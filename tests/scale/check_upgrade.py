@@ -1,7 +1,7 @@
 """Upgrades sets that release 1.0.0 has left crashed with a full journal: healthy, degraded and during a rebuild.
 
 Usage, after `scripts/build release all`:
-PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py BIN_DIRECTORY_OF_1.0.0
+PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py BIN_DIRECTORY_OF_1.0.0 [healthy|degraded|rebuilding]...
 It prints one line for each set, and fails at the first wrong block.
 """
 
@@ -38,7 +38,8 @@ def connect_volume(cluster, name):
 def write_until_blocked(cluster, contents, generator):
     """Applies the acknowledged writes to `contents`. Returns their size, and the unanswered one of each volume."""
     clients = {name: connect_volume(cluster, name) for name in contents}
-    blocked_writes, written_size = {}, 0
+    blocked_writes: dict[str, tuple[int, bytes]] = {}
+    written_size = 0
     while len(blocked_writes) < len(clients):
         name = generator.choice(sorted(clients.keys() - blocked_writes.keys()))
         data = generator.randbytes(generator.choice([1, 1, 1, 3, 20, 100]) * BLOCK_SIZE)
@@ -106,7 +107,7 @@ def upgrade_set(cluster, scenario, contents, blocked_writes):
     text = description.read_text()
     description.write_text(text.replace(LONG_TIMEOUTS[0], RATE_CAP).replace(LONG_TIMEOUTS[1], RATE_CAP))
     # A degraded set loses the hung member too, so that p are missing.
-    dead_indexes = {"healthy": [], "degraded": [LOST_MEMBER, HUNG_MEMBER], "rebuilding": [LOST_MEMBER]}[scenario]
+    dead_indexes = [LOST_MEMBER, HUNG_MEMBER][:{"healthy": 0, "rebuilding": 1, "degraded": 2}[scenario]]
     for index, disk in enumerate(cluster.disks):
         if index not in dead_indexes:
             cluster.run_verb("restart", disk["name"])
