@@ -12,14 +12,17 @@ from harness import BIN_DIRECTORY, check_logs, run_ecvol, run_program, wait_unti
 
 BENCH = BIN_DIRECTORY / "ecvol-bench"
 TINY_SET = ["--disk-size", "256MiB", "--volumes", "4", "--threads", "1"]
+SMALLEST_SET = ["--disk-size", "64MiB", "--volumes", "4", "--threads", "1"]
 SHORT_RUN = ["--runs", "1", "--writes-per-second", "1500", "--healthy", "0.5s", "--cycles", "0s", "--duration", "0.5s",
              "--absence", "0.3s", "--distributions", "skewed"]
+RUN_TIMEOUT = 1800  # A run writes and reads gigabytes, and one thread transfers about 25 MB/s under TSan.
 
 
 def test_run_measures_the_headline_and_removes_its_set(work_directory):
     output_directory = work_directory / "output"
     result = run_program(BENCH, "run", *TINY_SET, *SHORT_RUN, "--scenarios", "floor,rebuild,catch_up,queue_depth_one",
-                         "--parent-directory", work_directory, "--output-directory", output_directory)
+                         "--parent-directory", work_directory, "--output-directory", output_directory,
+                         timeout=RUN_TIMEOUT)
     summary = result.stdout[result.stdout.index("summary"):]
     assert len(summary) < 2000
     assert "not the reference set-up" in summary
@@ -48,9 +51,9 @@ def test_run_measures_the_headline_and_removes_its_set(work_directory):
     ("sata", "capacity_requests_per_second"), ("tls", "tls_rate_ratio"), ("low_rate", "controller_core_count")])
 def test_scenario_reports_its_metric_and_leaves_no_file(memory_directory, scenario, expected_metric):
     output_directory = memory_directory / "output"
-    result = run_program(BENCH, "run", "--disk-size", "64MiB", "--volumes", 4, "--threads", 1, *SHORT_RUN,
-                         "--scenarios", scenario, "--json",
-                         "--parent-directory", memory_directory, "--output-directory", output_directory)
+    result = run_program(BENCH, "run", *SMALLEST_SET, *SHORT_RUN, "--scenarios", scenario, "--json",
+                         "--parent-directory", memory_directory, "--output-directory", output_directory,
+                         timeout=RUN_TIMEOUT)
     assert json.loads(result.stdout)["scenarios"][0]["metrics"][expected_metric]["median"] > 0
     assert list(memory_directory.iterdir()) == [output_directory]
 
@@ -68,7 +71,7 @@ def test_interrupted_run_removes_its_set(work_directory):
 
 def test_load_drives_the_set_that_up_left_running(work_directory):
     directory = work_directory / "set"
-    run_program(BENCH, "up", directory, *TINY_SET)
+    run_program(BENCH, "up", directory, *SMALLEST_SET)
     try:
         for arguments in (["--rate", "2000", "--pattern", "skewed"], ["--queue-depth", "4", "--size", "1536"]):
             result = run_program(BENCH, "load", "--reuse", directory, "--threads", "1", "--duration", "0.5s",

@@ -62,7 +62,8 @@ LoadOptions make_load_options(const BenchmarkSetup& setup) {
   return {.thread_count = setup.load_thread_count,
           .cpus = setup.load_cpus,
           .is_polling = setup.load_cpus != setup.set_cpus && setup.load_thread_count <= setup.load_cpus.size(),
-          .seed = setup.seed};
+          .seed = setup.seed,
+          .check_cancellation = check_not_interrupted};
 }
 
 std::string make_volume_name(uint32_t index) {

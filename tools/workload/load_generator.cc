@@ -97,6 +97,7 @@ class LoadGenerator::Implementation {
     ECVOL_CHECK(!is_running);
     const LoadTotals before = get_totals();
     run_on_workers([mode](LoadWorker& worker) { return worker.sweep_volumes(mode); });
+    ECVOL_RETURN_IF_ERROR(options.check_cancellation());
     const LoadTotals after = get_totals();
     const uint64_t wrong_block_count = after.wrong_block_count - before.wrong_block_count;
     const uint64_t failed_request_count = after.failed_request_count - before.failed_request_count;

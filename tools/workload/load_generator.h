@@ -9,6 +9,7 @@
 //   generator->get_totals().wrong_block_count
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -38,6 +39,8 @@ struct LoadOptions {
   InitialContent initial_content = InitialContent::kZeros;
   // After a lost connection, requests are sent again on a new one. They fail when there is none within this time.
   Duration reconnect_timeout = 30s;
+  // Called on any thread. Once it returns an error, a prefill or a read-back ends early with that error.
+  std::function<Status()> check_cancellation = [] { return Status(); };
 };
 
 // Counts since connect(), of prefill, loads and read-back together.

@@ -249,6 +249,7 @@ void LoadWorker::send_queued_requests(VolumeState& volume) {
 }
 
 void LoadWorker::send_next_sweep_request() {
+  if (!options_.check_cancellation().ok()) sweep_requests_.clear();
   if (sweep_requests_.empty()) return;
   const auto [volume, request] = sweep_requests_.front();
   sweep_requests_.pop_front();
