@@ -12,7 +12,7 @@ from harness import Cluster, check_logs
 
 # These take minutes under a sanitizer. They start first, so that no worker runs one while the others are idle.
 LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_run_measures_the_headline", "test_many_volumes_trim_at_once",
-                      "test_scenario_reports_its_metric", "test_random_faults_keep_every_promise[1-")
+                      "test_demo_resumes_the_rebuild", "test_random_faults_keep_every_promise[1-")
 
 
 def pytest_configure() -> None:

@@ -1,5 +1,6 @@
 #include "tools/disk_server/backing_file.h"
 
+#include <absl/base/dynamic_annotations.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
@@ -154,6 +155,7 @@ Status BackingFile::preallocate() {
   if (madvise(content, size_, MADV_POPULATE_WRITE) != 0) {
     return fallocate(get_descriptor(), 0, 0, size_) == 0 ? Status() : make_io_error("preallocate", 0);
   }
+  ABSL_ANNOTATE_BENIGN_RACE_SIZED(content, size_, "as on a drive, a read may overlap a write of another connection");
   mapped_content_ = content;
   return {};
 }
