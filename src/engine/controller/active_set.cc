@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "engine/controller/status_report.h"
-
 namespace ecvol {
 namespace {
 
@@ -336,102 +334,6 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
   inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes / 3;
   inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
   return inputs;
-}
-
-std::vector<BadBlock> ActiveSet::list_bad_blocks(size_t max_count) const {
-  const Layout& layout = context_.layout;
-  std::vector<BadBlock> blocks;
-  for (const uint32_t member : layout.get_all_members()) {
-    for (const uint64_t row :
-         validity_.list_marks(member, RowMark::kLost, {0, layout.get_row_count()}, max_count - blocks.size())) {
-      const std::optional<VolumeLocation> location =
-          catalog_->locate_address(layout.get_address({row, layout.get_position(row, member)}));
-      if (location) blocks.push_back({location->name, location->offset, member});
-    }
-  }
-  std::ranges::sort(blocks, {}, [](const BadBlock& block) { return std::tie(block.volume_name, block.offset); });
-  return blocks;
-}
-
-SetStatus ActiveSet::get_status() const {
-  const Layout& layout = context_.layout;
-  const std::shared_ptr<const MembershipView> view = membership_.get_view();
-  const std::vector<MemberRecord>& committed_slots = view->committed.slots;
-  Checkpoint checkpoint = view->current;
-  checkpoint.id.term = context_.term;
-  checkpoint.scrub = view->committed.scrub;
-  if (view->committed.checksums.geometry.exists()) checkpoint.checksums = view->committed.checksums;
-  BitMask connected;
-  for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
-    MemberRecord& record = checkpoint.slots[slot];
-    const bool is_switching =
-        view->slots[slot].member.is_in_state(ConnectionState::kSwitching) && sessions_.has_quorum();
-    if (is_switching || sessions_.get_session_id(slot) != kNoSession) connected.insert(slot);
-    // Progress counts once it is committed, and a loss at once.
-    const bool is_committed = slot < committed_slots.size() && committed_slots[slot].disk_uuid == record.disk_uuid;
-    // A finished copy was complete before the switch.
-    if (!is_committed && !record.is_rebuilding) continue;
-    record.cursor = is_committed ? committed_slots[slot].cursor : 0;
-    record.is_out_of_sync |= !is_committed || committed_slots[slot].is_out_of_sync;
-    record.is_rebuilding |= !is_committed || committed_slots[slot].is_rebuilding;
-  }
-  SetStatus status = describe_checkpoint(set_uuid_, layout, checkpoint, connected);
-  status.is_active = true;
-  for (MemberStatus& member : status.members) {
-    const uint32_t index = member.index;
-    const SlotStatistics& statistics = sessions_.get_statistics(index);
-    member.read_bytes = statistics.read_bytes;
-    member.written_bytes = statistics.written_bytes;
-    member.media_error_count = statistics.media_error_count;
-    member.checksum_error_count = statistics.checksum_error_count;
-    member.disconnect_count = statistics.disconnect_count;
-    member.dirty_bytes = validity_.count_marks(index, RowMark::kDirty) * kBlockSize;
-    const Member& state = view->slots[index].member;
-    member.latency_seconds = to_seconds(view->slots[index].latency.mean);
-    member.is_slow = view->slots[index].latency.is_slow;
-    member.model = state.get_drive_identity().model;
-    member.serial_number = state.get_drive_identity().serial_number;
-    member.slot = state.get_drive_identity().slot;
-    if (!member.is_reachable && !member.is_offline) {
-      member.reason = state.get_reason();
-      if (state.is_in_state(ConnectionState::kFailed)) member.state = MemberState::kFailed;
-    }
-    if (!member.rebuild) continue;
-    const uint32_t slot = member.incoming_address.empty() ? index : layout.get_incoming_slot();
-    RebuildStatus& rebuild = *member.rebuild;
-    rebuild.cursor_bytes = std::max(rebuild.checkpoint_bytes, validity_.get_cursor(slot) * kBlockSize);
-    rebuild.decoded_bytes = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).decoded_bytes.load() : 0;
-    rebuild.bytes_per_second = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).bytes_per_second.load() : 0;
-    if (rebuild.bytes_per_second != 0) rebuild.eta_seconds = walker_.get_progress(slot).eta_seconds;
-  }
-  for (const std::string& address : status.spare_addresses) {
-    const auto problem = view->spare_problems.find(address);
-    status.spares.push_back(problem == view->spare_problems.end() ? SpareStatus{.address = address}
-                                                                  : SpareStatus{address, false, problem->second});
-  }
-  status.destage_backlog_bytes = budget_.dirty_bytes + budget_.unsettled_bytes;
-  status.checksums.missing_bytes = missing_table_bytes_;
-  if (array_.checksums.exists()) status.checksums.cached_bytes = array_.checksums.get_cached_bytes();
-  if (array_.checksums.exists() && array_.checksums.is_loading()) status.checksums.state = ChecksumState::kLoading;
-  status.bad_block_count = validity_.count_bad_blocks();
-  status.pacer_limit = status.is_rebuild_paused ? "paused" : pacer_.get_limit();
-  if (is_serving()) {
-    status.is_catalog_damaged = catalog_->get_totals().is_damaged;
-    status.free_bytes = catalog_->get_totals().free_bytes;
-    status.freeing_bytes = catalog_->get_totals().freeing_bytes;
-    status.unerased_journal_bytes = space_.count_unerased_bytes();
-    status.volume_count = catalog_->get_totals().volume_count;
-  } else {
-    const std::lock_guard lock(problem_mutex_);
-    status.state = recovery_problem_.empty() ? SetState::kRecovering : SetState::kUnavailable;
-    status.reason = recovery_problem_.empty() ? "replaying the journal" : "recovery is waiting: " + recovery_problem_;
-    if (recovery_problem_.empty()) {
-      status.outage_cause = OutageCause::kNone;
-    } else if (status.outage_cause == OutageCause::kNone) {
-      status.outage_cause = OutageCause::kRecoveryBlocked;
-    }
-  }
-  return status;
 }
 
 }  // namespace ecvol
