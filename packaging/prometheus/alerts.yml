@@ -107,11 +107,21 @@ groups:
         annotations:
           summary: "Spare {{ $labels.address }} on {{ $labels.instance }} is unusable"
       - alert: EcvolSpareMissing
-        expr: ecvol_set_spare_disks == 0 and max_over_time(ecvol_set_spare_disks[7d]) > 0
+        # Another controller of the set may have seen the spare.
+        expr: >-
+          (ecvol_set_spare_disks == 0) * on(instance) group_left(set_uuid) ecvol_controller_info
+          and on(set_uuid)
+          (max_over_time(ecvol_set_spare_disks[7d]) > 0) * on(instance) group_left(set_uuid) ecvol_controller_info
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "The set on {{ $labels.instance }} has no spare left"
+      - alert: EcvolChecksumsMissing
+        expr: ecvol_checksum_state{state=~"no_table|recomputing"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Blocks of the set on {{ $labels.instance }} have no checksums ({{ $labels.state }})"
       - alert: EcvolCapacityLow
         expr: (ecvol_set_free_bytes + ecvol_set_freeing_bytes) / ecvol_set_capacity_bytes < 0.05
         for: 15m

@@ -118,11 +118,17 @@ tests:
         eval_time: 11m
         exp_samples: [{labels: '{alertname="EcvolBacklogGrowing", instance="growing"}', value: 1}]
 
-  - name: a spare is missing only where there was one, and space that is being freed counts as free
+  - name: a spare is missing only where there was one, also after a failover, and space that is being freed counts as free
     interval: 1m
     input_series:
       - {series: 'ecvol_set_spare_disks{instance="never"}', values: 0x80}
       - {series: 'ecvol_set_spare_disks{instance="used"}', values: 1x5 0x74}
+      - {series: 'ecvol_set_spare_disks{instance="deposed"}', values: 1x3 stale}
+      - {series: 'ecvol_set_spare_disks{instance="successor"}', values: _x4 0x76}
+      - {series: 'ecvol_controller_info{instance="never", set_uuid="a"}', values: 1x80}
+      - {series: 'ecvol_controller_info{instance="used", set_uuid="b"}', values: 1x80}
+      - {series: 'ecvol_controller_info{instance="deposed", set_uuid="c"}', values: 1x80}
+      - {series: 'ecvol_controller_info{instance="successor", set_uuid="c"}', values: 1x80}
       - {series: 'ecvol_spare_usable{instance="dead", address="x"}', values: 1x5 0x74}
       - {series: 'ecvol_set_capacity_bytes{instance="full"}', values: 100x80}
       - {series: 'ecvol_set_free_bytes{instance="full"}', values: 50x5 4x74}
@@ -131,13 +137,27 @@ tests:
       - {series: 'ecvol_set_free_bytes{instance="freeing"}', values: 4x80}
       - {series: 'ecvol_set_freeing_bytes{instance="freeing"}', values: 20x80}
     promql_expr_test:
-      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - {expr: ALERTS, eval_time: 3m, exp_samples: []}
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 75m
         exp_samples:
           - {labels: '{alertname="EcvolSpareMissing", instance="used"}', value: 1}
+          - {labels: '{alertname="EcvolSpareMissing", instance="successor"}', value: 1}
           - {labels: '{alertname="EcvolSpareUnusable", instance="dead"}', value: 1}
           - {labels: '{alertname="EcvolCapacityLow", instance="full"}', value: 1}
+
+  - name: lost checksums raise an alert, and the first computation of an upgraded set does not
+    interval: 1m
+    input_series:
+      - {series: 'ecvol_checksum_state{instance="full", state="no_table"}', values: 1x20}
+      - {series: 'ecvol_checksum_state{instance="damaged", state="recomputing"}', values: 1x20}
+      - {series: 'ecvol_checksum_state{instance="upgraded", state="computing"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="EcvolChecksumsMissing", instance="full"}', value: 1}
+          - {labels: '{alertname="EcvolChecksumsMissing", instance="damaged"}', value: 1}
 
   - name: a slow rebuild, a damaged catalog and a duplicate disk
     interval: 1m

@@ -93,8 +93,12 @@ void add_member_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   };
   metrics.add_family("member_info", "The disk at each index.");
   for (const MemberStatus& member : status.members) {
-    metrics.add_sample(
-        1, {{"index", std::to_string(member.index)}, {"address", member.address}, {"disk_uuid", member.disk_uuid}});
+    metrics.add_sample(1, {{"index", std::to_string(member.index)},
+                           {"address", member.address},
+                           {"disk_uuid", member.disk_uuid},
+                           {"model", member.model},
+                           {"serial_number", member.serial_number},
+                           {"slot", member.slot}});
   }
   metrics.add_family("spare_usable", "1 if the spare passed its last probe.");
   for (const SpareStatus& spare : status.spares) metrics.add_sample(spare.is_usable, {{"address", spare.address}});
