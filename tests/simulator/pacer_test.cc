@@ -361,6 +361,10 @@ TEST_P(TenantDelayTest, LatencyThatTheLoadHasWithoutARebuildKeepsTheRate) {
   EXPECT_NEAR(measure_rate(30ms, "cap"), 1, 0.1);
 }
 
+TEST_P(TenantDelayTest, TenthOfTheTimeoutLowersTheRateToTheFloor) {
+  EXPECT_NEAR(measure_rate(500ms, "floor"), 0.25, 0.05);
+}
+
 TEST(PacerTest, LatenciesOfAnEarlierTermDoNotRaiseTheTarget) {
   const auto measure_p99 = [](Duration earlier_delay) {
     SlowSet set({.bytes_per_second = 12.5e6});

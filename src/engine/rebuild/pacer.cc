@@ -225,6 +225,9 @@ Pacer::Interval Pacer::end_interval() {
   interval_start_request_count_ = request_count_;
   if (const auto count = static_cast<int64_t>(monitor_.get_request_count()); count != 0)
     min_pause_duration_ = std::max(kMinPauseDuration, kPauseGapCount * (now - interval_.start_time) / count);
+  // Overdue requests complete rarely, so an interval without a completion keeps the verdict.
+  if (monitor_.get_request_count() != 0)
+    are_requests_overdue_ = monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal;
   is_destage_behind_ = inputs.is_destage_behind;
   is_saturated_ = inputs.is_saturated;
   has_redundancy_ = inputs.has_redundancy;
@@ -252,7 +255,7 @@ Task<> Pacer::measure_baselines() {
 
 std::pair<double, const char*> Pacer::get_tenant_factor() const {
   // A saturated link endangers the timeout of large requests, whatever their baseline is.
-  if (monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal) return {kMinFactor, "latency"};
+  if (are_requests_overdue_ && has_tenants()) return {kMinFactor, "latency"};
   const int tolerance = has_redundancy_ ? 1 : kToleranceWithoutRedundancy;
   const Duration goal = settings_.get_options().latency_goal * tolerance;
   // By how much the share of slow requests exceeds what the targets, multiplied by `scale`, allow.

@@ -142,6 +142,7 @@ class Pacer {
   double recent_window_bytes_ = 0;
   double recent_tenant_bytes_ = 0;
   bool has_redundancy_ = true;
+  bool are_requests_overdue_ = false;
   bool is_destage_behind_ = false;
   bool is_saturated_ = false;
   std::atomic<const char*> limit_ = "disks";
