@@ -76,6 +76,33 @@ one connection to a loop device, a read of 4 KiB in batches took 3.6 to 10.7 µs
 In the guest, a healthy set failed a write of 32 MiB in two of four runs, when the host was overloaded. Only the commit of a whole write counted
 as progress, so a write that took longer than the I/O timeout failed although its parts were committing. Parts now count too.
 
+## A hang of 90 s under heavy writes
+
+```
+ecvol-bench campaign DIR --loop-devices --hang-duration 90s --data 10 --disk-size 448MiB --volumes 16 --rate 250 \
+    --max-request-size 8MiB --large-write-interval 80ms
+```
+
+One run, at a load average of 52 to 67 on 32 CPUs. During the hang, two restarts, a kill and the replacement, 403 MB/s were written and 19 MB/s trimmed.
+No request got an error, and the slowest reply took 1.08 s.
+
+## The longest request at a hang
+
+The target of `local_disk_hang` is 20 ms, and it is missed. A hung member holds the journal's tails until it is recorded as absent, after 1.05 to 1.3 s. At
+30,000 writes/s a member's journal takes about 66 MB/s, and disks of the scenario's size have a tenth of the journal of a real one. Two runs each, on a busy host:
+
+| Disks | Writes/s | Waits for journal space | Longest request |
+|---|---|---|---|
+| 256 MiB | 30,000 | Not recorded | 964 and 1,107 ms |
+| 576 MiB | 30,000 | 7,778 and 11,719 | 391 and 424 ms, at 1.4 s after the start of the hang |
+| 576 MiB, 8 CPUs at real-time priority | 1,500 | 0 | 46 and 54 ms, at the start of the hang |
+
+In the last row the healthy set's median write already took 7 ms, and its longest 15 to 28 ms. A late request is repeated elsewhere after four times the disks' mean
+latency, which explains the rest. Sampling the controller's threads showed no blocking call during the hang.
+
+Recording a silent member as absent sooner when the journal fills would remove the first cause. It was not built: a saturated set always has a full journal,
+so every pause of a drive above the shorter timeout would cost its redundancy. By the rate above, the 2 GiB journal of a real drive lasts for about 20 s.
+
 ## Wrong guesses in the test bed
 
 The first campaigns on loop devices returned wrong data, and both causes were in the way in which a drive was made to disappear.

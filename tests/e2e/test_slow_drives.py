@@ -91,3 +91,13 @@ def test_controller_starts_and_stops_while_a_drive_hangs(drive_set):
     drive_set.servers[2].send_signal(signal.SIGCONT)
     drive_set.wait_for_state("healthy")
     verify_pattern(f"{drive_set.uri}/volume", 2, MIB)
+
+
+def test_writes_beyond_the_journals_size_succeed_while_a_drive_hangs(drive_set):
+    client = RawClient(f"{drive_set.uri}/volume")
+    drive_set.servers[2].send_signal(signal.SIGSTOP)
+    # The five other journals have 26 MiB each.
+    for index in range(160):
+        client.write_range(index % 16 * MIB, bytes([index]) * MIB)
+    drive_set.wait_for_state("degraded")
+    assert client.read_range(15 * MIB, MIB) == bytes([159]) * MIB
