@@ -124,5 +124,30 @@ TEST(DeepQueueTest, OutageEndsQueuedWritesAndUnallocatedReadsWithinTheBound) {
   }
 }
 
+// Four members accept records, but the third lost one cannot be recorded as absent, and so holds the tails.
+TEST(DeepQueueTest, OutageEndsWritesToAFullJournalWithinTheBound) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  for (const uint32_t index : {4, 5}) {
+    set.remove_member(index);
+    set.replace_member(index);
+  }
+  set.get_disk(0).power_off();
+  const Request request{RequestType::kWrite, 0, 256 * kKiB};
+  for (int count = 0; count < 1000 && set.get_status().counters["journal_space_waits"] == 0; ++count) {
+    set.start_request(volume, request);
+    set.run_for(10ms);
+  }
+  const std::vector<Status> results = run_queue(set, volume, request, 2);
+  EXPECT_EQ(std::ranges::count(results, ErrorCode::kUnavailable, &Status::code), kQueueDepth);
+  set.get_disk(0).power_on();
+  set.wait_until(is_serving);
+  set.run_for(100ms);
+  EXPECT_EQ(set.write_blocks(volume, 0, 64), Status());
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

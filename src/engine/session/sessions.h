@@ -85,9 +85,13 @@ class Sessions {
   }
   // Once a request has expired in an outage, the others that the outage blocks fail at once. They may have been queued
   // behind it where the engine could not see them, and that time counts toward P4's bound.
-  bool is_failing_fast() const { return outage_state_.load() == OutageState::kFailingFast; }
+  bool is_failing_fast() const { return outage_state_.load() >= OutageState::kFailingFast; }
   // Whether that applies to requests that wait for a write or a lease.
-  bool is_refusing_waits() const { return is_failing_fast() && !has_quorum(); }
+  bool is_refusing_waits() const {
+    return is_failing_fast() && (!has_quorum() || outage_state_.load() == OutageState::kJournalFull);
+  }
+  // A write has expired before it got space. In an outage the tails cannot move, so the next one would too.
+  void report_full_journal() { change_outage_state(OutageState::kFailingFast, OutageState::kJournalFull); }
   // The control thread reports whether the set is in service with more than p members lost.
   void set_outage(bool is_outage);
   // Notifier::wait_until() for a request.
@@ -123,7 +127,7 @@ class Sessions {
   PauseDetector pause_detector;
 
  private:
-  enum class OutageState : uint8_t { kNone, kWaiting, kFailingFast };
+  enum class OutageState : uint8_t { kNone, kWaiting, kFailingFast, kJournalFull };
   struct alignas(64) Slot {
     std::atomic<SessionId> session_id = kNoSession;
     Session session;

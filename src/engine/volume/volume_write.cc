@@ -89,6 +89,8 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes).record_latency(now - start_time);
     co_return Status{};
   }
+  if (request->state == WriteRequest::State::kQueued && services_.sessions.has_quorum())
+    services_.sessions.report_full_journal();
   if (!request->is_finished() && !lane_.get_write_queue().try_cancel_request(stream_, request)) {
     std::move(removal).Cancel();
     context_.scope.get_tasks().spawn(resolve_failed_write(entry, request));
