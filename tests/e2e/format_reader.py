@@ -13,6 +13,8 @@ ZERO_BLOCK = bytes(BLOCK_SIZE)
 DIRTY, BAD, BLAMED, LOST = range(4)
 ERASE, INSERT, INSERT_DATA = range(3)
 WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
+SECTOR_SIZE = 512
+WITNESS_FLAG, DATA_FLAG, BLOCK_WITNESS_COUNT = 16, 32, 204
 CRC_TABLE = [reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82f63b78, range(8), byte) for byte in range(256)]
 Record = tuple[SimpleNamespace, bytes]  # A header and the blocks after it.
 
@@ -230,6 +232,8 @@ class SetReader:
         self.versions = defaultdict(list)  # By address: (sequence, block) in commit order.
         # By row and position. None is an omitted parity.
         self.intended_blocks: dict[int, dict[int, bytes | None]] = defaultdict(dict)
+        # By row: the changed positions of its last intent, and the sector values of each parity's witness.
+        self.witnessed_rows: dict[int, tuple[list[int], dict[int, tuple[int, ...]]]] = {}
         for data_records, intents in zip(self.journals[::2], self.journals[1::2]):
             self.apply_data_records(data_records)
             for header, payload in intents:
@@ -289,16 +293,51 @@ class SetReader:
     def apply_intent(self, reader, payload):
         data_count, strip_block_count = self.state.data_count, self.state.strip_block_count
         data_sequence, row = reader.read_int(), 0
+        witnessed_parities = []
         for row_increment, data_positions, parities in reader.read_list(lambda: reader.read_ints(3)):
             row += row_increment
             stripe, block_index = divmod(row, strip_block_count)
             blocks = self.intended_blocks[row]
             for position in list_bits(data_positions):
                 versions = self.versions[(stripe * data_count + position) * strip_block_count + block_index]
-                blocks[position] = [block for sequence, block in versions if sequence < data_sequence][-1]
+                blocks[position] = (payload.read(BLOCK_SIZE) if parities & DATA_FLAG else
+                                    [block for sequence, block in versions if sequence < data_sequence][-1])
+            self.witnessed_rows.pop(row, None)
+            if parities & WITNESS_FLAG:
+                self.witnessed_rows[row] = list_bits(data_positions), {}
+                witnessed_parities += [(row, data_count + parity) for parity in list_bits(parities % WITNESS_FLAG)]
+                parities = 0
             # The parity of a full row is not computed, because all its data is known.
             for parity in range(self.state.parity_count):
                 blocks[data_count + parity] = payload.read(BLOCK_SIZE) if parities >> parity & 1 else None
+        witness_blocks = payload.read()
+        for index, (row, position) in enumerate(witnessed_parities):
+            offset = index // BLOCK_WITNESS_COUNT * BLOCK_SIZE + index % BLOCK_WITNESS_COUNT * 20
+            self.witnessed_rows[row][1][position] = struct.unpack_from("<8H", witness_blocks, offset + 4)
+
+    def decode_witnessed_sector(self, row, stored_blocks, sector):
+        """Returns one sector of each unchanged data position of a row whose last intent has witnesses."""
+        data_count = self.state.data_count
+        changed, witnesses = self.witnessed_rows[row]
+        stored, intended = ({position: block[sector * SECTOR_SIZE:][:SECTOR_SIZE]
+                             for position, block in blocks.items() if block}
+                            for blocks in (stored_blocks, self.intended_blocks[row]))
+        old = {position: content for position, content in (stored | intended).items()
+               if position < data_count and position not in changed}
+        new = old | intended
+        old |= {position: stored[position] for position in changed if position in stored}
+        for position in witnesses.keys() & stored.keys():
+            bit_index, new_bit = divmod(witnesses[position][sector], 2)
+            if stored[position][bit_index // 8] >> bit_index % 8 & 1 == new_bit:
+                new[position] = stored[position]
+                continue
+            old[position] = stored[position]
+            if all(column in stored for column in changed):
+                new[position] = stored[position]
+                for column in changed:
+                    delta = add_multiple(stored[column], 1, intended[column])
+                    new[position] = add_multiple(new[position], invert_element(position ^ column), delta)
+        return decode_data(new if len(new) >= data_count else old, data_count)
 
     def read_block(self, address):
         if self.versions.get(address):
@@ -311,6 +350,8 @@ class SetReader:
         blocks = {(member - stripe) % self.member_count: image[offset:offset + BLOCK_SIZE]
                   for member, (_, image) in self.members.items() if row < self.state.slots[member].cursor and
                   not any(row in self.marks[member, mark] for mark in (DIRTY, BAD, BLAMED))}
+        if row in self.witnessed_rows and position not in blocks | self.intended_blocks[row]:
+            return b"".join(self.decode_witnessed_sector(row, blocks, sector)[position] for sector in range(8))
         blocks = {index: block for index, block in (blocks | self.intended_blocks[row]).items() if block}
         return blocks.get(position) or decode_data(blocks, self.state.data_count)[position]
 

@@ -75,6 +75,13 @@ void use_records(FuzzedDataProvider& input, const Layout& layout) {
     cache.apply_record(std::move(record), std::array{&account}, {});
   }
   ECVOL_CHECK(cache.get_head() == data.state.complete_sequence);
+  for (WitnessedRow& row : replay->witnessed_rows) {
+    ParitySolver solver(layout, context.code, row);
+    for (const uint32_t position : layout.get_all_members() - BitMask{input.ConsumeIntegral<uint32_t>()})
+      solver.add_stored_block(position, Block::get_zero_block());
+    solver.solve_parities();
+    replay->updates.push_back(row.update);
+  }
   for (const RowUpdate& update : replay->updates) {
     ECVOL_CHECK(update.row < layout.get_row_count());
     BitMask positions;

@@ -2,6 +2,23 @@
 
 namespace ecvol {
 
+// The home writes of one publication or zeroing. The held parts start when all others are flushed (W1).
+struct Array::WriteBatch {
+  WriteBatch(uint64_t batch_id, Callback callback) : id(batch_id), on_settled(std::move(callback)) {}
+  void finish_part() {
+    if (unsettled_count.fetch_sub(1) == 1) on_settled();
+  }
+
+  const uint64_t id;
+  Callback on_settled;
+  std::vector<HomeWrites> parts;
+  std::vector<HomeWrites> held_parts;
+  const std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
+  std::atomic<size_t> unsettled_count = 1;  // The parts, the log records, and one until all parts are flushed.
+  std::atomic<size_t> unflushed_count = 0;  // Among the parts that have started.
+  std::atomic<bool> has_omission = false;
+};
+
 Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& shared_validity,
              Checkpointer& shared_checkpointer, const std::vector<Channels*>& writer_channels)
     : context(shared_context),
@@ -36,8 +53,8 @@ bool Array::try_omit_parity(uint64_t row, uint32_t member) {
 }
 
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled) {
-  const uint64_t batch_id = ++last_batch_id_;
-  std::vector<HomeWrites> parts = publish_blocks(updates, batch_id, is_replayed);
+  const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
+  publish_blocks(updates, is_replayed, *batch);
   // The entries change after the versions, so a reader that gets a new entry for an old block reads again.
   std::vector<LogRecord> records;
   if (checksums.exists()) {
@@ -49,37 +66,41 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
       }
     }
   }
-  distribute_writes(std::move(parts), std::move(records), std::move(on_settled));
-  return batch_id;
+  start_batch(batch, std::move(records));
+  return batch->id;
 }
 
 uint64_t Array::publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled) {
-  const uint64_t batch_id = ++last_batch_id_;
-  distribute_writes(publish_blocks(updates, batch_id, /*is_replayed=*/false), {}, std::move(on_settled));
-  return batch_id;
+  const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
+  publish_blocks(updates, /*is_replayed=*/false, *batch);
+  start_batch(batch, {});
+  return batch->id;
 }
 
-std::vector<HomeWrites> Array::publish_blocks(const std::vector<RowUpdate>& updates, uint64_t batch_id,
-                                              bool is_replayed) {
-  std::vector<HomeWrites> parts(context.layout.get_member_count());
-  for (uint32_t member = 0; member < parts.size(); ++member) {
-    parts[member].member = member;
-    parts[member].batch_id = batch_id;
-    parts[member].writes.reserve(4 * updates.size() / parts.size());
+void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch) {
+  const Layout& layout = context.layout;
+  for (std::vector<HomeWrites>* parts : {&batch.parts, &batch.held_parts}) {
+    parts->resize(layout.get_member_count());
+    for (const uint32_t member : layout.get_all_members()) {
+      (*parts)[member].member = member;
+      (*parts)[member].batch_id = batch.id;
+    }
   }
   for (const RowUpdate& update : updates) overlay.prefetch_update(update);
   if (!is_replayed) clear_incoming_damage(updates);
   for (const RowUpdate& update : updates) {
-    overlay.publish_row(update, batch_id, is_replayed);
-    for (const PositionBlock& content : update.blocks) {
-      if (!content.block) continue;
-      parts[context.layout.get_member(update.row, content.position)].writes.push_back(
-          {update.row, content.block.is_zero_block() ? nullptr : content.block.data(),
-           overlay.get_version(update.row, content.position)});
+    overlay.publish_row(update, batch.id, is_replayed, batch.progress);
+    for (const auto& [position, block] : update.blocks) {
+      if (!block) continue;
+      const bool is_held = position < layout.data_count && !update.witnessed_parities.is_empty();
+      auto& writes = (is_held ? batch.held_parts : batch.parts)[layout.get_member(update.row, position)].writes;
+      if (writes.empty()) writes.reserve(3 * updates.size() / layout.get_member_count());
+      writes.push_back(
+          {update.row, block.is_zero_block() ? nullptr : block.data(), overlay.get_version(update.row, position)});
     }
   }
-  std::erase_if(parts, [](const HomeWrites& part) { return part.writes.empty(); });
-  return parts;
+  for (std::vector<HomeWrites>* parts : {&batch.parts, &batch.held_parts})
+    std::erase_if(*parts, [](const HomeWrites& part) { return part.writes.empty(); });
 }
 
 // The incoming disk gets the copied member's new blocks too.
@@ -95,35 +116,58 @@ void Array::clear_incoming_damage(const std::vector<RowUpdate>& updates) {
   }
 }
 
-void Array::distribute_writes(std::vector<HomeWrites> parts, std::vector<LogRecord> records, Callback on_settled) {
-  struct Countdown {
-    void finish_part() {
-      if (remaining_count.fetch_sub(1) == 1) callback();
-    }
-    std::atomic<size_t> remaining_count = 1;
-    Callback callback;
-  };
-  const auto countdown = std::make_shared<Countdown>();
-  countdown->callback = std::move(on_settled);
+void Array::start_batch(const BatchPointer& batch, std::vector<LogRecord> records) {
+  if (!records.empty()) {
+    ++batch->unsettled_count;
+    checksum_queue.append_records(std::move(records), [batch] { batch->finish_part(); });
+  }
+  distribute_writes(batch, std::move(batch->parts));
+}
+
+void Array::distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts) {
+  batch->unflushed_count = 1;
   const auto post_part = [&](uint32_t slot, HomeWrites part) {
-    ++countdown->remaining_count;
-    part.on_settled = [countdown] { countdown->finish_part(); };
+    ++batch->unsettled_count;
+    ++batch->unflushed_count;
+    part.on_flushed = [this, batch](bool has_omission) {
+      if (has_omission) batch->has_omission = true;
+      finish_flush(batch);
+    };
+    part.on_settled = [batch] { batch->finish_part(); };
     post_writes(slot, std::move(part));
   };
-  if (!records.empty()) {
-    ++countdown->remaining_count;
-    checksum_queue.append_records(std::move(records), [countdown] { countdown->finish_part(); });
-  }
   const IncomingCopy copy = sessions.incoming_copy;
   for (HomeWrites& part : parts) {
     const uint32_t member = part.member;
-    if (copy.serial != 0 && copy.member == member) {
+    if (copy.serial != 0 && copy.member == member)
       post_part(context.layout.get_incoming_slot(),
-                {member, part.batch_id, part.writes, part.zeroed_rows, copy, nullptr});
-    }
+                {member, part.batch_id, part.writes, part.zeroed_rows, copy, nullptr, nullptr});
     post_part(member, std::move(part));
   }
-  countdown->finish_part();
+  finish_flush(batch);
+}
+
+void Array::finish_flush(const BatchPointer& batch) {
+  if (batch->unflushed_count.fetch_sub(1) != 1) return;
+  if (batch->held_parts.empty()) {
+    batch->progress->is_flushed = true;
+    batch->finish_part();
+  } else if (batch->has_omission) {
+    context.scope.get_tasks().spawn(release_after_checkpoint(batch));
+  } else {
+    release_data(batch);
+  }
+}
+
+// Without its dirty mark, an omitted parity would be a valid old block after a crash (W1).
+Task<> Array::release_after_checkpoint(BatchPointer batch) {
+  if ((co_await checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok()) release_data(batch);
+}
+
+void Array::release_data(const BatchPointer& batch) {
+  // This precedes the test for a copy: one that starts later gets the blocks from its windows.
+  batch->progress->is_data_released = true;
+  distribute_writes(batch, std::exchange(batch->held_parts, {}));
 }
 
 void Array::post_writes(uint32_t slot, HomeWrites writes) {
@@ -148,10 +192,12 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
     }
   }
   const auto is_settled = std::make_shared<std::atomic<bool>>(false);
-  distribute_writes(std::move(parts), std::move(records), [this, is_settled] {
+  const auto batch = std::make_shared<WriteBatch>(0, [this, is_settled] {
     *is_settled = true;
     zeroed_.notify_all();
   });
+  batch->parts = std::move(parts);
+  start_batch(batch, std::move(records));
   co_await context.scope.wait_until(zeroed_, [&] { return is_settled->load(); });
 }
 

@@ -7,6 +7,7 @@
 #include "engine/array/checksum_queue.h"
 #include "engine/array/home_writer.h"
 #include "engine/array/row_locks.h"
+#include "engine/array/undetermined_rows.h"
 #include "engine/checksum/checksum_table.h"
 
 namespace ecvol {
@@ -52,15 +53,23 @@ class Array {
   Checkpointer& checkpointer;
   Overlay overlay;
   RowLocks locks;
+  UndeterminedRows undetermined_rows;
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier checksums_loaded;
   std::atomic<size_t> early_row_count = 0;  // Rows of the reads that do not wait for that.
 
  private:
-  std::vector<HomeWrites> publish_blocks(const std::vector<RowUpdate>& updates, uint64_t batch_id, bool is_replayed);
+  struct WriteBatch;
+  using BatchPointer = std::shared_ptr<WriteBatch>;
+
+  void publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch);
   void clear_incoming_damage(const std::vector<RowUpdate>& updates);
-  void distribute_writes(std::vector<HomeWrites> parts, std::vector<LogRecord> records, Callback on_settled);
+  void start_batch(const BatchPointer& batch, std::vector<LogRecord> records);
+  void distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts);
+  void finish_flush(const BatchPointer& batch);
+  Task<> release_after_checkpoint(BatchPointer batch);
+  void release_data(const BatchPointer& batch);
   void post_writes(uint32_t slot, HomeWrites writes);
 
   std::vector<std::atomic<ExtentState>> extent_states_;

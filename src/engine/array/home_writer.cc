@@ -29,6 +29,10 @@ HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity,
   context.scope.watch(wake_);
 }
 
+void HomeWriter::Item::report_flush() {
+  if (content.on_flushed) std::exchange(content.on_flushed, nullptr)(has_omission);
+}
+
 void HomeWriter::start() {
   context_.scope.get_tasks().spawn_on(get_executor(), write_items());
   context_.scope.get_tasks().spawn_on(get_executor(), settle_items());
@@ -79,6 +83,7 @@ Task<> HomeWriter::write_items() {
       flushed_.push_back(std::move(written_.front()));
       flushed_.back().settle_sequence = sequence;
       written_.pop_front();
+      flushed_.back().report_flush();
     }
   }
 }
@@ -174,6 +179,8 @@ bool HomeWriter::try_omit(const HomeWrites& content) {
 void HomeWriter::omit_items() {
   while (!queued_.empty() && try_omit(queued_.front().content)) {
     context_.counters.omitted_home_writes.add(queued_.front().content.writes.size());
+    queued_.front().has_omission = true;
+    queued_.front().report_flush();
     settle_front(queued_);
   }
 }
@@ -199,7 +206,9 @@ std::vector<MemberIo> HomeWriter::take_round() {
       overlay_.prefetch_row(write.row);
     for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write) {
       const HomeWrites::Write& write = content.writes[item.next_write];
-      if (!is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1})) {
+      if (!is_current(content, write)) continue;
+      if (validity_.try_omit(slot_, {write.row, write.row + 1})) {
+        item.has_omission = true;
         continue;
       }
       // A forwarded item repeats the blocks of another one.

@@ -22,7 +22,10 @@ struct HomeWrites {
   std::vector<Write> writes;  // In row order.
   RowRange zeroed_rows;       // Nobody reads these, so they are not in the overlay.
   IncomingCopy copy;          // Set if these are for the incoming slot.
-  Callback on_settled;        // Called on the writer's executor.
+  // Both are called once, in this order and on the writer's executor. The first says that each write is flushed,
+  // superseded or omitted.
+  absl::AnyInvocable<void(bool has_omission)> on_flushed;
+  Callback on_settled;
 };
 
 // Belongs to the executor of its channels. It has one round of writes outstanding and writes only a block's newest
@@ -43,6 +46,9 @@ class HomeWriter {
     size_t next_write = 0;
     uint64_t settle_sequence = 0;
     TimePoint start_time;
+    bool has_omission = false;
+
+    void report_flush();
   };
 
   Task<> write_items();

@@ -27,17 +27,34 @@ std::unique_ptr<Overlay::Node>& Overlay::Bucket::find_node(uint64_t row) {
   return *link;
 }
 
-void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_replayed) {
+bool Overlay::Node::is_flushed() const {
+  if (progress == nullptr || !progress->is_flushed) return false;
+  // An earlier batch whose entries are gone is settled or superseded.
+  return !follows_unflushed_batch ||
+         std::ranges::all_of(entries, [this](const Entry& entry) { return entry.batch_id == entries.back().batch_id; });
+}
+
+void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_replayed,
+                          std::shared_ptr<const WriteProgress> progress) {
   Bucket& bucket = get_bucket(update.row);
   const std::lock_guard lock(bucket.mutex);
   std::unique_ptr<Node>& node = bucket.find_node(update.row);
-  if (node == nullptr) node = std::make_unique<Node>(Node{.row = update.row});
+  if (node == nullptr) {
+    node = std::make_unique<Node>();
+    node->row = update.row;
+  } else {
+    node->follows_unflushed_batch = !node->is_flushed();
+  }
+  node->progress = std::move(progress);
+  node->held_positions = {};
   auto& entries = node->entries;
   for (const PositionBlock& content : update.blocks) {
     ++bucket.get_version(content.position);
     if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);
     if (!content.block) continue;
     entries.push_back({content, batch_id});
+    if (content.position < layout_.data_count && !update.witnessed_parities.is_empty())
+      node->held_positions.insert(content.position);
     if (is_replayed && content.position >= layout_.data_count) continue;
     validity_.clear_damage(layout_.get_member(update.row, content.position), {update.row, update.row + 1});
   }
@@ -50,6 +67,20 @@ bool Overlay::is_current(uint64_t row, uint32_t position, uint64_t batch_id) con
   if (node == nullptr) return false;
   const auto entry = find_position(node->entries, position);
   return entry != node->entries.end() && entry->batch_id == batch_id;
+}
+
+bool Overlay::is_block_held(uint64_t row, uint32_t position) const {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  const Node* const node = bucket.find_node(row).get();
+  return node != nullptr && node->held_positions.contains(position) && !node->progress->is_data_released;
+}
+
+bool Overlay::is_row_flushed(uint64_t row) const {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  const Node* const node = bucket.find_node(row).get();
+  return node == nullptr || node->is_flushed();
 }
 
 void Overlay::remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id) {

@@ -26,6 +26,15 @@ struct PositionBlock {
 struct RowUpdate {
   uint64_t row = 0;
   absl::InlinedVector<PositionBlock, 3> blocks;
+  // The positions of which the intent has only witnesses. If there are any, the row's data is held: it is not written
+  // before they are flushed (W1).
+  BitMask witnessed_parities{};
+};
+
+// How far the home writes of one batch are. A write that is omitted or superseded counts as flushed.
+struct WriteProgress {
+  std::atomic<bool> is_data_released = false;  // No data is held any longer.
+  std::atomic<bool> is_flushed = false;
 };
 
 // What a reader has of one row.
@@ -44,9 +53,16 @@ class Overlay {
 
   // `batch_id` identifies the entries for the two following methods. The new blocks lose their damage marks, except
   // the parity of a replayed intent, which may have been found wrong since.
-  void publish_row(const RowUpdate& update, uint64_t batch_id, bool is_replayed = false);
+  // `progress` is needed for the rows of an intent.
+  void publish_row(const RowUpdate& update, uint64_t batch_id, bool is_replayed = false,
+                   std::shared_ptr<const WriteProgress> progress = nullptr);
   bool is_current(uint64_t row, uint32_t position, uint64_t batch_id) const;
   void remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id);
+
+  // Whether the row's block must not be written yet (W1).
+  bool is_block_held(uint64_t row, uint32_t position) const;
+  // Whether all of the row's published blocks are flushed (W2).
+  bool is_row_flushed(uint64_t row) const;
 
   // Drops the blocks that changed since they were read, and adds the overlay's. The result is one state of the row.
   // Also stores the current versions, under which missing blocks may be read from the disks.
@@ -71,8 +87,14 @@ class Overlay {
     uint64_t batch_id = 0;
   };
   struct Node {
+    bool is_flushed() const;
+
     std::unique_ptr<Node> next;
     uint64_t row = 0;
+    // These describe the row's last batch. If it has no witnesses, replay needs no stored block of the earlier ones.
+    std::shared_ptr<const WriteProgress> progress;
+    BitMask held_positions;
+    bool follows_unflushed_batch = false;
     absl::InlinedVector<Entry, 3> entries;
   };
   // All that a reader needs of a row without entries is in one cache line. The rows of a bucket share their versions,

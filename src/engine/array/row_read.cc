@@ -14,6 +14,7 @@ class DecodedBlocks {
   void move_to(RowRead& row, BitMask positions) {
     for (const uint32_t position : positions) row.blocks[position] = std::move(blocks_[position]);
     row.present = row.present | positions;
+    row.is_decoded |= !positions.is_empty();
   }
 
   CodewordBuffers buffers;

@@ -9,7 +9,9 @@ struct RowRead : RowSnapshot {
   // The read succeeds with all positions of either choice. The first may be decoded; the second is optional.
   BitMask first_choice;
   std::optional<BitMask> second_choice;
+  uint32_t second_choice_cost = 0;  // What the second choice costs the caller besides its reads, in blocks.
   bool is_successful = false;
+  bool is_decoded = false;  // Some blocks come from neither their member nor the overlay.
   bool is_damaged = false;  // It has failed, and not because more than p members are lost.
   BitMask lost;             // Positions that `skips_lost_blocks` removed from the first choice.
 

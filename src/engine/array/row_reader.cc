@@ -91,7 +91,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       RowRead& row = rows_[index];
       if (row.is_successful) continue;
       refresh_row(row);
-      const BitMask invalid = array_.validity.get_invalid_members(row.row);
+      BitMask invalid = array_.validity.get_invalid_members(row.row);
+      for (const uint32_t position : array_.undetermined_rows.get_unknown_positions(row.row))
+        invalid.insert(layout_.get_member(row.row, position));
       const BitMask readable = layout_.get_positions(row.row, connected - invalid);
       const Outcome check_outcome = check_row(row, readable);
       row.is_successful = check_outcome == Outcome::kComplete;
@@ -191,19 +193,20 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   // The fewest positions among `readable` that complete the row.
   std::optional<BitMask> plan_row(const RowRead& row, BitMask readable) const {
     std::optional<BitMask> best;
-    const auto consider = [&](BitMask missing) {
-      if (readable.contains_all(missing) &&
-          (!best || (missing - row.pending).get_count() < (*best - row.pending).get_count())) {
-        best = missing;
-      }
+    uint32_t best_cost = 0;
+    const auto consider = [&](BitMask missing, uint32_t extra_cost) {
+      const uint32_t cost = (missing - row.pending).get_count() + extra_cost;
+      if (!readable.contains_all(missing) || (best && cost >= best_cost)) return;
+      best = missing;
+      best_cost = cost;
     };
-    if ((row.first_choice & row.distrusted).is_empty()) consider(row.first_choice - row.present);
-    if (row.second_choice) consider(*row.second_choice - row.present);
+    if ((row.first_choice & row.distrusted).is_empty()) consider(row.first_choice - row.present, 0);
+    if (row.second_choice) consider(*row.second_choice - row.present, row.second_choice_cost);
     const uint32_t missing_count = layout_.data_count - std::min(layout_.data_count, row.present.get_count());
     const BitMask candidates = readable - row.present;
     if (candidates.get_count() >= missing_count) {
       const BitMask reused = (candidates & row.pending).take_lowest(missing_count);
-      consider(reused | (candidates - reused).take_lowest(missing_count - reused.get_count()));
+      consider(reused | (candidates - reused).take_lowest(missing_count - reused.get_count()), row.second_choice_cost);
     }
     return best;
   }

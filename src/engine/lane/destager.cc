@@ -128,10 +128,14 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]
                                  : intent_journal_.get_channels();
   co_await switch_to(channels.get_executor());
-  const UnreadRows unread = co_await add_parity(array_, channels, batch->updates);
+  // The catalog's rows are few, and a takeover needs them whatever their members are.
+  const bool allows_witnesses = lane_ != 0 && context_.layout.parity_count <= kMaxWitnessedParityCount;
+  std::vector<ParityWitness> witnesses;
+  const UnreadRows unread =
+      co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr);
   std::optional<uint64_t> sequence;
   if (!batch->updates.empty()) {
-    RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout);
+    RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout, witnesses);
     co_await switch_to(intent_journal_.get_executor());
     sequence = co_await intent_journal_.commit_record(std::move(intent), {.segment_floor = floors_.intent});
     if (sequence) publish_batch(batch, /*is_replayed=*/false);
@@ -165,7 +169,7 @@ Task<> Destager::carry_rows(std::vector<uint64_t> rows) {
   const TimePoint now = get_time();
   std::erase_if(rows, [&](uint64_t row) {
     const auto carried = carried_rows_.find(row);
-    return carried != carried_rows_.end() && now < carried->second + context_.options.absence_timeout / 8;
+    return carried != carried_rows_.end() && now < carried->second + get_carry_interval();
   });
   if (rows.empty()) co_return;
   for (const uint64_t row : rows) carried_rows_[row] = now;
@@ -189,21 +193,10 @@ void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replay
   });
 }
 
-void Destager::publish_recovered_rows(std::vector<RowUpdate> updates, uint64_t end_sequence) {
-  if (end_sequence == intent_tail_) return;
-  const auto batch = std::make_shared<Batch>();
-  batch->updates = std::move(updates);
-  batch->end_sequence = end_sequence;
-  // The intents may name any recovered data record (J2).
-  batch->pins.push_back(cache_.get_tail());
-  cache_.pin_record(cache_.get_tail());
-  publish_batch(batch, /*is_replayed=*/true);
-  published_.emplace(intent_tail_, batch);
-}
-
 void Destager::trim_journals() {
   std::vector<std::shared_ptr<Batch>> batches;
-  while (!published_.empty() && published_.begin()->first == intent_tail_ && published_.begin()->second->is_settled) {
+  while (!published_.empty() && published_.begin()->first == intent_tail_ && published_.begin()->second->is_settled &&
+         !published_.begin()->second->has_undetermined_rows) {
     const Batch& batch = *batches.emplace_back(std::move(published_.begin()->second));
     published_.erase(published_.begin());
     intent_tail_ = batch.end_sequence;

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "engine/array/array.h"
+#include "engine/lane/parity_recovery.h"
+#include "engine/lane/replay.h"
 #include "engine/lane/write_queue.h"
 
 namespace ecvol {
@@ -22,8 +24,9 @@ class Destager {
            uint32_t lane, uint64_t intent_tail);
   Task<> run();
 
-  // Publishes the combined effect of the recovered intents before `end_sequence`.
-  void publish_recovered_rows(std::vector<RowUpdate> updates, uint64_t end_sequence);
+  // Publishes the combined effect of the recovered intents before `end_sequence`. The cache has the data records,
+  // and `recovered_rows` are what recover_parity() has made of the witnessed rows.
+  void replay_rows(LaneReplay replay, std::vector<std::optional<RecoveredRow>> recovered_rows, uint64_t end_sequence);
   void notify_commit();
   // Returns when the tails have passed every data record that is committed now, and their rows have left the overlay,
   // where the next owner of a freed extent would find them (V2). False at `deadline`. A block that cannot be destaged
@@ -39,12 +42,14 @@ class Destager {
     uint64_t data_bytes = 0;
     uint64_t parity_bytes = 0;
     std::atomic<bool> is_settled = false;
+    bool has_undetermined_rows = false;  // Its intents are needed until those are carried or published (W4).
   };
 
   bool is_urgent() const;
   bool needs_help() const;
   bool are_home_writers_behind() const;
   TimePoint get_due_time() const;
+  Duration get_carry_interval() const { return context_.options.absence_timeout / 8; }
   void start_batch(TimePoint now);
   Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows);
   Task<> carry_rows(std::vector<uint64_t> rows);
@@ -52,6 +57,16 @@ class Destager {
   void trim_journals();
   Task<> finish_trim(uint64_t previous_data_tail, std::vector<std::shared_ptr<Batch>> batches);
   Task<> release_batches(std::vector<std::shared_ptr<Batch>> batches);
+
+  // destager_replay.cc.
+  void mark_unsolved_parities(const RecoveredRow& row);
+  Task<> resolve_undetermined_rows();
+  // Returns false if a solved row has to be tried again.
+  Task<bool> try_publish_solved_rows();
+  Task<bool> try_publish_solved_row(const WitnessedRow& row, RecoveredRow recovered);
+  Task<> carry_undetermined_rows();
+  // Returns the intent's batch, which is empty and not settled, or null if the scope stops.
+  Task<std::shared_ptr<Batch>> commit_carried_intent(std::span<const WitnessedRow> rows);
 
   Array& array_;
   Context& context_;
@@ -69,8 +84,9 @@ class Destager {
 
   std::map<uint64_t, std::shared_ptr<Batch>> published_;  // By the sequence of their first intent.
   uint64_t intent_tail_;
-  std::multiset<uint64_t> releasing_tails_;     // The data tail before each trim whose rows are still in the overlay.
-  std::map<uint64_t, TimePoint> carried_rows_;  // When each was last carried, until it is published.
+  std::multiset<uint64_t> releasing_tails_;      // The data tail before each trim whose rows are still in the overlay.
+  std::map<uint64_t, TimePoint> carried_rows_;   // When each was last carried, until it is published.
+  std::vector<WitnessedRow> undetermined_rows_;  // In row order.
   bool is_carrying_ = false;
   size_t running_count_ = 0;
   size_t own_count_ = 0;  // Of those, on the intent's thread.

@@ -55,23 +55,17 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
   Result<LaneReplay> replay = prepare_replay(context_, std::move(data), std::move(intents));
   if (!replay.ok()) co_return replay.status();
   replay_ = *std::move(replay);
-  co_return Status{};
+  recovered_rows_ = co_await recover_parity(array_, channels_, replay_.witnessed_rows);
+  co_return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
 }
 
 void Lane::start() {
-  const Layout& layout = context_.layout;
   DirtyAccount* const account = &recovered_account_;
   for (DataRecord& record : std::exchange(replay_.data_records, {})) {
     cache_.charge_account(recovered_account_, record.writes.size());
     cache_.apply_record(std::move(record), {&account, 1}, get_time());
   }
-  for (const RowUpdate& update : replay_.updates) {
-    for (const auto& [position, block] : update.blocks) {
-      if (!block) array_.validity.replay_omission(layout.get_member(update.row, position), update.row);
-      if (position < layout.data_count) cache_.drop_block({update.row, position}, block);
-    }
-  }
-  destager_.publish_recovered_rows(std::move(replay_.updates), recovered_intent_end_);
+  destager_.replay_rows(std::move(replay_), std::move(recovered_rows_), recovered_intent_end_);
   context_.scope.get_tasks().spawn(write_queue_.run());
   context_.scope.get_tasks().spawn(destager_.run());
 }

@@ -34,7 +34,7 @@ class Lane {
        const JournalState& intent_state);
   Executor& get_executor() const { return channels_.get_executor(); }
 
-  // Makes the recovered records fully redundant (J5), and keeps them for start().
+  // Makes the recovered records fully redundant (J5), restores the parity that they lack, and keeps them for start().
   Task<Status> recover(RecoveredJournal data, RecoveredJournal intents);
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
@@ -74,6 +74,7 @@ class Lane {
   const uint64_t recovered_intent_end_;
   SharedEntry scope_entry_{context_.scope.get_tasks()};
   LaneReplay replay_;
+  std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
   DirtyAccount recovered_account_;
 };
 

@@ -1,6 +1,7 @@
 #include "engine/lane/parity_update.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "engine/array/row_reader.h"
 #include "engine/lane/records.h"
@@ -17,27 +18,56 @@ void encode_parity(const Context& context, RowUpdate& update, BitMask parities, 
   context.code.compute_positions(kBlockSize, context.layout.get_data_positions(), buffers, parities, buffers);
 }
 
-// Returns whether it was a read-modify-write.
-bool apply_read(const Context& context, RowUpdate& update, RowRead& read) {
+// Whether the blocks of a read-modify-write are those that the members store durably, as replay assumes (W2).
+bool can_use_witnesses(const Array& array, const RowRead& read) {
+  const BitMask invalid = array.context.layout.get_positions(read.row, array.validity.get_invalid_members(read.row));
+  return (read.first_choice & array.context.layout.get_data_positions()).get_count() <= kMaxWitnessedDataCount &&
+         !read.is_decoded && (read.present - read.distrusted - invalid).contains_all(read.first_choice) &&
+         (read.published.is_empty() || array.overlay.is_row_flushed(read.row));
+}
+
+void compute_delta(const uint8_t* __restrict first, const uint8_t* __restrict second, uint8_t* __restrict delta) {
+  for (size_t index = 0; index < kBlockSize; ++index) delta[index] = first[index] ^ second[index];
+}
+
+// A read-modify-write. It appends the parities' witnesses, unless `witnesses` is null.
+void modify_parity(const Context& context, RowUpdate& update, RowRead& read, std::vector<ParityWitness>* witnesses) {
   const BitMask parities = read.first_choice & context.layout.get_parity_positions();
+  alignas(64) std::array<std::array<uint8_t, kBlockSize>, kMaxWitnessedParityCount> old_parities;
+  alignas(64) std::array<uint8_t, kBlockSize> delta;
+  const auto get_old_parity = [&](uint32_t position) {
+    return old_parities[position - context.layout.data_count].data();
+  };
   CodewordBuffers buffers;
-  if (read.present.contains_all(*read.second_choice)) {
-    for (const uint32_t position : *read.second_choice) buffers[position] = read.blocks[position].data();
-    encode_parity(context, update, parities, buffers);
-    return false;
-  }
   for (auto& [position, block] : update.blocks) {
     if (!parities.contains(position)) continue;
     Block& old = read.blocks[position];
+    if (witnesses != nullptr) std::memcpy(get_old_parity(position), old.data(), kBlockSize);
     block = old.is_unique() ? std::move(old) : Block::copy_from(old.data());
     buffers[position] = block.data();
   }
   for (const auto& [position, block] : update.blocks) {
     if (position >= context.layout.data_count) continue;
-    context.code.add_to_parity(position, read.blocks[position].data(), parities, buffers);
-    context.code.add_to_parity(position, block.data(), parities, buffers);
+    compute_delta(read.blocks[position].data(), block.data(), delta.data());
+    context.code.add_to_parity(position, delta.data(), parities, buffers);
   }
-  return true;
+  if (witnesses == nullptr) return;
+  update.witnessed_parities = parities;
+  for (const uint32_t position : parities)
+    witnesses->push_back(compute_witness(get_old_parity(position), buffers[position]));
+}
+
+// Returns whether it was a read-modify-write.
+bool apply_read(const Array& array, RowUpdate& update, RowRead& read, std::vector<ParityWitness>* witnesses) {
+  if (witnesses != nullptr && !can_use_witnesses(array, read)) witnesses = nullptr;
+  if (witnesses != nullptr || !read.present.contains_all(*read.second_choice)) {
+    modify_parity(array.context, update, read, witnesses);
+    return true;
+  }
+  CodewordBuffers buffers;
+  for (const uint32_t position : *read.second_choice) buffers[position] = read.blocks[position].data();
+  encode_parity(array.context, update, read.first_choice & array.context.layout.get_parity_positions(), buffers);
+  return false;
 }
 
 }  // namespace
@@ -52,14 +82,20 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
   encode_parity(context, update, context.layout.get_parity_positions(), buffers);
 }
 
-Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates) {
+Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates,
+                            std::vector<ParityWitness>* witnesses) {
   const Context& context = array.context;
   const Layout& layout = context.layout;
   std::vector<RowRead> reads;
   reads.reserve(updates.size());
   std::vector<RowUpdate*> read_updates;
   uint64_t full_count = 0;
+  std::vector<uint64_t> damaged_rows;
   for (RowUpdate& update : updates) {
+    if (array.undetermined_rows.contains(update.row)) {
+      damaged_rows.push_back(update.row);
+      continue;
+    }
     BitMask changed;
     for (const PositionBlock& content : update.blocks) changed.insert(content.position);
     for (const uint32_t position : layout.get_parity_positions()) update.blocks.push_back({position, {}});
@@ -77,25 +113,34 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
     read.row = update.row;
     read.first_choice = changed | parities;
     read.second_choice = layout.get_data_positions() - changed;
+    // A reconstruct-write does not know the old parity, so its intent holds the new one.
+    read.second_choice_cost = witnesses != nullptr ? parities.get_count() : 0;
     read_updates.push_back(&update);
   }
 
   reads = co_await read_rows(array, channels, std::move(reads), {.deadline = context.get_io_deadline()});
-  std::vector<uint64_t> failed_rows;
-  std::vector<uint64_t> damaged_rows;
+  std::vector<uint64_t> failed_rows = damaged_rows;
   uint64_t modified_count = 0;
+  uint64_t reconstructed_count = 0;
+  uint64_t witnessed_count = 0;
   for (size_t index = 0; index < reads.size(); ++index) {
     if (!reads[index].is_successful) {
       failed_rows.push_back(reads[index].row);
       if (reads[index].is_damaged) damaged_rows.push_back(reads[index].row);
-    } else if (apply_read(context, *read_updates[index], reads[index])) {
+    } else if (apply_read(array, *read_updates[index], reads[index], witnesses)) {
       ++modified_count;
+      witnessed_count += read_updates[index]->witnessed_parities.is_empty() ? 0 : 1;
+    } else {
+      ++reconstructed_count;
     }
   }
+  std::ranges::sort(failed_rows);
+  std::ranges::sort(damaged_rows);
   std::erase_if(updates, [&](const RowUpdate& update) { return std::ranges::binary_search(failed_rows, update.row); });
   context.counters.full_rows.add(full_count);
   context.counters.read_modify_write_rows.add(modified_count);
-  context.counters.reconstruct_write_rows.add(reads.size() - failed_rows.size() - modified_count);
+  context.counters.witnessed_rows.add(witnessed_count);
+  context.counters.reconstruct_write_rows.add(reconstructed_count);
   context.counters.deferred_rows.add(failed_rows.size());
   co_return UnreadRows{std::move(failed_rows), std::move(damaged_rows)};
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/array/array.h"
+#include "engine/lane/parity_witness.h"
 
 namespace ecvol {
 
@@ -17,7 +18,9 @@ struct UnreadRows {
 };
 
 // Runs on the executor of `channels`, while the caller holds the rows. Appends every parity position to each update, by
-// read-modify-write or reconstruct-write, whichever reads less. Rows that cannot be read now are removed and returned.
-Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates);
+// read-modify-write or reconstruct-write, whichever transfers less. Rows that cannot be read now are removed and
+// returned. Unless `witnesses` is null, it gets those of every row whose parity replay can compute without the intent.
+Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates,
+                            std::vector<ParityWitness>* witnesses);
 
 }  // namespace ecvol

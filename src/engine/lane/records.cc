@@ -1,5 +1,8 @@
 #include "engine/lane/records.h"
 
+#include <algorithm>
+#include <cstring>
+
 #include "base/archive.h"
 
 namespace ecvol {
@@ -16,6 +19,12 @@ struct DataDescriptor {
   std::vector<Run> runs;
   static void visit_fields(auto& self, auto& archive) { archive(self.kind, self.runs); }
 };
+
+constexpr size_t kBlockWitnessCount = kBlockSize / sizeof(ParityWitness);
+// In a row's parities: the payload has their witnesses, and not their blocks.
+constexpr uint32_t kWitnessBit = kMaxParityCount;
+// Also in a row's parities: the payload has its data blocks.
+constexpr uint32_t kDataBit = kWitnessBit + 1;
 
 struct IntentDescriptor {
   struct Row {
@@ -37,6 +46,40 @@ bool continues_run(const BlockWrite& previous, const BlockWrite& next) {
 
 Status make_malformed_error(const char* subject) {
   return make_error(ErrorCode::kDataLoss, "{} has a valid checksum and a malformed descriptor", subject);
+}
+
+RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
+                          std::span<const ParityWitness> witnesses, bool includes_data) {
+  IntentDescriptor descriptor{.data_sequence = data_sequence};
+  descriptor.rows.reserve(rows.size());
+  RecordContent content;
+  uint64_t previous_row = 0;
+  for (const RowUpdate& update : rows) {
+    IntentDescriptor::Row& row = descriptor.rows.emplace_back(update.row - std::exchange(previous_row, update.row));
+    for (const auto& [position, block] : update.blocks) {
+      if (position < layout.data_count) {
+        row.data_positions.insert(position);
+      } else if (update.witnessed_parities.contains(position)) {
+        row.parities.insert(position - layout.data_count);
+        row.parities.insert(kWitnessBit);
+      } else if (block && !is_full_row(update, layout)) {
+        row.parities.insert(position - layout.data_count);
+        content.payload.push_back(block);
+      }
+    }
+    if (!includes_data) continue;
+    row.parities.insert(kDataBit);
+    for (const uint32_t position : row.data_positions)
+      content.payload.push_back(std::ranges::find(update.blocks, position, &PositionBlock::position)->block);
+  }
+  for (size_t first = 0; first < witnesses.size(); first += kBlockWitnessCount) {
+    const size_t size = std::min(witnesses.size() - first, kBlockWitnessCount) * sizeof(ParityWitness);
+    uint8_t* const block = content.payload.emplace_back(Block::allocate()).data();
+    std::memcpy(block, &witnesses[first], size);
+    std::memset(block + size, 0, kBlockSize - size);
+  }
+  content.descriptor = encode_value(descriptor);
+  return content;
 }
 
 }  // namespace
@@ -94,23 +137,14 @@ bool is_full_row(const RowUpdate& update, const Layout& layout) {
   return update.blocks.size() == layout.get_member_count();
 }
 
-RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout) {
-  IntentDescriptor descriptor{.data_sequence = data_sequence};
-  RecordContent content;
-  uint64_t previous_row = 0;
-  for (const RowUpdate& update : rows) {
-    IntentDescriptor::Row& row = descriptor.rows.emplace_back(update.row - std::exchange(previous_row, update.row));
-    for (const auto& [position, block] : update.blocks) {
-      if (position < layout.data_count) {
-        row.data_positions.insert(position);
-      } else if (block && !is_full_row(update, layout)) {
-        row.parities.insert(position - layout.data_count);
-        content.payload.push_back(block);
-      }
-    }
-  }
-  content.descriptor = encode_value(descriptor);
-  return content;
+RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
+                            std::span<const ParityWitness> witnesses) {
+  return encode_rows(data_sequence, rows, layout, witnesses, /*includes_data=*/false);
+}
+
+RecordContent encode_carried_intent(std::span<const RowUpdate> rows, const Layout& layout,
+                                    std::span<const ParityWitness> witnesses) {
+  return encode_rows(0, rows, layout, witnesses, /*includes_data=*/true);
 }
 
 Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
@@ -119,20 +153,41 @@ Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
   Intent intent{.data_sequence = descriptor.data_sequence};
   auto next_block = content.payload.begin();
   uint64_t previous_row = 0;
+  size_t witness_count = 0;
   for (const IntentDescriptor::Row& row : descriptor.rows) {
+    const bool has_witnesses = row.parities.contains(kWitnessBit);
+    const BitMask parities = row.parities - BitMask::make_single(kWitnessBit) - BitMask::make_single(kDataBit);
+    const bool has_data = row.parities.contains(kDataBit);
+    const BitMask payload_positions = has_data ? row.data_positions : has_witnesses ? BitMask{} : parities;
+    const bool can_have_witnesses =
+        layout.parity_count <= kMaxWitnessedParityCount && !parities.is_empty() &&
+        row.data_positions.get_count() <= std::min(kMaxWitnessedDataCount, layout.data_count - 1);
     if (row.row_increment >= layout.get_row_count() - previous_row ||
         !layout.get_data_positions().contains_all(row.data_positions) ||
-        !BitMask::make_prefix(layout.parity_count).contains_all(row.parities) ||
-        row.parities.get_count() > content.payload.end() - next_block) {
+        !BitMask::make_prefix(layout.parity_count).contains_all(parities) ||
+        (has_witnesses ? !can_have_witnesses : has_data) ||
+        payload_positions.get_count() > content.payload.end() - next_block) {
       return make_malformed_error("an intent");
     }
     RowUpdate& update = intent.rows.emplace_back(previous_row += row.row_increment);
-    for (const uint32_t position : row.data_positions) update.blocks.push_back({position, {}});
+    for (const uint32_t position : row.data_positions)
+      update.blocks.push_back({position, has_data ? *next_block++ : Block()});
     for (uint32_t parity = 0; parity < layout.parity_count; ++parity) {
-      update.blocks.push_back({layout.data_count + parity, row.parities.contains(parity) ? *next_block++ : Block()});
+      const uint32_t position = layout.data_count + parity;
+      update.blocks.push_back({position, parities.contains(parity) && !has_witnesses ? *next_block++ : Block()});
+      if (parities.contains(parity) && has_witnesses) update.witnessed_parities.insert(position);
     }
+    witness_count += update.witnessed_parities.get_count();
   }
-  if (next_block != content.payload.end()) return make_malformed_error("an intent");
+  const std::span witness_blocks(next_block, content.payload.end());
+  if (witness_blocks.size() != divide_rounding_up(witness_count, kBlockWitnessCount))
+    return make_malformed_error("an intent");
+  intent.witnesses.resize(witness_count);
+  for (size_t index = 0; index < witness_count; ++index) {
+    std::memcpy(&intent.witnesses[index],
+                witness_blocks[index / kBlockWitnessCount].data() + index % kBlockWitnessCount * sizeof(ParityWitness),
+                sizeof(ParityWitness));
+  }
   return intent;
 }
 

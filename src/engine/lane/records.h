@@ -5,6 +5,7 @@
 
 #include "engine/array/overlay.h"
 #include "engine/journal/fragment.h"
+#include "engine/lane/parity_witness.h"
 
 namespace ecvol {
 
@@ -46,11 +47,16 @@ struct Intent {
   // The intent's data blocks are not in its payload. They are the newest versions in the data records before this one.
   uint64_t data_sequence = 0;
   // In row order. Each has its changed data positions and every parity position. After decoding, the data blocks are
-  // null, and so is the parity of a row with all data positions, which the caller computes.
+  // null, and so are the witnessed parities and those of a row with all data positions, which the caller computes.
   std::vector<RowUpdate> rows;
+  std::vector<ParityWitness> witnesses;  // Of the rows' witnessed parities, in order.
 };
 
-RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout);
+RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
+                            std::span<const ParityWitness> witnesses = {});
+// For rows with witnesses whose replay waits for a member. The payload has their data blocks, which decoding returns.
+RecordContent encode_carried_intent(std::span<const RowUpdate> rows, const Layout& layout,
+                                    std::span<const ParityWitness> witnesses);
 Result<Intent> decode_intent(RecordContent content, const Layout& layout);
 
 bool is_full_row(const RowUpdate& update, const Layout& layout);

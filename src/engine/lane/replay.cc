@@ -51,6 +51,7 @@ const Block* find_version(const VersionIndex& versions, uint64_t address, uint64
 
 void merge_update(RowUpdate& merged, RowUpdate update) {
   merged.row = update.row;
+  merged.witnessed_parities = update.witnessed_parities;
   for (PositionBlock& content : update.blocks) {
     auto* const old = std::ranges::find(merged.blocks, content.position, &PositionBlock::position);
     (old != merged.blocks.end() ? *old : merged.blocks.emplace_back()) = std::move(content);
@@ -69,7 +70,7 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
   }
   const VersionIndex versions = index_versions(context, replay.data_records, data.state.tail);
 
-  absl::btree_map<uint64_t, RowUpdate> rows;
+  absl::btree_map<uint64_t, WitnessedRow> rows;
   for (RecordContent& content : intents.records) {
     Result<Intent> intent = decode_intent(std::move(content), layout);
     if (!intent.ok()) return intent.status();
@@ -79,21 +80,33 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
                         intent->data_sequence, data.state.tail, data.state.complete_sequence);
     };
     if (intent->data_sequence > data.state.complete_sequence || data.records.empty()) return make_missing_error();
+    auto next_witness = intent->witnesses.begin();
     for (RowUpdate& update : intent->rows) {
+      WitnessedRow& merged = rows[update.row];
+      merged.changed = {};
       for (auto& [position, block] : update.blocks) {
         if (position >= layout.data_count) continue;
+        merged.changed.insert(position);
+        if (block) continue;
         const Block* const version =
             find_version(versions, layout.get_address({update.row, position}), intent->data_sequence);
         if (version == nullptr) return make_missing_error();
         block = *version;
       }
       if (is_full_row(update, layout)) compute_full_row_parity(context, update);
-      RowUpdate& merged = rows[update.row];
-      merge_update(merged, std::move(update));
+      for (const uint32_t position : update.witnessed_parities)
+        merged.witnesses[position - layout.data_count] = *next_witness++;
+      merge_update(merged.update, std::move(update));
     }
   }
   context.counters.replayed_intents.add(intents.records.size());
-  for (auto& [row, update] : rows) replay.updates.push_back(std::move(update));
+  for (auto& [row, merged] : rows) {
+    if (merged.update.witnessed_parities.is_empty()) {
+      replay.updates.push_back(std::move(merged.update));
+    } else {
+      replay.witnessed_rows.push_back(std::move(merged));
+    }
+  }
   return replay;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/journal/recovery.h"
+#include "engine/lane/parity_solver.h"
 #include "engine/lane/records.h"
 
 namespace ecvol {
@@ -14,6 +15,8 @@ struct LaneReplay {
   // For each block, what the last intent that covers it says. Replaying earlier ones too could put an old parity on a
   // member that a later intent omitted and that has caught up since.
   std::vector<RowUpdate> updates;
+  // The rows whose last intent has witnesses, in row order. They are not in `updates`.
+  std::vector<WitnessedRow> witnessed_rows;
 };
 
 Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data, RecoveredJournal intents);

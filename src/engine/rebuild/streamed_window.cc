@@ -18,10 +18,11 @@ bool StreamedWindow::prepare_sources() {
   for (uint64_t row = rows_.begin; row < rows_.end; ++row) array_.overlay.prefetch_row(row);
   for (uint64_t row = rows_.begin; row < rows_.end; ++row) {
     if (array_.get_extent_state(row / layout_.get_extent_row_count()) != ExtentState::kAllocated) return false;
+    if (array_.undetermined_rows.contains(row)) return false;
     for (auto& [position, block] : array_.overlay.get_blocks(row)) {
       const uint32_t member = layout_.get_member(row, position);
-      if (member == target_.member &&
-          (position >= layout_.data_count || array_.validity.has_mark(target_.slot, RowMark::kBad, row)))
+      if (member == target_.member && (position >= layout_.data_count || array_.overlay.is_block_held(row, position) ||
+                                       array_.validity.has_mark(target_.slot, RowMark::kBad, row)))
         return false;
       patches_.push_back({(row - rows_.begin) * kBlockSize, member, std::move(block)});
     }

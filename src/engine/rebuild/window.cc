@@ -150,12 +150,18 @@ void Window::decode_row(Row& row) {
     std::memset(get_output(row), 0, kBlockSize);
     return;
   }
+  if (const BitMask unknown = array_.undetermined_rows.get_unknown_positions(row.row); !unknown.is_empty()) {
+    row.unreachable = row.unreachable | unknown;
+    row.is_skipped = result_.has_unreachable_member = true;
+    return;
+  }
   for (const auto& [position, block] : row.overlay_blocks) {
     std::memcpy(get_block(layout_.get_member(row.row, position), row.buffer_index), block.data(), kBlockSize);
     row.published.insert(position);
   }
   row.available = row.available | row.published;
   if (!row.checksums || !row.checksums->can_verify() || !decode_by_checksums(row)) decode_by_parity(row);
+  row.is_skipped |= target_ && array_.overlay.is_block_held(row.row, layout_.get_position(row.row, target_->member));
   result_.decoded_row_count += row.sources.is_empty() || row.is_skipped ? 0 : 1;
 }
 

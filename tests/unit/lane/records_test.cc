@@ -64,6 +64,28 @@ TEST(RecordsTest, TheLargestDescriptorsFitAHeader) {
   EXPECT_LE(encode_intent(UINT64_MAX, rows, make_layout(31, 1)).descriptor.size(), kMaxDescriptorSize);
 }
 
+TEST(RecordsTest, WitnessesReplaceTheParityPayload) {
+  const Layout layout = make_layout(4, 2);
+  const Block block = make_random_block(1);
+  std::vector<RowUpdate> rows;
+  std::vector<ParityWitness> witnesses;
+  for (uint32_t row = 0; row < 150; ++row) {
+    rows.push_back({row, {{1, block}, {4, row % 3 == 0 ? Block() : block}, {5, block}}});
+    if (row != 7) rows.back().witnessed_parities = {row % 3 == 0 ? 0b100000U : 0b110000U};
+    for (const uint32_t position : rows.back().witnessed_parities) witnesses.push_back({.crc = 8 * row + position});
+  }
+  RecordContent content = encode_intent(5, rows, layout, witnesses);
+  EXPECT_EQ(content.payload.size(), 4);
+  const Intent intent = decode_intent(content, layout).value();
+  EXPECT_TRUE(
+      std::ranges::equal(intent.rows, rows, {}, &RowUpdate::witnessed_parities, &RowUpdate::witnessed_parities));
+  EXPECT_TRUE(std::ranges::equal(intent.witnesses, witnesses, {}, &ParityWitness::crc, &ParityWitness::crc));
+  EXPECT_TRUE(has_same_content(intent.rows[7].blocks[2].block, block));
+  EXPECT_FALSE(decode_intent(content, make_layout(4, 3)).ok());
+  content.payload.pop_back();
+  EXPECT_FALSE(decode_intent(content, layout).ok());
+}
+
 TEST(RecordsTest, RefusesMalformedDescriptors) {
   const Layout layout = make_layout(4, 2);
   const std::vector<Block> one_block = {Block::get_zero_block()};

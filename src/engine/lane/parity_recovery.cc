@@ -1,0 +1,186 @@
+#include "engine/lane/parity_recovery.h"
+
+#include <algorithm>
+#include <deque>
+
+namespace ecvol {
+namespace {
+
+// Bounds the memory, and the queue behind which a slow disk's checkpoints wait.
+constexpr size_t kMaxChunkRowCount = 256;
+constexpr size_t kMaxMergedBlockCount = 64;
+
+// Shared with the disk requests, which outlive a chunk that was solved without them.
+class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
+ public:
+  ParityRecovery(Array& array, Channels& channels)
+      : array_(array), context_(array.context), layout_(context_.layout), channels_(channels) {}
+
+  Task<std::vector<std::optional<RecoveredRow>>> run(std::vector<WitnessedRow> rows) {
+    std::vector<std::optional<RecoveredRow>> results;
+    for (std::span rest(rows); !rest.empty(); ++chunk_index_) {
+      const std::span<WitnessedRow> chunk = rest.first(std::min(rest.size(), kMaxChunkRowCount));
+      rest = rest.subspan(chunk.size());
+      for (WitnessedRow& row : chunk) add_row(row);
+      while (!context_.scope.is_stopped() && start_round()) co_await wait_for_round();
+      for (Row& row : rows_) results.push_back(finish_row(row));
+      rows_.clear();
+    }
+    co_return results;
+  }
+
+ private:
+  struct Row {
+    WitnessedRow& content;
+    ParitySolver solver;
+    BitMask received{};  // Both hold positions.
+    BitMask unreadable{};
+    bool has_new_blocks = false;
+  };
+
+  void add_row(WitnessedRow& row) {
+    // A window writes an invalid parity from the row's other blocks.
+    RowUpdate& update = row.update;
+    update.witnessed_parities =
+        update.witnessed_parities - layout_.get_positions(update.row, array_.validity.get_invalid_members(update.row));
+    rows_.push_back({row, ParitySolver(layout_, context_.code, row)});
+  }
+
+  // Returns false if no further answer can help.
+  bool start_round() {
+    // The sessions are read before the validity: a disk that is replaced is invalid before its session starts.
+    BitMask connected;
+    for (const uint32_t member : layout_.get_all_members()) {
+      session_ids_[member] = array_.sessions.get_session_id(member);
+      if (session_ids_[member] != kNoSession) connected.insert(member);
+    }
+    const BitMask late = get_busy_members();
+    std::vector<std::vector<uint32_t>> row_indexes(layout_.get_member_count());
+    bool has_open_row = false;
+    for (uint32_t index = 0; index < rows_.size(); ++index) {
+      Row& row = rows_[index];
+      if (std::exchange(row.has_new_blocks, false)) row.solver.solve_parities();
+      if (row.solver.get_unsolved_parities().is_empty()) continue;
+      const uint64_t array_row = row.content.update.row;
+      const BitMask candidates = get_unread_positions(row) & layout_.get_positions(array_row, connected);
+      has_open_row |= !row.solver.choose_reads(candidates).is_empty();
+      for (const uint32_t position : row.solver.choose_reads(candidates - layout_.get_positions(array_row, late)))
+        row_indexes[layout_.get_member(array_row, position)].push_back(index);
+    }
+    round_members_ = {};
+    for (const uint32_t member : layout_.get_all_members()) {
+      const size_t max_count = members_with_media_errors_.contains(member) ? 1 : kMaxMergedBlockCount;
+      for (std::span rest(row_indexes[member]); !rest.empty(); rest = rest.subspan(std::min(rest.size(), max_count)))
+        submit_read(member, rest.first(std::min(rest.size(), max_count)));
+    }
+    return has_open_row;
+  }
+
+  // Waits for the round's members. Once at most p are left, it waits as long again as the others took.
+  Task<> wait_for_round() {
+    if (round_members_.is_empty()) {
+      co_await answered_.wait(answered_.get_ticket());
+      co_return;
+    }
+    const TimePoint start_time = get_time();
+    const auto count_busy = [this] { return (get_busy_members() & round_members_).get_count(); };
+    co_await answered_.wait_until([&] { return count_busy() <= layout_.parity_count; });
+    co_await answered_.wait_until([&] { return count_busy() == 0; },
+                                  get_time() + (get_time() - start_time) + 4 * context_.options.min_hedge_delay);
+  }
+
+  BitMask get_busy_members() const {
+    BitMask members;
+    for (const uint32_t member : layout_.get_all_members()) {
+      if (request_counts_[member] != 0) members.insert(member);
+    }
+    return members;
+  }
+
+  BitMask get_unread_positions(const Row& row) const {
+    const uint64_t array_row = row.content.update.row;
+    const BitMask valid = layout_.get_all_members() - array_.validity.get_invalid_members(array_row);
+    return layout_.get_positions(array_row, valid) - row.received - row.unreadable;
+  }
+
+  void submit_read(uint32_t member, std::span<const uint32_t> row_indexes) {
+    MemberIo io;
+    for (const uint32_t index : row_indexes) {
+      io.add_range(layout_.get_row_offset(rows_[index].content.update.row), kBlockSize);
+      io.add_block(Block::allocate());
+    }
+    round_members_.insert(member);
+    ++request_counts_[member];
+    channels_.submit(
+        member, session_ids_[member], std::move(io),
+        [self = shared_from_this(), member, session_id = session_ids_[member], chunk_index = chunk_index_,
+         indexes = std::vector(row_indexes.begin(), row_indexes.end())](const Status& status, MemberIo& answer) {
+          if (chunk_index == self->chunk_index_) self->store_blocks(member, session_id, indexes, status, answer);
+          if (--self->request_counts_[member] == 0) self->answered_.notify_all();
+        });
+  }
+
+  void store_blocks(uint32_t member, SessionId session_id, std::span<const uint32_t> row_indexes, const Status& status,
+                    MemberIo& io) {
+    // The next round reads single blocks, to find the bad ones.
+    if (absl::IsDataLoss(status)) members_with_media_errors_.insert(member);
+    for (size_t index = 0; index < row_indexes.size(); ++index) {
+      Row& row = rows_[row_indexes[index]];
+      const uint64_t array_row = row.content.update.row;
+      const uint32_t position = layout_.get_position(array_row, member);
+      if (absl::IsDataLoss(status) && row_indexes.size() == 1) {
+        row.unreadable.insert(position);
+        array_.report_media_error(array_row, member, array_.overlay.get_version(array_row, position), session_id);
+      }
+      if (!status.ok()) continue;
+      row.solver.add_stored_block(position, std::move(io.blocks[index]));
+      row.received.insert(position);
+      row.has_new_blocks = true;
+    }
+  }
+
+  // A row with at most p losses lacks a parity only if that was wrong before the destage, and then it has another one
+  // and stays decodable. Any other row waits for the members that may complete it (A5).
+  bool needs_disconnected_member(const Row& row) const {
+    if (row.solver.choose_reads(get_unread_positions(row)).is_empty()) return false;
+    BitMask known = row.received - row.solver.get_unsolved_parities();
+    for (const auto& [position, block] : row.content.update.blocks) {
+      if (block) known.insert(position);
+    }
+    return known.get_count() < layout_.data_count || (known & layout_.get_parity_positions()).is_empty();
+  }
+
+  std::optional<RecoveredRow> finish_row(Row& row) {
+    if (context_.scope.is_stopped() || needs_disconnected_member(row)) return std::nullopt;
+    context_.counters.recovered_witnessed_rows.add();
+    if (!row.content.changed.contains_all(row.received & layout_.get_data_positions()))
+      context_.counters.reread_witnessed_rows.add();
+    const BitMask unsolved = row.solver.get_unsolved_parities();
+    RowUpdate& update = row.content.update;
+    // The data need not wait for a stored parity, which the start of its session has flushed (A6).
+    update.witnessed_parities = update.witnessed_parities - row.solver.get_written_parities();
+    return RecoveredRow{std::move(update), unsolved};
+  }
+
+  Array& array_;
+  Context& context_;
+  const Layout& layout_;
+  Channels& channels_;
+  std::deque<Row> rows_;  // Of the current chunk.
+  size_t chunk_index_ = 0;
+  std::array<SessionId, kMaxMemberCount> session_ids_{};
+  std::array<size_t, kMaxMemberCount> request_counts_{};  // Outstanding, by member.
+  BitMask round_members_;                                 // Those that got a request in this round.
+  BitMask members_with_media_errors_;
+  Notifier answered_;
+};
+
+}  // namespace
+
+Task<std::vector<std::optional<RecoveredRow>>> recover_parity(Array& array, Channels& channels,
+                                                              std::vector<WitnessedRow> rows) {
+  const auto recovery = std::make_shared<ParityRecovery>(array, channels);
+  co_return co_await recovery->run(std::move(rows));
+}
+
+}  // namespace ecvol
