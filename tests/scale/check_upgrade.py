@@ -1,7 +1,7 @@
 """Upgrades sets that release 1.0.0 has left crashed with a full journal: healthy, degraded and during a rebuild.
 
 Usage, after `scripts/build release all`:
-PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py BIN_DIRECTORY_OF_1.0.0 [healthy|degraded|rebuilding]...
+PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py BIN_DIRECTORY_OF_1.0.0 [SCENARIO...]
 It prints one line for each set, and fails at the first wrong block.
 """
 
