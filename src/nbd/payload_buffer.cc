@@ -29,7 +29,7 @@ class BufferCache {
 
   void put_buffer(AlignedBuffer buffer) {
     std::vector<AlignedBuffer>& own_list = lists_[std::countr_zero(buffer.size())];
-    // Sizes that are no longer in use make room first.
+    // Sizes that are no longer in use are evicted first.
     for (auto list = lists_.rbegin(); list != lists_.rend() && cached_bytes_ + buffer.size() > capacity_; ++list) {
       while (&*list != &own_list && !list->empty() && cached_bytes_ + buffer.size() > capacity_) {
         cached_bytes_ -= list->back().size();

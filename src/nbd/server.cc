@@ -188,7 +188,7 @@ class NbdServer::Implementation {
     connection_ended_.notify_all();
   }
 
-  // At the limit, the oldest unfinished handshake makes room, so that idle sockets cannot lock clients out.
+  // At the limit, the oldest unfinished handshake is closed, so that idle sockets cannot lock clients out.
   bool register_connection(uint64_t serial, const std::shared_ptr<Connection>& connection) {
     const std::lock_guard lock(mutex_);
     if (connections_.size() >= max_connection_count_) {

@@ -40,13 +40,13 @@ def work_directory() -> Iterator[Path]:
 
 @pytest.fixture
 def memory_directory() -> Iterator[Path]:
-    """Like `work_directory`, but in /dev/shm if that has room.
+    """Like `work_directory`, but in /dev/shm if that has 8 GiB free.
 
     For tests that bound the time of a reply under a bulk load. On a disk that other tests share, the bound would
     measure that disk's fsync rate.
     """
-    has_room = Path("/dev/shm").is_dir() and shutil.disk_usage("/dev/shm").free >= 8 * 2**30
-    with tempfile.TemporaryDirectory(prefix="ecvol-test-", dir="/dev/shm" if has_room else None) as directory:
+    has_space = Path("/dev/shm").is_dir() and shutil.disk_usage("/dev/shm").free >= 8 * 2**30
+    with tempfile.TemporaryDirectory(prefix="ecvol-test-", dir="/dev/shm" if has_space else None) as directory:
         yield Path(directory)
 
 

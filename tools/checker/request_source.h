@@ -20,7 +20,7 @@ struct PlannedRequest {
 class RequestSource {
  public:
   virtual ~RequestSource() = default;
-  // Called when a connection has room. Empty if no request is due.
+  // Called when a connection can take a request. Empty if no request is due.
   virtual std::optional<PlannedRequest> take_request(TimePoint now) = 0;
   virtual void handle_reply(const PlannedRequest& request, const ReplyEvent& reply) = 0;
   // No further request will be due.

@@ -328,7 +328,7 @@ void LoadWorker::record_result(const Request& request, const Status& status, Tim
   const auto& [range, is_write] = request.scheduled.request;
   if (is_write) volume.model.end_write(range, request.version, status.ok());
   if (!status.ok()) {
-    // Failures come in bursts, and must leave room for the description of a wrong block.
+    // Failures come in bursts, and must not displace the description of a wrong block.
     if (++totals_.failed_request_count > kMaxDescribedFailureCount) return;
     record_problem(fmt::format("volume={} offset={} length={}: {} failed: {}", options_.volume_names[volume.index],
                                range.offset, range.length, is_write ? "write" : "read", get_message(status)));

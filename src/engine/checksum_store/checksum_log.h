@@ -49,7 +49,7 @@ class ChecksumLog {
   uint64_t count_free_rows() const;
   ChecksumRecord add_coverage(ChecksumRecord record) const;
   std::vector<LogRecord> list_step_records(const PassStep& step) const;
-  // Returns false if there is nothing to write, or no room for it.
+  // Returns false if there is nothing to write, or no space for it.
   Task<bool> try_start_write();
   Task<> commit_writes();
   void advance_record(const Write& write);

@@ -147,7 +147,7 @@ struct Superblock {
 };
 
 // The result is padded to whole blocks. Without a checkpoint it fits one 512-byte sector. If many addresses near
-// kMaxAddressLength leave no room in the slot, the drives' descriptions and the earlier terms' lineage are omitted.
+// kMaxAddressLength leave no space in the slot, the drives' descriptions and the earlier terms' lineage are omitted.
 AlignedBuffer encode_superblock(const Superblock& superblock);
 // Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
 // kUnimplemented if either has an unknown format version or feature flag.

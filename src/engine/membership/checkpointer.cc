@@ -147,7 +147,7 @@ Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, Disk
   std::shared_ptr<const Version> written;
   request_checkpoint(Urgency::kNow);
   while (true) {
-    // No checkpoint is built while a compaction makes room in the log.
+    // No checkpoint is built while a compaction frees space in the log.
     const TimePoint heartbeat_time =
         written && !is_final_ ? writer.get_superblock_time() + 2 * heartbeat_interval_ : kNoDeadline;
     co_await context_.scope.wait_until(

@@ -13,10 +13,10 @@ Task<Result<DiskHandle>> reserve_new_disk(MemberTable& table, std::string addres
   if (!disk.ok()) co_return disk;
   const Result<Superblock> checked = co_await disk->read_superblock();
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
-  // This controller itself writes its spares, and may have written the expendable disk until a moment ago.
+  // This controller itself writes its spares, and may have written the overwritable disk until a moment ago.
   const auto is_own_disk = [&](const Result<Superblock>& superblock) {
     return superblock.ok() && table.is_of_this_set(*superblock) &&
-           (!superblock->has_checkpoint() || superblock->disk_uuid == options.expendable_uuid);
+           (!superblock->has_checkpoint() || superblock->disk_uuid == options.overwritable_uuid);
   };
   if (options.force && !is_own_disk(checked))
     ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(table.connector, *disk, table.context.options.lease_duration));
@@ -50,7 +50,7 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
     if (const std::optional<uint32_t> slot = table.find_slot(*superblock)) {
       // The current disk may have taken the address of its older copy since the caller's probe.
       const bool is_current = table.is_current_disk(table.state.slots[*slot], *superblock);
-      if (superblock->disk_uuid == options.expendable_uuid && (options.force || !is_current)) co_return Status{};
+      if (superblock->disk_uuid == options.overwritable_uuid && (options.force || !is_current)) co_return Status{};
       co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as member {}", disk.get_address(),
                            *slot < layout.get_member_count() ? *slot : table.state.copied_member);
     }

@@ -8,7 +8,7 @@ namespace ecvol {
 struct ClaimOptions {
   bool force = false;  // Also a disk that is not blank, unless a running set uses it.
   // This disk may be overwritten although it is a member: with `force`, or if it is an older copy.
-  std::optional<Uuid> expendable_uuid;
+  std::optional<Uuid> overwritable_uuid;
 };
 
 // Fails unless `options` allow the disk to be overwritten. Does not look for other running sets.

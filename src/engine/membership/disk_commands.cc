@@ -61,7 +61,7 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
 
   ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));
   ClaimOptions claim_options{.force = options.force};
-  if (options.force && !table_.has_session(member)) claim_options.expendable_uuid = record.disk_uuid;
+  if (options.force && !table_.has_session(member)) claim_options.overwritable_uuid = record.disk_uuid;
   const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, claim_options);
   if (!disk_uuid.ok()) co_return disk_uuid.status();
   ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));

@@ -37,14 +37,14 @@ bool is_transition_allowed(SyncState from, SyncState to) {
       return true;
     case kOmittable:
       return from == kRecording;
-    case kExpendable:
+    case kInvalidatable:
       return from == kOmittable;
   }
   return false;
 }
 
 const char* get_state_name(SyncState state) {
-  return std::array{"in sync", "recording", "omittable", "expendable"}.at(static_cast<size_t>(state));
+  return std::array{"in sync", "recording", "omittable", "invalidatable"}.at(static_cast<size_t>(state));
 }
 
 }  // namespace

@@ -23,9 +23,9 @@ enum class ConnectionState : uint8_t {
 // Whether writes to the slot may be omitted (M3). A slot advances through these states in order.
 enum class SyncState : uint8_t {
   kInSync,
-  kRecording,   // The checkpoint that records it as out of sync is not committed yet.
-  kOmittable,   // Writes to its invalid rows may be omitted.
-  kExpendable,  // k members in sync have confirmed the record, so an omission may invalidate a valid row.
+  kRecording,      // The checkpoint that records it as out of sync is not committed yet.
+  kOmittable,      // Writes to its invalid rows may be omitted.
+  kInvalidatable,  // k members in sync have confirmed the record, so an omission may invalidate a valid row.
 };
 
 const char* get_state_name(ConnectionState state);

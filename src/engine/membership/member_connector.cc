@@ -222,7 +222,7 @@ Task<Status> MemberConnector::reclaim_disk(const Search& search, bool is_stale) 
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   ECVOL_CO_RETURN_IF_ERROR(check_slot());
-  const ClaimOptions options{.expendable_uuid = is_stale ? std::optional(record.disk_uuid) : std::nullopt};
+  const ClaimOptions options{.overwritable_uuid = is_stale ? std::optional(record.disk_uuid) : std::nullopt};
   const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, record.address, options);
   if (!disk_uuid.ok()) co_return disk_uuid.status();
   ECVOL_CO_RETURN_IF_ERROR(check_slot());

@@ -71,7 +71,7 @@ void MemberCopier::update_copy(bool may_switch) {
   if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
     // The target may disconnect meanwhile, and must not hold the tails then.
     validity_.set_omittable(incoming_slot_, target.get_sync_state() != SyncState::kRecording);
-    if (target.get_sync_state() == SyncState::kExpendable) validity_.set_expendable(incoming_slot_);
+    if (target.get_sync_state() == SyncState::kInvalidatable) validity_.set_invalidatable(incoming_slot_);
     checkpointer_.request_checkpoint(Urgency::kNextInterval);
     return;
   }

@@ -133,7 +133,7 @@ bool Membership::is_absence_due(uint32_t member) const {
 
 // A commit alone may rest on members that are out of sync, while one that counts as in sync is dead. Rows that the
 // absent member then missed would be undecodable for good, although it only left for a moment.
-void Membership::update_expendable_slots() {
+void Membership::update_invalidatable_slots() {
   for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
     Member& member = table_.get_member(slot);
     if (member.get_sync_state() != SyncState::kOmittable) continue;
@@ -142,8 +142,8 @@ void Membership::update_expendable_slots() {
         std::span(table_.state.slots).first(layout_.get_member_count()),
         [&](const MemberRecord& record) { return !record.is_out_of_sync && record.confirmed >= id; });
     if (witness_count < layout_.data_count && slot != layout_.get_incoming_slot()) continue;
-    member.set_sync_state(SyncState::kExpendable);
-    validity_.set_expendable(slot);
+    member.set_sync_state(SyncState::kInvalidatable);
+    validity_.set_invalidatable(slot);
     sessions_.changed.notify_all();
   }
 }
@@ -197,7 +197,7 @@ void Membership::handle_confirmation(uint32_t slot, CheckpointId id) {
        .is_rebuilt = cursor == layout_.get_row_count(),
        .dirty_row_count = validity_.count_marks(slot, RowMark::kDirty),
        .is_blocked = !is_in_service_ || is_rebuild_paused() || sessions_.has_excess_loss()});
-  update_expendable_slots();
+  update_invalidatable_slots();
 }
 
 void Membership::handle_commit(const Checkpoint& checkpoint) {
@@ -212,7 +212,7 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
     validity_.set_omittable(slot, true);
     is_changed = true;
   }
-  update_expendable_slots();
+  update_invalidatable_slots();
   table_.journals.trim_journals(checkpoint.journals);
   const Checkpoint previous = std::exchange(committed_, checkpoint);
   publish_view();

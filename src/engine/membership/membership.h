@@ -55,7 +55,7 @@ class Membership {
   void report_outage();
   void update_member(uint32_t member);
   bool is_absence_due(uint32_t member) const;
-  void update_expendable_slots();
+  void update_invalidatable_slots();
   void evict_lagging_member();
   Checkpoint build_checkpoint();
   void handle_confirmation(uint32_t slot, CheckpointId id);

@@ -47,8 +47,8 @@ void StateLogKeeper::collect_changes(Checkpoint& checkpoint) {
   for (std::shared_ptr<StateLog>* log : {&log_, &next_log_}) {
     if (!*log) continue;
     // A burst of changes takes longer to write and to replay than the snapshot that replaces it.
-    const bool has_room = changes.size() <= kMaxChangesLength && (*log)->bytes.size() + changes.size() <= capacity_;
-    if (has_room && (has_checksums_ || !(*log)->has_omitted_marks)) {
+    const bool can_append = changes.size() <= kMaxChangesLength && (*log)->bytes.size() + changes.size() <= capacity_;
+    if (can_append && (has_checksums_ || !(*log)->has_omitted_marks)) {
       (*log)->append_bytes(changes);
     } else {
       log->reset();

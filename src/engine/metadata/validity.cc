@@ -107,7 +107,7 @@ bool Validity::try_omit(uint32_t slot, RowRange range) {
   std::unique_lock lock(state.mutex, std::defer_lock);
   if (state.is_omittable) lock.lock();
   if (!lock.owns_lock() || !state.is_omittable) return false;
-  if ((state.is_connected || !state.is_expendable) && range.end <= state.cursor &&
+  if ((state.is_connected || !state.is_invalidatable) && range.end <= state.cursor &&
       state.marks[to_index(RowMark::kDirty)].count_range(range) == 0) {
     return false;
   }
@@ -164,12 +164,12 @@ void Validity::set_connected(uint32_t slot, bool is_connected) {
 void Validity::set_omittable(uint32_t slot, bool is_omittable) {
   const std::lock_guard lock(slots_[slot].mutex);
   slots_[slot].is_omittable = is_omittable;
-  slots_[slot].is_expendable &= is_omittable;
+  slots_[slot].is_invalidatable &= is_omittable;
 }
 
-void Validity::set_expendable(uint32_t slot) {
+void Validity::set_invalidatable(uint32_t slot) {
   const std::lock_guard lock(slots_[slot].mutex);
-  slots_[slot].is_expendable = true;
+  slots_[slot].is_invalidatable = true;
 }
 
 bool Validity::try_finish_sync(uint32_t slot) {
@@ -177,7 +177,7 @@ bool Validity::try_finish_sync(uint32_t slot) {
   const std::lock_guard lock(state.mutex);
   if (state.cursor < layout_.get_row_count() || count_marks(slot, RowMark::kDirty) != 0) return false;
   state.is_omittable = false;
-  state.is_expendable = false;
+  state.is_invalidatable = false;
   return true;
 }
 

@@ -58,7 +58,7 @@ class Validity {
 
   // Whether writes to `range` may be left out. If so, the rows are invalid afterwards. This needs a committed
   // checkpoint that records the slot as out of sync, and either an invalid row in the range, or a disconnected disk
-  // that is expendable.
+  // that is invalidatable.
   bool try_omit(uint32_t slot, RowRange range);
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
@@ -78,7 +78,7 @@ class Validity {
   void set_connected(uint32_t slot, bool is_connected);
   void set_omittable(uint32_t slot, bool is_omittable);
   // Lets an omission invalidate a valid row, until omissions are forbidden.
-  void set_expendable(uint32_t slot);
+  void set_invalidatable(uint32_t slot);
   // Forbids omissions if the slot has missed no write.
   bool try_finish_sync(uint32_t slot);
   // Starts again from `cursor`, with no marks but kLost.
@@ -107,7 +107,7 @@ class Validity {
     std::array<std::vector<MarkChange>, kRowMarks.size()> changes;
     bool is_connected = false;
     std::atomic<bool> is_omittable = false;  // Written under the mutex.
-    bool is_expendable = false;
+    bool is_invalidatable = false;
     std::optional<uint64_t> suspected_row;
   };
 

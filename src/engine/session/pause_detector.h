@@ -16,7 +16,8 @@ class PauseDetector {
   // For a pause of all threads, which postpones requests and so must not be overestimated (P4): a gap of more than two
   // periods is a pause, except for its first period.
   static PauseDetector make_for_process(Duration period) { return {2 * period, period}; }
-  // For the starvation of one thread, which must not be blamed on a disk: a gap that is a quarter too long is a pause.
+  // For the starvation of one thread, which must not be attributed to a disk: a gap that is a quarter too long is a
+  // pause.
   static PauseDetector make_for_thread(Duration period) { return {period + period / 4, {}}; }
 
   void record_heartbeat(TimePoint now);

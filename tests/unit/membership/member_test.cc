@@ -42,7 +42,7 @@ TEST(MemberTest, DiskThatGoesOfflineAndOnlineStillWaitsForItsCheckpoint) {
 TEST(MemberDeathTest, AbortsOnATransitionThatTheDiagramLacks) {
   Member member = make_connected_member();
   EXPECT_DEATH(member.start_session({}), "connected, connected");
-  EXPECT_DEATH(member.set_sync_state(SyncState::kExpendable), "in sync, expendable");
+  EXPECT_DEATH(member.set_sync_state(SyncState::kInvalidatable), "in sync, invalidatable");
   member.set_offline(kStartTime);
   EXPECT_DEATH(member.start_session({}), "offline");
 }

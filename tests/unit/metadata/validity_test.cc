@@ -28,7 +28,7 @@ void apply_random_change(Validity& validity) {
       return;
     case 4:
       validity.set_omittable(slot, true);
-      validity.set_expendable(slot);
+      validity.set_invalidatable(slot);
       RC_ASSERT(validity.try_omit(slot, range));
       return;
     default:
