@@ -87,12 +87,16 @@ def create_volumes(cluster):
 
 
 def fill_version_2_fields(cluster):
-    """Gives the set volume attributes, merged regions of the checksum table, error counts and a finished scrub."""
+    """Gives the set volume attributes, a former name's client, merged checksums, error counts and a finished scrub."""
+    cluster.create_volume("former", MIB)
+    lost_client = connect_volume(cluster, "former")
     cluster.run_admin("volume", "set", "first", "--max-iops", STORED_MAX_IOPS)
     cluster.run_admin("volume", "protect", "second")
     while cluster.get_status()["counters"]["merged_regions"] == 0:
         write_phase(cluster, 0)
     cluster.empty_cache()
+    del lost_client
+    cluster.run_admin("volume", "delete", "former")
     disk = cluster.disks[CORRUPTED_MEMBER]
     offset = SetReader([Path(disk["file"]).read_bytes() for disk in cluster.disks[:MEMBER_COUNT]]).stripe_area_offset
     run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "flip-bits", offset + MIB, 3 * BLOCK_SIZE)
@@ -160,6 +164,7 @@ def check_crash_state(reader, format_version):
     if format_version >= 2:
         checksum_reader = ChecksumReader(reader)
         assert checksum_reader.stamps and checksum_reader.entries
+        assert reader.witnessed_rows
         assert reader.state.slots[CORRUPTED_MEMBER].checksum_error_count > 0
 
 

@@ -6,13 +6,14 @@ from pathlib import Path
 import pytest
 
 from checksum_reader import ChecksumReader
+from daemon_support import list_event_types, run_json
 from format_reader import BLOCK_SIZE, SetReader
 from harness import run_ecvol, wait_until
-from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER,
+from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, STORED_MAX_IOPS,
                         check_crash_state, connect_volume, crash_during_rebuild, create_volumes, edit_slots,
                         get_expected_volumes, load_images)
 
-FROZEN_VERSIONS = [1]
+FROZEN_VERSIONS = [1, 2]
 UNKNOWN_FORMATS = [(3, 0, "format version 3"), (1, 0x40, "feature flags 0x40")]
 
 
@@ -89,6 +90,25 @@ def test_stored_set_gains_checksums_while_degraded_and_across_crashes(start_clus
     cluster.run_admin("scrub", "start", "--wait")
     assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == [0] * MEMBER_COUNT
     assert list_different_blocks(read_volumes(cluster)) == []
+
+
+def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_cluster):
+    images = load_images(2)
+    expected_counts = [slot.checksum_error_count for slot in SetReader(images).state.slots]
+    cluster = start_on_images(start_cluster, images)
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("rebuilding")
+    assert run_json(cluster, "volume", "show", "first")["max_iops"] == STORED_MAX_IOPS
+    assert run_json(cluster, "volume", "show", "second")["is_protected"]
+    cluster.create_volume("former", "1MiB")
+    assert run_json(cluster, "volume", "show", "former")["former_name_holders"]
+    assert cluster.get_status()["scrub"]["completed_count"] == 1
+    cluster.run_admin("rebuild", "resume")
+    cluster.finish_rebuild()
+    # The scrub compares every block with its stored checksum.
+    cluster.run_admin("scrub", "start", "--wait")
+    assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == expected_counts
+    assert [event_type for event_type in list_event_types(cluster) if event_type.startswith("checksum")] == []
 
 
 @pytest.mark.parametrize("version", FROZEN_VERSIONS)
