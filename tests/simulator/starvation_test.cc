@@ -59,15 +59,18 @@ TEST_P(StarvationTest, VolumeWithDirtyDataGetsCacheSpaceBesideOthers) {
   write_beside_small_writes(options, 15ms, "throttled_writes");
 }
 
-// The journal still drains, but each trim takes several round trips to the slow member, which the set cannot leave out.
+// The journal still drains, but a segment takes many round trips to the slow member, which the set cannot leave out.
 TEST_P(StarvationTest, WriteEndsInTimeWhileOneMemberIsDeadAndAnotherIsSlow) {
   ClusterOptions options = make_cluster_options(2, 1, GetParam());
+  options.format.segment_size = 256 * kKiB;
+  options.engine.min_hedge_delay = 200us;
+  options.engine.destage_batch_row_count = 1;
   options.stripe_area_size = 2 * kMiB;
   TestSet set(options);
   for (int index = 0; index < 4; ++index) set.fill_volume(set.create_volume(fmt::format("volume{}", index), kMiB / 2));
   set.remove_member(0);
   set.get_disk(1).set_delay_function([](const OperationInfo& operation) {
-    return operation.traffic_class == TrafficClass::kDestage ? Duration(90ms) : Duration(15ms);
+    return operation.traffic_class == TrafficClass::kDestage ? Duration(75ms) : Duration(3ms);
   });
   set.start_load(32, 200us);
   set.run_for(5s);

@@ -13,22 +13,20 @@ constexpr int kHedgeDelayFactor = 5;
 // do.
 constexpr uint32_t kSlowIntervalCount = 5;
 
-// Returns whether the latency is high in this interval.
-bool judge_latency(MemberTable& table, uint32_t member, Duration median) {
+void judge_latency(MemberTable& table, uint32_t member, Duration median) {
   DiskLatency& latency = table.slots[member].latency;
   const Duration limit = kMedianFactor * median + kHedgeDelayFactor * table.context.options.min_hedge_delay;
   if (latency.mean <= limit) {
     if (latency.high_interval_count != 0) --latency.high_interval_count;
     if (latency.high_interval_count == 0) latency.is_slow = false;
-    return false;
+    return;
   }
   latency.high_interval_count = std::min(latency.high_interval_count + 1, kSlowIntervalCount);
-  if (latency.high_interval_count < kSlowIntervalCount || std::exchange(latency.is_slow, true)) return true;
+  if (latency.high_interval_count < kSlowIntervalCount || std::exchange(latency.is_slow, true)) return;
   table.context.emit_event(EventSeverity::kWarning, "member_latency_high",
                            "member {} at {} takes {:.1f} ms for a request, and the median member takes {:.1f} ms",
                            member, table.state.slots[member].address, 1000 * to_seconds(latency.mean),
                            1000 * to_seconds(median));
-  return true;
 }
 
 }  // namespace
@@ -47,9 +45,11 @@ Task<> monitor_latencies(MemberTable& table) {
       means.push_back(table.slots[member].latency.mean);
     }
     std::ranges::sort(means);
+    for (const uint32_t member : compared_members) judge_latency(table, member, means[(means.size() - 1) / 2]);
+    // While the journal is full, no request measures a member, which then keeps its count.
     BitMask slow_members;
-    for (const uint32_t member : compared_members) {
-      if (judge_latency(table, member, means[(means.size() - 1) / 2])) slow_members.insert(member);
+    for (const uint32_t member : table.layout.get_all_members()) {
+      if (table.slots[member].latency.high_interval_count != 0) slow_members.insert(member);
     }
     if (!slow_members.is_empty() &&
         (slow_members | table.sessions.get_lost_members()).get_count() > table.layout.parity_count) {
