@@ -50,10 +50,12 @@ def find_free_port() -> int:
 
 
 def check_logs(paths: Iterable[Path]) -> None:
-    """Prints the end of each log, which pytest shows on failure, and fails if one reports a crash."""
+    """Prints each log's crash report or else its end, which pytest shows on failure, and fails if one has a report."""
     logs = {path: path.read_text(errors="replace") for path in sorted(paths)}
     for path, text in logs.items():
-        print(f"--- {path.name}\n{text[-8000:]}")
+        crash = CRASH_PATTERN.search(text)
+        excerpt = text[max(crash.start() - 2000, 0):][:24000] if crash else text[-8000:]
+        print(f"--- {path.name}\n{excerpt}")
     assert [path.name for path, text in logs.items() if CRASH_PATTERN.search(text)] == []
 
 

@@ -64,9 +64,10 @@ def check_scrub(cluster: Cluster, allocated_row_count: int) -> None:
 
     initial_status = cluster.get_status()
     cluster.run_admin("scrub", "start")
+    # The last percent holds the checksum log, which takes about a minute under TSan.
     for percent in range(1, 101):
         wait_until(lambda: 100 * (scrub := cluster.get_status()["scrub"])["cursor_bytes"] >=
-                   percent * scrub["total_bytes"], f"the scrub of {percent}% of the rows")
+                   percent * scrub["total_bytes"], f"the scrub of {percent}% of the rows", timeout=300)
     # Besides the allocated rows, a scrub reads the last row of each run of free rows that it has zeroed.
     max_read_bytes = len(initial_status["members"]) * (2 * allocated_row_count * BLOCK_SIZE + JOURNAL_SIZE)
     while (status := cluster.get_status())["scrub"]["completed_count"] == 0:
