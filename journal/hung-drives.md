@@ -95,10 +95,11 @@ The target of `local_disk_hang` is 20 ms, and it is missed. A hung member holds 
 |---|---|---|---|
 | 256 MiB | 30,000 | Not recorded | 964 and 1,107 ms |
 | 576 MiB | 30,000 | 7,778 and 11,719 | 391 and 424 ms, at 1.4 s after the start of the hang |
-| 576 MiB, 8 CPUs at real-time priority | 1,500 | 0 | 46 and 54 ms, at the start of the hang |
+| 576 MiB, 8 CPUs at real-time priority | 6,000 | 0 | 46 and 54 ms, at the start of the hang |
 
 In the last row the healthy set's median write already took 7 ms, and its longest 15 to 28 ms. A late request is repeated elsewhere after four times the disks' mean
-latency, which explains the rest. Sampling the controller's threads showed no blocking call during the hang.
+latency, which explains the rest. Sampling the controller's threads showed no blocking call during the hang. Without real-time priority, healthy periods had
+requests of 50 ms to over a second, and the drive's return added a peak of about 200 ms whose cause is unknown. The scenario's own disk size was not run.
 
 Recording a silent member as absent sooner when the journal fills would remove the first cause. It was not built: a saturated set always has a full journal,
 so every pause of a drive above the shorter timeout would cost its redundancy. By the rate above, the 2 GiB journal of a real drive lasts for about 20 s.

@@ -12,7 +12,7 @@ With the check for each volume restored, 1 of 3,000 seeds failed. The two seeds 
 |---|---|---|
 | Small writes take each freed segment, so a large one never gets its reservation. | 1.16 s | After an eighth of the timeout, the other writes wait for it. They still get one request in each such period. |
 | A volume waits until its own dirty data is destaged, while volumes with less go on. | 1.28 s | After an eighth of the timeout, its own share no longer counts. |
-| With p members lost and another very slow, each trim takes five or six of that disk's round trips. The trims extended every write. | 0.63 s | With more than p members lost or slow, only a volume's own commits extend its writes, as in version 1.0.0. |
+| With p members lost and another very slow, each trim takes five or six of that disk's round trips. The trims extended every write. | 1.58 s | With more than p members lost or slow, only a volume's own commits extend its writes, as in version 1.0.0. |
 
 The third rule turns a long wait into an error, which P4 asks for there. These alternatives were not chosen:
 
@@ -24,7 +24,7 @@ The third rule turns a long wait into an error, which P4 asks for there. These a
 | Only a volume's own commits whenever p members are lost | It would fail requests of an overloaded set that P7 covers. |
 
 One test, in which 32 volumes wait in turn for several timeouts, cannot pass the check for each volume. There the next two commits of each other
-volume count. One was not enough, because the lanes do not keep their rounds in step. Seeds 1 to 11,964 passed with the three rules.
+volume count. One was not enough, because the lanes do not keep their rounds in step. About 23,000 seeds passed with the three rules.
 
 ## A deep queue for a full journal in an outage
 
