@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -134,10 +135,17 @@ def throttle_drive(guest, index):
 
 
 def reset_drive_controller(guest, index):
-    """QEMU 7.2 may then lose the commands of one queue until the next boot, so the drive need not return before it."""
+    """The member must return, unless the guest's kernel reports that the drive loses commands, as QEMU 7.2's may."""
     expected_members = get_disconnected_members(guest) | {index}
-    guest.run_command(f"echo 1 >/sys/block/$(basename $(realpath {get_drive_path(index)}))/device/reset_controller")
+    device_path = guest.run_command(f"realpath /sys/block/$(basename $(realpath {get_drive_path(index)}))/device")
+    guest.run_command(f"dmesg --clear && echo 1 >{device_path}/reset_controller")
     time.sleep(10)
+
+    def has_lost_command():
+        return re.search(rf"{os.path.basename(device_path)}: I/O \d+ .*timeout", guest.run_command("dmesg"))
+    wait_until(lambda: get_status(guest).get("state") == "healthy" or has_lost_command(), "the member's return",
+               timeout=300)
+    print(f"after the reset: state={get_status(guest)['state']}")
     assert get_disconnected_members(guest) <= expected_members
 
 
