@@ -5,6 +5,7 @@
 An intent holds the new parity of its rows. For 10+2 that is 2.5 of the 6.4 to 8.9 blocks written for each random 4 KiB write,
 and bytes written decide how long the drives last. The design's alternative writes parity before data and keeps only a witness
 in the intent. Commit `b0d6585` has it behind `engine.ordered_destage`. It is not in the tree; the last section says why.
+[A later design](witness-intents.md) removes those objections and is the default.
 
 ## Design
 

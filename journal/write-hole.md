@@ -16,7 +16,7 @@ These were compared by reasoning and by counting block writes. The last two were
 | Read, then journal data and parity, then acknowledge | about 6.75 | A disk read and the rebuild fence are in the tenant's latency |
 | Journal the data and acknowledge; later journal an intent with the new data and parity | about 8 | Simplest recovery, but above the target of 7 |
 | **The same, with an intent that refers to the data records** | 6.75 plus headers | Chosen. Measured: 5.9 to 6.4 at the sustained rate, where rows merge; 7.5 to 7.9 at 150,000/s, where records are narrow |
-| Ordered destage: flush parity, then data, with one changed byte per sector in the intent | about 4.3 | Built later, measured and not adopted: `ordered-destage.md` |
+| Ordered destage: flush parity, then data, with one changed byte per sector in the intent | about 4.3 | Not adopted at first (`ordered-destage.md`), and now the default: `witness-intents.md` |
 
 ## Decisions within the chosen design
 
