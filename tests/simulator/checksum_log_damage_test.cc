@@ -94,6 +94,29 @@ TEST(LogDamageTest, RowThatBecomesUndecodableDuringItsWindowIsDiscarded) {
   set.verify_set();
 }
 
+TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.stripe_area_size = 2 * kMiB;
+  options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 1};
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const uint64_t row = list_log_rows(superblock).front();
+  for (const uint32_t position : {0, 1, 2})
+    flip_bit(set, superblock.layout, superblock.layout.get_member(row, position), row);
+  set.restart_controller();
+  for (const ChecksumState state : {ChecksumState::kRecomputing, ChecksumState::kComplete})
+    set.wait_until([&](const SetStatus& status) { return status.checksums.state == state; });
+  set.run_for(options.engine.lease_duration);
+  set.restart_controller();
+  set.run_for(300ms);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 1);
+  set.verify_set();
+}
+
 // The pass that replaces a discarded row frees little, so the next one needs a reserve of its own.
 TEST(LogDamageTest, LogThatFillsDuringAnEarlyPassKeepsRoomForTheNextPass) {
   ClusterOptions options = make_cluster_options(4, 2);

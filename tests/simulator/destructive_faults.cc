@@ -205,6 +205,8 @@ Task<> FaultInjector::repair_data_loss() {
   co_await wait_until_destaged();
   co_await complete_scrub();
   co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node());
+  co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },
+                      "the recomputation of the checksums");
   co_await wait_until_destaged();
   for (SimulatedDisk* disk : monitor_.get_set_disks()) disk->get_media().clear_media_errors();
 }

@@ -57,6 +57,8 @@ class ChecksumTable {
   void set_log_stamp(uint64_t sequence, std::optional<Stamp> stamp);
   // Whether a row was discarded since the last call. The log then needs a pass, which replaces its records.
   bool take_pass_request() { return needs_pass_.exchange(false); }
+  // Until that pass has freed them, a restart has to recompute every checksum.
+  bool has_discarded_log_rows() const;
 
   // Merging, by one task.
   Stamp get_region_stamp(uint64_t region) const;
@@ -136,6 +138,7 @@ class ChecksumTable {
 
   mutable std::mutex mutex_;  // For what follows. The atomics are read without it.
   std::vector<std::optional<Stamp>> log_stamps_;
+  std::vector<uint64_t> discarded_log_rows_;
   std::atomic<bool> needs_pass_ = false;
   std::atomic<uint64_t> uncovered_begin_ = 0;
   std::atomic<uint64_t> uncovered_end_ = 0;
