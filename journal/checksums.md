@@ -114,3 +114,15 @@ all three. Without the cache, the rebuild keeps 61% of its rate, where the targe
 With a full log at the real size (`tests/scale/measure_takeover.py`), the first read after a takeover took 1.69, 1.63 and 1.61 s, and the
 log was loaded after 2.75, 2.13 and 2.00 s. The peak resident memory was 2,364, 2,229 and 2,266 MiB before the takeover, and 4,839, 4,765
 and 4,574 MiB after it.
+
+The takeover then waited a quarter of the lease for a log that cannot load in that time, and each region's vector doubled up to its size. It now
+serves at once, and the vectors start with their expected capacity. The host was busy (load average 50 to 170), and the load reached
+different rates, so only runs of one row compare.
+
+| Writes/s after the takeover | First read before, s | After | Peak before, MiB | After |
+|---|---|---|---|---|
+| 80,000 and 111,000 | 1.63 | 1.21 | 4,710 | 4,388 |
+| 20,000 to 62,000 | 1.28, 1.46, 1.36 | 1.10, 1.11, 1.11, 1.17, 1.14 | 2,341, 2,349, 2,415 | 2,201, 2,195, 2,188, 2,184, 2,199 |
+
+The later version of the second row also has the intents without parity. Of the 4,388 MiB, 2,816 were blocks: the full log holds the tails
+until its pass ends, so the journal reaches `max_journal_bytes`. A lower limit would meet the target, but that limit is also what absorbs a hung disk.

@@ -72,6 +72,8 @@ TEST_F(CopiedSetTest, CopiesThatAreIdenticalToTheStoppedOriginalsAreRecognized) 
 }
 
 TEST_F(CopiedSetTest, MovedSetDoesNotConnectToTheOriginalOfAMissingMember) {
+  cluster_.add_observer(
+      [&](SimulatedDisk& disk, const OperationInfo&) { EXPECT_NE(cluster_.get_address(disk), originals_[4]); });
   set_powered(originals_, false);
   set_powered({copies_[4]}, false);
   start_controller(copies_, copies_);
