@@ -140,6 +140,9 @@ TEST_P(WitnessErasureTest, CorruptAndUnreadableBlocksCountAsLosses) {
   set.verify_volumes();
   set.wait_for_state(SetState::kHealthy);
   set.complete_scrub();
+  // Replay has written the right parity, whatever it read.
+  for (const uint32_t position : {kFirstParity, kSecondParity})
+    EXPECT_EQ(set.get_status().members[set.get_member(position)].checksum_error_count, 0);
   set.verify_set();
 }
 

@@ -131,6 +131,7 @@ Task<> Destager::carry_undetermined_rows() {
   for (const auto& [sequence, batch] : published_) {
     if (batch->has_undetermined_rows) previous_batches.push_back(batch);
   }
+  ECVOL_CHECK(!previous_batches.empty(), undetermined_rows_.size());
   const Batch& oldest = *published_.begin()->second;
   const bool holds_tail = oldest.has_undetermined_rows && oldest.is_settled &&
                           (!oldest.pins.empty() || published_.size() > previous_batches.size());
