@@ -10,14 +10,13 @@
 
 #include "io/event_loop.h"
 
-[[maybe_unused]] static double xenv(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } //SCRATCH
 namespace ecvol {
 namespace {
 
 constexpr size_t kMaxThreadNameLength = 15;
 constexpr Duration kTimeSlice = 400us;
 // A yield forfeits the rest of the slice, so a long one puts a cooperative loop behind its neighbour.
-const Duration kCooperativeTimeSlice = int(xenv("X_SLICE", 800)) * 1us;
+constexpr Duration kCooperativeTimeSlice = 4ms;
 
 // The new thread inherits a mask that blocks every signal except those of faults and profilers.
 std::thread start_thread_without_signals(Callback body) {

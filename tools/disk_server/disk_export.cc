@@ -6,7 +6,6 @@
 
 #include "nbd/payload_buffer.h"
 
-[[maybe_unused]] static double xenv(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } //SCRATCH
 namespace ecvol {
 namespace {
 
@@ -22,7 +21,7 @@ uint64_t get_chunk_length(uint64_t offset, uint64_t end) {
 }
 
 Duration get_max_extra_delay(TrafficClass traffic_class) {
-  return traffic_class == TrafficClass::kDestage ? 400us : int(xenv("X_GROUP", 30)) * 1us;
+  return traffic_class == TrafficClass::kDestage ? 400us : 30us;
 }
 
 }  // namespace

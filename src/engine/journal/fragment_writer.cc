@@ -4,7 +4,6 @@
 #include <cmath>
 #include <ranges>
 
-[[maybe_unused]] static double xenv(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } //SCRATCH
 namespace ecvol {
 namespace {
 
@@ -96,16 +95,6 @@ void FragmentWriter::write_group(Records records, std::vector<Block> payload, Wr
 uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) const {
   const Layout& layout = context_.layout;
   const uint32_t block_count = group.blocks.size();
-  static const uint32_t m = xenv("X_MCOST", 0); //SCRATCH
-  if (m != 0 && !group.options.is_wide && block_count > 2 && block_count < kMinFullWidthBlockCount) {
-    const uint32_t max_width = std::clamp<int>(int((responsive - sessions_.avoided_members.load()).get_count()) - layout.parity_count - 1, 1, layout.get_max_record_width());
-    return std::ranges::min(std::views::iota(1U, max_width + 1), {}, [&](uint32_t width) {
-      const uint64_t column_count =
-          can_slice(group.header, block_count, width) ? block_count / width : divide_rounding_up(block_count, width);
-      const uint32_t count = width + layout.parity_count;
-      return count * (column_count + 1) + m * std::max(count, group.options.read_members.get_count());
-    });
-  }
   if (block_count <= (group.options.is_wide ? 0 : context_.options.max_mirrored_block_count)) return 1;
   // One responsive member stays unused, for a fragment that is late.
   const uint32_t preferred_count = (responsive - sessions_.avoided_members.load()).get_count();
@@ -177,7 +166,7 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
     // hung.
     const bool may_use_slow_member = !is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay();
     const bool is_sent =
-        try_send_fragment(group, index, preferred & (group.options.home_members | group.options.read_members), now) ||
+        try_send_fragment(group, index, preferred & group.options.home_members, now) ||
         try_send_fragment(group, index, preferred - group.options.home_members, now) ||
         try_send_fragment(group, index, responsive - preferred, now) ||
         (may_use_slow_member && try_send_fragment(group, index, sessions_.get_connected_members() - responsive, now));

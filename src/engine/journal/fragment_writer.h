@@ -16,8 +16,6 @@ struct WriteOptions {
   Channels* helper_channels = nullptr;
   // For a shared stream: the members that get its fragments while enough of them are responsive.
   BitMask home_members;
-  // These members get a message now anyway, so a fragment costs them no further one.
-  BitMask read_members;
 };
 
 // Belongs to the executor of its channels. Writes one stream. A fragment is retried until it is durable, or until the

@@ -4,7 +4,6 @@
 
 #include "engine/array/row_reader.h"
 
-[[maybe_unused]] static double xenv(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } //SCRATCH
 namespace ecvol {
 namespace {
 
@@ -116,12 +115,6 @@ Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoin
                            read_with_group(array_, *committer, std::move(rows), options));
   } else {
     Channels& channels = choose_read_channels(misses.size());
-    static const bool ride = xenv("X_RIDE", 0); //SCRATCH
-    if (ride && misses.size() == 1 && &channels == &channels_ && write_queue_.is_collecting_record()) {
-      co_await write_queue_.wait_for_record(
-          BitMask::make_single(layout.get_member(misses[0].first.row, misses[0].first.position)));
-    }
-    if (ride && &channels == &channels_) rows = co_await read_rows(array_, channels, std::move(rows), options); else
     rows = co_await run_on(channels.get_executor(), read_rows(array_, channels, std::move(rows), options));
   }
   auto row = rows.begin();

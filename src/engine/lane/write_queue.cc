@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-[[maybe_unused]] static double xenv(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } //SCRATCH
 namespace ecvol {
 namespace {
 
@@ -18,11 +17,11 @@ constexpr size_t kMinHelpedPartCount = 2;
 constexpr int kOverloadDelayFactor = 4;
 constexpr Duration kThrottlePollInterval = 1ms;
 // The committer does the batching, so a lane sends it smaller records more often.
-const int kSharedDelayDivisor = xenv("X_DIV", 4);
+constexpr int kSharedDelayDivisor = 4;
 constexpr size_t kMaxSharedRecordCount = 12;
 constexpr double kMinSharedOverlapRatio = 2.0 / 3;
 constexpr double kOverlapSampleCount = 32;
-const size_t kMaxSharedReadCredit = xenv("X_READ", 32);
+constexpr size_t kMaxSharedReadCredit = 32;
 // A request that has waited for this fraction of the I/O timeout takes precedence.
 constexpr int kOverdueTimeoutDivisor = 8;
 
@@ -74,7 +73,6 @@ Task<> WriteQueue::run() {
     if (context_.scope.is_stopped()) break;
     const TimePoint now = get_time();
     if (carry_request_) {
-      resume_record_waiters();
       // A write that is in flight is not in the cache yet, and its block's old version must not follow it.
       if (whole_record_count_ + part_count_ == 0) {
         append_carried_rows();
@@ -91,7 +89,6 @@ Task<> WriteQueue::run() {
     is_waiting_for_space_ = false;
     bool has_appended = whole_record_count_ < max_record_count && !is_too_early && append_whole_record();
     if (has_appended) whole_record_time_ = now;
-    if (!is_too_early) resume_record_waiters();
     // One part for each round trip of a slow network would take seconds (P4).
     const bool is_late = large_request_ && now > large_request_->start_time + context_.options.io_timeout / 10;
     const size_t max_part_count =
@@ -104,18 +101,9 @@ Task<> WriteQueue::run() {
     TimePoint deadline = kNoDeadline;
     if (!streams_.empty()) deadline = is_too_early ? next_record_time : now + kThrottlePollInterval;
     is_sleeping_ = streams_.empty() || !is_too_early;
-    is_collecting_record_ = !is_sleeping_;
-    if (is_sleeping_) resume_record_waiters();
     co_await wake_.wait(ticket, deadline);
   }
-  resume_record_waiters();
   abort_requests();
-}
-
-void WriteQueue::resume_record_waiters() {
-  is_collecting_record_ = false;
-  read_members_ = {};
-  for (const std::coroutine_handle<> waiter : std::exchange(record_waiters_, {})) waiter.resume();
 }
 
 bool WriteQueue::is_sharing() const {
@@ -333,7 +321,7 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
   } else {
     journal_.append_record(
         std::move(content),
-        {.segment_floor = floors_.data, .is_wide = is_part, .helper_channels = is_part ? choose_helper() : nullptr, .read_members = read_members_},
+        {.segment_floor = floors_.data, .is_wide = is_part, .helper_channels = is_part ? choose_helper() : nullptr},
         std::move(on_commit));
   }
 }

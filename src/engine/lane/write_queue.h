@@ -50,18 +50,6 @@ class WriteQueue {
   Channels* choose_helper();
   // Succeeds once for each recent request that the committer wrote, so that reads never outnumber its writes.
   bool try_share_read();
-  // Whether writes are queued for a record that is due within the group commit delay.
-  bool is_collecting_record() const { return is_collecting_record_; }
-  // Resumes when that record is sent. It goes to `members` first, so that the caller's reads travel in its messages.
-  auto wait_for_record(BitMask members) {
-    struct Awaiter : std::suspend_always {
-      void await_suspend(std::coroutine_handle<> handle) const { waiters.push_back(handle); }
-      std::vector<std::coroutine_handle<>>& waiters;
-    };
-    ECVOL_CHECK(is_collecting_record_);
-    read_members_ = read_members_ | members;
-    return Awaiter{{}, record_waiters_};
-  }
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
 
  private:
@@ -89,7 +77,6 @@ class WriteQueue {
   void start_large_request();
   void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
                      uint64_t reserved_count);
-  void resume_record_waiters();
   void abort_requests();
 
   Context& context_;
@@ -115,9 +102,6 @@ class WriteQueue {
   size_t helped_count_ = 0;
   double overlap_ratio_ = 0;  // The fraction of recent requests that arrived while a whole record was in flight.
   size_t shared_read_credit_ = 0;
-  bool is_collecting_record_ = false;
-  std::vector<std::coroutine_handle<>> record_waiters_;
-  BitMask read_members_;  // That the waiters will read from.
   TimePoint whole_record_time_ = TimePoint::min();
   std::optional<TimePoint> large_refusal_time_;  // Since when a large request has found no journal space.
   bool is_starved_ = false;

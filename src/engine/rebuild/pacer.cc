@@ -4,7 +4,6 @@
 #include <bit>
 #include <cmath>
 
-[[maybe_unused]] static double xenv(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } //SCRATCH
 namespace ecvol {
 namespace {
 
@@ -43,7 +42,7 @@ constexpr int kMaxDelayDivisor = 10;
 constexpr double kShareRatio = 0.5;
 // The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
 // leave a third of the scarce resource to the rebuild.
-const double kBaselineFactor = xenv("X_FACTOR", 1.5);
+constexpr double kBaselineFactor = 1.5;
 constexpr double kMaxShareAboveBaseline = 1 - LatencyMonitor::kBaselineQuantile;
 // One overloaded lane hardly moves that quantile, so few requests may take this multiple of its target.
 constexpr double kTailFactor = 2.5;
@@ -67,7 +66,7 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
              std::function<PacerInputs()> read_inputs, std::function<uint64_t()> count_requests)
     : context_(context),
       settings_(settings),
-      max_window_size_(xenv("X_WIN", context.options.rebuild_window_size / kKiB) * kKiB),
+      max_window_size_(context.options.rebuild_window_size),
       max_window_count_(worker_count * kWindowsPerWorker),
       read_inputs_(std::move(read_inputs)),
       count_requests_(std::move(count_requests)) {
@@ -268,10 +267,7 @@ std::pair<double, const char*> Pacer::get_tenant_factor() const {
   };
   // A few requests say little about a quantile, so they change the limit by little.
   const double weight = std::min(1.0, static_cast<double>(monitor_.get_request_count()) / kFullWeightRequestCount);
-  static const bool persist = xenv("X_PERSIST", 0); static double last = 0; //SCRATCH
-  double excess_share = get_excess_share(1);
-  if (persist) { const double previous = std::exchange(last, excess_share); if (excess_share > 0 && previous <= 0) return {1, "latency"}; excess_share = std::min(excess_share, previous); }
-  if (excess_share > 0)
+  if (const double excess_share = get_excess_share(1); excess_share > 0)
     return {std::pow(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor), weight), "latency"};
   if (is_destage_behind_ && has_redundancy_) return {kDecreaseFactor, "backlog"};
   if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};
