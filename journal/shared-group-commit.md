@@ -51,7 +51,7 @@ The same command, on a host that took up to a CPU away in the first two rounds. 
 
 Queue depth 1 had a p50 of 102, 102, 94 µs without commit threads and 98, 102, 92 µs with them. One hot volume took 128, 131, 139
 thousand writes/s without them, and 131, 119, 166 with them. The default is no commit threads: the tenants' latency is the product's
-purpose, it was higher with them in most pairs, and the rebuild gained nothing measurable. That may change with intents without parity.
+purpose, it was higher with them in most pairs, and the rebuild gained nothing measurable. It is [the same with witnesses](spending-saved-cores.md).
 
 ## Wrong guesses
 

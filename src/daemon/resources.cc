@@ -17,9 +17,9 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
   const bool has_many_cpus = cpu_count >= 8;
   return {
       .foreground_thread_count = scale_count(8),
-      // Two commit threads, in place of two foreground threads, save a fifth of the written bytes and a sixth of the
+      // Two commit threads, in place of two foreground threads, save 30% of the written bytes and a fifth of the
       // packets. They are off because they raise the write latency. Turn them on where the drives' endurance or the
-      // link matters more (journal/shared-group-commit.md).
+      // link matters more (journal/shared-group-commit.md, journal/spending-saved-cores.md).
       .commit_thread_count = 0,
       .destage_thread_count = scale_count(6),
       .rebuild_thread_count = has_many_cpus ? scale_count(26) - scale_count(8) - scale_count(6) : scale_count(12),
