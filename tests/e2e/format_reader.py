@@ -10,7 +10,7 @@ BLOCK_SIZE = 4096
 SLOT_SIZE = 16384
 BACKUP_OFFSET = 2**20
 ZERO_BLOCK = bytes(BLOCK_SIZE)
-DIRTY, BAD, BLAMED, LOST = range(4)
+DIRTY, REPAIRABLE, CONTRADICTED, LOST = range(4)
 ERASE, INSERT, INSERT_DATA = range(3)
 WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
 SECTOR_SIZE = 512
@@ -349,7 +349,7 @@ class SetReader:
         offset = self.stripe_area_offset + row * BLOCK_SIZE
         blocks = {(member - stripe) % self.member_count: image[offset:offset + BLOCK_SIZE]
                   for member, (_, image) in self.members.items() if row < self.state.slots[member].cursor and
-                  not any(row in self.marks[member, mark] for mark in (DIRTY, BAD, BLAMED))}
+                  not any(row in self.marks[member, mark] for mark in (DIRTY, REPAIRABLE, CONTRADICTED))}
         if row in self.witnessed_rows and position not in blocks | self.intended_blocks[row]:
             return b"".join(self.decode_witnessed_sector(row, blocks, sector)[position] for sector in range(8))
         blocks = {index: block for index, block in (blocks | self.intended_blocks[row]).items() if block}

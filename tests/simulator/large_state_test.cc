@@ -266,7 +266,7 @@ Task<Status> extend_state_log(Cluster& cluster, SimulatedDisk& disk, uint64_t mi
   Encoder log;
   log.get_bytes() = read_state_log(disk, superblock);
   while (log.get_bytes().size() < min_length) {
-    for (const bool is_insertion : {true, false}) log(0U, RowMark::kBad, is_insertion, 7U, 1U);
+    for (const bool is_insertion : {true, false}) log(0U, RowMark::kRepairable, is_insertion, 7U, 1U);
   }
   superblock.checkpoint.state_log_length = log.get_bytes().size();
   superblock.checkpoint.state_log_crc = compute_crc32c(log.get_bytes());

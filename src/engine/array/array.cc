@@ -106,7 +106,7 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
 // The incoming disk gets the copied member's new blocks too.
 void Array::clear_incoming_damage(const std::vector<RowUpdate>& updates) {
   const uint32_t slot = context.layout.get_incoming_slot();
-  if (validity.count_marks(slot, RowMark::kBad) == 0) return;
+  if (validity.count_marks(slot, RowMark::kRepairable) == 0) return;
   const uint32_t member = sessions.incoming_copy.load().member;
   for (const RowUpdate& update : updates) {
     for (const auto& [position, block] : update.blocks) {
@@ -203,10 +203,10 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
 
 void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id) {
   if (sessions.get_session_id(member) != session_id ||
-      !overlay.try_mark_invalid(row, context.layout.get_position(row, member), version, RowMark::kBad)) {
+      !overlay.try_mark_invalid(row, context.layout.get_position(row, member), version, RowMark::kRepairable)) {
     return;
   }
-  if (validity.count_marks(member, RowMark::kBad) == 1) {
+  if (validity.count_marks(member, RowMark::kRepairable) == 1) {
     context.emit_event(EventSeverity::kWarning, "media_error", "member {} cannot read the block at offset {}", member,
                        context.layout.get_row_offset(row));
   }
@@ -218,7 +218,7 @@ bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uin
   const uint32_t member = context.layout.get_member(row, position);
   if (get_extent_state(row / context.layout.get_extent_row_count()) == ExtentState::kFreeing ||
       validity.get_invalid_members(row).contains(member) ||
-      !overlay.try_mark_invalid(row, position, version, RowMark::kBad, is_published)) {
+      !overlay.try_mark_invalid(row, position, version, RowMark::kRepairable, is_published)) {
     return false;
   }
   checksums.suspect_member(member, row);

@@ -133,7 +133,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     array_.overlay.refresh_snapshot(row);
     if (!row.second_choice) return;
     row.distrusted = array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost) |
-                     array_.get_marked_positions(row.row, row.first_choice & row.present, RowMark::kBad);
+                     array_.get_marked_positions(row.row, row.first_choice & row.present, RowMark::kRepairable);
     // A read-modify-write would carry an error of the copied member's parity to the incoming disk (P6).
     if (const IncomingCopy copy = array_.sessions.incoming_copy; copy.serial != 0) {
       row.distrusted = row.distrusted | (layout_.get_positions(row.row, BitMask::make_single(copy.member)) &
@@ -170,7 +170,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   // members leave parity for.
   bool is_row_damaged(const RowRead& row, BitMask connected, BitMask invalid) const {
     const BitMask valid = layout_.get_positions(row.row, layout_.get_all_members() - invalid) | row.published;
-    const BitMask bad = array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kBad);
+    const BitMask bad = array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable);
     return valid.get_count() < layout_.data_count ||
            ((valid | bad) & layout_.get_positions(row.row, connected)).get_count() >= layout_.data_count;
   }

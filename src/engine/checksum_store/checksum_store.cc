@@ -25,7 +25,7 @@ void ChecksumStore::open_table() {
   for (const uint32_t member : context_.layout.get_all_members()) {
     if (array_.sessions.get_statistics(member).checksum_error_count < 2) continue;
     for (const uint64_t row :
-         array_.validity.list_marks(member, RowMark::kBad, {0, context_.layout.get_row_count()}, 2))
+         array_.validity.list_marks(member, RowMark::kRepairable, {0, context_.layout.get_row_count()}, 2))
       array_.checksums.suspect_member(member, row);
   }
   log_.emplace(array_, record_,

@@ -51,7 +51,7 @@ bool Destager::is_urgent() const {
 }
 
 // The intent's thread has the parity in its cache, so the others only help a lane that is behind.
-bool Destager::needs_help() const {
+bool Destager::should_offload() const {
   return budget_.is_overloaded(context_.options) || cache_.is_dominant();
 }
 
@@ -77,7 +77,7 @@ Task<> Destager::run() {
     trim_journals();
     const TimePoint now = get_time();
     const TimePoint due_time = get_due_time();
-    if (running_count_ < (needs_help() ? kMaxHelpedBatchCount : kMaxRunningBatchCount) && due_time <= now) {
+    if (running_count_ < (should_offload() ? kMaxHelpedBatchCount : kMaxRunningBatchCount) && due_time <= now) {
       // The space comes before the rows: a batch that waited for it would keep a catch-up from freeing it (R2).
       if (space_.try_reserve(reserved_block_count_, floors_.intent_admission)) {
         start_batch(now);

@@ -46,7 +46,7 @@ class Destager {
   };
 
   bool is_urgent() const;
-  bool needs_help() const;
+  bool should_offload() const;
   bool are_home_writers_behind() const;
   TimePoint get_due_time() const;
   Duration get_carry_interval() const { return context_.options.absence_timeout / 8; }

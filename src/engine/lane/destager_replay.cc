@@ -18,7 +18,8 @@ void erase_blocks(RowUpdate& update, const auto& is_erased) {
 
 void Destager::mark_unsolved_parities(const RecoveredRow& row) {
   for (const uint32_t position : row.unsolved_parities)
-    array_.validity.add_mark(context_.layout.get_member(row.update.row, position), RowMark::kBad, row.update.row);
+    array_.validity.add_mark(context_.layout.get_member(row.update.row, position), RowMark::kRepairable,
+                             row.update.row);
   context_.counters.unsolved_parities.add(row.unsolved_parities.get_count());
 }
 

@@ -121,7 +121,7 @@ Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoin
   for (const auto& [location, index] : misses) {
     if (row->row != location.row) ++row;
     if (row->lost.contains(location.position)) {
-      result.status.Update(absl::DataLossError("the range has a bad block"));
+      result.status.Update(make_error(ErrorCode::kDataLoss, "the block at array address {} is bad", addresses[index]));
     } else if (row->is_successful) {
       result.blocks[index] = std::move(row->blocks[location.position]);
     } else if (result.status.ok() || absl::IsDataLoss(result.status)) {
@@ -136,10 +136,10 @@ Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimeP
   const uint32_t member = context_.layout.get_member(row, position);
   const SessionId session_id = array_.sessions.get_session_id(member);
   if (cache_.find_block(address) != nullptr || !array_.validity.has_mark(member, RowMark::kLost, row)) {
-    co_return absl::NotFoundError("the block is not bad");
+    co_return make_error(ErrorCode::kNotFound, "the block at array address {} is not bad", address);
   }
-  // Only a blamed block has two values. Any other is a part of its codeword.
-  if (is_stored && array_.validity.has_mark(member, RowMark::kBlamed, row)) {
+  // Only a contradicted block has two values. Any other is a part of its codeword.
+  if (is_stored && array_.validity.has_mark(member, RowMark::kContradicted, row)) {
     const Block block = Block::allocate();
     MemberIo io{.offset = context_.layout.get_row_offset(row)};
     io.add_block(block);

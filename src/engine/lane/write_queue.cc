@@ -149,21 +149,23 @@ bool WriteQueue::append_whole_record() {
   if (streams_.empty() || !try_reserve(reserved_count)) return false;
   DataRecord record;
   std::vector<DirtyAccount*> accounts;
-  RecordSize room = record_limit_;
+  RecordSize remaining_size = record_limit_;
   size_t request_count = 0;
   const bool must_yield = !is_catalog_ && budget_.starved_lane_count.load(std::memory_order_relaxed) != 0;
   const TimePoint now = get_time();
   // Each stream gives one request per turn, until a whole round adds none.
-  for (size_t idle_count = 0; idle_count < streams_.size() && room.payload_block_count > 0;) {
+  for (size_t idle_count = 0; idle_count < streams_.size() && remaining_size.payload_block_count > 0;) {
     WriteStream& stream = *streams_.front();
     streams_.pop_front();
     WriteRequest& request = *stream.requests.front();
     RecordSize size;
-    const RecordSize limit{std::min(room.payload_block_count, part_limit_.payload_block_count), room.run_count};
+    const RecordSize limit{std::min(remaining_size.payload_block_count, part_limit_.payload_block_count),
+                           remaining_size.run_count};
     if (request.state == WriteRequest::State::kQueued && (!must_yield || is_overdue(stream.turn_time)) &&
         record.writes.size() + request.writes.size() <= get_max_record_write_count(context_.layout) &&
         measure_writes(request.writes, limit, size) == request.writes.size() && can_admit(stream)) {
-      room = {room.payload_block_count - size.payload_block_count, room.run_count - size.run_count};
+      remaining_size = {remaining_size.payload_block_count - size.payload_block_count,
+                        remaining_size.run_count - size.run_count};
       cache_.charge_account(stream.account, request.writes.size());
       accounts.insert(accounts.end(), request.writes.size(), &stream.account);
       std::ranges::move(request.writes, std::back_inserter(record.writes));

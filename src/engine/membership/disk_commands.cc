@@ -157,7 +157,7 @@ Task<Status> DiskCommands::set_online(uint32_t member, std::string address) {
 Task<Status> DiskCommands::clear_errors(uint32_t member) {
   ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
   // A takeover distrusts a member by its checksum error count together with these blocks.
-  if (const uint64_t block_count = table_.validity.count_marks(member, RowMark::kBad); block_count != 0) {
+  if (const uint64_t block_count = table_.validity.count_marks(member, RowMark::kRepairable); block_count != 0) {
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} has {} damaged blocks that are not repaired yet",
                          member, block_count);
   }

@@ -65,7 +65,7 @@ void MemberCopier::update_copy(bool may_switch) {
   }
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.
   const bool is_complete =
-      validity_.count_marks(incoming_slot_, RowMark::kBad) == 0 && validity_.try_finish_sync(incoming_slot_);
+      validity_.count_marks(incoming_slot_, RowMark::kRepairable) == 0 && validity_.try_finish_sync(incoming_slot_);
   if (!is_complete && !table_.is_given_up(member)) return;
   const bool is_drained = table_.journals.try_retire_member(member);
   if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
@@ -93,7 +93,7 @@ void MemberCopier::move_validity(uint32_t member) {
   validity_.set_omittable(incoming_slot_, false);
   uint64_t cursor = validity_.get_cursor(incoming_slot_);
   std::map<RowMark, std::vector<uint64_t>> rows_by_mark;
-  for (const RowMark mark : {RowMark::kDirty, RowMark::kBad}) {
+  for (const RowMark mark : {RowMark::kDirty, RowMark::kRepairable}) {
     rows_by_mark[mark] = validity_.list_marks(incoming_slot_, mark, {0, cursor}, kMaxMovedMarkCount);
     if (rows_by_mark[mark].size() == kMaxMovedMarkCount) cursor = rows_by_mark[mark].back();
   }

@@ -4,8 +4,8 @@
 
 namespace ecvol {
 namespace {
-constexpr std::array kInvalidMarks = {RowMark::kDirty, RowMark::kBad, RowMark::kBlamed};
-constexpr std::array kDamageMarks = {RowMark::kBad, RowMark::kBlamed, RowMark::kLost};
+constexpr std::array kInvalidMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted};
+constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 // Applies single-row changes in row order. In log order each one would miss the processor's cache several times.
 class RowSetUpdater {
  public:
@@ -127,7 +127,7 @@ bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRa
   const std::lock_guard lock(state.mutex);
   if (state.generation != generation || state.cursor != range.begin) return false;
   change_marks(slot, RowMark::kDirty, range, false);
-  change_marks(slot, RowMark::kBad, range, false);
+  change_marks(slot, RowMark::kRepairable, range, false);
   for (const uint64_t row : skipped_rows) change_marks(slot, RowMark::kDirty, {row, row + 1}, true);
   state.cursor = range.end;
   update_summary(slot);
@@ -139,7 +139,7 @@ void Validity::complete_repair(uint32_t slot, uint64_t generation, std::span<con
   if (slots_[slot].generation != generation) return;
   for (const uint64_t row : rows) {
     change_marks(slot, RowMark::kDirty, {row, row + 1}, false);
-    change_marks(slot, RowMark::kBad, {row, row + 1}, false);
+    change_marks(slot, RowMark::kRepairable, {row, row + 1}, false);
   }
 }
 
@@ -147,7 +147,7 @@ void Validity::complete_repair(uint32_t slot, uint64_t generation, RowRange rang
   const std::lock_guard lock(slots_[slot].mutex);
   if (slots_[slot].generation != generation) return;
   change_marks(slot, RowMark::kDirty, range, false);
-  change_marks(slot, RowMark::kBad, range, false);
+  change_marks(slot, RowMark::kRepairable, range, false);
 }
 
 void Validity::suspect_member(uint32_t member, uint64_t row) {

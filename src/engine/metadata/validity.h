@@ -12,12 +12,12 @@
 namespace ecvol {
 
 enum class RowMark : uint8_t {
-  kDirty,   // The disk missed a write. Invalid until catch-up.
-  kBad,     // A media error or a wrong parity. Invalid until it is repaired.
-  kBlamed,  // The syndrome points at this data block. Invalid, and not repaired without the operator.
+  kDirty,         // The disk missed a write. Invalid until catch-up.
+  kRepairable,    // A media error or a wrong parity. Invalid until it is repaired.
+  kContradicted,  // The syndrome points at this data block. Invalid, and not repaired without the operator.
   kLost,  // The data block's value is unknown, so tenants get an error. Its bytes may be a valid part of the codeword.
 };
-inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kBad, RowMark::kBlamed, RowMark::kLost};
+inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 
 // An entry of the state log.
 struct MarkChange {

@@ -22,7 +22,7 @@ bool StreamedWindow::prepare_sources() {
     for (auto& [position, block] : array_.overlay.get_blocks(row)) {
       const uint32_t member = layout_.get_member(row, position);
       if (member == target_.member && (position >= layout_.data_count || array_.overlay.is_block_held(row, position) ||
-                                       array_.validity.has_mark(target_.slot, RowMark::kBad, row)))
+                                       array_.validity.has_mark(target_.slot, RowMark::kRepairable, row)))
         return false;
       patches_.push_back({(row - rows_.begin) * kBlockSize, member, std::move(block)});
     }

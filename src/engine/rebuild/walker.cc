@@ -26,8 +26,10 @@ std::vector<uint64_t> list_rows(RowRange range) {
 // length grows only while a request takes little more than the round trip, which the fastest request measures.
 class ZeroRangeSizer {
  public:
-  ZeroRangeSizer(uint64_t min_row_count, Duration max_duration)
-      : min_row_count_(min_row_count), max_duration_(max_duration), row_count_(min_row_count) {}
+  explicit ZeroRangeSizer(const EngineOptions& options)
+      : min_row_count_(options.rebuild_window_size / kBlockSize),
+        max_duration_(options.absence_timeout / 16),
+        row_count_(min_row_count_) {}
 
   uint64_t get_row_count() const { return row_count_; }
   void add_sample(uint64_t row_count, Duration duration) {
@@ -115,7 +117,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
   const uint64_t first_row = validity_.get_cursor(slot);
   RebuildProgress& progress = progress_[slot];
   if (std::exchange(progress_generations_[slot], generation) != generation) progress.decoded_bytes = 0;
-  ZeroRangeSizer zero_sizer(context_.options.rebuild_window_size / kBlockSize, context_.options.absence_timeout / 16);
+  ZeroRangeSizer zero_sizer(context_.options);
   TimePoint rate_time = get_time();
   uint64_t rate_row = first_row;
   RebuildEstimate estimate(array_);
@@ -158,7 +160,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
 }
 
 bool Walker::has_marked_rows(uint32_t slot) const {
-  return validity_.count_marks(slot, RowMark::kBad) != 0 ||
+  return validity_.count_marks(slot, RowMark::kRepairable) != 0 ||
          (validity_.count_marks(slot, RowMark::kDirty) != 0 && !membership_.is_rebuild_paused());
 }
 
@@ -166,7 +168,7 @@ std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row
   const RowRange range{first_row, validity_.get_cursor(slot)};
   if (range.begin >= range.end) return {};
   const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(), 2);
-  std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kBad, range, max_count);
+  std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kRepairable, range, max_count);
   if (!membership_.is_rebuild_paused()) {
     std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));
   }
@@ -197,7 +199,7 @@ Task<bool> Walker::zero_dirty_free_rows(uint32_t slot) {
   const uint64_t generation = validity_.get_generation(slot);
   const uint64_t extent_row_count = context_.layout.get_extent_row_count();
   if (validity_.count_marks(slot, RowMark::kDirty) < extent_row_count) co_return false;
-  ZeroRangeSizer zero_sizer(context_.options.rebuild_window_size / kBlockSize, context_.options.absence_timeout / 16);
+  ZeroRangeSizer zero_sizer(context_.options);
   bool has_progressed = false;
   WindowPipeline pipeline(array_, pacer_, workers_, get_target(slot), [&](const WindowPipeline::Window& window) {
     if (!window.result.is_successful) return false;
@@ -309,7 +311,7 @@ Task<bool> Walker::advance_scrub() {
     array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
     return true;
   });
-  ZeroRangeSizer zero_sizer(context_.options.rebuild_window_size / kBlockSize, context_.options.absence_timeout / 16);
+  ZeroRangeSizer zero_sizer(context_.options);
   const uint64_t extent_row_count = context_.layout.get_extent_row_count();
   for (uint64_t row = first_row; row < row_count && can_scrub() && !is_cancelled();) {
     const std::optional<uint64_t> free_end = co_await zero_free_rows(row, zero_sizer);
@@ -336,7 +338,7 @@ Task<bool> Walker::advance_scrub() {
   // The scrub ends when its repairs have, unless they cannot be done.
   const auto is_repaired = [this] {
     for (const uint32_t member : context_.layout.get_all_members()) {
-      if (validity_.count_marks(member, RowMark::kBad) != 0) return false;
+      if (validity_.count_marks(member, RowMark::kRepairable) != 0) return false;
     }
     return true;
   };

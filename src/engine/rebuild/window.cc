@@ -61,7 +61,7 @@ Task<WindowResult> Window::process() {
     // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
     if (!(co_await array_.checkpointer.commit_checkpoint(array_.context.get_io_deadline())).ok()) co_return result_;
     for (const Damage& damage : damages_) {
-      for (const uint32_t position : damage.bad_positions) mark_invalid(damage.row, position, RowMark::kBad);
+      for (const uint32_t position : damage.bad_positions) mark_invalid(damage.row, position, RowMark::kRepairable);
     }
   }
   result_.is_successful = result_.skipped_rows.size() < rows_.size() && (!target_ || co_await write_target());
@@ -179,7 +179,7 @@ bool Window::decode_by_checksums(Row& row) {
     // The home writer is about to store the overlay's block, so a repair follows it (A4).
     const BitMask target = target_ ? BitMask::make_single(layout_.get_position(row.row, target_->member)) : BitMask{};
     row.is_skipped = !(target & row.published).is_empty() &&
-                     (array_.validity.has_mark(target_->slot, RowMark::kBad, row.row) ||
+                     (array_.validity.has_mark(target_->slot, RowMark::kRepairable, row.row) ||
                       !(find_differing_blocks(evidence, *sources, outputs) & target).is_empty());
     return true;
   }
@@ -253,7 +253,7 @@ void Window::mark_lost(const Row& row, BitMask positions) {
   // The row's codeword may change, so an incoming disk copies it again. Its block is bad and not dirty, because a home
   // write of it may be outstanding (A4).
   const uint32_t incoming = layout_.get_incoming_slot();
-  if (row.row < array_.validity.get_cursor(incoming)) array_.validity.add_mark(incoming, RowMark::kBad, row.row);
+  if (row.row < array_.validity.get_cursor(incoming)) array_.validity.add_mark(incoming, RowMark::kRepairable, row.row);
   if (!row.checksums || row.checksums->check != RowCheck::kUnused) {
     for (const uint32_t position : positions)
       array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);

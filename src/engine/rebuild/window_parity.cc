@@ -30,7 +30,7 @@ bool Window::try_locate_wrong_block(Row& row) {
     } else {
       // Without a checksum, a wrong data block cannot be told from parities that have all missed its last write.
       mark_lost(row, wrong);
-      mark_invalid(row.row, position, RowMark::kBlamed);
+      mark_invalid(row.row, position, RowMark::kContradicted);
       ++result_.corrupt_row_count;
     }
     return true;

@@ -10,7 +10,7 @@ namespace {
 
 // The home writer may still be storing a bad block that is in the overlay, so its repair follows later (A4).
 bool has_pending_home_write(const Array& array, const WindowTarget& target, uint64_t row) {
-  return array.validity.has_mark(target.slot, RowMark::kBad, row) &&
+  return array.validity.has_mark(target.slot, RowMark::kRepairable, row) &&
          std::ranges::count(array.overlay.get_blocks(row), array.context.layout.get_position(row, target.member),
                             &PositionBlock::position) != 0;
 }

@@ -133,7 +133,8 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
                                                                 TimePoint deadline) {
   std::vector<BlockWrite> writes;
   if (source.is_stored_value) {
-    if (!extent_map_.is_mapped(offset / kBlockSize)) co_return absl::NotFoundError("the block is not bad");
+    if (!extent_map_.is_mapped(offset / kBlockSize))
+      co_return make_error(ErrorCode::kNotFound, "the block at offset {} is not bad", offset);
     const uint64_t address = extent_map_.get_address(offset / kBlockSize);
     Result<Block> block = co_await lane_.read_bad_block(address, *source.is_stored_value, deadline);
     if (!block.ok()) co_return block.status();

@@ -16,7 +16,7 @@ class OverlayTest : public testing::Test {
   void publish_block(uint32_t position, uint64_t batch_id) {
     overlay.publish_row({kRow, {{position, Block::allocate()}}}, batch_id);
   }
-  bool has_bad_mark() const { return validity.has_mark(layout.get_member(kRow, 0), RowMark::kBad, kRow); }
+  bool has_bad_mark() const { return validity.has_mark(layout.get_member(kRow, 0), RowMark::kRepairable, kRow); }
 
   const Layout layout = make_layout(12, 2);
   Validity validity{layout};
@@ -26,15 +26,15 @@ class OverlayTest : public testing::Test {
 TEST_F(OverlayTest, VersionCollisionDropsOnlyAMarkThatNamesAVersion) {
   const uint32_t version = overlay.get_version(kRow, 0);
   publish_block(kCollidingPosition, 1);
-  EXPECT_FALSE(overlay.try_mark_invalid(kRow, 0, version, RowMark::kBad));
+  EXPECT_FALSE(overlay.try_mark_invalid(kRow, 0, version, RowMark::kRepairable));
   EXPECT_FALSE(has_bad_mark());
-  EXPECT_TRUE(overlay.try_mark_invalid(kRow, 0, std::nullopt, RowMark::kBad));
+  EXPECT_TRUE(overlay.try_mark_invalid(kRow, 0, std::nullopt, RowMark::kRepairable));
   EXPECT_TRUE(has_bad_mark());
 }
 
 TEST_F(OverlayTest, DoesNotMarkABlockThatIsAboutToBeOverwritten) {
   publish_block(0, 1);
-  EXPECT_FALSE(overlay.try_mark_invalid(kRow, 0, std::nullopt, RowMark::kBad));
+  EXPECT_FALSE(overlay.try_mark_invalid(kRow, 0, std::nullopt, RowMark::kRepairable));
   EXPECT_FALSE(has_bad_mark());
 }
 

@@ -39,19 +39,19 @@ class SnapshotBuilderTest : public testing::Test {
 };
 
 TEST_F(SnapshotBuilderTest, MarksMayChangeBetweenTheParts) {
-  add_random_marks(3, RowMark::kBad, 600'000, layout_.get_row_count());
+  add_random_marks(3, RowMark::kRepairable, 600'000, layout_.get_row_count());
   validity_.take_changes(checkpoint_);
   SnapshotBuilder builder(layout_, validity_, UINT64_MAX, /*has_checksums=*/false, nullptr);
   std::optional<StateLog> log;
   int part_count = 0;
   for (; !(log = builder.encode_next_part()); ++part_count) {
-    add_random_marks(3, RowMark::kBad, 1000, layout_.get_row_count());
+    add_random_marks(3, RowMark::kRepairable, 1000, layout_.get_row_count());
     const uint64_t row = generator_() % (layout_.get_row_count() - 100'000);
     validity_.clear_damage(3, {row, row + 100'000});
   }
   EXPECT_GE(part_count, 3);
   restore_log(*log);
-  EXPECT_EQ(list_marks(restored_, 3, RowMark::kBad), list_marks(validity_, 3, RowMark::kBad));
+  EXPECT_EQ(list_marks(restored_, 3, RowMark::kRepairable), list_marks(validity_, 3, RowMark::kRepairable));
 }
 
 TEST_F(SnapshotBuilderTest, GivesUpDirtyRowsBeforeItWidensDamage) {
@@ -64,13 +64,13 @@ TEST_F(SnapshotBuilderTest, GivesUpDirtyRowsBeforeItWidensDamage) {
 
 TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDroppedWithoutChecksums) {
   for (const uint32_t member : layout_.get_all_members()) {
-    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
   }
   const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
   EXPECT_LE(log.bytes.size(), 3 * kKiB);
   restore_log(log);
   for (const uint32_t member : layout_.get_all_members()) {
-    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) {
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
       for (const uint64_t row : list_marks(validity_, member, mark)) ASSERT_TRUE(restored_.has_mark(member, mark, row));
     }
   }
@@ -79,16 +79,16 @@ TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDroppedWithoutChecksum
 TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoCheckedBlockGainsAMark) {
   const uint64_t catalog_row_count = layout_.get_first_volume_extent() * layout_.get_extent_row_count();
   for (const uint32_t member : layout_.get_all_members()) {
-    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
-    validity_.add_mark(member, RowMark::kBad, member);
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
+    validity_.add_mark(member, RowMark::kRepairable, member);
   }
   const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB, /*has_checksums=*/true);
   EXPECT_LE(log.bytes.size(), 3 * kKiB);
   restore_log(log);
   EXPECT_TRUE(restored_.has_omitted_marks());
   for (const uint32_t member : layout_.get_all_members()) {
-    EXPECT_TRUE(restored_.has_mark(member, RowMark::kBad, member));
-    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) {
+    EXPECT_TRUE(restored_.has_mark(member, RowMark::kRepairable, member));
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
       for (const uint64_t row : list_marks(restored_, member, mark))
         ASSERT_TRUE(row < catalog_row_count || validity_.has_mark(member, mark, row));
     }
@@ -110,7 +110,7 @@ TEST_F(SnapshotBuilderTest, LossOfWholeExtentsIsRecordedExactlyInLittleSpace) {
 
 TEST_F(SnapshotBuilderTest, ChangesOfConsecutiveRowsAreMerged) {
   for (uint64_t row = 0; row < 10'000; ++row) {
-    for (const RowMark mark : {RowMark::kBad, RowMark::kLost}) validity_.add_mark(2, mark, row);
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) validity_.add_mark(2, mark, row);
   }
   EXPECT_LT(validity_.take_changes(checkpoint_).size(), 20);
 }

@@ -76,7 +76,7 @@ TEST(ValidityTest, RefusesAMarkBeyondTheLastRow) {
     Validity validity(kLayout);
     Checkpoint checkpoint;
     StateLog log = make_snapshot(kLayout, validity);
-    validity.add_mark(0, RowMark::kBad, kAllRows.end);
+    validity.add_mark(0, RowMark::kRepairable, kAllRows.end);
     if (is_in_snapshot) log = make_snapshot(kLayout, validity);
     log.append_bytes(validity.take_changes(checkpoint));
     EXPECT_FALSE(Validity(kLayout).decode_state(checkpoint, log.bytes));
