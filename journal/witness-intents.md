@@ -61,13 +61,14 @@ version 1 has none.
 | The CRC can replace the witness bits | Blocks that end with their own CRC-32C all have one CRC. With an odd k, one coefficient of the code is 1, so old and new parity share their CRC too. | A parity needs both |
 | A flush is enough for an omitted parity | After a crash its dirty mark is gone, and the member is in sync with an old parity beside new data | Such a batch waits for a checkpoint |
 | A parity that replay cannot compute may be marked as bad | With two members unreachable and a media error in the row, that block stayed lost after they returned | The row is undetermined until then |
-| Such a row may always wait | A parity that was corrupt before the destage never matches, and waiting would fail reads with only p losses | It is given up if another parity keeps the row decodable |
+| Such a row may always wait | A parity that was corrupt before the destage never matches, and waiting would fail reads with only p losses | Readers decode from the solved parity meanwhile |
+| That parity may be given up if another one keeps the row decodable | The blocks that seemed to keep it decodable included a corrupt one, or an omitted parity whose dirty mark was not durable. A member that returned late then cost data. | Every unsolved parity waits for the unread blocks |
 
 ## What stays weaker than parity in the intent
 
 - A row in flight tolerates p losses, like a row at rest. With its parity in the journal it tolerated more.
 - While a parity write stalls because more than p members are lost, a catch-up cannot write that batch's held blocks.
-- A replay that finds two silently corrupt blocks and an unreachable parity gives that parity up.
+- A row whose parity was wrong before its destage is not rebuilt until its unreachable members return or are replaced.
 
 ## Tests
 

@@ -248,5 +248,64 @@ TEST(WitnessTest, DamageBeyondPStaysInItsRow) {
   set.verify_set();
 }
 
+// Two blocks of the row are lost, and the member of a third one returns after the takeover.
+TEST(WitnessTest, ParityOfALateMemberSurvivesADeadMemberAndACorruptBlock) {
+  RowSet set;
+  set.delay_row_writes(0);
+  set.write_position(0);
+  ASSERT_EQ(set.get_counter("witnessed_rows"), 1);
+  set.cut_power();
+  set.get_row_disk(1).get_media().corrupt_block(set.home.disk_block);
+  set.set_powered({2, kFirstParity}, false);
+  set.restart_controller();
+  EXPECT_EQ(set.get_counter("unsolved_parities"), 0);
+  set.set_powered({kFirstParity}, true);
+  set.run_for(2s);
+  for (const uint32_t position : {1, 2}) EXPECT_EQ(set.read_blocks(set.volume, kBlock + 2 * position), Status());
+  set.set_powered({2}, true);
+  set.verify_set();
+}
+
+// The crash precedes the checkpoint with the dirty mark of the parity that the intent omits.
+TEST(WitnessTest, OmittedParityDoesNotCountAsAKnownBlock) {
+  RowSet set;
+  set.remove_member(set.get_member(kSecondParity));
+  set.run_for(30ms);
+  set.set_delay_function([&](const OperationInfo& operation) {
+    const bool is_superblock = operation.first_block * kBlockSize < kSuperblockPairSize;
+    return set.is_row_write(operation) || (operation.is_write() && is_superblock) ? Duration(10s) : Duration();
+  });
+  set.write_position(0);
+  ASSERT_EQ(set.get_counter("witnessed_rows"), 1);
+  set.cut_power();
+  set.get_row_disk(1).get_media().set_media_error(set.home.disk_block);
+  set.set_powered({0}, false);
+  set.restart_controller();
+  EXPECT_EQ(set.get_counter("unsolved_parities"), 0);
+  set.set_powered({0}, true);
+  set.run_for(2s);
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  EXPECT_EQ(set.read_blocks(set.volume, kBlock + 2), Status());
+  set.verify_set();
+}
+
+TEST(WitnessTest, RowWithAParityThatWasWrongStaysReadableBesideADeadMember) {
+  RowSet set;
+  set.get_row_disk(kFirstParity).get_media().corrupt_block(set.home.disk_block);
+  set.delay_row_writes(0);
+  set.write_position(0);
+  set.cut_power();
+  set.set_powered({2, kFirstParity}, false);
+  for (int count = 0; count < 2; ++count) {
+    set.restart_controller();
+    set.verify_volumes();
+    set.write_position(1);
+    set.run_for(500ms);
+    set.verify_volumes();
+  }
+  for (const uint32_t position : {2U, kFirstParity}) set.replace_member(set.get_member(position));
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -139,19 +139,31 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
     }
   }
 
-  // A row with at most p losses lacks a parity only if that was wrong before the destage, and then it has another one
-  // and stays decodable. Any other row waits for the members that may complete it (A5).
+  // An unsolved parity was wrong before the destage, or some received block is wrong now. Only the unread blocks can
+  // tell which, so the parity is kept until their members return or are replaced (A5).
   bool needs_disconnected_member(const Row& row) const {
-    if (row.solver.choose_reads(get_unread_positions(row)).is_empty()) return false;
-    BitMask known = row.received - row.solver.get_unsolved_parities();
-    for (const auto& [position, block] : row.content.update.blocks) {
-      if (block) known.insert(position);
+    return !row.solver.choose_reads(get_unread_positions(row)).is_empty();
+  }
+
+  // Lets readers decode an undetermined row from its solved parity (P7). Nothing writes these blocks home, and the
+  // row's publication replaces them.
+  void publish_solved_blocks(const Row& row) {
+    const RowUpdate& update = row.content.update;
+    const BitMask solved = update.witnessed_parities - row.solver.get_unsolved_parities();
+    if (solved.is_empty()) return;
+    RowUpdate solved_update{.row = update.row};
+    for (const PositionBlock& content : update.blocks) {
+      if ((solved | row.content.changed).contains(content.position)) solved_update.blocks.push_back(content);
     }
-    return known.get_count() < layout_.data_count || (known & layout_.get_parity_positions()).is_empty();
+    array_.overlay.publish_row(solved_update, /*batch_id=*/0, /*is_replayed=*/true);
   }
 
   std::optional<RecoveredRow> finish_row(Row& row) {
-    if (context_.scope.is_stopped() || needs_disconnected_member(row)) return std::nullopt;
+    if (context_.scope.is_stopped()) return std::nullopt;
+    if (needs_disconnected_member(row)) {
+      publish_solved_blocks(row);
+      return std::nullopt;
+    }
     context_.counters.recovered_witnessed_rows.add();
     if (!row.content.changed.contains_all(row.received & layout_.get_data_positions()))
       context_.counters.reread_witnessed_rows.add();
