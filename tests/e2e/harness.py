@@ -20,6 +20,8 @@ SLOW_REBUILD = f"--controller-argument=--set=pacer.max_bytes_per_second={SLOW_RE
 SEVERAL_THREADS = [f"--controller-argument=--set=resources.{role}_thread_count=3"
                    for role in ("foreground", "destage", "rebuild")]
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|check failed|terminate called", re.IGNORECASE)
+# Debian leaves sfdisk and other tools that also work without root out of an ordinary user's PATH.
+os.environ["PATH"] += ":/usr/sbin"
 
 
 def run_program(*command: object, expected_status: int | None = 0,
