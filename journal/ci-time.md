@@ -26,8 +26,9 @@ consecutive tests, so the longest ones followed each other on one worker, and th
 ## What remains
 
 The scale test of 20+4 disks of 30.72 TB ends last in every preset. Beside other builds it took 120 s in release and 550 s under ASan.
-Its scrub zeroes the free space in steps of at most 1 GiB, at about 5 ms each under a sanitizer. The steps shrink whenever one takes more than twice
-the fastest so far, so CPU contention alone made the scrub eight times as slow in one run.
+Its scrub zeroes the free space in steps of at most 1 GiB, at about 5 ms each under a sanitizer. The steps used to shrink whenever one took more than twice
+the fastest so far, so CPU contention alone made the scrub eight times as slow in one run. The scrub now measures the round trip again with every 16th step.
+A rebuild cannot do that, because its requests queue behind each other.
 
 Running the end-to-end tests beside the builds would hide most of their time. It was not done, because their time limits would then depend on the
 other load again. Scrubbing several members' journals at once was rejected too: one read in flight is what keeps a shared link's queue short.

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRateInterval = 200ms;
-constexpr Duration kMaxZeroTransferDuration = 2ms;
 // Bounds how much one catch-up window fences when the marked rows are sparse.
 constexpr uint64_t kMaxMarkedWindowSpan = 65536;
 
@@ -21,30 +20,6 @@ std::vector<uint64_t> list_rows(RowRange range) {
 }
 
 }  // namespace
-
-// Chooses the length of write-zeroes requests. A device may write zeros instantly or at the speed of data, so the
-// length grows only while a request takes little more than the round trip, which the fastest request measures.
-class ZeroRangeSizer {
- public:
-  explicit ZeroRangeSizer(const EngineOptions& options)
-      : min_row_count_(options.rebuild_window_size / kBlockSize),
-        max_duration_(options.absence_timeout / 16),
-        row_count_(min_row_count_) {}
-
-  uint64_t get_row_count() const { return row_count_; }
-  void add_sample(uint64_t row_count, Duration duration) {
-    round_trip_ = std::min(round_trip_.value_or(duration), duration);
-    const bool is_fast = duration < std::min(2 * *round_trip_ + kMaxZeroTransferDuration, max_duration_);
-    row_count_ = std::clamp(is_fast ? std::max(row_count_, 4 * row_count) : row_count / 2, min_row_count_,
-                            kMaxDiskZeroSize / kBlockSize);
-  }
-
- private:
-  const uint64_t min_row_count_;
-  const Duration max_duration_;
-  uint64_t row_count_;
-  std::optional<Duration> round_trip_;
-};
 
 Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
                RegionScrub scrub_regions)
@@ -117,7 +92,7 @@ Task<bool> Walker::advance_cursor(uint32_t slot) {
   const uint64_t first_row = validity_.get_cursor(slot);
   RebuildProgress& progress = progress_[slot];
   if (std::exchange(progress_generations_[slot], generation) != generation) progress.decoded_bytes = 0;
-  ZeroRangeSizer zero_sizer(context_.options);
+  ZeroRangeSizer zero_sizer(context_.options, ZeroRangeSizer::Mode::kPipelined);
   TimePoint rate_time = get_time();
   uint64_t rate_row = first_row;
   RebuildEstimate estimate(array_);
@@ -199,7 +174,7 @@ Task<bool> Walker::zero_dirty_free_rows(uint32_t slot) {
   const uint64_t generation = validity_.get_generation(slot);
   const uint64_t extent_row_count = context_.layout.get_extent_row_count();
   if (validity_.count_marks(slot, RowMark::kDirty) < extent_row_count) co_return false;
-  ZeroRangeSizer zero_sizer(context_.options);
+  ZeroRangeSizer zero_sizer(context_.options, ZeroRangeSizer::Mode::kPipelined);
   bool has_progressed = false;
   WindowPipeline pipeline(array_, pacer_, workers_, get_target(slot), [&](const WindowPipeline::Window& window) {
     if (!window.result.is_successful) return false;
@@ -311,7 +286,7 @@ Task<bool> Walker::advance_scrub() {
     array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
     return true;
   });
-  ZeroRangeSizer zero_sizer(context_.options);
+  ZeroRangeSizer zero_sizer(context_.options, ZeroRangeSizer::Mode::kSequential);
   const uint64_t extent_row_count = context_.layout.get_extent_row_count();
   for (uint64_t row = first_row; row < row_count && can_scrub() && !is_cancelled();) {
     const std::optional<uint64_t> free_end = co_await zero_free_rows(row, zero_sizer);

@@ -6,10 +6,9 @@
 
 #include "engine/membership/membership.h"
 #include "engine/rebuild/window_pipeline.h"
+#include "engine/rebuild/zero_range_sizer.h"
 
 namespace ecvol {
-
-class ZeroRangeSizer;
 
 // Readable from any thread.
 struct RebuildProgress {
