@@ -63,11 +63,13 @@ version 1 has none.
 | A parity that replay cannot compute may be marked as bad | With two members unreachable and a media error in the row, that block stayed lost after they returned | The row is undetermined until then |
 | Such a row may always wait | A parity that was corrupt before the destage never matches, and waiting would fail reads with only p losses | Readers decode from the solved parity meanwhile |
 | That parity may be given up if another one keeps the row decodable | The blocks that seemed to keep it decodable included a corrupt one, or an omitted parity whose dirty mark was not durable. A member that returned late then cost data. | Every unsolved parity waits for the unread blocks |
+| A catch-up may wait for a held block | After a crash, two members were behind in different rows and a parity's member was dead. It could be left out only after a catch-up, so the set stayed unavailable. | Replay leaves such data in the cache, and its next intent has the parity |
 
 ## What stays weaker than parity in the intent
 
 - A row in flight tolerates p losses, like a row at rest. With its parity in the journal it tolerated more.
-- While a parity write stalls because more than p members are lost, a catch-up cannot write that batch's held blocks.
+- While a parity write stalls because more than p members are lost, a rebuild cannot write that batch's held blocks. After a replay
+  it can, if the journal has space for one more intent.
 - A row whose parity was wrong before its destage is not rebuilt until its unreachable members return or are replaced.
 
 ## Tests

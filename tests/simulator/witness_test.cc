@@ -307,5 +307,31 @@ TEST(WitnessTest, RowWithAParityThatWasWrongStaysReadableBesideADeadMember) {
   set.verify_set();
 }
 
+// No row lacks more than two blocks: the two members that are behind have missed different rows.
+TEST(WitnessTest, CatchUpEndsAfterACrashInWhichAParityMemberDies) {
+  RowSet set;
+  for (const uint32_t position : {0, 1, 3}) {
+    set.get_row_disk(position).set_delay_function([&](const OperationInfo& operation) {
+      return operation.is_write() && set.is_in_volume_area(operation) ? Duration(10s) : Duration();
+    });
+  }
+  // A write to position 3, six stripes later, holds the tails.
+  set.require_ok(set.write_blocks(set.volume, kBlock + 54));
+  set.run_for(30ms);
+  for (const uint64_t block : {kBlock, kBlock + 3}) set.require_ok(set.write_blocks(set.volume, block));
+  set.run_for(60ms);
+  set.set_powered({0, 1}, false);
+  set.run_for(700ms);
+  set.cut_power();
+  set.set_powered({kSecondParity}, false);
+  set.start_controller();
+  set.run_for(5s);
+  EXPECT_EQ(set.get_counter("recovered_witnessed_rows"), 3);
+  ASSERT_EQ(set.get_status().state, SetState::kDegraded);
+  set.verify_volumes();
+  set.replace_member(set.get_member(kSecondParity));
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -14,6 +14,15 @@ void erase_blocks(RowUpdate& update, const auto& is_erased) {
   blocks.erase(std::remove_if(blocks.begin(), blocks.end(), is_erased), blocks.end());
 }
 
+// Whether a window needs one of the row's blocks, and may not write it before the parity is flushed (W1).
+bool has_invalid_held_block(const Array& array, const RowUpdate& update) {
+  const Layout& layout = array.context.layout;
+  const BitMask invalid =
+      layout.get_positions(update.row, array.validity.get_invalid_members(update.row)) & layout.get_data_positions();
+  return !update.witnessed_parities.is_empty() &&
+         std::ranges::any_of(update.blocks, [&](const auto& content) { return invalid.contains(content.position); });
+}
+
 }  // namespace
 
 void Destager::mark_unsolved_parities(const RecoveredRow& row) {
@@ -56,10 +65,11 @@ void Destager::replay_rows(LaneReplay replay, std::vector<std::optional<Recovere
       if (!earlier.blocks.empty()) add_update(std::move(earlier));
       array_.undetermined_rows.add_row(row.update.row, unknown);
       undetermined_rows_.push_back(std::move(row));
-    } else if (recovered->unsolved_parities.is_empty()) {
+    } else if (recovered->unsolved_parities.is_empty() && !has_invalid_held_block(array_, recovered->update)) {
       add_update(std::move(recovered->update));
     } else {
-      // The row may not protect its new data, so that stays in the cache and is destaged again.
+      // The row may not protect its new data, or a catch-up may wait for a parity whose member can be left out only
+      // after that catch-up (W5). So the data stays in the cache, and its next intent has the parity.
       mark_unsolved_parities(*recovered);
       batch->updates.push_back(std::move(recovered->update));
     }
