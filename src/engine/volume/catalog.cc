@@ -384,7 +384,9 @@ Task<Status> Catalog::resolve_bad_block(std::string name, uint64_t offset, bool 
 
 std::optional<VolumeLocation> Catalog::locate_address(uint64_t address) const {
   const uint64_t extent = address / layout_.get_extent_block_count();
-  if (extent < layout_.get_first_volume_extent()) return VolumeLocation{"", address * kBlockSize};
+  // An intact catalog is in memory, and repair_extent() writes its lost blocks again.
+  if (extent < layout_.get_first_volume_extent())
+    return totals_.is_damaged ? std::optional(VolumeLocation{"", address * kBlockSize}) : std::nullopt;
   const ExtentOwner owner = store_.get_extent_owner(extent);
   const auto entry = entries_.find(owner.volume_id);
   if (entry == entries_.end()) return std::nullopt;
