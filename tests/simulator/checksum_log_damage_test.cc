@@ -117,6 +117,33 @@ TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
   set.verify_set();
 }
 
+TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoStampOfALostRegion) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.stripe_area_size = 2 * kMiB;
+  options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 1};
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", kMiB);
+  while (set.get_status().counters.at("merged_regions") < 8) set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.run_for(2s);
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
+  for (const uint32_t copy : {0, 1}) {
+    const uint64_t row =
+        geometry.get_array_row(superblock.layout, geometry.get_copy_table_row(superblock.layout, 2, copy));
+    for (const uint32_t position : {0, 1, 2})
+      flip_bit(set, superblock.layout, superblock.layout.get_member(row, position), row);
+  }
+  ASSERT_EQ(set.call(set.get_controller().start_scrub(1)), Status());
+  for (const ChecksumState state : {ChecksumState::kRecomputing, ChecksumState::kComplete})
+    set.wait_until([&](const SetStatus& status) { return status.checksums.state == state; });
+  set.run_for(2 * options.engine.checkpoint_interval);
+  set.restart_controller();
+  set.complete_scrub();
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 1);
+  set.verify_set();
+}
+
 // The pass that replaces a discarded row frees little, so the next one needs a reserve of its own.
 TEST(LogDamageTest, LogThatFillsDuringAnEarlyPassKeepsRoomForTheNextPass) {
   ClusterOptions options = make_cluster_options(4, 2);

@@ -206,12 +206,6 @@ void ChecksumTable::finish_load(bool is_complete) {
 void ChecksumTable::set_log_stamp(uint64_t sequence, std::optional<Stamp> stamp) {
   const std::lock_guard lock(mutex_);
   log_stamps_[sequence % log_stamps_.size()] = stamp;
-  std::erase(discarded_log_rows_, sequence % log_stamps_.size());
-}
-
-bool ChecksumTable::has_discarded_log_rows() const {
-  const std::lock_guard lock(mutex_);
-  return !discarded_log_rows_.empty();
 }
 
 Stamp ChecksumTable::get_region_stamp(uint64_t region) const {
@@ -293,8 +287,7 @@ void ChecksumTable::discard_table_row(uint64_t row) {
   find_stamp(table_row, checksums);
   if (checksums.check == RowCheck::kUnused) return;
   if (table_row < geometry_.log_row_count) {
-    const std::lock_guard lock(mutex_);
-    if (std::exchange(log_stamps_[table_row], std::nullopt)) discarded_log_rows_.push_back(table_row);
+    set_log_stamp(table_row, std::nullopt);
     record_damage();
   } else {
     const uint64_t region = (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
@@ -302,7 +295,7 @@ void ChecksumTable::discard_table_row(uint64_t row) {
     const std::lock_guard lock(get_shard(region).mutex);
     if (regions_[region].stamp == checksums.stamp) regions_[region].stamp = {};
   }
-  needs_pass_ = true;
+  ++discard_count_;
 }
 
 }  // namespace ecvol

@@ -55,10 +55,12 @@ class ChecksumTable {
 
   // The log. A row without a stamp is unused.
   void set_log_stamp(uint64_t sequence, std::optional<Stamp> stamp);
-  // Whether a row was discarded since the last call. The log then needs a pass, which replaces its records.
-  bool take_pass_request() { return needs_pass_.exchange(false); }
-  // Until that pass has freed them, a restart has to recompute every checksum.
-  bool has_discarded_log_rows() const;
+  // The log relies on a discarded row until a pass that started later has ended. A restart before that has to
+  // recompute the row's checksums again.
+  uint64_t get_discard_count() const { return discard_count_.load(); }
+  bool has_pending_discards() const { return replaced_discard_count_.load() != discard_count_.load(); }
+  // `discard_count` is from the start of the pass that has ended.
+  void finish_discards(uint64_t discard_count) { replaced_discard_count_ = discard_count; }
 
   // Merging, by one task.
   Stamp get_region_stamp(uint64_t region) const;
@@ -138,8 +140,8 @@ class ChecksumTable {
 
   mutable std::mutex mutex_;  // For what follows. The atomics are read without it.
   std::vector<std::optional<Stamp>> log_stamps_;
-  std::vector<uint64_t> discarded_log_rows_;
-  std::atomic<bool> needs_pass_ = false;
+  std::atomic<uint64_t> discard_count_ = 0;
+  std::atomic<uint64_t> replaced_discard_count_ = 0;
   std::atomic<uint64_t> uncovered_begin_ = 0;
   std::atomic<uint64_t> uncovered_end_ = 0;
   std::atomic<bool> was_damaged_ = false;

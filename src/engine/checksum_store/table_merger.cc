@@ -77,14 +77,20 @@ Task<> TableMerger::run() {
   const ChecksumRecord& record = log_.get_record();
   const auto has_work = [&] {
     return is_closed_ || record.pass_head != 0 || record.log_head - record.log_tail >= geometry_.log_row_count / 2 ||
-           (table_.take_pass_request() && record.log_head != record.log_tail);
+           table_.has_pending_discards();
   };
+  uint64_t discard_count = 0;  // At the start of the pass.
   while (co_await array_.context.scope.wait_until(array_.checksum_queue.changed, has_work) && !is_closed_) {
     if (record.pass_head != 0) {
       if (!co_await run_step()) co_return;
-    } else if (!co_await log_.commit_step({.log_tail = record.log_tail, .pass_head = record.log_head})) {
-      co_return;
+    } else {
+      discard_count = table_.get_discard_count();
+      if (record.log_head != record.log_tail &&
+          !co_await log_.commit_step({.log_tail = record.log_tail, .pass_head = record.log_head})) {
+        co_return;
+      }
     }
+    if (record.pass_head == 0) table_.finish_discards(discard_count);
   }
 }
 

@@ -80,7 +80,7 @@ SetStatus ActiveSet::get_status() const {
   status.destage_backlog_bytes = budget_.dirty_bytes + budget_.unsettled_bytes;
   status.checksums.missing_bytes = missing_table_bytes_;
   if (array_.checksums.exists()) status.checksums.cached_bytes = array_.checksums.get_cached_bytes();
-  if (array_.checksums.has_discarded_log_rows()) status.checksums.state = ChecksumState::kRecomputing;
+  if (array_.checksums.has_pending_discards()) status.checksums.state = ChecksumState::kRecomputing;
   if (array_.checksums.exists() && array_.checksums.is_loading()) status.checksums.state = ChecksumState::kLoading;
   status.bad_block_count = validity_.count_bad_blocks();
   status.pacer_limit = status.is_rebuild_paused ? "paused" : pacer_.get_limit();
