@@ -73,6 +73,13 @@ load during a rebuild, with checksums and before the shared group commit, shows 
 
 The tenants' own work takes about 21 of the 26 CPUs, and a rebuilt GB/s costs about 5.
 
+## Light loads
+
+A step of the limit once had full weight from 30 requests in both directions. With about 20 requests in an interval, many intervals contain no slow one
+by chance, and the limit drifted up. An increase now has full weight from 100 requests, so intervals with at least that many are not affected. In the six
+runs of `SlowHardwareTest.LightLoad*` on the shared link, the p99 fell from 0.85–1.07 of the test's limit to 0.76–0.93, and the rebuild's share of the link
+from 0.79–0.84 to 0.77–0.83. With slow disks that share fell from 0.47–0.64 to 0.43–0.62.
+
 ## Wrong guesses
 
 - That the windows which start and end within one interval are a fair sample. They are the fastest, and understated the delay by a factor of three.

@@ -195,12 +195,9 @@ TEST_P(SlowHardwareTest, UnreachableFloorKeepsShortQueuesAndIsNotReportedAsTheLi
   set.expect_short_queues();
 }
 
-// The p99 of one run rests on a few requests and varies by a factor of two, so the limit applies to the mean of
-// several.
 TEST_P(SlowHardwareTest, LightLoadKeepsTwiceItsLatencyAndLeavesMostOfTheBottleneck) {
-  double p99_sum = 0;
-  double limit_sum = 0;
   for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
     SlowSet set(GetParam(), seed);
     set.start_clients(4, 20ms, RequestType::kRead);
     set.remove_member(0);
@@ -208,12 +205,10 @@ TEST_P(SlowHardwareTest, LightLoadKeepsTwiceItsLatencyAndLeavesMostOfTheBottlene
     set.start_rebuild();
     set.run_for(500ms);
     const auto measurement = set.measure(3s);
-    p99_sum += to_seconds(measurement.p99);
-    limit_sum += 2 * to_seconds(baseline.p99) + set.get_row_seconds();
+    EXPECT_LT(to_seconds(measurement.p99), 2 * to_seconds(baseline.p99) + set.get_row_seconds());
     EXPECT_GT(measurement.rebuild_rate, 0.3 * set.get_full_rate());
     set.expect_short_queues();
   }
-  EXPECT_LT(p99_sum, limit_sum);
 }
 
 TEST_P(SlowHardwareTest, SaturatingLoadAndRebuildShareTheBottleneck) {

@@ -49,7 +49,10 @@ constexpr double kTailFactor = 2.5;
 constexpr double kMaxTailShare = 0.02;
 constexpr double kMaxShareAboveGoal = 0.01;
 constexpr int kToleranceWithoutRedundancy = 4;
-constexpr double kFullWeightRequestCount = 30;
+// The requests that an interval needs for a full step of the limit. A few slow requests show that the p99 misses its
+// target, but fewer than 100 fast ones do not show that it meets it.
+constexpr double kFullDecreaseRequestCount = 30;
+constexpr double kFullIncreaseRequestCount = kMinRequestCount;
 
 constexpr double kMinFactor = 0.5;
 constexpr double kDecreaseFactor = 0.94;
@@ -266,12 +269,15 @@ std::pair<double, const char*> Pacer::get_tenant_factor() const {
                              monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare));
   };
   // A few requests say little about a quantile, so they change the limit by little.
-  const double weight = std::min(1.0, static_cast<double>(monitor_.get_request_count()) / kFullWeightRequestCount);
+  const auto weight_factor = [&](double factor) {
+    const double full_count = factor < 1 ? kFullDecreaseRequestCount : kFullIncreaseRequestCount;
+    return std::pow(factor, std::min(1.0, static_cast<double>(monitor_.get_request_count()) / full_count));
+  };
   if (const double excess_share = get_excess_share(1); excess_share > 0)
-    return {std::pow(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor), weight), "latency"};
+    return {weight_factor(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor)), "latency"};
   if (is_destage_behind_ && has_redundancy_) return {kDecreaseFactor, "backlog"};
   if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};
-  return {std::pow(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor, weight), nullptr};
+  return {weight_factor(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor), nullptr};
 }
 
 void Pacer::adapt_limit(const Interval& interval) {
