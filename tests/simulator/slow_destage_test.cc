@@ -36,36 +36,76 @@ TEST(SlowDestageTest, WritesWaitWhileAFullJournalDrains) {
   EXPECT_GT(max_latency, options.engine.io_timeout);
 }
 
-// No destage runs, so only the commits show that the set makes progress.
-TEST(SlowJournalTest, WritesWaitBehindOtherVolumesWithoutErrors) {
-  constexpr uint64_t kWriteSize = 4 * kBlockSize;
-  constexpr uint64_t kWriteCount = 16;
-  ClusterOptions options = make_cluster_options(3, 2);
-  options.stripe_area_size = 2 * kMiB;
-  options.format.segment_count = 512;
-  options.engine.destage_delay = 10s;
-  options.separate_destage_thread_count = 1;
-  TestSet set(options);
-  std::vector<VolumeModel*> volumes;
-  for (int index = 0; index < 12; ++index) {
-    volumes.push_back(&set.create_volume(fmt::format("volume{}", index), kWriteCount * kWriteSize));
-    set.fill_volume(*volumes.back());
+// Queues so many writes that one round over the volumes outlasts io_timeout. No destage runs, so only the commits show
+// that the set makes progress.
+class SlowJournalTest : public testing::Test {
+ protected:
+  using WriteResult = std::shared_ptr<std::optional<Status>>;
+  static constexpr uint64_t kWriteSize = 4 * kBlockSize;
+  static constexpr uint64_t kWriteCount = 16;  // Of each volume.
+  static constexpr uint64_t kVolumeCount = 12;
+
+  SlowJournalTest() {
+    std::vector<VolumeModel*> volumes;
+    for (uint64_t index = 0; index < kVolumeCount; ++index) {
+      volumes.push_back(&set_.create_volume(fmt::format("volume{}", index), kWriteCount * kWriteSize));
+      set_.fill_volume(*volumes.back());
+    }
+    set_.get_tenant().permit_long_rounds();
+    set_.set_delay_function(
+        [this](const OperationInfo& operation) { return set_.is_data_record_write(operation) ? record_delay_ : 0ns; });
+    for (VolumeModel* volume : volumes) {
+      for (uint64_t index = 0; index < kWriteCount; ++index)
+        results_.push_back(set_.start_request(*volume, {RequestType::kWrite, index * kWriteSize, kWriteSize}));
+    }
   }
-  set.get_tenant().permit_long_rounds();
-  set.set_delay_function(
-      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(25ms) : 0ns; });
-  std::vector<std::shared_ptr<std::optional<Status>>> results;
-  for (VolumeModel* volume : volumes) {
-    for (uint64_t index = 0; index < kWriteCount; ++index)
-      results.push_back(set.start_request(*volume, {RequestType::kWrite, index * kWriteSize, kWriteSize}));
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(3, 2);
+    options.stripe_area_size = 2 * kMiB;
+    options.format.segment_count = 512;
+    options.engine.destage_delay = 10s;
+    options.separate_destage_thread_count = 1;
+    return options;
   }
-  const TimePoint start_time = set.get_scheduler().get_time();
-  ASSERT_TRUE(set.get_scheduler().run_until(
-      [&] { return std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }); }, 5s));
-  EXPECT_EQ(std::ranges::count_if(results, [](const auto& result) { return !(*result)->ok(); }), 0);
-  EXPECT_GT(set.get_scheduler().get_time() - start_time, 2 * options.engine.io_timeout);
-  set.set_delay_function(nullptr);
-  set.verify_set();
+  static bool is_finished(const WriteResult& result) { return result->has_value(); }
+  bool wait_for_writes() {
+    return set_.get_scheduler().run_until([this] { return std::ranges::all_of(results_, is_finished); }, 5s);
+  }
+
+  TestSet set_{make_options()};
+  const Duration io_timeout_ = set_.get_cluster().get_options().engine.io_timeout;
+  Duration record_delay_ = 25ms;
+  std::vector<WriteResult> results_;
+};
+
+TEST_F(SlowJournalTest, WritesWaitBehindOtherVolumesWithoutErrors) {
+  const TimePoint start_time = set_.get_scheduler().get_time();
+  ASSERT_TRUE(wait_for_writes());
+  EXPECT_EQ(std::ranges::count_if(results_, [](const auto& result) { return !(*result)->ok(); }), 0);
+  EXPECT_GT(set_.get_scheduler().get_time() - start_time, 2 * io_timeout_);
+  set_.set_delay_function(nullptr);
+  set_.verify_set();
+}
+
+TEST_F(SlowJournalTest, OtherVolumesExtendNoTimeoutOfAWriteThatWaitedDuringAnOutage) {
+  const TimePoint deadline = set_.get_scheduler().get_time() + io_timeout_ * 10 / 9;
+  // The first round then ends after the deadline.
+  record_delay_ = 60ms;
+  set_.run_for(10ms);
+  for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_off();
+  set_.wait_for_state(SetState::kUnavailable);
+  for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_on();
+  set_.run_for(deadline - set_.get_scheduler().get_time());
+  EXPECT_NE(set_.get_status().state, SetState::kUnavailable);
+  // By P4's bound, each volume has either a commit or an error.
+  for (uint64_t index = 0; index < kVolumeCount; ++index) {
+    EXPECT_TRUE(std::ranges::any_of(std::span(results_).subspan(index * kWriteCount, kWriteCount), is_finished))
+        << "volume" << index;
+  }
+  set_.set_delay_function(nullptr);
+  ASSERT_TRUE(wait_for_writes());
+  set_.verify_set();
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ Task<> monitor_latencies(MemberTable& table) {
     }
     if (!slow_members.is_empty() &&
         (slow_members | table.sessions.get_lost_members()).get_count() > table.layout.parity_count) {
-      table.context.excess_slowness_time = get_time();
+      table.context.outage_time = get_time();
     }
   }
 }

@@ -100,12 +100,12 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 
 // An overload slows writes down and fails none (J4): the timeout applies only once the set's writes stop committing.
 // With more than p members lost or slow, a wait is an outage (P4), and only this volume's commits extend it.
+// That holds for io_timeout after the outage, so it covers every write that waited during the outage.
 void VolumeState::extend_deadline(TimePoint& deadline) const {
   // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
   if (!services_.sessions.has_quorum()) return;
-  const Duration timeout = context_.options.io_timeout;
   const bool is_outage =
-      services_.sessions.has_excess_loss() || get_time() < context_.excess_slowness_time.load() + timeout;
+      services_.sessions.has_excess_loss() || get_time() < context_.outage_time.load() + context_.options.io_timeout;
   deadline =
       std::max(deadline, (is_outage ? commit_time_ : context_.commit_time.load()) + context_.timeouts.commit_allowance);
 }
