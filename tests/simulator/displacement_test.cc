@@ -171,6 +171,43 @@ TEST_F(DisplacementTest, DiskThatIsTakenOfflineDuringTheSearchIsNotClaimed) {
   set_.verify_set();
 }
 
+TEST_F(DisplacementTest, MovedDisksAreConnectedWhileAFormerMemberHangs) {
+  SimulatedDisk& former_disk = set_.get_disk(0);
+  set_.replace_member(0);
+  set_.wait_for_state(SetState::kHealthy);
+  former_disk.set_paused(true);
+  for (const uint32_t index : {1, 2}) set_.get_disk(index).power_off();
+  set_.get_cluster().swap_addresses(set_.get_disk(1), set_.get_disk(2));
+  for (const uint32_t index : {1, 2}) set_.get_disk(index).power_on();
+  set_.run_for(options_.absence_timeout / 2);
+  for (const uint32_t index : {1, 2}) {
+    const MemberStatus member = set_.get_status().members[index];
+    EXPECT_TRUE(member.is_reachable) << index;
+    EXPECT_EQ(member.address, get_address(set_.get_disk(index)));
+  }
+  former_disk.set_paused(false);
+  verify_member(1, set_.get_disk(1));
+}
+
+TEST_F(DisplacementTest, AbsenceOfANewTargetCountsFromItsFirstFailedAttempt) {
+  const std::string address = set_.get_cluster().add_disk();
+  SimulatedDisk& target = set_.get_cluster().get_disk(address);
+  // The target hangs from the start of the copy, so its first attempt fails after an absence timeout.
+  std::optional<TimePoint> hang_time;
+  target.set_delay_function([&](const OperationInfo&) {
+    if (get_counter("replacements") == 0) return Duration();
+    hang_time = hang_time.value_or(set_.get_scheduler().get_time());
+    return 2 * options_.spare_timeout;
+  });
+  set_.require_ok(set_.call(set_.get_controller().replace_disk(2, address, {})));
+  set_.wait_until([](const SetStatus& status) { return status.members[2].incoming_address.empty(); });
+  target.set_delay_function(nullptr);
+  const Duration hang_duration = set_.get_scheduler().get_time() - hang_time.value_or(kNoDeadline);
+  EXPECT_GE(hang_duration, options_.spare_timeout + options_.absence_timeout);
+  EXPECT_LT(hang_duration, options_.spare_timeout + 2 * options_.absence_timeout);
+  set_.verify_volumes();
+}
+
 // Disks that reconnect, but lose each session.
 class FailingDiskTest : public DisplacementTest {
  protected:

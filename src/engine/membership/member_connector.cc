@@ -1,7 +1,6 @@
 #include "engine/membership/member_connector.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/units.h"
 #include "engine/membership/disk_claim.h"
@@ -116,6 +115,29 @@ Task<DiskProbe> MemberConnector::probe_slot(const Search& search) {
   co_return std::move(*probe).value_or(DiskProbe{address, make_void_attempt_error(search.slot)});
 }
 
+// Once the slot's current disk has answered, a slow probe is omitted as in a takeover: a disk that hangs at another
+// address must not prolong the slot's absence.
+Task<std::vector<DiskProbe>> MemberConnector::probe_addresses(const Search& search, std::set<std::string> addresses) {
+  const TimePoint slow_probe_time = get_time() + context_.timeouts.slow_probe_duration;
+  std::vector<std::shared_ptr<std::optional<DiskProbe>>> probes;
+  for (const std::string& address : addresses) {
+    probes.push_back(std::make_shared<std::optional<DiskProbe>>());
+    context_.scope.get_tasks().spawn(store_probe(address, probes.back()));
+  }
+  const auto has_ended = [](const auto& probe) { return probe->has_value(); };
+  const auto is_current = [&](const auto& probe) {
+    return probe->has_value() && !is_void(search) && is_current_slot_disk(search, **probe);
+  };
+  co_await probe_ended_.wait_until(
+      [&] { return std::ranges::all_of(probes, has_ended) || std::ranges::any_of(probes, is_current); });
+  co_await probe_ended_.wait_until([&] { return std::ranges::all_of(probes, has_ended); }, slow_probe_time);
+  std::vector<DiskProbe> results;
+  for (const auto& probe : probes) {
+    if (std::optional<DiskProbe>& result = *probe) results.push_back(*std::move(result));
+  }
+  co_return results;
+}
+
 // Returns the newest disk with the slot's UUID at another address. A copy need not be complete, so the search fails if
 // it cannot tell the disk from a copy.
 Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search& search) {
@@ -126,11 +148,8 @@ Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search
   addresses.erase(table_.state.slots[search.slot].address);
   for (uint32_t other = 0; other < table_.slots.size(); ++other) addresses.erase(sessions_.get_session(other).address);
 
-  std::vector<Task<DiskProbe>> probes;
-  probes.reserve(addresses.size());
-  for (const std::string& address : addresses) probes.push_back(probe_disk(table_, address));
   std::optional<DiskProbe> newest;
-  for (DiskProbe& probe : co_await run_all(std::move(probes))) {
+  for (DiskProbe& probe : co_await probe_addresses(search, std::move(addresses))) {
     if (!is_slot_disk(search, probe)) continue;
     if (newest && is_current_slot_disk(search, *newest) && is_current_slot_disk(search, probe)) {
       // One drive may have several paths.

@@ -1,6 +1,8 @@
 // Finds each slot's disk by UUID, decides whether to believe it (M2), and runs its sessions (M4).
 #pragma once
 
+#include <set>
+
 #include "engine/membership/member_table.h"
 
 namespace ecvol {
@@ -47,6 +49,7 @@ class MemberConnector {
   Task<Status> reclaim_disk(const Search& search, bool is_stale);
   Task<> store_probe(std::string address, std::shared_ptr<std::optional<DiskProbe>> probe);
   Task<DiskProbe> probe_slot(const Search& search);
+  Task<std::vector<DiskProbe>> probe_addresses(const Search& search, std::set<std::string> addresses);
   Task<Result<std::optional<DiskProbe>>> search_disk(const Search& search);
   Task<> search_in_background(SearchPointer search);
   Task<Status> run_session(Search& search, DiskProbe probe);

@@ -65,7 +65,11 @@ Task<> Membership::supervise() {
     for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
       // Time in which the controller reaches fewer than k members shows no failure of this disk.
       const Member& member = table_.get_member(slot);
-      const bool is_absent = quorum_time_ && member.can_connect() && !member.is_in_state(ConnectionState::kConnected);
+      // Nor does the first attempt to connect, until it fails: a disk that was just claimed or copied to has answered.
+      const bool is_first_attempt =
+          member.is_in_state(ConnectionState::kConnecting) || member.is_in_state(ConnectionState::kSwitching);
+      const bool is_absent =
+          quorum_time_ && member.can_connect() && !is_first_attempt && !member.is_in_state(ConnectionState::kConnected);
       table_.slots[slot].absence_timer.update_absence(is_absent, get_time(), sessions_.pause_detector);
     }
     copier_.update_copy(/*may_switch=*/is_in_service_);
