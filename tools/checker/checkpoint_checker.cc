@@ -1,6 +1,15 @@
 #include "tools/checker/checkpoint_checker.h"
 
 namespace ecvol::history {
+namespace {
+
+// A copy's target keeps its UUID when it moves. A new UUID at the same address is a restart, which needs a reset.
+bool has_same_target(const RebuildSample& previous, const RebuildSample& sample) {
+  return previous.disk_id == sample.disk_id ||
+         (sample.copy_address_hash != 0 && previous.copy_address_hash == sample.copy_address_hash);
+}
+
+}  // namespace
 
 void CheckpointChecker::add_status(Timestamp time, const StatusEvent& event) {
   // A deposed controller reports its last state until it notices the takeover.
@@ -12,7 +21,7 @@ void CheckpointChecker::add_status(Timestamp time, const StatusEvent& event) {
   for (const RebuildSample& sample : event.rebuilds) {
     ++report_.statistics["checkpoint_samples"];
     const auto position = rebuilds_.find(sample.member_index);
-    if (position != rebuilds_.end() && position->second.sample.disk_id == sample.disk_id) {
+    if (position != rebuilds_.end() && has_same_target(position->second.sample, sample)) {
       check_sample(time, event.term, sample, position->second);
     } else {
       reset_members_.erase(sample.member_index);

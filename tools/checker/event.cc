@@ -58,7 +58,8 @@ struct EventFormatter {
   std::string operator()(const StatusEvent& event) const {
     std::string line = fmt::format("status {} {:d} {}", event.term, event.has_excess_loss, event.in_sync_mask);
     for (const RebuildSample& sample : event.rebuilds) {
-      line += fmt::format(" {} {} {}", sample.member_index, sample.disk_id, sample.checkpoint_bytes);
+      line += fmt::format(" {} {} {} {}", sample.member_index, sample.disk_id, sample.checkpoint_bytes,
+                          sample.copy_address_hash);
     }
     return line;
   }
@@ -120,8 +121,8 @@ StatusEvent parse_status(FieldReader& fields) {
                     .has_excess_loss = fields.read_flag(),
                     .in_sync_mask = fields.read_integer<uint32_t>()};
   while (fields.has_field()) {
-    event.rebuilds.push_back(
-        {fields.read_integer<uint32_t>(), std::string(fields.read_word()), fields.read_integer<uint64_t>()});
+    event.rebuilds.push_back({fields.read_integer<uint32_t>(), std::string(fields.read_word()),
+                              fields.read_integer<uint64_t>(), fields.read_integer<uint64_t>()});
   }
   return event;
 }

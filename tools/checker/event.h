@@ -115,6 +115,7 @@ struct RebuildSample {
   uint32_t member_index = 0;
   std::string disk_id;
   uint64_t checkpoint_bytes = 0;
+  uint64_t copy_address_hash = 0;  // Of the target's address. Zero unless the rebuild is a copy.
 };
 
 // The status of a controller that reports itself as active.

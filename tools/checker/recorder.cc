@@ -21,7 +21,9 @@ StatusEvent convert_status(const SetStatus& status) {
       const std::string target =
           member.incoming_address.empty() ? member.disk_uuid : "copy " + member.incoming_disk_uuid;
       std::string disk_id = fmt::format("{:x}", std::hash<std::string>{}(target));
-      event.rebuilds.push_back({member.index, std::move(disk_id), member.rebuild->checkpoint_bytes});
+      const uint64_t copy_address_hash =
+          member.incoming_address.empty() ? 0 : std::hash<std::string>{}(member.incoming_address);
+      event.rebuilds.push_back({member.index, std::move(disk_id), member.rebuild->checkpoint_bytes, copy_address_hash});
     } else if (is_in_sync) {
       event.in_sync_mask |= 1U << member.index;
     }

@@ -350,6 +350,19 @@ TEST_F(HistoryCheckerTest, AcceptsCheckpointOfDeposedControllerNewDiskAndResetDi
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kCheckpointRegression));
 }
 
+TEST_F(HistoryCheckerTest, CatchesCopyThatRestartsUnderNewUuidWithoutReset) {
+  const auto add_copy_checkpoint = [&](const char* disk_id, uint64_t checkpoint_bytes, uint64_t address_hash) {
+    add_event(StatusEvent{.term = 1, .rebuilds = {{3, disk_id, checkpoint_bytes, address_hash}}});
+  };
+  add_copy_checkpoint("x", 100, 1);
+  add_event(DiskResetEvent{3});
+  add_copy_checkpoint("x", 100, 2);
+  add_copy_checkpoint("y", 50, 2);
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add_copy_checkpoint("z", 0, 2);
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kCheckpointRegression));
+}
+
 TEST_F(HistoryCheckerTest, RejectsMalformedLines) {
   const std::string prefix = text_;
   for (const char* line : {"x", "0 note early", "9000000 ok 7", "9000000 write 1 0 1048576 512 0 0",
