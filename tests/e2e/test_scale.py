@@ -4,6 +4,7 @@ import json
 import resource
 import shutil
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from harness import MIB, Cluster, check_logs, run_ecvol, verify_pattern, wait_un
 BLOCK_SIZE = 4096
 CHECKSUM_LOG_SIZE = 1024 * MIB
 JOURNAL_SIZE = 2048 * MIB
+SCRUB_TIMEOUT = 1200  # Seconds. A scrub takes minutes under a sanitizer.
 
 
 @pytest.fixture
@@ -63,18 +65,22 @@ def check_scrub(cluster: Cluster, allocated_row_count: int) -> None:
         return sum(member["read_bytes"] for member in status["members"])
 
     initial_status = cluster.get_status()
+    deadline = time.monotonic() + SCRUB_TIMEOUT
     cluster.run_admin("scrub", "start")
     # The last percent holds the checksum log, which takes about a minute under TSan.
     for percent in range(1, 101):
         wait_until(lambda: 100 * (scrub := cluster.get_status()["scrub"])["cursor_bytes"] >=
-                   percent * scrub["total_bytes"], f"the scrub of {percent}% of the rows", timeout=300)
+                   percent * scrub["total_bytes"], f"the scrub of {percent}% of the rows",
+                   timeout=min(300, deadline - time.monotonic()))
     # Besides the allocated rows, a scrub reads the last row of each run of free rows that it has zeroed.
     max_read_bytes = len(initial_status["members"]) * (2 * allocated_row_count * BLOCK_SIZE + JOURNAL_SIZE)
     while (status := cluster.get_status())["scrub"]["completed_count"] == 0:
         assert count_read_bytes(status) - count_read_bytes(initial_status) <= max_read_bytes
         wait_until(lambda: (later_status := cluster.get_status())["scrub"]["completed_count"] != 0 or
                    count_read_bytes(later_status) >= count_read_bytes(status) + JOURNAL_SIZE // 8,
-                   "256 MiB of the journal's scrub")
+                   "256 MiB of the journal's scrub", timeout=min(60, deadline - time.monotonic()))
+    assert time.monotonic() <= deadline, f"the scrub took more than {SCRUB_TIMEOUT} s"
+    assert count_read_bytes(status) - count_read_bytes(initial_status) <= max_read_bytes
     assert status["scrub"]["repaired_block_count"] == 0
 
 
