@@ -54,3 +54,12 @@ The evidence is now shared by all connections of a session, a thread counts only
 bytes of a payload count as progress. The limit of four absence timeouts for one request remains, but only if the disk has answered a
 later one, so a queue that is served in order is never taken for a failure. A single silent connection to a disk that answers on the
 others now takes four timeouts to detect instead of one; hedged reads, resent fragments and the eviction of a lagging member cover that time.
+
+## When an absence begins
+
+Three of 100,000 seeds cancelled a copy although faults had disturbed its target for slightly less than `spare_timeout`.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 34643, 70283 | The absence counted from the start of the first attempt to connect, a few milliseconds before the fault. | It begins when that attempt fails. Counting that time in the monitor too was rejected, because it would have loosened the check. |
+| 45882 | The search for a moved disk had found it, and still waited an absence timeout for a hung disk at another address. | It then waits a quarter of the lease, as a takeover does. A duplicate that answers later than that is not reported. |
