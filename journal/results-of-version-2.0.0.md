@@ -193,3 +193,22 @@ Two more figures are far worse than those [published for 1.0.0](runs-of-version-
 |  | `tls_gb_per_second` |  | 0.734; 0.569; 0.71 |  | 0.71 |
 | `large_set` | `peak_memory_gib` |  | 3.11; 3.02; 3.02 |  | 3.02 |
 |  | `write_p99_ms` |  | 654; 906; 839 |  | 839 |
+
+## A repeat on an overloaded host
+
+The pacer and the membership rules changed after `f5d3904`, so `disk_outage`, `bursts` and `light_load` ran again at `8c83839`, alternating
+with 1.0.0 on a new virtual machine. Its host took 1.2 to 2.6 CPUs on average, which overloaded both versions. These runs neither confirm nor refute
+the regressions, and the manual does not use them. No request failed and no block was wrong.
+
+| Measure | 1.0.0, runs | 2.0.0, runs |
+|---|---|---|
+| Steal time in CPU seconds, of the wall time | 60 of 43; 33 of 27; 64 of 33 | 86 of 34; 85 of 36; 53 of 29 |
+| `disk_outage`, longest request, ms | 2,870; 969; 3,185 | 2,926; 3,004; 661 |
+| Its requests that were never sent | 107,000; 0; 97,000 | 150,000; 112,000; 0 |
+| `bursts`, GB/s | 0.382; 0.679; 0.282 | 0.661; 0.439; 0.517 |
+| Its write p99 in the rebuild, ms | 705; 176; 1,342 | 872; 923; 111 |
+| Its write p99 while healthy, ms | 369; 35.7; 495 | 493; 268; 15.5 |
+| Its requests that were never sent | 0; 0; 24,000 | 35,000; 0; 0 |
+| `light_load`, GB/s | 2.65; 1.16; 0.747 | 1.29; 0.817; 0.399 |
+| Its write p99 in the rebuild, ms | 1.61; 9.96; 8.91 | 7.47; 4.98; 6.95 |
+| Its write p99 while healthy, ms | 0.336; 1.47; 3.34 | 4.85; 0.41; 1.93 |
