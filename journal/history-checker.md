@@ -395,13 +395,84 @@ The other cells have three runs each. Commit 2ed0c80 fixes the runs that never r
 
 ## Failures that are open with format version 2
 
-An independent check ran seeds 1 to 100,000 and 22 campaigns at `f53c1a3`.
+This is the record of an independent check of commits `9eb1bdf`, `bb13c4e` and `8c83839`. **No run returned wrong data or lost an acknowledged
+write. At `8c83839`, one campaign found a stall that breaks P7, and some replies exceeded the bound of P4.** Each run had an 8-vCPU AMD EPYC
+virtual machine to itself. No failed run was repeated, except to trace it.
 
-| Reproduction | Failure |
-|---|---|
-| `ecvol-simulate --seeds 22413` | Two rows keep a wrong parity after misdirected writes and a scrub that spans controller restarts. |
+### Open at 8c83839
 
-Seeds 18616 and 93069 failed too. [Their causes](starvation.md) are fixed.
+| Reproduction | Failure | Cause |
+|---|---|---|
+| `ecvol-bench campaign DIR --seed 85003 --faults 200 --data 10 --disk-size 128MiB --volumes 8 --rate 2000 --max-request-size 1MiB` (1 of 60 campaigns) | P7, J4: with every disk reachable, 3,095 requests timed out in 120 s, and a rebuild did not finish. | [A full journal and an undetermined row](#a-full-journal-and-an-undetermined-row). |
+| The recording across machines | P4: 8 replies took 5.2 to 6.4 s, without an error. HAProxy marked the active controller as down twice without a fault, and closed no session. | All 8 belong to one volume and overlap a 32 MiB write in time, which took 6.4 s on the saturated link. |
+| The same with 30 to 50 ms between HAProxy and the controllers, and three disks cut off (`9eb1bdf`, not repeated) | P4: 17 replies took up to 7.3 s. | Overlapping writes of proxied connections are confirmed one at a time, and the connection's later requests wait behind them. That took up to 3.8 s before the outage, and the errors came 3.5 s after it began. |
+| `ecvol-simulate --seeds 13445` | J9: a scrub leaves a media error in a journal region. | The check is wrong. The disk was the target of a copy, which a scrub does not read, and became the member 7 ms before the scrub ended. |
+| Seeds 202578, 232367, 258416 and 288789 | P4: a request takes 0.52 to 0.65 s, against 0.5 s. | Each run has media errors beyond p, and other volumes commit meanwhile. Only the first was traced, at `9eb1bdf`: an unaligned write waits for earlier writes, and then fails. |
+| Seed 287385 | P4: a write succeeds after 0.54 s beside one slow member. | The destage's progress extends its timeout. The promises permit that, and the simulator's bound does not. |
+
+### A full journal and an undetermined row
+
+Four takeovers in 10 s, with a rebuilding member and a member that had lost writes both cut off, left a nearly full journal. The last one replayed 855
+intents, and two rows needed an absent member (W4). The replayed batch holds the tail until those rows get an intent of their own. `try_publish_solved_row`
+reserves it above `intent_admission` and `carry_undetermined_rows` above `catalog_admission`, and only the trim of that batch can free such space.
+
+On copies of the failed run's disks, a takeover without members 6 and 7, which start 3 s later, stalls again. Both rows are then solved every 125 ms,
+`journal_space_waits` rises, and nothing is destaged. A takeover with every disk present is healthy after 0.3 s, so a restart of the controller ends the stall.
+
+### Runs
+
+| Run | `9eb1bdf` | `bb13c4e` | `8c83839` |
+|---|---|---|---|
+| `ecvol-simulate --seeds 1-100000` | 6 fail | 5 fail | 1 fails |
+| `ecvol-simulate --seeds 200001-300000` | 7 fail | | 5 fail |
+| 20 campaigns with `--faults 200`; first seed | All pass; 82001 | All pass; 84001 | 1 fails; 85001 |
+| Their faults; kills of the active controller | 4,080; 781 | 4,080; 802 | 3,967; 780 |
+| Their reads; writes | 7,467,939; 7,319,763 | 7,062,826; 6,847,716 | 6,072,111; 5,840,402 |
+| Their slowest reply | 3.70 s | 3.94 s | 4.998 s |
+| [A hang of 90 s](hung-drives.md#a-hang-of-90-s-under-heavy-writes), 3 runs | No error; 231 to 306 MB/s written | | No error; 214 to 269 MB/s written |
+| Garbage during a rebuild, 3 runs | No error | | No error |
+| Replay with lost members, 200 power losses | No error | | No error |
+| Disks of a diverged copy, 30 takeovers | No error | | No error |
+| Recording across machines | Passes; slowest reply 2.33 s | | 8 late replies |
+
+The campaigns cover 2+1, 3+2, 4+2, 4+3, 5+3, 6+4 and 10+2. Five of each 20 use loop devices, three use spares, two pin their threads, and five send 2,000
+or 4,000 requests per second and volume. The other settings are the defaults. No sanitizer build and no real drive was used.
+
+The next three scenarios run `ecvol-bench history record --fill --read-back` on eight volumes of a local set with `--volatile-cache`. Each ends with a
+read-back without p disks, `ecvol check` and `history check`.
+
+- **Garbage during a rebuild.** Two 10+2 sets and a 4+2 set of 768 MiB disks serve 8,000 requests per second. One disk is killed and rebuilt, and 1% of another's
+  blocks are overwritten with random bytes meanwhile. Only that member counted checksum errors, about 1,350 in each run, and no block was bad after a scrub.
+- **Replay with lost members.** Ten sets from 2+1 to 10+2 lose every process at once, 20 times each. Then p disks are erased, or p return late, or p - 1 are erased and
+  another gets 1% of garbage. In 40% of the cases the controller is killed again. A scrub follows each time, and repaired nothing unless garbage was injected.
+- **Disks of a diverged copy.** A crashed set is copied. The copy runs for one to four terms under its own load, and the original for one to three. Then p of the copy's disks
+  take the originals' addresses. The controller refused all 60 such disks until `disk replace --force`.
+
+The recording uses `scripts/record-machines` with 13 disk machines, two controllers on links of 1 Gbit/s, and the shipped HAProxy configuration. It has two rebuilds,
+one disk with 400 ms of delay beside one with 50 operations per second, a disk's power loss, and two power losses of the active controller: one during a rebuild,
+which resumed, and one behind a partition. Both runs had no error and exactly two failovers. The first rebuild took 100 s and 88 s. In the run with the delayed proxy,
+every disk and both controllers also lost power at once, and the set returned without two disks and with every block right.
+
+### Failures that the check found, and that are fixed
+
+| Seeds at `9eb1bdf` | Cause | Fix |
+|---|---|---|
+| 33037 | The status called the checksums complete while the log still named a lost row of the table, so `ecvol check` failed after a clean stop. | `bb13c4e` |
+| 77761, 86401, 298895 | Other volumes' commits extended a write that had waited through an outage, as soon as the outage paused. | `75125f1` |
+| 34643, 70283, 235621 | The time before a new disk's first session counted as its absence. | `9859f89` |
+| 45882 | The search for a moved disk waited for a hung disk at another address, until the copy was cancelled. | `9859f89` |
+
+Seeds 238463, 264250 and 269885 exceeded the reply bound at `9eb1bdf` and pass at `8c83839`. A change to the engine changes the runs, so that shows no fix.
+
+**Seed 102226 at `21d333d` has the cause that `f174b89` fixed.** A scrub repaired block 1532 of disk 0, and its controller crashed 0.1 ms later, before the flush.
+The next scrub read the repair from the disk's cache. At the final check it was the only volatile block, over corrupt durable content. The seed passes if the
+volatile writes are kept, and also with only `f174b89` applied. Seeds 100001 to 120000 pass at `db216f8`.
+
+### The earlier check of f53c1a3
+
+It ran seeds 1 to 100,000 and 22 campaigns. Seed 22413 left two rows with a wrong parity after misdirected writes and a scrub that spanned controller restarts.
+Seeds 18616 and 93069 failed too; [their causes](starvation.md) are fixed. All three pass at `8c83839`. The tests that the mutations `K2-parity` and `K3-relog`
+named then did not detect them. The mutations were not part of the later check.
 
 Two campaigns failed too, and did so again when they were repeated:
 
@@ -411,6 +482,3 @@ Two campaigns failed too, and did so again when they were repeated:
 - **21602, `write_without_quorum`.** A fourth of six members was cut off, and the first returned 64 ms later. Writes succeeded on the three
   that worked, 90 ms after that cut. The campaign counted its 2 s from the time at which any p + 1 members were unreachable. It now counts
   them for each member, from the time of that member's own fault.
-
-The tests named by the mutations
-`K2-parity` and `K3-relog` do not detect them.
