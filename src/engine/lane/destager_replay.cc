@@ -125,7 +125,8 @@ Task<bool> Destager::try_publish_solved_row(const WitnessedRow& row, RecoveredRo
   std::vector<uint64_t> locked_rows = {row.update.row};
   const RowLocks::BatchLock lock(array_.locks, locked_rows);
   const uint64_t block_count = row.changed.get_count() + 2;
-  if (locked_rows.empty() || !space_.try_reserve(block_count, floors_.intent_admission)) co_return false;
+  // The row holds the tail, so its intent may use the segments that other intents must leave free (J4).
+  if (locked_rows.empty() || !space_.try_reserve(block_count, floors_.intent)) co_return false;
   const std::shared_ptr<Batch> batch = co_await commit_carried_intent({&row, 1});
   space_.release_reservation(block_count);
   if (batch == nullptr) co_return false;
@@ -152,7 +153,7 @@ Task<> Destager::carry_undetermined_rows() {
       std::min<size_t>(kMaxIntentRowCount, context_.layout.get_max_record_block_count() / (kMaxWitnessedDataCount + 1));
   uint64_t block_count = 2 * divide_rounding_up(undetermined_rows_.size(), max_row_count);
   for (const WitnessedRow& row : undetermined_rows_) block_count += row.changed.get_count();
-  if (block_count != 0 && !space_.try_reserve(block_count, floors_.catalog_admission)) co_return;
+  if (block_count != 0 && !space_.try_reserve(block_count, floors_.intent)) co_return;
   for (std::span rest(undetermined_rows_); !rest.empty(); rest = rest.subspan(std::min(rest.size(), max_row_count))) {
     const std::shared_ptr<Batch> batch =
         co_await commit_carried_intent(rest.first(std::min(rest.size(), max_row_count)));
