@@ -169,7 +169,10 @@ Task<> FaultInjector::add_media_errors() {
   }
   co_await crash_controller_sometimes();
   co_await sleep_for(draw_fault_duration());
+  const bool was_member = find_member_index(*disks[0]).has_value();
   co_await complete_scrub();
+  // A scrub does not read the target of a copy, which may have become a member meanwhile.
+  if (!was_member && find_member_index(*disks[0])) co_await complete_scrub();
   const DiskDescription& layout = cluster_.get_layout();
   for (uint64_t offset = 0; offset < layout.journal_size && find_member_index(*disks[0]); offset += kBlockSize) {
     if (media.has_media_error((layout.journal_offset + offset) / kBlockSize))
