@@ -64,6 +64,7 @@ version 1 has none.
 | Such a row may always wait | A parity that was corrupt before the destage never matches, and waiting would fail reads with only p losses | Readers decode from the solved parity meanwhile |
 | That parity may be given up if another one keeps the row decodable | The blocks that seemed to keep it decodable included a corrupt one, or an omitted parity whose dirty mark was not durable. A member that returned late then cost data. | Every unsolved parity waits for the unread blocks |
 | A catch-up may wait for a held block | After a crash, two members were behind in different rows and a parity's member was dead. It could be left out only after a catch-up, so the set stayed unavailable. | Replay leaves such data in the cache, and its next intent has the parity |
+| An undetermined row's intent can wait for space like any other | The row holds the tail. After several takeovers the journal was too full for that intent, and a campaign's set stopped writing. | It may use the last free segments |
 
 ## What stays weaker than parity in the intent
 
@@ -71,6 +72,10 @@ version 1 has none.
 - While a parity write stalls because more than p members are lost, a rebuild cannot write that batch's held blocks. After a replay
   it can, if the journal has space for one more intent.
 - A row whose parity was wrong before its destage is not rebuilt until its unreachable members return or are replaced.
+
+A hung disk now throttles the main load for 0.3 to 0.4 s, just after it is recorded as absent. One run on disks of 4 GiB had 332 ms, many
+throttled writes and no wait for journal segments. The probable cause is that the data which was held for that second must be written
+before anything is trimmed, while the cache reaches its limit. This is not confirmed and not fixed.
 
 ## Tests
 

@@ -248,6 +248,35 @@ TEST(WitnessTest, DamageBeyondPStaysInItsRow) {
   set.verify_set();
 }
 
+// The row holds the tails before the crash and after it, and each takeover uses further segments.
+TEST(WitnessTest, UndeterminedRowInAFullJournalDoesNotStopTheWrites) {
+  RowSet set;
+  for (const uint32_t position : {kFirstParity, kSecondParity}) set.delay_row_writes(position);
+  set.write_position(0);
+  for (uint64_t round = 0; round < 100; ++round)
+    set.start_request(set.volume, {RequestType::kWrite, (kBlock + 8) * kBlockSize, 32 * kBlockSize});
+  set.run_for(200ms);
+  ASSERT_GT(set.get_counter("journal_space_waits"), 0);
+  set.cut_power();
+  set.set_powered({0, 1}, false);
+  set.get_row_disk(2).get_media().set_media_error(set.home.disk_block);
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && set.is_in_volume_area(operation) ? Duration(50ms) : Duration();
+  });
+  for (int count = 0; count < 30; ++count) {
+    set.restart_controller();
+    set.start_request(set.volume, {RequestType::kWrite, (kBlock + 8) * kBlockSize, kBlockSize});
+    set.run_for(10ms);
+  }
+  set.set_delay_function(nullptr);
+  EXPECT_EQ(set.get_counter("undetermined_rows"), 1);
+  EXPECT_EQ(set.write_blocks(set.volume, kBlock + 8), Status());
+  set.set_powered({0, 1}, true);
+  set.run_for(2s);
+  EXPECT_EQ(set.write_blocks(set.volume, kBlock), Status());
+  set.verify_set();
+}
+
 // Two blocks of the row are lost, and the member of a third one returns after the takeover.
 TEST(WitnessTest, ParityOfALateMemberSurvivesADeadMemberAndACorruptBlock) {
   RowSet set;
