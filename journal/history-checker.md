@@ -395,45 +395,53 @@ The other cells have three runs each. Commit 2ed0c80 fixes the runs that never r
 
 ## Failures that are open with format version 2
 
-This is the record of an independent check of commits `9eb1bdf`, `bb13c4e` and `8c83839`. **No run returned wrong data or lost an acknowledged
-write. At `8c83839`, one campaign found a stall that breaks P7, and some replies exceeded the bound of P4.** Each run had an 8-vCPU AMD EPYC
+This is the record of an independent check of commits `9eb1bdf`, `bb13c4e`, `8c83839` and `887ed7a`. **No run returned wrong data or lost an acknowledged
+write. One campaign found a stall that breaks P7 and is only partly fixed, and some replies exceeded the bound of P4.** Each run had an 8-vCPU AMD EPYC
 virtual machine to itself. No failed run was repeated, except to trace it.
 
-### Open at 8c83839
+### Open at 887ed7a
+
+These were found at `8c83839` unless a row says otherwise. Only the first was tested again at `887ed7a`.
 
 | Reproduction | Failure | Cause |
 |---|---|---|
-| `ecvol-bench campaign DIR --seed 85003 --faults 200 --data 10 --disk-size 128MiB --volumes 8 --rate 2000 --max-request-size 1MiB` (1 of 60 campaigns) | P7, J4: with every disk reachable, 3,095 requests timed out in 120 s, and a rebuild did not finish. | [A full journal and an undetermined row](#a-full-journal-and-an-undetermined-row). |
+| `ecvol-bench campaign DIR --seed 85003 --faults 200 --data 10 --disk-size 128MiB --volumes 8 --rate 2000 --max-request-size 1MiB` (1 of 80 campaigns; a seed does not fix the timing) | P7, J4: 3,095 requests timed out in 120 s. Since `6d71927` the stall ends when the absent members return, but it lasts while p stay absent. | [A full journal and an undetermined row](#a-full-journal-and-an-undetermined-row). |
 | The recording across machines | P4: 8 replies took 5.2 to 6.4 s, without an error. HAProxy marked the active controller as down twice without a fault, and closed no session. | All 8 belong to one volume and overlap a 32 MiB write in time, which took 6.4 s on the saturated link. |
 | The same with 30 to 50 ms between HAProxy and the controllers, and three disks cut off (`9eb1bdf`, not repeated) | P4: 17 replies took up to 7.3 s. | Overlapping writes of proxied connections are confirmed one at a time, and the connection's later requests wait behind them. That took up to 3.8 s before the outage, and the errors came 3.5 s after it began. |
-| `ecvol-simulate --seeds 13445` | J9: a scrub leaves a media error in a journal region. | The check is wrong. The disk was the target of a copy, which a scrub does not read, and became the member 7 ms before the scrub ended. |
-| Seeds 202578, 232367, 258416 and 288789 | P4: a request takes 0.52 to 0.65 s, against 0.5 s. | Each run has media errors beyond p, and other volumes commit meanwhile. Only the first was traced, at `9eb1bdf`: an unaligned write waits for earlier writes, and then fails. |
+| `ecvol-simulate` with seeds 202578, 232367, 258416 and 288789 | P4: a request takes 0.52 to 0.65 s, against 0.5 s. | Each run has media errors beyond p, and other volumes commit meanwhile. Only the first was traced, at `9eb1bdf`: an unaligned write waits for earlier writes, and then fails. |
 | Seed 287385 | P4: a write succeeds after 0.54 s beside one slow member. | The destage's progress extends its timeout. The promises permit that, and the simulator's bound does not. |
 
 ### A full journal and an undetermined row
 
 Four takeovers in 10 s, with a rebuilding member and a member that had lost writes both cut off, left a nearly full journal. The last one replayed 855
 intents, and two rows needed an absent member (W4). The replayed batch holds the tail until those rows get an intent of their own. `try_publish_solved_row`
-reserves it above `intent_admission` and `carry_undetermined_rows` above `catalog_admission`, and only the trim of that batch can free such space.
+reserved it above `intent_admission` and `carry_undetermined_rows` above `catalog_admission`, and only the trim of that batch can free such space.
+Commit `6d71927` lowers both to the floor `intent`. These takeovers ran on copies of the failed run's disks, which were not kept:
 
-On copies of the failed run's disks, a takeover without members 6 and 7, which start 3 s later, stalls again. Both rows are then solved every 125 ms,
-`journal_space_waits` rises, and nothing is destaged. A takeover with every disk present is healthy after 0.3 s, so a restart of the controller ends the stall.
+| Members 6 and 7 | `8c83839` | `887ed7a` |
+|---|---|---|
+| Present | Healthy after 0.3 s | |
+| Return after 3 s | Stalls: both rows are solved every 125 ms, and nothing is destaged | Healthy, and serves writes |
+| Stay absent | | **Stalls** |
+
+A reservation needs k members above its floor. In the last case exactly k are connected, and they have 38, 49, 54, 54, 54, 51, 4, 2, 9 and 37 free segments.
+The floor is 6, so the 3 blocks of the carried intent are always refused. The repeated recoveries probably used the reserve of those two members.
 
 ### Runs
 
-| Run | `9eb1bdf` | `bb13c4e` | `8c83839` |
-|---|---|---|---|
-| `ecvol-simulate --seeds 1-100000` | 6 fail | 5 fail | 1 fails |
-| `ecvol-simulate --seeds 200001-300000` | 7 fail | | 5 fail |
-| 20 campaigns with `--faults 200`; first seed | All pass; 82001 | All pass; 84001 | 1 fails; 85001 |
-| Their faults; kills of the active controller | 4,080; 781 | 4,080; 802 | 3,967; 780 |
-| Their reads; writes | 7,467,939; 7,319,763 | 7,062,826; 6,847,716 | 6,072,111; 5,840,402 |
-| Their slowest reply | 3.70 s | 3.94 s | 4.998 s |
-| [A hang of 90 s](hung-drives.md#a-hang-of-90-s-under-heavy-writes), 3 runs | No error; 231 to 306 MB/s written | | No error; 214 to 269 MB/s written |
-| Garbage during a rebuild, 3 runs | No error | | No error |
-| Replay with lost members, 200 power losses | No error | | No error |
-| Disks of a diverged copy, 30 takeovers | No error | | No error |
-| Recording across machines | Passes; slowest reply 2.33 s | | 8 late replies |
+| Run | `9eb1bdf` | `bb13c4e` | `8c83839` | `887ed7a` |
+|---|---|---|---|---|
+| `ecvol-simulate --seeds 1-100000` | 6 fail | 5 fail | 1 fails | All pass |
+| `ecvol-simulate --seeds 200001-300000` | 7 fail | | 5 fail | |
+| 20 campaigns with `--faults 200`; first seed | All pass; 82001 | All pass; 84001 | 1 fails; 85001 | All pass; 86001 |
+| Their faults; kills of the active controller | 4,080; 781 | 4,080; 802 | 3,967; 780 | 4,114; 813 |
+| Their reads; writes | 7,467,939; 7,319,763 | 7,062,826; 6,847,716 | 6,072,111; 5,840,402 | 7,067,173; 6,756,524 |
+| Their slowest reply | 3.70 s | 3.94 s | 4.998 s | 3.76 s |
+| [A hang of 90 s](hung-drives.md#a-hang-of-90-s-under-heavy-writes), 3 runs | No error; 231 to 306 MB/s written | | No error; 214 to 269 MB/s written | |
+| Garbage during a rebuild, 3 runs | No error | | No error | |
+| Replay with lost members, 200 power losses | No error | | No error | |
+| Disks of a diverged copy, 30 takeovers | No error | | No error | |
+| Recording across machines | Passes; slowest reply 2.33 s | | 8 late replies | |
 
 The campaigns cover 2+1, 3+2, 4+2, 4+3, 5+3, 6+4 and 10+2. Five of each 20 use loop devices, three use spares, two pin their threads, and five send 2,000
 or 4,000 requests per second and volume. The other settings are the defaults. No sanitizer build and no real drive was used.
@@ -461,6 +469,9 @@ every disk and both controllers also lost power at once, and the set returned wi
 | 77761, 86401, 298895 | Other volumes' commits extended a write that had waited through an outage, as soon as the outage paused. | `75125f1` |
 | 34643, 70283, 235621 | The time before a new disk's first session counted as its absence. | `9859f89` |
 | 45882 | The search for a moved disk waited for a hung disk at another address, until the copy was cancelled. | `9859f89` |
+
+Seed 13445 failed at `8c83839` because its check was wrong: the disk with media errors was the target of a copy, which a scrub does not read, and became the
+member 7 ms before the scrub ended. Since `887ed7a` a second scrub follows in that case only, and the assertion is unchanged, so the check is as strict.
 
 Seeds 238463, 264250 and 269885 exceeded the reply bound at `9eb1bdf` and pass at `8c83839`. A change to the engine changes the runs, so that shows no fix.
 
