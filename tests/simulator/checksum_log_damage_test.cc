@@ -94,10 +94,21 @@ TEST(LogDamageTest, RowThatBecomesUndecodableDuringItsWindowIsDiscarded) {
   set.verify_set();
 }
 
-TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
+// A pass over the table takes many steps, so it ends after the checksums are recomputed.
+ClusterOptions make_long_pass_options() {
   ClusterOptions options = make_cluster_options(4, 2);
   options.stripe_area_size = 2 * kMiB;
   options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 1};
+  return options;
+}
+
+void wait_for_recomputation(TestSet& set) {
+  for (const ChecksumState state : {ChecksumState::kRecomputing, ChecksumState::kComplete})
+    set.wait_until([&](const SetStatus& status) { return status.checksums.state == state; });
+}
+
+TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
+  const ClusterOptions options = make_long_pass_options();
   TestSet set(options);
   VolumeModel& volume = set.create_volume("volume", kBlockSize);
   set.fill_volume(volume);
@@ -108,8 +119,7 @@ TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
   for (const uint32_t position : {0, 1, 2})
     flip_bit(set, superblock.layout, superblock.layout.get_member(row, position), row);
   set.restart_controller();
-  for (const ChecksumState state : {ChecksumState::kRecomputing, ChecksumState::kComplete})
-    set.wait_until([&](const SetStatus& status) { return status.checksums.state == state; });
+  wait_for_recomputation(set);
   set.run_for(options.engine.lease_duration);
   set.restart_controller();
   set.run_for(300ms);
@@ -118,9 +128,7 @@ TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
 }
 
 TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoStampOfALostRegion) {
-  ClusterOptions options = make_cluster_options(4, 2);
-  options.stripe_area_size = 2 * kMiB;
-  options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 1};
+  const ClusterOptions options = make_long_pass_options();
   TestSet set(options);
   VolumeModel& volume = set.create_volume("volume", kMiB);
   while (set.get_status().counters.at("merged_regions") < 8) set.fill_volume(volume);
@@ -135,8 +143,7 @@ TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoStampOfALostRegion) {
       flip_bit(set, superblock.layout, superblock.layout.get_member(row, position), row);
   }
   ASSERT_EQ(set.call(set.get_controller().start_scrub(1)), Status());
-  for (const ChecksumState state : {ChecksumState::kRecomputing, ChecksumState::kComplete})
-    set.wait_until([&](const SetStatus& status) { return status.checksums.state == state; });
+  wait_for_recomputation(set);
   set.run_for(2 * options.engine.checkpoint_interval);
   set.restart_controller();
   set.complete_scrub();
