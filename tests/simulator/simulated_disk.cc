@@ -18,6 +18,11 @@ const char* get_operation_name(DiskOperation operation) {
   return kNames[static_cast<size_t>(operation)];
 }
 
+const char* get_fault_name(ReadFault::Kind kind) {
+  constexpr const char* kNames[] = {"media error", "EIO", "timeout"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
 // Calls `function` with the index and the address of each block of the request's buffers.
 template <typename Function>
 void visit_blocks(const DiskRequest& request, Function function) {
@@ -61,6 +66,7 @@ struct SimulatedDisk::Operation : OperationInfo {
   bool force_unit_access = false;
   bool is_late = false;
   std::vector<Block> blocks;
+  std::optional<ReadFault> read_fault;
   uint64_t write_serial = 0;
   uint64_t covered_write_count = 0;  // For a flush: the session's writes that completed before it was submitted.
 };
@@ -176,7 +182,9 @@ bool SimulatedDisk::is_preempted(const Session& session) const {
 
 Status SimulatedDisk::check_held_requests(HostId host, DiskAccess access) const {
   if (access == DiskAccess::kJoin) return {};
-  for (const OperationPointer& operation : held_operations_) {
+  std::vector<OperationPointer> operations = held_operations_;
+  operations.insert(operations.end(), timed_out_reads_.begin(), timed_out_reads_.end());
+  for (const OperationPointer& operation : operations) {
     const Session& session = *operation->session;
     const bool blocks_reservation = access == DiskAccess::kReserve && session.options.access != DiskAccess::kReadOnly;
     if (session.host == host && (session.is_closed || blocks_reservation)) {
@@ -315,8 +323,31 @@ void SimulatedDisk::answer_operation(const OperationPointer& operation) {
   if (status.ok() && operation->is_late) ++scheduler_.get_counters()["disk.late_writes"];
   if (status.ok() && observer_) observer_(*this, *operation);
   if (status.code() == ErrorCode::kPermissionDenied && random_.draw_one_in(2)) return break_session(operation->session);
-  send_message(session.host, Direction::kReply, {}, [this, operation, status = std::move(status)]() mutable {
-    if (!operation->session->is_closed) post_completion(operation, std::move(status));
+  if (operation->read_fault) return fail_read(operation, std::move(status));
+  send_reply(operation, std::move(status));
+}
+
+void SimulatedDisk::send_reply(const OperationPointer& operation, Status status, Duration delay) {
+  send_message(operation->session->host, Direction::kReply, delay,
+               [this, operation, status = std::move(status)]() mutable {
+                 if (!operation->session->is_closed) post_completion(operation, std::move(status));
+               });
+}
+
+void SimulatedDisk::fail_read(const OperationPointer& operation, Status status) {
+  const ReadFault& fault = *operation->read_fault;
+  Counters& counters = scheduler_.get_counters();
+  if (fault.kind == ReadFault::Kind::kMediaError) {
+    ++counters["disk.read_media_errors"];
+    return send_reply(operation, std::move(status), fault.delay);
+  }
+  const bool is_timeout = fault.kind == ReadFault::Kind::kTimeout;
+  ++counters[is_timeout ? "disk.read_timeouts" : "disk.read_io_errors"];
+  if (is_timeout && fault.delay == Duration()) return;
+  if (is_timeout) timed_out_reads_.push_back(operation);
+  scheduler_.schedule_event(fault.delay, [this, operation] {
+    std::erase(timed_out_reads_, operation);
+    break_session(operation->session);
   });
 }
 
@@ -340,6 +371,10 @@ Status SimulatedDisk::execute_read(Operation& operation) {
   }
   operation.blocks.reserve(operation.block_count);
   for (uint64_t index = operation.first_block; index < end_block; ++index) {
+    if (const ReadFault* const fault = read_faults_.find_fault(index, scheduler_.get_time())) {
+      operation.read_fault = *fault;
+      return make_error(ErrorCode::kDataLoss, "{} in block {}", get_fault_name(fault->kind), index);
+    }
     if (media_.has_media_error(index)) return make_error(ErrorCode::kDataLoss, "media error in block {}", index);
     operation.blocks.push_back(media_.get_block(index));
   }
@@ -374,6 +409,7 @@ void SimulatedDisk::apply_write(Operation& operation, bool is_torn) {
     const WriteFault fault = is_torn ? WriteFault() : take_write_fault(operation, block_index);
     if (fault.kind == WriteFault::Kind::kNone) {
       media_.write_block(block_index, std::move(content), operation.write_serial, is_torn);
+      if (!is_torn) read_faults_.record_write(block_index);
       continue;
     }
     const bool is_misdirected = fault.kind == WriteFault::Kind::kMisdirected;
@@ -459,6 +495,7 @@ void SimulatedDisk::break_session(const std::shared_ptr<Session>& session) {
 void SimulatedDisk::power_off() {
   abort_pending_writes();
   held_operations_.clear();
+  timed_out_reads_.clear();
   media_.lose_power();
   is_powered_ = false;
   ++power_cycle_count_;
@@ -470,6 +507,7 @@ void SimulatedDisk::restore_image(const DiskImage& image) {
   power_off();
   replace_reservation(0);
   media_.restore_image(image);
+  read_faults_.clear_faults();
   is_powered_ = was_powered;
 }
 

@@ -9,6 +9,7 @@
 
 #include "engine/disk/disk.h"
 #include "simulator/disk_media.h"
+#include "simulator/read_faults.h"
 #include "simulator/scheduler.h"
 
 namespace ecvol::simulator {
@@ -90,6 +91,15 @@ class SimulatedDisk {
   }
   // The error of a full disk. A block device reports EIO as kUnavailable.
   void set_write_error_code(ErrorCode code) { write_error_code_ = code; }
+  // A read fails with the fault of its first unreadable block. Faults survive power_off(), but not restore_image().
+  void add_read_fault(uint64_t first_block, uint64_t block_count, const ReadFault& fault) {
+    read_faults_.add_fault(first_block, block_count, fault, scheduler_.get_time());
+  }
+  bool has_read_fault(uint64_t block_index) const {
+    return read_faults_.find_fault(block_index, scheduler_.get_time()) != nullptr;
+  }
+  // Ends the faults of add_read_fault(). Reads that have already started to fail still fail.
+  void clear_read_faults() { read_faults_.clear_faults(); }
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
   void set_write_fault_function(WriteFaultFunction function) { write_fault_function_ = std::move(function); }
   // Applies `fault` once, to the next write of `block_index`.
@@ -119,6 +129,8 @@ class SimulatedDisk {
   void mark_write_outstanding(const OperationPointer& operation);
   void receive_operation(const OperationPointer& operation);
   void answer_operation(const OperationPointer& operation);
+  void send_reply(const OperationPointer& operation, Status status, Duration delay = {});
+  void fail_read(const OperationPointer& operation, Status status);
   bool is_preempted(const Session& session) const;
   Status check_held_requests(HostId host, DiskAccess access) const;
   Status execute_operation(Operation& operation);
@@ -145,6 +157,8 @@ class SimulatedDisk {
   bool is_paused_ = false;
   uint64_t hold_one_in_ = 0;  // Zero holds nothing.
   std::vector<OperationPointer> held_operations_;
+  ReadFaults read_faults_;
+  std::vector<OperationPointer> timed_out_reads_;  // Held until their ReadFault::delay has elapsed.
   ErrorCode write_error_code_ = ErrorCode::kResourceExhausted;
   bool is_full_ = false;
   bool tears_refused_writes_ = true;

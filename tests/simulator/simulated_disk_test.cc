@@ -30,6 +30,19 @@ struct BlockWrite final : DiskRequest {
   std::optional<Status> result;
 };
 
+struct BlockRead final : DiskRequest {
+  explicit BlockRead(uint64_t block_index = 0) {
+    offset = block_index * kBlockSize;
+    length = kBlockSize;
+    buffers = {&buffer, 1};
+  }
+  void complete(Status status) override { code = status.code(); }
+
+  Block block = Block::allocate();
+  iovec buffer{block.data(), kBlockSize};
+  std::optional<ErrorCode> code;
+};
+
 struct Flush final : DiskRequest {
   Flush() { operation = DiskOperation::kFlush; }
   void complete(Status status) override { result = status; }
@@ -116,6 +129,61 @@ TEST(SimulatedDiskTest, MisdirectedWriteDamagesBothBlocks) {
   EXPECT_EQ(user.get_block_content(), Content::kOld);
   EXPECT_EQ(get_content(user.disk.get_media().get_block(5))[0], 1);
   EXPECT_THAT(user.disk.get_media().get_damaged_blocks(), testing::ElementsAre(0, 5));
+}
+
+TEST(SimulatedDiskTest, TransientMediaErrorIsSlowAndKeepsTheContent) {
+  DiskUser user(1);
+  DiskConnection& connection = user.connect(DiskAccess::kReserve);
+  BlockWrite write;
+  user.execute([&] { connection.submit(write); });
+  user.disk.add_read_fault(0, 1, {.delay = 1500ms, .duration = 500ms});
+  BlockRead failed_read;
+  user.execute([&] { connection.submit(failed_read); });
+  EXPECT_EQ(failed_read.code, std::nullopt);
+  BlockRead later_read;
+  user.execute([&] { connection.submit(later_read); });
+  EXPECT_EQ(failed_read.code, ErrorCode::kDataLoss);
+  EXPECT_EQ(later_read.code, ErrorCode::kOk);
+  EXPECT_EQ(later_read.block.data()[0], 1);
+}
+
+TEST(SimulatedDiskTest, IoErrorEndsTheConnectionUnlessAWriteHasClearedIt) {
+  for (const bool is_cleared_by_write : {false, true}) {
+    DiskUser user(1);
+    DiskConnection& connection = user.connect(DiskAccess::kReserve);
+    user.disk.add_read_fault(0, 1, {.kind = ReadFault::Kind::kIoError, .is_cleared_by_write = is_cleared_by_write});
+    BlockWrite write;
+    user.execute([&] { connection.submit(write); });
+    BlockRead read;
+    user.execute([&] { connection.submit(read); });
+    EXPECT_EQ(read.code, is_cleared_by_write ? ErrorCode::kOk : ErrorCode::kUnavailable);
+    EXPECT_EQ(connection.is_lost(), !is_cleared_by_write);
+  }
+}
+
+TEST(SimulatedDiskTest, TimeoutAffectsOneBlockAndBlocksReservationsForItsDelay) {
+  for (const Duration delay : {0s, 2s}) {
+    DiskUser user(1);
+    DiskConnection& connection = user.connect(DiskAccess::kReserve);
+    user.disk.add_read_fault(0, 1, {.kind = ReadFault::Kind::kTimeout, .delay = delay});
+    BlockRead held_read(0);
+    BlockRead other_read(1);
+    user.execute([&] {
+      connection.submit(held_read);
+      connection.submit(other_read);
+    });
+    EXPECT_EQ(held_read.code, std::nullopt);
+    EXPECT_EQ(other_read.code, ErrorCode::kOk);
+    const DiskConnectOptions options{.access = DiskAccess::kReserve, .reservation_key = 2};
+    if (delay > 0s) {
+      EXPECT_FALSE(user.scheduler.run_task(user.disk.connect_host(2, options)).ok());
+    }
+    user.scheduler.run_for(2s);
+    EXPECT_EQ(held_read.code.has_value(), delay > 0s);
+    user.execute([&] { connection.close(); });
+    EXPECT_EQ(held_read.code, ErrorCode::kUnavailable);
+    user.connect(DiskAccess::kReserve);
+  }
 }
 
 TEST(SimulatedDiskTest, FlipsTheRequestedNumberOfBits) {

@@ -19,7 +19,9 @@ Tenant::Tenant(Cluster& cluster) : cluster_(cluster), scheduler_(cluster.get_sch
 }
 
 VolumeModel& Tenant::add_volume(std::string name, uint64_t size) {
-  return volumes_.emplace_back(VolumeModel{std::move(name), size, VolumeHistory(volumes_.size())});
+  VolumeHistory history(volumes_.size());
+  history.set_self_checking_layout(self_checking_layout_);
+  return volumes_.emplace_back(VolumeModel{std::move(name), size, std::move(history)});
 }
 
 Task<Status> Tenant::send_request(Node& node, VolumeModel& volume, Request request) {

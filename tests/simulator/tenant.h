@@ -30,6 +30,8 @@ class Tenant {
  public:
   explicit Tenant(Cluster& cluster);
 
+  // Applies to the volumes that are added later.
+  void set_self_checking_layout(std::optional<SelfCheckingLayout> layout) { self_checking_layout_ = layout; }
   // Starts the history of a volume that reads as zeros. The model lives as long as the tenant.
   VolumeModel& add_volume(std::string name, uint64_t size);
   // Opens the volume on `node` if necessary. A wrong answer or a late one fails the run; an error is returned.
@@ -74,6 +76,7 @@ class Tenant {
 
   Cluster& cluster_;
   Scheduler& scheduler_;
+  std::optional<SelfCheckingLayout> self_checking_layout_;
   std::deque<VolumeModel> volumes_;
   std::list<OutstandingWrite> outstanding_writes_;
   std::map<std::pair<const Node*, const VolumeModel*>, Progress> progress_;

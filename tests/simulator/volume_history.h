@@ -7,10 +7,12 @@
 
 #include <array>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/status.h"
+#include "tools/test_data/self_checking_block.h"
 
 namespace ecvol::simulator {
 
@@ -27,6 +29,8 @@ class VolumeHistory {
   // Volumes with different values of `salt` never hold the same pattern.
   explicit VolumeHistory(uint64_t salt) : salt_(salt) {}
 
+  // Later writes of a pattern take their bytes from self-checking blocks, or from random ones for nullopt.
+  void set_self_checking_layout(std::optional<SelfCheckingLayout> layout) { layout_ = layout; }
   WriteId begin_write(uint64_t offset, uint64_t length, WriteContent content);
   std::vector<uint8_t> make_payload(WriteId id) const;
   // A write that is not acknowledged has failed, or its controller has crashed.
@@ -42,19 +46,23 @@ class VolumeHistory {
     uint64_t offset;
     uint64_t length;
     WriteContent content;
+    std::optional<SelfCheckingLayout> layout;
     LogicalTime visible_time = kNever;
     LogicalTime failure_time = kNever;
     bool is_excluded = false;
   };
 
+  // Returns the bytes from `offset` to the end of its block, which are valid until the next call.
   const uint8_t* get_expected_bytes(WriteId id, uint64_t offset) const;
   Status check_cell(LogicalTime start_time, uint64_t offset, Bytes data);
   std::string describe_cell(uint64_t offset, Bytes data) const;
 
   uint64_t salt_;
+  std::optional<SelfCheckingLayout> layout_;
+  mutable std::vector<uint8_t> self_checking_block_;
   LogicalTime time_ = 0;
   // Write 0 is the volume's initial content.
-  std::vector<Write> writes_{{0, kNever, WriteContent::kZeros, 0}};
+  std::vector<Write> writes_{{0, kNever, WriteContent::kZeros, std::nullopt, 0}};
   std::vector<std::vector<WriteId>> block_writes_;  // By block, oldest first.
 };
 

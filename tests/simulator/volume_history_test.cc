@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/archive.h"
+
 namespace ecvol::simulator {
 namespace {
 
@@ -32,6 +34,19 @@ TEST_F(VolumeHistoryTest, RejectsLostAndStaleWrites) {
   EXPECT_TRUE(accepts_read(second));
   EXPECT_FALSE(accepts_read(first));
   EXPECT_FALSE(accepts_read(Payload(kLength)));
+}
+
+TEST_F(VolumeHistoryTest, RejectsStaleSelfCheckingBlocksWhoseCrcIsEqual) {
+  for (const SelfCheckingLayout layout : kSelfCheckingLayouts) {
+    history.set_self_checking_layout(layout);
+    const Payload first = write_blocks(true);
+    const Payload second = write_blocks(true);
+    for (const uint32_t seed : {0, 12345})
+      EXPECT_EQ(compute_crc32c(Bytes(first).first(kBlockSize), seed),
+                compute_crc32c(Bytes(second).last(kBlockSize), seed));
+    EXPECT_TRUE(accepts_read(second));
+    EXPECT_FALSE(accepts_read(first));
+  }
 }
 
 TEST_F(VolumeHistoryTest, RejectsDataOfAnotherBlockOrVolume) {
