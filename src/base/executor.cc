@@ -1,5 +1,7 @@
 #include "base/executor.h"
 
+#include <unistd.h>
+
 #include "base/status.h"
 
 namespace ecvol {
@@ -14,6 +16,10 @@ Executor& Executor::get_current() {
 
 void Executor::set_current(Executor* executor) {
   current_executor = executor;
+}
+
+void Executor::fill_secret(std::span<uint8_t> secret) {
+  ECVOL_CHECK(getentropy(secret.data(), secret.size()) == 0, errno);
 }
 
 TimerId TimerQueue::add_timer(TimePoint deadline, Callback callback) {

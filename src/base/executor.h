@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <span>
 #include <utility>
 
 namespace ecvol {
@@ -38,6 +39,8 @@ class Executor {
   // Monotonic time that, unlike get_time(), also advances while the machine is suspended.
   virtual BootTime get_boot_time() { return BootTime(get_time().time_since_epoch()); }
   virtual uint64_t get_random() = 0;
+  // Fills at most 256 bytes with random values that no result of get_random() reveals.
+  virtual void fill_secret(std::span<uint8_t> secret);
   // Callbacks from one thread run in order, never inside post(). An executor polls for I/O between a callback and the
   // callbacks that it posts, so a coroutine that yields in a loop does not starve I/O.
   virtual void post(Callback callback) = 0;

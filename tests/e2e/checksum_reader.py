@@ -2,7 +2,7 @@
 
 import struct
 
-from format_reader import BLOCK_SIZE, ZERO_BLOCK, compute_crc, divide_rounding_up
+from format_reader import BLOCK_SIZE, ZERO_BLOCK, compute_crc, compute_hash, divide_rounding_up, hash_integers
 
 ENTRY, CLEARED_ROWS, REGION_STAMP = 1, 2, 3
 ZERO_CRC = compute_crc(ZERO_BLOCK)
@@ -22,10 +22,21 @@ class ChecksumReader:
                 for word, value in struct.iter_unpack("<QI", payload):
                     self.apply_record(word >> 62, word % 2**62, value)
 
-    def read_block(self, row, position):
+    def get_address(self, row, position):
         stripe, block_index = divmod(row, self.state.strip_block_count)
-        return self.set_reader.read_block(
-            (stripe * self.state.data_count + position) * self.state.strip_block_count + block_index)
+        return (stripe * self.state.data_count + position) * self.state.strip_block_count + block_index
+
+    def read_block(self, row, position):
+        return self.set_reader.read_block(self.get_address(row, position))
+
+    def compute_matching_entries(self, row, position):
+        """Yields each entry that the stored block matches."""
+        block, secret = self.read_block(row, position), self.state.hash_secret
+        if secret:
+            address_hash = hash_integers(secret, compute_hash(secret, block), self.get_address(row, position))
+            yield 0 if block == ZERO_BLOCK else 1 + address_hash % (2**32 - 2)
+        if not secret or row >= self.state.extent_count * self.extent_row_count - self.table.unconverted_row_count:
+            yield compute_crc(block) ^ ZERO_CRC
 
     def read_stamped_block(self, table_row, position):
         block = self.read_block(self.rows[table_row], position)
@@ -60,4 +71,4 @@ class ChecksumReader:
     def list_wrong_entries(self, rows):
         assert self.table.uncovered_begin == self.table.uncovered_end
         return [(row, position) for row in rows if row not in self.rows for position in range(self.state.data_count)
-                if self.read_entry(row, position) != compute_crc(self.read_block(row, position)) ^ ZERO_CRC]
+                if self.read_entry(row, position) not in self.compute_matching_entries(row, position)]

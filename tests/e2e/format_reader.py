@@ -1,5 +1,6 @@
 """Reads the volumes of a stopped or crashed set from its disk images, following only docs/format.md."""
 
+import ctypes
 import io
 import struct
 from collections import defaultdict
@@ -16,6 +17,8 @@ WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
 SECTOR_SIZE = 512
 WITNESS_FLAG, DATA_FLAG, BLOCK_WITNESS_COUNT = 16, 32, 204
 CRC_TABLE = [reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82f63b78, range(8), byte) for byte in range(256)]
+XXH3_WITH_SECRET = ctypes.CFUNCTYPE(ctypes.c_uint64, *[ctypes.c_char_p, ctypes.c_size_t] * 2)(
+    ("XXH3_64bits_withSecret", ctypes.CDLL("libxxhash.so.0")))
 Record = tuple[SimpleNamespace, bytes]  # A header and the blocks after it.
 
 
@@ -24,6 +27,15 @@ def compute_crc(data):
     for byte in data:
         crc = CRC_TABLE[(crc ^ byte) & 255] ^ crc >> 8
     return crc ^ 0xffffffff
+
+
+def compute_hash(secret, data):
+    assert len(secret) == 192
+    return XXH3_WITH_SECRET(data, len(data), secret, len(secret))
+
+
+def hash_integers(secret, *integers):
+    return compute_hash(secret, struct.pack(f"<{len(integers)}Q", *integers))
 
 
 def divide_rounding_up(value, divisor):
@@ -88,13 +100,15 @@ def parse_superblock(body, version):
         start = reader.tell()
         superblock.checksums = reader.read_struct(
             "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_head "
-            "next_region uncovered_begin uncovered_end was_damaged distrusted_members",
+            "next_region uncovered_begin uncovered_end was_damaged distrusted_members"
+            + " unconverted_row_count" * (version >= 3),
             extents=lambda: reader.read_list(read_pair))
         superblock.checksum_field_range = start, reader.tell()
         superblock.lineage = reader.read_struct(
             "committed_id terms former_locations", committed_id=read_pair,
             terms=lambda: reader.read_list(lambda: reader.read_ints(3)),
             former_locations=lambda: reader.read_list(read_pair))
+    superblock.hash_secret = reader.read_bytes() if version >= 3 else b""
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     assert reader.read() == b""
     return superblock
@@ -105,7 +119,7 @@ def read_superblock(image):
     for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
-            assert version in (1, 2) and flags == 0
+            assert version in (1, 2, 3) and flags == 0
             superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length], version))
     return max(superblocks, key=lambda superblock: superblock.write_count)
 

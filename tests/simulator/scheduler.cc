@@ -20,6 +20,12 @@ uint64_t SimulatedExecutor::get_random() {
   return scheduler_.get_random().draw_bits();
 }
 
+void SimulatedExecutor::fill_secret(std::span<uint8_t> secret) {
+  // The copy leaves the schedule's random sequence unchanged.
+  Random random = scheduler_.get_random();
+  for (uint8_t& byte : secret) byte = static_cast<uint8_t>(random.draw_bits());
+}
+
 void SimulatedExecutor::post(Callback callback) {
   if (post_delay_ == 0ns && delayed_callbacks_.empty()) return post_completion(std::move(callback));
   delayed_callbacks_.push_back(std::move(callback));

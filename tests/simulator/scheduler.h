@@ -26,6 +26,7 @@ class SimulatedExecutor final : public Executor {
   TimePoint get_time() override;
   BootTime get_boot_time() override;
   uint64_t get_random() override;
+  void fill_secret(std::span<uint8_t> secret) override;
   void post(Callback callback) override;
   TimerId start_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override { timers_.remove_timer(timer); }

@@ -26,7 +26,7 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
       validity(shared_validity),
       checkpointer(shared_checkpointer),
       overlay(context.layout, validity),
-      checksums(context.layout, validity, context.options.checksum_cache_size),
+      checksums(context.layout, context.hash, validity, context.options.checksum_cache_size),
       extent_states_(context.layout.extent_count) {
   context.scope.watch(zeroed_);
   context.scope.watch(checksum_queue.changed);
@@ -62,7 +62,9 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
     for (const RowUpdate& update : updates) {
       for (const auto& [position, block] : update.blocks) {
         if (position >= context.layout.data_count) continue;
-        checksums.set_entry({update.row, position}, block.is_zero_block() ? 0 : compute_entry(block.data()), records);
+        const BlockLocation location{update.row, position};
+        checksums.set_entry(location, block.is_zero_block() ? 0 : checksums.compute_entry(location, block.data()),
+                            records);
       }
     }
   }

@@ -34,7 +34,13 @@ uint64_t LogRecord::get_region(uint64_t region_span) const {
   return (get_kind() == Kind::kEntry ? get_location().row : get_key()) / region_span;
 }
 
-uint32_t compute_entry(const uint8_t* block) {
+uint32_t compute_entry(const KeyedHash& hash, uint64_t address, const uint8_t* block) {
+  const uint64_t block_hash = hash.hash_block(block);
+  if (block_hash == hash.get_zero_block_hash()) return 0;
+  return 1 + static_cast<uint32_t>(hash.hash_integers(std::array{block_hash, address}) % (kLostEntry - 1));
+}
+
+uint32_t compute_crc_entry(const uint8_t* block) {
   static const uint32_t zero_crc = compute_crc32c(Block::get_zero_block().get_bytes());
   return compute_crc32c({block, kBlockSize}) ^ zero_crc;
 }
@@ -55,8 +61,14 @@ Stamp read_stamp(const uint8_t* block) {
   return {header.term, header.serial};
 }
 
+bool RowChecksums::matches_entry(BlockLocation location, const uint8_t* block) const {
+  const uint32_t entry = entries[location.position];
+  return (is_unconverted && compute_crc_entry(block) == entry) ||
+         compute_entry(*hash, layout->get_address(location), block) == entry;
+}
+
 bool RowChecksums::verify_block(BlockLocation location, const uint8_t* block) const {
-  if (check == RowCheck::kEntries) return compute_entry(block) == entries[location.position];
+  if (check == RowCheck::kEntries) return matches_entry(location, block);
   ECVOL_CHECK(check == RowCheck::kStamp);
   const BlockHeader header = read_header(block);
   return header.serial == stamp.serial && (stamp.is_empty() || header.term == stamp.term) &&

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/format/checksum_geometry.h"
+#include "engine/format/keyed_hash.h"
 
 namespace ecvol {
 
@@ -61,8 +62,11 @@ class LogRecord {
 };
 static_assert(sizeof(LogRecord) == kLogRecordSize);
 
-// The table's entry for a data block. That of a zero block is 0, so free extents need none.
-uint32_t compute_entry(const uint8_t* block);
+// The table's entry for the data block at the array address `address`. That of a zero block is 0, so free extents need
+// none. It is never kLostEntry.
+uint32_t compute_entry(const KeyedHash& hash, uint64_t address, const uint8_t* block);
+// The entry of format version 2.
+uint32_t compute_crc_entry(const uint8_t* block);
 // The entry of a block whose value is unknown, so that its check fails even without its lost mark (M8).
 inline constexpr uint32_t kLostEntry = UINT32_MAX;
 
@@ -88,12 +92,18 @@ struct RowChecksums {
   bool can_verify() const { return check == RowCheck::kEntries || check == RowCheck::kStamp; }
   // Needs can_verify().
   bool verify_block(BlockLocation location, const uint8_t* block) const;
+  // Needs kEntries or `has_hints`.
+  bool matches_entry(BlockLocation location, const uint8_t* block) const;
 
   RowCheck check = RowCheck::kNone;
   bool is_loading = false;  // For kParity: the entries will be known once the log is loaded.
   bool has_hints = false;   // For kParity: `entries` may be outdated, so a match counts and a mismatch does not.
   Stamp stamp;              // For kStamp. An empty one accepts every term with its serial.
+  // `entries` may be CRCs, which a stale block can match. So a match does not overrule the row's other blocks.
+  bool is_unconverted = false;
   std::array<uint32_t, kMaxMemberCount> entries;
+  const Layout* layout = nullptr;  // These two are set with `entries`.
+  const KeyedHash* hash = nullptr;
 };
 
 }  // namespace ecvol

@@ -25,6 +25,7 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   uncovered_begin_ = record.uncovered_rows.begin;
   uncovered_end_ = record.uncovered_rows.end;
   was_damaged_ = was_damaged_earlier_ = record.was_damaged;
+  unconverted_row_count_ = record.unconverted_row_count;
   exists_ = true;
 }
 
@@ -84,6 +85,7 @@ void ChecksumTable::find_stamp(uint64_t table_row, RowChecksums& checksums) cons
 std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
                                                           RowChecksums& checksums) {
   checksums.check = RowCheck::kNone;
+  checksums.is_unconverted = false;
   if (!exists()) return std::nullopt;
   if (const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, row)) {
     find_stamp(*table_row, checksums);
@@ -94,6 +96,9 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   // Rows are uncovered before their entries are given up, so the test follows the lock.
   const std::lock_guard lock(get_shard(region_index).mutex);
   checksums.is_loading = is_loading();
+  checksums.is_unconverted = row >= get_unconverted_rows().begin;
+  checksums.layout = &layout_;
+  checksums.hash = &hash_;
   const bool is_row_uncovered = is_uncovered(row);
   if (is_row_uncovered && !was_damaged_) return std::nullopt;
   checksums.check = RowCheck::kParity;
@@ -273,6 +278,12 @@ void ChecksumTable::uncover_rows(RowRange rows) {
   }
   uncovered_end_ = rows.end;
   uncovered_begin_ = rows.begin;
+}
+
+void ChecksumTable::mark_rows_converted(RowRange rows) {
+  const RowRange unconverted = get_unconverted_rows();
+  if (rows.begin <= unconverted.begin && unconverted.begin < rows.end)
+    unconverted_row_count_ = unconverted.end - rows.end;
 }
 
 void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {

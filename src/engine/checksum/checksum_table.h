@@ -31,8 +31,8 @@ using TableBlocks = absl::flat_hash_map<uint64_t, TableBlock>;
 // Thread-safe. It does no I/O. A method that changes entries appends the change to `records`, which the caller logs.
 class ChecksumTable {
  public:
-  ChecksumTable(const Layout& layout, Validity& validity, uint64_t cache_size)
-      : layout_(layout), validity_(validity), cache_size_(cache_size) {}
+  ChecksumTable(const Layout& layout, const KeyedHash& hash, Validity& validity, uint64_t cache_size)
+      : layout_(layout), hash_(hash), validity_(validity), cache_size_(cache_size) {}
   // Precedes every other method but exists() and find_checksums(). The table is loading until finish_load().
   void create(const ChecksumRecord& record);
   bool exists() const { return exists_.load(); }
@@ -42,6 +42,9 @@ class ChecksumTable {
   // Fills `checksums` for `positions`, or returns the block that must first be added to `blocks`.
   std::optional<TableBlockId> find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
                                              RowChecksums& checksums);
+  uint32_t compute_entry(BlockLocation location, const uint8_t* block) const {
+    return ecvol::compute_entry(hash_, layout_.get_address(location), block);
+  }
   // The caller holds the rows.
   void set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records);
   void clear_rows(RowRange rows, std::vector<LogRecord>& records);
@@ -88,6 +91,13 @@ class ChecksumTable {
   // Gives up a row of the table or the log that cannot be decoded, which makes it unused.
   void discard_table_row(uint64_t row);
 
+  // Rows that may have CRC entries. The range ends with the array.
+  RowRange get_unconverted_rows() const {
+    return {layout_.get_row_count() - unconverted_row_count_.load(), layout_.get_row_count()};
+  }
+  // `rows` have got their entries, which are in the log. It has no effect if an earlier row is unconverted. One thread.
+  void mark_rows_converted(RowRange rows);
+
   // Counts a wrong block towards the distrust of its member, unless an earlier term may have discarded its row.
   void suspect_member(uint32_t member, uint64_t row);
   BitMask get_distrusted_members() const { return validity_.get_distrusted_members(); }
@@ -125,6 +135,7 @@ class ChecksumTable {
   void find_stamp(uint64_t table_row, RowChecksums& checksums) const;
 
   const Layout& layout_;
+  const KeyedHash& hash_;
   Validity& validity_;
   const uint64_t cache_size_;
   ChecksumGeometry geometry_;
@@ -137,6 +148,7 @@ class ChecksumTable {
   std::vector<Region> regions_;
   mutable std::vector<Shard> shards_;
   std::atomic<uint64_t> cached_block_count_ = 0;
+  std::atomic<uint64_t> unconverted_row_count_ = 0;
 
   mutable std::mutex mutex_;  // For what follows. The atomics are read without it.
   std::vector<std::optional<Stamp>> log_stamps_;

@@ -39,7 +39,7 @@ std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, 
 BitMask find_unconfirmed_blocks(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
                                 const RowEvidence& evidence, BitMask distrusted) {
   const auto matches_hint = [&](uint32_t position, const uint8_t* block) {
-    return checksums.has_hints && compute_entry(block) == checksums.entries[position];
+    return checksums.has_hints && checksums.matches_entry({evidence.row, position}, block);
   };
   BitMask unconfirmed = distrusted & evidence.available;
   for (const uint32_t position : unconfirmed& layout.get_data_positions()) {

@@ -36,12 +36,13 @@ std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
 
 }  // namespace
 
-ActiveSet::ActiveSet(ControllerResources& resources, const TakeoverResult& takeover, EventHandler event_handler,
+ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, EventHandler event_handler,
                      std::function<void()> status_handler)
     : resources_(resources),
       status_handler_(std::move(status_handler)),
       set_uuid_(takeover.newest.set_uuid),
-      context_(takeover.newest.layout, resources.options, takeover.term, resources.counters, std::move(event_handler)),
+      context_(takeover.newest.layout, resources.options, takeover.term, resources.counters, std::move(event_handler),
+               takeover.newest.checkpoint.ensure_hash_secret()),
       validity_(context_.layout),
       sessions_(context_, validity_),
       checkpointer_(context_, sessions_, validity_),
@@ -156,7 +157,7 @@ bool ActiveSet::is_ready_to_scan(BitMask slow_members) const {
 
 Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slow_members) {
   // The first checkpoint repeats the journal states that were read. It voids any newer, uncommitted one, whose segments
-  // recovery is about to reuse.
+  // recovery is about to reuse. It also commits a new hash secret before its first use.
   while (!(co_await checkpointer_.commit_checkpoint(get_time() + context_.timeouts.first_checkpoint_timeout)).ok()) {
     if (context_.scope.is_stopped()) co_return context_.make_wait_error("the journals");
     // Members that are connected or still connecting are only slow, and would be as slow for a standby.

@@ -35,7 +35,7 @@ struct ControllerResources {
 class ActiveSet {
  public:
   // `status_handler` is called when the status may have changed.
-  ActiveSet(ControllerResources& resources, const TakeoverResult& takeover, EventHandler event_handler,
+  ActiveSet(ControllerResources& resources, TakeoverResult& takeover, EventHandler event_handler,
             std::function<void()> status_handler);
   // Precedes run() and every use by another task or thread.
   Task<> load_state_log(TakeoverResult& takeover);

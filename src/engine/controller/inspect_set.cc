@@ -189,7 +189,8 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
   Validity validity(layout);
   ECVOL_CO_RETURN_IF_ERROR(co_await load_marks(*members, checkpoint, validity));
   RowBuffer table_buffer(*members, 1);
-  StoredChecksums stored_checksums(layout, validity, [&](uint64_t row) { return table_buffer.read_row(row); });
+  StoredChecksums stored_checksums(layout, checkpoint.hash_secret, validity,
+                                   [&](uint64_t row) { return table_buffer.read_row(row); });
   ECVOL_CO_RETURN_IF_ERROR(co_await stored_checksums.load_log(checkpoint.checksums));
   RowBuffer buffer(*members, kCheckRowCount);
   RowChecker checker(layout, validity);

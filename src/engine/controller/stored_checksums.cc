@@ -9,11 +9,12 @@ namespace {
 constexpr uint64_t kCacheSize = 8 * kMiB;
 }  // namespace
 
-StoredChecksums::StoredChecksums(const Layout& layout, Validity& validity, RowSource read_row)
+StoredChecksums::StoredChecksums(const Layout& layout, Bytes hash_secret, Validity& validity, RowSource read_row)
     : layout_(layout),
       code_(layout.data_count, layout.parity_count),
+      hash_(hash_secret),
       read_row_(std::move(read_row)),
-      table_(layout, validity, kCacheSize) {}
+      table_(layout, hash_, validity, kCacheSize) {}
 
 Task<Status> StoredChecksums::load_log(ChecksumRecord record) {
   if (!record.geometry.exists()) co_return Status{};

@@ -14,7 +14,7 @@ class StoredChecksums {
   // Returns the blocks of a row by position. They stay valid until the next call.
   using RowSource = std::function<Task<Result<CodewordBuffers>>(uint64_t row)>;
 
-  StoredChecksums(const Layout& layout, Validity& validity, RowSource read_row);
+  StoredChecksums(const Layout& layout, Bytes hash_secret, Validity& validity, RowSource read_row);
   // Does nothing for a set without a table.
   Task<Status> load_log(ChecksumRecord record);
   // Rows are requested in ascending order. A row whose table row is beyond repair gets a result that cannot verify.
@@ -26,6 +26,7 @@ class StoredChecksums {
 
   const Layout& layout_;
   const ErasureCode code_;
+  const KeyedHash hash_;
   const RowSource read_row_;
   ChecksumTable table_;
   TableBlocks blocks_;  // Of one table row.

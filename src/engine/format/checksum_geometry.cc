@@ -51,7 +51,8 @@ bool ChecksumRecord::is_valid(const Layout& layout) const {
          geometry.count_extents() == geometry.get_required_extent_count(layout) && log_tail <= log_head &&
          log_head - log_tail <= geometry.log_row_count - geometry.get_log_window() && pass_head <= log_head &&
          (pass_head == 0 || pass_head >= log_tail) && next_region < geometry.get_region_count(layout) &&
-         uncovered_rows.begin <= uncovered_rows.end && uncovered_rows.end <= layout.get_row_count();
+         uncovered_rows.begin <= uncovered_rows.end && uncovered_rows.end <= layout.get_row_count() &&
+         unconverted_row_count <= layout.get_row_count();
 }
 
 ChecksumGeometry compute_checksum_geometry(const Layout& layout, const ChecksumTableOptions& options) {

@@ -68,15 +68,17 @@ struct ChecksumRecord {
   ChecksumGeometry geometry;
   uint64_t log_tail = 0;  // A log row's sequence. Its table row is the sequence modulo log_row_count.
   uint64_t log_head = 0;
-  uint64_t pass_head = 0;      // log_head when the running pass began, and otherwise 0.
-  uint64_t next_region = 0;    // Of the running pass.
-  RowRange uncovered_rows;     // Their entries are still to be computed.
-  bool was_damaged = false;    // The uncovered rows had entries, which were lost.
-  BitMask distrusted_members;  // While that is so: they have returned wrong bytes in several rows.
+  uint64_t pass_head = 0;              // log_head when the running pass began, and otherwise 0.
+  uint64_t next_region = 0;            // Of the running pass.
+  RowRange uncovered_rows;             // Their entries are still to be computed.
+  bool was_damaged = false;            // The uncovered rows had entries, which were lost.
+  BitMask distrusted_members;          // While that is so: they have returned wrong bytes in several rows.
+  uint64_t unconverted_row_count = 0;  // The array's last rows, which may have CRC entries of format version 2.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.geometry, self.log_tail, self.log_head, self.pass_head, self.next_region, self.uncovered_rows.begin,
             self.uncovered_rows.end, self.was_damaged, self.distrusted_members);
+    if (archive.has_version(3)) archive(self.unconverted_row_count);
   }
   bool is_valid(const Layout& layout) const;
 };

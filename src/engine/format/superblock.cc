@@ -44,6 +44,7 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          checkpoint.state_log_snapshot_length <= checkpoint.state_log_length &&
          checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
          are_addresses_valid(checkpoint) && checkpoint.checksums.is_valid(layout) &&
+         (checkpoint.hash_secret.empty() || checkpoint.hash_secret.size() == kHashSecretSize) &&
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
 
@@ -77,6 +78,9 @@ Result<Superblock> decode_slot(Bytes slot) {
     return make_error(ErrorCode::kNotFound, "the superblock of format version {} has a field out of range",
                       header.format_version);
   }
+  if (ChecksumRecord& checksums = superblock.checkpoint.checksums;
+      header.format_version < 3 && checksums.geometry.exists())
+    checksums.unconverted_row_count = superblock.layout.get_row_count();
   return superblock;
 }
 
@@ -91,6 +95,14 @@ Uuid Uuid::generate() {
 std::string Uuid::to_string() const {
   return fmt::format("{:08x}-{:04x}-{:04x}-{:04x}-{:012x}", high >> 32, (high >> 16) & 0xffff, high & 0xffff, low >> 48,
                      low & 0xffff'ffff'ffff);
+}
+
+Bytes Checkpoint::ensure_hash_secret() {
+  if (hash_secret.empty()) {
+    hash_secret.resize(kHashSecretSize);
+    Executor::get_current().fill_secret(hash_secret);
+  }
+  return hash_secret;
 }
 
 std::optional<uint32_t> Checkpoint::find_slot(const Uuid& disk_uuid) const {

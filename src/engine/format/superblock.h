@@ -8,6 +8,7 @@
 
 #include "base/archive.h"
 #include "engine/format/checksum_geometry.h"
+#include "engine/format/keyed_hash.h"
 #include "engine/format/lineage.h"
 #include "engine/format/metadata_layout.h"
 
@@ -112,6 +113,7 @@ struct Checkpoint {
   std::vector<std::string> spare_addresses;
   ChecksumRecord checksums;
   Lineage lineage;
+  std::vector<uint8_t> hash_secret;  // Empty until a controller of format version 3 takes the set over.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
@@ -119,7 +121,10 @@ struct Checkpoint {
             self.scrub, self.spare_addresses);
     if (archive.has_version(2))
       archive(self.state_log_snapshot_length, self.journal_region, self.checksums, self.lineage);
+    if (archive.has_version(3)) archive(self.hash_secret);
   }
+  // Generates `hash_secret` if it is empty, and returns it.
+  Bytes ensure_hash_secret();
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
   // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
   void move_slot(uint32_t slot, const std::string& address);

@@ -101,8 +101,9 @@ void Window::set_entries() {
     const BitMask known =
         (row.available | decoded) - array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
     for (const uint32_t position : layout_.get_data_positions())
-      table.set_entry({row.row, position}, known.contains(position) ? compute_entry(blocks[position]) : kLostEntry,
-                      records);
+      table.set_entry(
+          {row.row, position},
+          known.contains(position) ? table.compute_entry({row.row, position}, blocks[position]) : kLostEntry, records);
   }
   if (!records.empty()) array_.checksum_queue.append_records(std::move(records), nullptr);
 }

@@ -51,12 +51,13 @@ struct Counters {
 // Lives for one term. The scope stops when the controller stops or is deposed.
 struct Context {
   Context(const Layout& set_layout, const EngineOptions& engine_options, uint64_t controller_term,
-          Counters& shared_counters, EventHandler handler)
+          Counters& shared_counters, EventHandler handler, Bytes hash_secret = {})
       : layout(set_layout),
         options(engine_options),
         timeouts(options),
         term(controller_term),
         code(layout.data_count, layout.parity_count),
+        hash(hash_secret),
         counters(shared_counters),
         event_handler(std::move(handler)) {}
 
@@ -78,6 +79,7 @@ struct Context {
   const Timeouts timeouts;
   const uint64_t term;
   const ErasureCode code;
+  const KeyedHash hash;
   Counters& counters;
   const EventHandler event_handler;
   Scope scope;
