@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace ecvol {
+namespace {
+
+// The first field of an intent's descriptor. The data records before it had committed when the intent was sent.
+std::optional<uint64_t> decode_data_sequence(const RecordHeader& intent) {
+  uint64_t data_sequence = 0;
+  return decode_value(intent.descriptor, data_sequence) ? std::optional(data_sequence) : std::nullopt;
+}
+
+}  // namespace
 
 void FoundRecords::add_fragment(uint32_t member, ScannedFragment fragment) {
   const FragmentHeader& header = fragment.header;
@@ -41,15 +50,22 @@ const FoundRecords::Record* FoundRecords::find_decodable_record(uint32_t journal
   return entry != records_[journal].end() && entry->second.group->is_decodable() ? &entry->second : nullptr;
 }
 
+uint64_t FoundRecords::find_complete_sequence(uint32_t journal) const {
+  const JournalState& state = states_[journal];
+  uint64_t sequence = std::max({state.complete_sequence, state.start_sequence, state.tail});
+  for (const auto& [key, record] : records_[journal]) {
+    if (key.first == state.term) sequence = std::max(sequence, record.header->complete_sequence);
+  }
+  if (journal % 2 == 1) return sequence;
+  for (const auto& [key, intent] : records_[journal + 1]) {
+    if (key.first == state.term) sequence = std::max(sequence, decode_data_sequence(*intent.header).value_or(0));
+  }
+  return sequence;
+}
+
 FoundRecords::Prefix FoundRecords::find_prefix(uint32_t journal) const {
   const JournalState& state = states_[journal];
-  Prefix prefix{.journal = journal,
-                .tail = state.tail,
-                .complete_sequence = std::max({state.complete_sequence, state.start_sequence, state.tail})};
-  for (const auto& [key, record] : records_[journal]) {
-    if (key.first == state.term)
-      prefix.complete_sequence = std::max(prefix.complete_sequence, record.header->complete_sequence);
-  }
+  Prefix prefix{.journal = journal, .tail = state.tail, .complete_sequence = find_complete_sequence(journal)};
   // Earlier terms, backwards along previous_term.
   for (uint64_t sequence = state.start_sequence, term = state.previous_term; sequence > state.tail; --sequence) {
     const Record* const record = find_decodable_record(journal, term, sequence - 1);
@@ -68,8 +84,7 @@ FoundRecords::Prefix FoundRecords::find_prefix(uint32_t journal) const {
 
 void FoundRecords::drop_dependent_intents(Prefix& intents, uint64_t data_end) {
   const auto is_dependent = [&](const Record* intent) {
-    uint64_t data_sequence = 0;  // The first field of an intent's descriptor.
-    return !decode_value(intent->header->descriptor, data_sequence) || data_sequence > data_end;
+    return decode_data_sequence(*intent->header).value_or(UINT64_MAX) > data_end;
   };
   intents.records.erase(std::ranges::find_if(intents.records, is_dependent), intents.records.end());
 }

@@ -65,6 +65,8 @@ class FoundRecords {
     uint32_t first_block = 0;  // In the group's payload.
   };
 
+  // The checkpoint, a later header or an intent proves that the records before the result have committed (J13).
+  uint64_t find_complete_sequence(uint32_t journal) const;
   const Record* find_decodable_record(uint32_t journal, uint64_t term, uint64_t sequence) const;
 
   Context& context_;

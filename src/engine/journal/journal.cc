@@ -81,7 +81,7 @@ void Journal::commit_records() {
     dispatched_block_count_ -= records_.front().copy_block_count;
     --dispatched_count_;
     records_.pop_front();
-    ++committed_sequence_;
+    space_.set_committed_sequence(index_, ++committed_sequence_);
     on_commit();
   }
   dispatch_records();

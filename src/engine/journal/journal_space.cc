@@ -31,7 +31,14 @@ void JournalSpace::Member::add_free_segment(uint32_t segment) {
 
 std::vector<JournalState> JournalSpace::get_states() const {
   const std::lock_guard lock(states_mutex_);
-  return states_;
+  std::vector<JournalState> states = states_;
+  for (size_t journal = 0; journal < states.size(); ++journal) {
+    JournalState& state = states[journal];
+    // The commit of a recovery copy says nothing about the original, which a state of an earlier term names (J5).
+    if (state.term == context_.term)
+      state.complete_sequence = std::max(state.complete_sequence, heads_[journal].committed_sequence.load());
+  }
+  return states;
 }
 
 JournalRegionState JournalSpace::get_region_state() const {

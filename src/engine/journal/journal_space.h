@@ -61,6 +61,8 @@ class JournalSpace final : public JournalTracker {
   uint64_t get_head(uint32_t journal) const { return heads_[journal].value; }
   // Only the journal's own thread calls this, before it places a fragment of record `head` - 1.
   void set_head(uint32_t journal, uint64_t head) { heads_[journal].value = head; }
+  // The records before `sequence` have committed. The next checkpoint proves that to a recovery (J13).
+  void set_committed_sequence(uint32_t journal, uint64_t sequence) { heads_[journal].committed_sequence = sequence; }
 
   SegmentMap get_segment_map() const { return {context_.layout, has_segment_table_}; }
   // The journals are empty, and no member is loaded. The checkpoint that follows set_states() records the table.
@@ -125,6 +127,7 @@ class JournalSpace final : public JournalTracker {
   };
   struct alignas(64) Head {
     std::atomic<uint64_t> value = 0;
+    std::atomic<uint64_t> committed_sequence = 0;
   };
 
   Context& context_;

@@ -72,6 +72,7 @@ void Lane::start() {
 
 void Lane::handle_commit() {
   if (read_balancer_ != nullptr) read_balancer_->record_load(thread_index_, scope_entry_.get_user_count());
+  array_.checkpointer.request_checkpoint(Urgency::kNextInterval);  // It proves the commit (J13).
   destager_.notify_commit();
 }
 
