@@ -160,7 +160,7 @@ size_t Channel::query_queued_length() const {
 }
 
 bool Channel::has_unbuffered_input() const {
-  return has_partial_record_ || query_queued_length() > 0;
+  return has_partial_record_ || (tls_ != nullptr && tls_->has_decrypted_input()) || query_queued_length() > 0;
 }
 
 size_t Channel::query_input_capacity() const {

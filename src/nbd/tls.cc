@@ -205,6 +205,10 @@ std::optional<size_t> TlsSession::decrypt(MutableBytes buffer) {
   return std::nullopt;
 }
 
+bool TlsSession::has_decrypted_input() const {
+  return gnutls_record_check_pending(session_) > 0;
+}
+
 std::optional<size_t> TlsSession::encrypt(std::span<const iovec> buffers) {
   size_t total_length = 0;
   gnutls_record_cork(session_);

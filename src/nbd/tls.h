@@ -52,6 +52,8 @@ class TlsSession {
   std::optional<std::string> get_identity() const;
   // Returns the number of plaintext bytes, which may be zero, or nothing at the end of the stream and after an error.
   std::optional<size_t> decrypt(MutableBytes buffer);
+  // Whether decrypt() has returned only a part of the last record.
+  bool has_decrypted_input() const;
   // Appends the records for a prefix of `buffers` to the output and returns its length, or nothing after an error.
   std::optional<size_t> encrypt(std::span<const iovec> buffers);
   void append_close_notification();

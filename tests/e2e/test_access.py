@@ -7,6 +7,7 @@ import time
 import nbd
 import pytest
 
+from client_support import QemuClient
 from daemon_support import run_json, start_configured_cluster
 from harness import MIB, find_free_port, run_program, wait_until
 
@@ -56,6 +57,23 @@ def psk_cluster(start_cluster, work_directory):
     for name in ("alice-db", "bob-db", "image"):
         cluster.create_volume(name, "4MiB")
     return cluster
+
+
+def test_encrypted_backlog_behind_a_write_that_awaits_confirmation_is_received(psk_cluster, work_directory):
+    """The second write ends within a TLS record that straddles the end of a buffer of 1 MiB."""
+    host, _, port = psk_cluster.uri.removeprefix("nbd://").rpartition(":")
+    client = QemuClient(
+        f"driver=nbd,server.type=inet,server.host={host},server.port={port},export=alice-db,tls-creds=tls0",
+        work_directory / "qemu.txt",
+        arguments=["--object", f"tls-creds-psk,id=tls0,endpoint=client,dir={work_directory},username=alice"])
+    try:
+        for value in range(1, 7):
+            run_program("nbdinfo", "--map", make_psk_uri(psk_cluster, "alice", "alice-db", work_directory / "keys.psk"))
+            for command in (f"aio_write -P {value} 0 1M", f"aio_write -P {value} 1M 1M", "aio_flush",
+                            f"read -P {value} 0 2M"):
+                assert client.is_successful(command)
+    finally:
+        client.process.kill()
 
 
 def test_psk_identity_reaches_only_its_own_volumes(psk_cluster, work_directory):

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 import nbd
 import pytest
 
+from client_support import QemuClient, get_block_device
 from daemon_support import fetch_url, list_event_types, run_json, start_configured_cluster
 from harness import MIB, run_program, verify_pattern, wait_until, write_pattern
 from raw_client import RawClient
@@ -17,39 +18,12 @@ from raw_client import RawClient
 DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
 
 
-class QemuClient:
-    """A qemu-io process with the settings that `ecvol volume show` prints."""
-
-    def __init__(self, block_device, output_path):
-        self.block_device, self.output_path = block_device, output_path
-        with output_path.open("w") as output:
-            self.process = subprocess.Popen(["qemu-io", "--image-opts", block_device], stdin=subprocess.PIPE,
-                                            stdout=output, stderr=output, bufsize=0)
-        self.prompt_count = 1
-        assert self.is_successful("read 0 4k")
-
-    def is_successful(self, command):
-        offset = self.output_path.stat().st_size
-        assert self.process.stdin is not None
-        self.process.stdin.write(command.encode() + b"\n")
-        self.prompt_count += 1
-        wait_until(lambda: self.output_path.read_text().count("qemu-io>") == self.prompt_count, command)
-        return "failed" not in self.output_path.read_text()[offset:]
-
-    def write_value(self, value):
-        return self.is_successful(f"write -P {value} 0 4k")
-
-    def quit(self):
-        self.process.communicate(b"quit\n", timeout=60)
-
-
 @pytest.fixture
 def start_qemu(cluster, work_directory):
     with ExitStack() as stack:
         def start_client(*show_arguments, block_device=None):
             if block_device is None:
-                words = shlex.split(show_volume(cluster, *show_arguments)["qemu_arguments"].replace("\\\n", ""))
-                block_device = words[words.index("-blockdev") + 1]
+                block_device = get_block_device(show_volume(cluster, *show_arguments))
             client = QemuClient(block_device, work_directory / f"qemu{len(list(work_directory.iterdir()))}.txt")
             stack.callback(client.process.kill)
             return client
