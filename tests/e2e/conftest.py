@@ -2,13 +2,14 @@
 
 import os
 import shutil
+import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, check_logs
+from harness import Cluster, NamespaceCluster, check_logs
 
 # These take minutes under a sanitizer. They start first, so that no worker runs one while the others are idle.
 LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_run_measures_the_headline", "test_many_volumes_trim_at_once",
@@ -72,3 +73,20 @@ def start_cluster(work_directory: Path) -> Iterator[Callable[..., Cluster]]:
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     """A healthy 4+2 set of 256 MiB disks with two extra disks and one controller."""
     return start_cluster()
+
+
+@pytest.fixture
+def namespace_cluster(memory_directory: Path) -> Iterator[NamespaceCluster]:
+    # The namespace lives until this process's input is closed and the nodes have stopped.
+    with subprocess.Popen(["unshare", "--map-root-user", "--net", "sh", "-c", "echo ready; cat"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout is not None
+        if not holder.stdout.readline():
+            pytest.skip("network namespaces are unavailable")
+        cluster = NamespaceCluster(memory_directory / "cluster", holder.pid)
+        try:
+            cluster.start_in_namespace()
+            yield cluster
+            check_logs(cluster.directory.glob("*.log"))
+        finally:
+            cluster.delete_nodes()

@@ -129,6 +129,25 @@ class Cluster:
         run_ecvol("check", *addresses)
 
 
+class NamespaceCluster(Cluster):
+    """The admin sockets are files, so only the programs that use TCP have to enter the namespace."""
+
+    def __init__(self, directory: Path, process_id: int) -> None:
+        super().__init__(directory)
+        self.prefix = ["nsenter", "--target", process_id, "--user", "--net", "--preserve-credentials"]
+
+    def run_in_namespace(self, *command: object) -> subprocess.CompletedProcess[str]:
+        return run_program(*self.prefix, *command)
+
+    def start_in_namespace(self) -> None:
+        self.run_in_namespace("/sbin/ip", "link", "set", "lo", "up", "mtu", 9000)
+        result = self.run_in_namespace(BIN_DIRECTORY / "ecvol", "cluster", "up", self.directory, "--json", "--standby",
+                                       "--disk-size", "128MiB")
+        description = json.loads(result.stdout)
+        self.disks, self.controllers = description["disks"], description["controllers"]
+        self.select_controller(0)
+
+
 def write_pattern(uri: str, value: int, size: int = 8 * MIB) -> None:
     run_program("qemu-io", "-f", "raw", "-c", f"write -P {value} 0 {size}", uri)
 

@@ -2,14 +2,16 @@
 
 import subprocess
 import threading
+import time
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import urlsplit
 
 import nbd
 import pytest
 
-from harness import REPOSITORY, find_free_port, run_program, verify_pattern, wait_until
+from client_support import QemuClient, get_block_device, run_haproxy
+from daemon_support import run_json
+from harness import find_free_port, run_program, verify_pattern, wait_until
 
 
 @pytest.fixture
@@ -20,17 +22,8 @@ def cluster(start_cluster):
 @contextmanager
 def run_proxy(controllers):
     port = find_free_port()
-    environment = {"ECVOL_LISTEN": f"127.0.0.1:{port}"}
-    for index, controller in enumerate(controllers):
-        environment[f"ECVOL_NBD_{index}"] = urlsplit(controller["uri"]).netloc
-        environment[f"ECVOL_HTTP_{index}"] = urlsplit(controller["http_url"]).netloc
-    # -n lowers maxconn to what any user's descriptor limit allows.
-    command = ["/usr/sbin/haproxy", "-db", "-n", "64", "-f", str(REPOSITORY / "packaging/haproxy.cfg")]
-    with subprocess.Popen(command, env=environment) as proxy:
-        try:
-            yield port
-        finally:
-            proxy.kill()
+    with run_haproxy(port, controllers):
+        yield port
 
 
 @pytest.fixture
@@ -98,3 +91,19 @@ def test_open_qemu_client_continues_on_the_standby(cluster, proxy_port, work_dir
         client.kill()
     assert client.returncode == 0 and "read 4194304/4194304" in output_path.read_text(), output_path.read_text()
     verify_pattern(f"{cluster.controllers[1]['uri']}/volume", 2, 4 * 1024 * 1024)
+
+
+def test_session_that_began_before_a_reload_fails_over(cluster, work_directory):
+    cluster.create_volume("volume", "16MiB")
+    port = find_free_port()
+    volume = run_json(cluster, "volume", "show", "volume", "--address", f"127.0.0.1:{port}")
+    with run_haproxy(port, cluster.controllers) as old_proxy:
+        client = QemuClient(get_block_device(volume) + ",file.open-timeout=60", work_directory / "qemu.txt")
+        try:
+            assert client.write_value(1)
+            with run_haproxy(port, cluster.controllers, "-sf", old_proxy.pid):
+                time.sleep(1)  # The old process ends its health checks.
+                cluster.run_verb("pause", "controller0")
+                assert client.write_value(2)
+        finally:
+            client.process.kill()

@@ -1,51 +1,13 @@
 """A set in a network namespace of its own, whose processes share one rate-limited link."""
 
-import json
-import subprocess
 import time
 
 import pytest
 
-from harness import BIN_DIRECTORY, MIB, Cluster, check_logs, run_program, wait_until
+from harness import MIB, wait_until
 
 LINK_BYTES_PER_SECOND = 25_000_000
 VOLUME_SIZE = 200 * MIB
-
-
-class NamespaceCluster(Cluster):
-    """The admin sockets are files, so only the programs that use TCP have to enter the namespace."""
-
-    def __init__(self, directory, process_id):
-        super().__init__(directory)
-        self.prefix = ["nsenter", "--target", process_id, "--user", "--net", "--preserve-credentials"]
-
-    def run_in_namespace(self, *command):
-        return run_program(*self.prefix, *command)
-
-    def start_in_namespace(self):
-        self.run_in_namespace("/sbin/ip", "link", "set", "lo", "up", "mtu", 9000)
-        result = self.run_in_namespace(BIN_DIRECTORY / "ecvol", "cluster", "up", self.directory, "--json", "--standby",
-                                       "--disk-size", "128MiB")
-        description = json.loads(result.stdout)
-        self.disks, self.controllers = description["disks"], description["controllers"]
-        self.select_controller(0)
-
-
-@pytest.fixture
-def namespace_cluster(memory_directory):
-    # The namespace lives until this process's input is closed and the nodes have stopped.
-    with subprocess.Popen(["unshare", "--map-root-user", "--net", "sh", "-c", "echo ready; cat"],
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        assert holder.stdout is not None
-        if not holder.stdout.readline():
-            pytest.skip("network namespaces are unavailable")
-        cluster = NamespaceCluster(memory_directory / "cluster", holder.pid)
-        try:
-            cluster.start_in_namespace()
-            yield cluster
-            check_logs(cluster.directory.glob("*.log"))
-        finally:
-            cluster.delete_nodes()
 
 
 @pytest.mark.parametrize("pacer_arguments", [[], ["--floor", "800MB"]], ids=["default", "unreachable_floor"])
