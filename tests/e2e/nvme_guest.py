@@ -28,6 +28,17 @@ def describe_nvme_device(index: int) -> dict[str, Any]:
             "physical_block_size": 4096}
 
 
+def describe_protected_drive(index: int) -> list[dict[str, Any]]:
+    """A controller and its namespace, with protection information of type 1, 2 or 3.
+
+    The first six drives have it in extended LBAs, and the others in a separate buffer.
+    """
+    controller = describe_nvme_device(index)
+    namespace = {key: controller.pop(key) for key in ("drive", "logical_block_size", "physical_block_size")}
+    return [controller, {"driver": "nvme-ns", "bus": controller["id"], "ms": 8, "mset": int(index < 6),
+                         "pi": 1 + index % 3, **namespace}]
+
+
 class DriveServer:
     def __init__(self, directory: Path, index: int) -> None:
         self.port = find_free_port()
@@ -55,7 +66,8 @@ class NvmeGuest(Guest):
     The guest cannot open connections. `nbd_address` on this machine's loopback interface leads to its port 10809.
     """
 
-    def __init__(self, directory: Path, servers: list[DriveServer], plugged_count: int) -> None:
+    def __init__(self, directory: Path, servers: list[DriveServer], plugged_count: int,
+                 has_protection_information: bool) -> None:
         image_directory = Path(os.environ["ECVOL_NVME_GUEST"])
         package = Path(os.environ["ECVOL_PACKAGE"])
         archive_path = directory / "package.tar"
@@ -77,7 +89,9 @@ class NvmeGuest(Guest):
                           "-blockdev", f"driver=nbd,node-name=drive{index},discard=unmap,server.type=inet,"
                           f"server.host=127.0.0.1,server.port={server.port},export=reserve/foreground/1"]
             if index < plugged_count:
-                arguments += ["-device", json.dumps(describe_nvme_device(index))]
+                devices = (describe_protected_drive(index) if has_protection_information
+                           else [describe_nvme_device(index)])
+                arguments += [word for device in devices for word in ("-device", json.dumps(device))]
         super().__init__(directory / "guest", arguments)
 
     def send_monitor_command(self, name: str, **arguments: Any) -> None:

@@ -31,8 +31,13 @@ def servers(memory_directory):
 
 
 @pytest.fixture
-def guest(memory_directory, servers):
-    started_guest = NvmeGuest(memory_directory, servers, MEMBER_COUNT)
+def has_protection_information():
+    return False
+
+
+@pytest.fixture
+def guest(memory_directory, servers, has_protection_information):
+    started_guest = NvmeGuest(memory_directory, servers, MEMBER_COUNT, has_protection_information)
     try:
         started_guest.wait_for_command("boot")
         yield started_guest
@@ -191,6 +196,17 @@ def test_set_keeps_its_promises_through_the_faults_of_nvme_drives(guest, servers
     assert "requests_with_error" not in result.stdout
     addresses = [member["address"] for member in get_status(guest)["members"]]
     guest.run_command(f"systemctl stop ecvold@set && ecvol check {' '.join(addresses)}")
+
+
+@pytest.mark.parametrize("has_protection_information", [True])
+def test_formatted_drives_with_protection_information_are_readable(guest):
+    install_package(guest)
+    for path in MEMBER_PATHS:
+        guest.run_command(f"dd if=/dev/urandom of={path} bs=1M seek=200 count=4 oflag=direct status=none")
+    guest.run_command(f"ecvol format --data 10 --parity 2 {' '.join(MEMBER_PATHS)} 2>&1 | cat")
+    for path in MEMBER_PATHS:
+        guest.run_command(f"dd if={path} bs=1M skip=200 count=4 iflag=direct status=none | cmp --bytes 4M - /dev/zero")
+    guest.run_command(f"ecvol check {' '.join(MEMBER_PATHS)}")
 
 
 def get_unit_property(guest, unit, name):

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <linux/nvme_ioctl.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
@@ -10,14 +9,6 @@
 #include "drivers/block_device/sysfs.h"
 
 namespace ecvol {
-namespace {
-
-// From the NVM Command Set Specification, "Write Zeroes command".
-constexpr uint8_t kWriteZeroesOpcode = 0x08;
-constexpr uint32_t kDeallocateBit = 1U << 25;
-constexpr uint64_t kMaxSectorCount = 1U << 16;
-
-}  // namespace
 
 // Linux before 6.2 never sets the deallocate bit, and a drive may then write the zeros to its flash. With the bit, a
 // drive deallocates only if deallocated blocks read as zeros, so it is safe on every drive.
@@ -31,10 +22,8 @@ DeviceZeroer::DeviceZeroer(int descriptor) : descriptor_(descriptor) {
       !absl::SimpleAtoi(read_attribute(directory / "queue/write_zeroes_max_bytes"), &max_command_size_)) {
     return;
   }
-  max_command_size_ = std::min(max_command_size_, kMaxSectorCount * sector_size_) / kBlockSize * kBlockSize;
-  // Only the kernel's own command generates protection information.
-  const std::string integrity_format = read_attribute(directory / "integrity/format");
-  is_parallel_ = max_command_size_ != 0 && (integrity_format.empty() || integrity_format == "none");
+  max_command_size_ = std::min(max_command_size_, kMaxZeroedSectorCount * sector_size_) / kBlockSize * kBlockSize;
+  is_parallel_ = max_command_size_ != 0;
 }
 
 int DeviceZeroer::zero_range(uint64_t offset, uint64_t length) {
@@ -50,15 +39,21 @@ int DeviceZeroer::zero_range(uint64_t offset, uint64_t length) {
   return errno;
 }
 
-bool DeviceZeroer::send_nvme_commands(uint64_t offset, uint64_t length) const {
+// With extended LBAs, sysfs shows no integrity format although reads verify the protection information.
+std::optional<ProtectionType> DeviceZeroer::read_protection_type() const {
+  alignas(kBlockSize) NamespaceDescription description{};
+  nvme_passthru_cmd command = make_identify_command(namespace_id_, description);
+  if (ioctl(descriptor_, NVME_IOCTL_ADMIN_CMD, &command) != 0) return std::nullopt;
+  return decode_protection_type(description);
+}
+
+bool DeviceZeroer::send_nvme_commands(uint64_t offset, uint64_t length) {
+  // The constructor must not wait for the drive.
+  std::call_once(identify_flag_, [this] { protection_type_ = read_protection_type(); });
+  if (!protection_type_) return false;
   for (const uint64_t end = offset + length; offset < end; offset += max_command_size_) {
-    const uint64_t first_sector = offset / sector_size_;
-    const uint64_t sector_count = std::min(max_command_size_, end - offset) / sector_size_;
-    nvme_passthru_cmd command{.opcode = kWriteZeroesOpcode,
-                              .nsid = namespace_id_,
-                              .cdw10 = static_cast<uint32_t>(first_sector),
-                              .cdw11 = static_cast<uint32_t>(first_sector >> 32),
-                              .cdw12 = static_cast<uint32_t>(sector_count - 1) | kDeallocateBit};
+    nvme_passthru_cmd command = make_write_zeroes_command(namespace_id_, *protection_type_, offset / sector_size_,
+                                                          std::min(max_command_size_, end - offset) / sector_size_);
     if (ioctl(descriptor_, NVME_IOCTL_IO_CMD, &command) != 0) return false;
   }
   return true;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <atomic>
-#include <cstdint>
+#include <mutex>
+
+#include "drivers/block_device/nvme_commands.h"
 
 namespace ecvol {
 
@@ -17,12 +19,15 @@ class DeviceZeroer {
   int zero_range(uint64_t offset, uint64_t length);
 
  private:
-  bool send_nvme_commands(uint64_t offset, uint64_t length) const;
+  std::optional<ProtectionType> read_protection_type() const;
+  bool send_nvme_commands(uint64_t offset, uint64_t length);
 
   const int descriptor_;
   uint32_t namespace_id_ = 0;
   uint64_t sector_size_ = 0;
   uint64_t max_command_size_ = 0;
+  std::once_flag identify_flag_;
+  std::optional<ProtectionType> protection_type_;  // Empty if only the kernel can zero the namespace.
   std::atomic<bool> is_parallel_ = false;  // The device is a whole NVMe namespace that accepts passthrough commands.
 };
 

@@ -1,0 +1,53 @@
+#include "drivers/block_device/nvme_commands.h"
+
+namespace ecvol {
+namespace {
+
+constexpr uint8_t kIdentifyOpcode = 0x06;
+constexpr uint8_t kWriteZeroesOpcode = 0x08;
+constexpr uint32_t kDeallocateBit = 1U << 25;
+constexpr uint32_t kProtectionActionBit = 1U << 29;  // PRACT: the drive generates the protection information.
+
+// The offsets of FLBAS, DPS and LBAF0 in a NamespaceDescription.
+constexpr size_t kFormatIndexOffset = 26;
+constexpr size_t kProtectionSettingsOffset = 29;
+constexpr size_t kFormatTableOffset = 128;
+constexpr size_t kFormatEntrySize = 4;
+// With more metadata in a sector, the width of the reference tag depends on a further Identify structure.
+constexpr int kProtectionInformationSize = 8;
+
+}  // namespace
+
+nvme_passthru_cmd make_identify_command(uint32_t namespace_id, NamespaceDescription& description) {
+  return {.opcode = kIdentifyOpcode,
+          .nsid = namespace_id,
+          .addr = reinterpret_cast<uintptr_t>(description.data()),
+          .data_len = sizeof(description)};
+}
+
+std::optional<ProtectionType> decode_protection_type(const NamespaceDescription& description) {
+  const auto type = static_cast<ProtectionType>(description[kProtectionSettingsOffset] & 0x7);
+  if (type == ProtectionType::kNone) return type;
+  // Bit 4 selects extended LBAs, and splits the index.
+  const size_t format_index = (description[kFormatIndexOffset] & 0x0f) | (description[kFormatIndexOffset] & 0x60) >> 1;
+  const size_t format_offset = kFormatTableOffset + format_index * kFormatEntrySize;
+  const int metadata_size = description[format_offset] | description[format_offset + 1] << 8;
+  if (type > ProtectionType::kType3 || metadata_size != kProtectionInformationSize) return std::nullopt;
+  return type;
+}
+
+nvme_passthru_cmd make_write_zeroes_command(uint32_t namespace_id, ProtectionType protection_type,
+                                            uint64_t first_sector, uint64_t sector_count) {
+  nvme_passthru_cmd command{.opcode = kWriteZeroesOpcode,
+                            .nsid = namespace_id,
+                            .cdw10 = static_cast<uint32_t>(first_sector),
+                            .cdw11 = static_cast<uint32_t>(first_sector >> 32),
+                            .cdw12 = static_cast<uint32_t>(sector_count - 1) | kDeallocateBit};
+  if (protection_type == ProtectionType::kNone) return command;
+  command.cdw12 |= kProtectionActionBit;
+  // Linux's reads expect the low 32 bits of the sector number as the reference tag.
+  if (protection_type != ProtectionType::kType3) command.cdw14 = command.cdw10;
+  return command;
+}
+
+}  // namespace ecvol
