@@ -45,7 +45,6 @@ HealthReport assess_redundancy(const SetStatus& status) {
       .summary = describe_members(status),
       .action = "Wait until every member is in sync",
       .command_arguments = "rebuild wait"};
-  if (report.summary.empty()) report.summary = "redundancy is reduced";
   const auto member = std::ranges::find_if(status.members, is_down);
   if (member != status.members.end() && member->is_offline) {
     report.code = "MEMBER_OFFLINE";
@@ -124,7 +123,7 @@ HealthReport make_member_warning(const MemberStatus& member, std::string code, s
                       is_being_copied ? "rebuild wait" : fmt::format("disk replace {} NEW_DISK", member.index));
 }
 
-// The conditions that have not cost redundancy yet, the most serious first.
+// The conditions that leave every member in sync, the most serious first.
 std::vector<HealthReport> list_warnings(const SetStatus& status) {
   std::vector<HealthReport> warnings;
   for (const MemberStatus& member : status.members) {
@@ -133,9 +132,21 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
         member, "MEMBER_CORRUPTING", "has returned " + format_count(member.checksum_error_count, "corrupt block")));
   }
   for (const MemberStatus& member : status.members) {
+    if (member.failure_symptom.empty()) continue;
+    warnings.push_back(make_member_warning(member, "MEMBER_FAILING", member.failure_symptom));
+  }
+  for (const MemberStatus& member : status.members) {
     if (!member.is_slow || is_down(member)) continue;
     warnings.push_back(make_member_warning(
         member, "MEMBER_SLOW", fmt::format("is slow, at {:.1f} ms for a request", member.latency_seconds * 1000)));
+  }
+  for (const MemberStatus& member : status.members) {
+    const std::vector<uint32_t>& others = member.same_drive_members;
+    if (others.empty() || others.front() < member.index) continue;
+    warnings.push_back(make_warning(
+        "SHARED_DRIVE",
+        fmt::format("members {}, {} share drive {}", member.index, fmt::join(others, ", "), member.serial_number),
+        "Give each member a drive of its own", fmt::format("disk replace {} NEW_DISK", others.back())));
   }
   for (const DuplicateDisk& disk : status.duplicate_disks) {
     warnings.push_back(make_warning("DUPLICATE_DISK",
@@ -174,8 +185,7 @@ HealthReport assess_health(const SetStatus& status) {
     return {.code = "RECOVERING", .summary = add_reason("requests wait for recovery")};
   }
   if (status.state == SetState::kUnavailable) return assess_outage(status);
-  const bool is_degraded =
-      status.tolerated_failure_count < status.parity_count || std::ranges::any_of(status.members, is_out_of_sync);
+  const bool is_degraded = std::ranges::any_of(status.members, is_out_of_sync);
   HealthReport report =
       is_degraded ? assess_redundancy(status) : HealthReport{.code = "OK", .summary = "every member is in sync"};
   for (const HealthReport& warning : list_warnings(status)) {
@@ -185,6 +195,8 @@ HealthReport assess_health(const SetStatus& status) {
       report.summary += "; " + warning.summary;
     }
   }
+  if (report.severity == EventSeverity::kWarning && status.tolerated_failure_count == 0)
+    report.severity = EventSeverity::kCritical;
   for (const MemberStatus& member : status.members) {
     if (!member.incoming_address.empty()) report.summary += fmt::format("; member {} is being copied", member.index);
   }

@@ -52,6 +52,9 @@ std::string describe_member(const MemberStatus& member) {
   if (!member.reason.empty()) notes.push_back(member.reason);
   if (member.is_offline && member.reason.empty()) notes.emplace_back("taken offline by the operator");
   if (member.is_slow && member.is_reachable) notes.emplace_back("far slower than the other members");
+  if (!member.failure_symptom.empty()) notes.push_back("failing: it " + member.failure_symptom);
+  if (!member.same_drive_members.empty())
+    notes.push_back(fmt::format("shares its drive with member {}", fmt::join(member.same_drive_members, ", ")));
   if (!member.incoming_address.empty()) notes.push_back("being copied to " + member.incoming_address);
   if (member.dirty_bytes > 0) notes.push_back(format_size(member.dirty_bytes) + " to catch up");
   return fmt::format("{}", fmt::join(notes, "; "));

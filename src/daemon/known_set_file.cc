@@ -15,8 +15,11 @@ struct FileContent {
   std::vector<std::string> configured_disks;
   std::string set_uuid;
   std::vector<std::string> addresses;
+  // Release 2.0.0 stored neither.
+  uint64_t term = 0;
+  uint32_t term_nonce = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileContent, configured_disks, set_uuid, addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileContent, configured_disks, set_uuid, addresses, term, term_nonce)
 
 Status replace_file(const std::filesystem::path& path, const std::string& text) {
   const std::string temporary_path = path.string() + ".new";
@@ -37,12 +40,14 @@ KnownSet KnownSetFile::load() const {
   std::ifstream file(path_);
   const Result<FileContent> content = decode_json<FileContent>(Json::parse(file, nullptr, /*allow_exceptions=*/false));
   if (!content.ok() || !std::ranges::is_permutation(content->configured_disks, configured_disks_)) return {};
-  return {content->set_uuid, content->addresses};
+  return {content->set_uuid, content->addresses, content->term, content->term_nonce};
 }
 
 Status KnownSetFile::update(const KnownSet& known_set) {
   if (known_set.addresses.empty() || std::exchange(stored_, known_set) == known_set) return {};
-  return replace_file(path_, format_json(FileContent{configured_disks_, known_set.set_uuid, known_set.addresses}, 2));
+  return replace_file(path_, format_json(FileContent{configured_disks_, known_set.set_uuid, known_set.addresses,
+                                                     known_set.term, known_set.term_nonce},
+                                         2));
 }
 
 }  // namespace ecvol

@@ -8,7 +8,7 @@
 
 namespace ecvol {
 
-// The file is only a hint: the superblocks decide which disk is a member.
+// The superblocks decide which disk is a member. The file's term only keeps an older copy of the set from starting.
 class KnownSetFile {
  public:
   KnownSetFile(std::filesystem::path path, std::vector<std::string> configured_disks);

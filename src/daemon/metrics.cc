@@ -119,6 +119,8 @@ void add_member_metrics(MetricSnapshot& metrics, const SetStatus& status) {
                  &MemberStatus::checksum_error_count);
   add_per_member("member_latency_seconds", "Recent mean latency of small requests.", &MemberStatus::latency_seconds);
   add_per_member("member_slow", "1 if the member is far slower than the others.", &MemberStatus::is_slow);
+  add_per_member("member_failing", "1 if the member answers but is failing.",
+                 [](const MemberStatus& member) { return !member.failure_symptom.empty(); });
   add_per_member("member_disconnects_total", "Lost connections to the member.", &MemberStatus::disconnect_count);
   add_per_member("rebuild_size_bytes", "Size of the member's rebuild; 0 without one.",
                  from_rebuild(&RebuildStatus::total_bytes));

@@ -14,6 +14,7 @@ void AbsenceCheck::record_reservation(uint64_t key, ReservationEvent event, cons
     term.first_session_time = term.first_session_time.value_or(now);
     term.disks[superblock->disk_uuid].progress_id.reset();
     term.disks[superblock->disk_uuid].absence += get_current_absence(term, superblock->disk_uuid);
+    ++term.disks[superblock->disk_uuid].session_count;
     sessions_[key] = {superblock->promised_term, superblock->disk_uuid, superblock->checkpoint.id};
   } else if (superblock.ok() && !superblock->has_checkpoint()) {
     claim_times_.emplace(superblock->disk_uuid, now);
@@ -67,7 +68,9 @@ void AbsenceCheck::check_checkpoint(const Checkpoint& checkpoint, const Layout& 
     const uint32_t member = slot < member_count ? slot : checkpoint.copied_member;
     const bool is_new_disk = !previous.find_slot(record.disk_uuid);
     const bool is_spare = is_new_disk && std::ranges::count(previous.spare_addresses, record.address) != 0;
-    if (is_spare) {
+    if (is_spare && slot == layout.get_incoming_slot()) {
+      check_symptom(term, checkpoint.slots[member]);
+    } else if (is_spare) {
       check_absence(term, previous.slots[member], fmt::format("spare {} replaces member {}", record.address, member));
     }
     if (has_copy_ended && record.disk_uuid == previous.slots.back().disk_uuid && record.cursor < layout.get_row_count())
@@ -78,6 +81,15 @@ void AbsenceCheck::check_checkpoint(const Checkpoint& checkpoint, const Layout& 
       check_absence(term, previous.slots.back(), fmt::format("the copy of member {} is cancelled", member));
     }
   }
+}
+
+void AbsenceCheck::check_symptom(Term& term, const MemberRecord& record) {
+  ++scheduler_.get_counters()["monitor.checked_symptoms"];
+  const uint64_t error_count = record.media_error_count + record.checksum_error_count;
+  const uint32_t session_count = term.disks[record.disk_uuid].session_count;
+  if (error_count >= 100 || session_count > 5 || delayed_disks_.contains(record.disk_uuid)) return;
+  scheduler_.fail("S5: disk {} is copied to a spare after only {} errors, {} sessions and no delay", record.address,
+                  error_count, session_count);
 }
 
 void AbsenceCheck::check_absence(Term& term, const MemberRecord& record, const std::string& action) {

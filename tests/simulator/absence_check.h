@@ -1,10 +1,12 @@
 // Fails the run if a controller gives a disk up before it has had no session for a total of the spare timeout since its
 // last progress. A disk is given up when a spare or an incomplete copy takes its member over, or when the copy onto it
 // is cancelled. The check reads the checkpoints and the connections, and no state of the engine, so it does not see the
-// dirty row count: FailingDiskTest covers catch-up.
+// dirty row count: FailingDiskTest covers catch-up. The run also fails if a member without a symptom is copied to a
+// spare.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "engine/format/superblock.h"
 #include "simulator/simulated_disk.h"
@@ -21,6 +23,8 @@ class AbsenceCheck {
 
   // `superblock` is the current content of the reserved disk.
   void record_reservation(uint64_t key, ReservationEvent event, const Result<Superblock>& superblock);
+  // The test delays the disk's requests.
+  void record_delay(const Uuid& disk_uuid) { delayed_disks_.insert(disk_uuid); }
   // Compares `checkpoint` with the previous one of its term. Checkpoints may be left out or arrive out of order.
   void check_checkpoint(const Checkpoint& checkpoint, const Layout& layout);
 
@@ -33,6 +37,7 @@ class AbsenceCheck {
   struct Disk {
     Duration absence{};  // Between its last progress and the start of its last session.
     TimePoint session_end_time{};
+    uint32_t session_count = 0;
     // The last checkpoint that showed progress, or that the disk had none to make. It counts once the disk confirms it.
     std::optional<CheckpointId> progress_id{};
   };
@@ -45,6 +50,7 @@ class AbsenceCheck {
   bool has_session(uint64_t term, const Uuid& disk_uuid) const;
   Duration get_current_absence(Term& term, const Uuid& disk_uuid);
   void record_progress(Term& term, const Checkpoint& previous, const Layout& layout);
+  void check_symptom(Term& term, const MemberRecord& record);
   void check_absence(Term& term, const MemberRecord& record, const std::string& action);
 
   Scheduler& scheduler_;
@@ -53,6 +59,7 @@ class AbsenceCheck {
   std::map<uint64_t, Term> terms_;
   std::map<uint64_t, Session> sessions_;  // By reservation key.
   std::map<Uuid, TimePoint> claim_times_;
+  std::set<Uuid> delayed_disks_;
 };
 
 }  // namespace ecvol::simulator

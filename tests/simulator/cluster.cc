@@ -83,7 +83,9 @@ void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operati
   if (out_of_sync_count > superblock->layout.parity_count) {
     scheduler_.fail("M3: a checkpoint on {} records {} members as out of sync", disk.get_name(), out_of_sync_count);
   }
-  if (absence_check_) absence_check_->check_checkpoint(superblock->checkpoint, superblock->layout);
+  if (!absence_check_) return;
+  if (disk.has_delay_function()) absence_check_->record_delay(superblock->disk_uuid);
+  absence_check_->check_checkpoint(superblock->checkpoint, superblock->layout);
 }
 
 std::string Cluster::get_address(const SimulatedDisk& disk) const {

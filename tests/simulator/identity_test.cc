@@ -133,6 +133,69 @@ TEST_F(CopiedSetTest, SetThatMovesBackFindsTheMemberThatMissedTheMove) {
   set_.verify_volumes();
 }
 
+// The copy has run and was written to while the originals were off. No drive has a serial number.
+class ReturningOriginalTest : public CopiedSetTest {
+ protected:
+  ReturningOriginalTest() {
+    set_powered(originals_, false);
+    set_.select_node(cluster_.start_controller(copies_));
+    set_.wait_for_state(SetState::kHealthy);
+    set_.fill_volume(volume_);
+    known_set_ = set_.get_controller().get_known_set();
+  }
+
+  void attach_original_at_its_copy(uint32_t member) {
+    cluster_.get_disk(copies_[member]).power_off();
+    cluster_.swap_addresses(set_.get_disk(member), cluster_.get_disk(copies_[member]));
+    set_.get_disk(member).power_on();
+  }
+
+  void expect_refusal_of_all_originals() {
+    for (uint32_t member = 0; member < copies_.size(); ++member) attach_original_at_its_copy(member);
+    const uint64_t write_count = read_superblock(set_.get_disk(0))->write_count;
+    set_.select_node(cluster_.start_controller(copies_, known_set_));
+    set_.run_for(1s);
+    EXPECT_EQ(set_.get_status().outage_cause, OutageCause::kCopiedSet);
+    EXPECT_THAT(set_.get_status().reason, HasSubstr(copies_[0] + " and 4 more belong to another copy"));
+    EXPECT_EQ(read_superblock(set_.get_disk(0))->write_count, write_count);
+  }
+
+  KnownSet known_set_;
+};
+
+TEST_F(ReturningOriginalTest, OneAtTheAddressOfItsCopyIsNamedAndNotWritten) {
+  const uint64_t write_count = read_superblock(set_.get_disk(2))->write_count;
+  attach_original_at_its_copy(2);
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) {
+      set_.crash_controller();
+      set_.select_node(cluster_.start_controller(copies_));
+    }
+    set_.run_for(1s);
+    EXPECT_THAT(set_.get_status().members[2].reason, HasSubstr(copies_[2] + " belongs to another copy"));
+    ASSERT_EQ(read_superblock(set_.get_disk(2))->write_count, write_count);
+  }
+  set_.require_ok(set_.call(set_.get_controller().replace_disk(2, copies_[2], {.force = true})));
+  set_.wait_for_state(SetState::kHealthy);
+  set_.verify_volumes();
+}
+
+TEST_F(ReturningOriginalTest, AllAtTheAddressesOfTheirCopiesAreNotServed) {
+  stop_controller();
+  expect_refusal_of_all_originals();
+}
+
+TEST_F(ReturningOriginalTest, AllThatHaveRunForMoreTermsThanTheirCopiesAreNotServed) {
+  stop_controller();
+  set_powered(originals_, true);
+  for (int count = 0; count < 3; ++count) {
+    start_controller(originals_, originals_);
+    set_.wait_for_state(SetState::kHealthy);
+    stop_controller();
+  }
+  expect_refusal_of_all_originals();
+}
+
 // The copy has run without the originals, and has lost the volume. The parameter is its number of terms.
 class DivergedSetTest : public CopiedSetTest, public testing::WithParamInterface<uint32_t> {
  protected:

@@ -101,6 +101,7 @@ class SimulatedDisk {
   // Ends the faults of add_read_fault(). Reads that have already started to fail still fail.
   void clear_read_faults() { read_faults_.clear_faults(); }
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
+  bool has_delay_function() const { return delay_function_ != nullptr; }
   void set_write_fault_function(WriteFaultFunction function) { write_fault_function_ = std::move(function); }
   // Applies `fault` once, to the next write of `block_index`.
   void set_next_write_fault(uint64_t block_index, WriteFault fault) { next_write_faults_[block_index] = fault; }

@@ -60,6 +60,10 @@ SetStatus ActiveSet::get_status() const {
     member.model = state.get_drive_identity().model;
     member.serial_number = state.get_drive_identity().serial_number;
     member.slot = state.get_drive_identity().slot;
+    if (const auto diagnosis = view->slots[index].failure_detector.get_diagnosis(checkpoint.slots[index].disk_uuid)) {
+      member.failure_symptom = diagnosis->symptom;
+      member.is_unreliable = diagnosis->is_recent;
+    }
     if (!member.is_reachable && !member.is_offline) {
       member.reason = state.get_reason();
       if (state.is_in_state(ConnectionState::kFailed)) member.state = MemberState::kFailed;
@@ -72,6 +76,7 @@ SetStatus ActiveSet::get_status() const {
     rebuild.bytes_per_second = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).bytes_per_second.load() : 0;
     if (rebuild.bytes_per_second != 0) rebuild.eta_seconds = walker_.get_progress(slot).eta_seconds;
   }
+  update_tolerated_failures(status);
   for (const std::string& address : status.spare_addresses) {
     const auto problem = view->spare_problems.find(address);
     status.spares.push_back(problem == view->spare_problems.end() ? SpareStatus{.address = address}

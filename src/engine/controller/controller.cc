@@ -148,6 +148,7 @@ class Controller::Implementation {
     factor = has_served_ ? 1 : std::min(factor * (has_displaced_controller ? 2 : 1), kMaxDisplacementFactor);
     for (const MemberStatus& member : active->get_status().members)
       standby_options_.addresses.push_back(member.address);
+    standby_options_.known_set = get_known_set();
     set_active(nullptr);
   }
 
@@ -213,7 +214,9 @@ class Controller::Implementation {
   }
 
   void update_known_set(const SetStatus& status) {
-    KnownSet known_set{.set_uuid = status.set_uuid};
+    KnownSet known_set = active_ ? KnownSet{} : standby_->get_known_set();
+    if (active_) known_set.record_term(status.set_uuid, active_->get_membership().get_view()->current.lineage);
+    known_set.addresses.clear();
     for (const MemberStatus& member : status.members) {
       if (active_ || standby_->is_trusted(member.address)) known_set.addresses.push_back(member.address);
     }

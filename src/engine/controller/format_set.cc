@@ -4,6 +4,7 @@
 #include "base/task_group.h"
 #include "engine/controller/offline.h"
 #include "engine/membership/disk_usage.h"
+#include "engine/membership/shared_drive.h"
 
 namespace ecvol {
 namespace {
@@ -28,6 +29,16 @@ Task<Result<std::vector<DiskHandle>>> open_disks(DiskConnector& connector, const
     disks.push_back(*std::move(disk));
   }
   co_return disks;
+}
+
+Status check_separate_drives(const std::vector<DiskHandle>& disks) {
+  for (auto disk = disks.begin(); disk != disks.end(); ++disk) {
+    for (auto other = disks.begin(); other != disk; ++other) {
+      ECVOL_RETURN_IF_ERROR(check_other_drive(disk->get_address(), disk->get_drive_identity(), other->get_address(),
+                                              other->get_drive_identity()));
+    }
+  }
+  return {};
 }
 
 Task<Status> check_formattable(DiskConnector& connector, DiskHandle& disk, bool force) {
@@ -82,6 +93,7 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   }
   Result<std::vector<DiskHandle>> disks = co_await open_disks(connector, addresses, false);
   if (!disks.ok()) co_return disks.status();
+  if (!options.force) ECVOL_CO_RETURN_IF_ERROR(check_separate_drives(*disks));
   const DiskHandle& smallest = *std::ranges::min_element(*disks, {}, &DiskHandle::get_size);
   const Result<Layout> layout = compute_layout(options, smallest.get_size());
   if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());

@@ -53,8 +53,11 @@ struct MemberStatus {
   std::string model;
   std::string serial_number;
   std::string slot;
-  double latency_seconds = 0;  // The recent mean of small requests.
-  bool is_slow = false;        // Its latency has been far above the other members' for several seconds.
+  double latency_seconds = 0;   // The recent mean of small requests.
+  bool is_slow = false;         // Its latency has been far above the other members' for several seconds.
+  std::string failure_symptom;  // Why the disk counts as failing although it answers; otherwise empty.
+  bool is_unreliable = false;   // The symptom is recent, so tolerated_failure_count does not rely on this member.
+  std::vector<uint32_t> same_drive_members;  // The other members on this member's drive.
   // Since the disk joined the set.
   uint64_t media_error_count = 0;
   uint64_t checksum_error_count = 0;

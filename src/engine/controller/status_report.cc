@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/membership/shared_drive.h"
+
 namespace ecvol {
 namespace {
 
@@ -55,6 +57,28 @@ ChecksumStatus describe_checksums(const Layout& layout, const ChecksumRecord& re
 
 }  // namespace
 
+void update_tolerated_failures(SetStatus& status) {
+  uint32_t lost_count = 0;
+  // The number of members that each drive's failure would cost, at the index of its first member.
+  std::vector<uint32_t> loss_counts(status.members.size());
+  for (MemberStatus& member : status.members) {
+    uint32_t first_index = member.index;
+    member.same_drive_members.clear();
+    for (const MemberStatus& other : status.members) {
+      if (other.index == member.index || !is_same_drive(member, other)) continue;
+      member.same_drive_members.push_back(other.index);
+      first_index = std::min(first_index, other.index);
+    }
+    ++(member.state == MemberState::kInSync && !member.is_unreliable ? loss_counts[first_index] : lost_count);
+  }
+  std::ranges::sort(loss_counts, std::greater());
+  status.tolerated_failure_count = 0;
+  for (const uint32_t loss_count : loss_counts) {
+    lost_count += loss_count;
+    if (lost_count <= status.parity_count) ++status.tolerated_failure_count;
+  }
+}
+
 SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const Checkpoint& checkpoint,
                               BitMask reachable_slots) {
   SetStatus status{.set_uuid = set_uuid.to_string(),
@@ -87,7 +111,7 @@ SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const 
     is_rebuilding |= member.state == MemberState::kRebuilding || member.state == MemberState::kCatchingUp ||
                      !member.incoming_address.empty();
   }
-  status.tolerated_failure_count = layout.parity_count - std::min(lost_count, layout.parity_count);
+  update_tolerated_failures(status);
   if (lost_count > layout.parity_count) {
     status.state = SetState::kUnavailable;
     status.outage_cause = OutageCause::kMembersLost;

@@ -40,6 +40,15 @@ bool Lineage::has_diverged_from(const Lineage& other) const {
   return lacks_committed_checkpoint(*this, other) || lacks_committed_checkpoint(other, *this);
 }
 
+Lineage::Term Lineage::get_committed_term() const {
+  const auto found = std::ranges::find(terms, committed_id.term, &Term::term);
+  return found != terms.end() ? *found : Term{};
+}
+
+bool Lineage::lacks_term(const Term& expected) const {
+  return lacks_committed_checkpoint(*this, {.committed_id = {expected.term, 0}, .terms = {expected}});
+}
+
 void Lineage::add_former_location(std::string_view address_or_serial_number, uint64_t move_term) {
   if (!address_or_serial_number.empty())
     append_entry(former_locations, {.move_term = move_term, .crc = compute_text_crc(address_or_serial_number)});
@@ -55,6 +64,12 @@ uint64_t Lineage::find_move_term(DiskLocation location) const {
     }
   }
   return move_term;
+}
+
+bool Lineage::has_moved_between(uint64_t first_term, uint64_t last_term) const {
+  return std::ranges::any_of(former_locations, [&](const FormerLocation& former) {
+    return first_term < former.move_term && former.move_term <= last_term;
+  });
 }
 
 void Lineage::forget_move(DiskLocation location) {

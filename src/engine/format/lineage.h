@@ -45,11 +45,17 @@ struct Lineage {
   void begin_term(CheckpointId parent_id, uint64_t term, uint32_t nonce);
   // Whether one of the two lacks a checkpoint that the other has committed, so that they cannot be of one set.
   bool has_diverged_from(const Lineage& other) const;
+  // The newest term with a committed checkpoint. Its number is zero if none is known.
+  Term get_committed_term() const;
+  // Whether the lineage shows that it does not descend from `expected`.
+  bool lacks_term(const Term& expected) const;
 
   // Ignores an empty `address_or_serial_number`.
   void add_former_location(std::string_view address_or_serial_number, uint64_t move_term);
   // The term in which the set last left `location`, or zero. A disk there with an earlier checkpoint is an original.
   uint64_t find_move_term(DiskLocation location) const;
+  // Whether the set moved after `first_term`, and no later than in `last_term`.
+  bool has_moved_between(uint64_t first_term, uint64_t last_term) const;
   // The set has a member at `location` again, so the move that left it was only a change of addresses.
   void forget_move(DiskLocation location);
 

@@ -127,6 +127,12 @@ class Assembler {
 
 }  // namespace
 
+void KnownSet::record_term(const std::string& running_set_uuid, const Lineage& lineage) {
+  if (std::exchange(set_uuid, running_set_uuid) != running_set_uuid) addresses.clear();
+  term = lineage.get_committed_term().term;
+  term_nonce = lineage.get_committed_term().nonce;
+}
+
 Assembly assemble_set(const std::vector<FoundDisk>& disks, CheckpointId id_limit) {
   return Assembler(disks, id_limit).assemble_members();
 }

@@ -29,12 +29,17 @@ struct DuplicateDisk {
   std::string address;
 };
 
-// The members' addresses when a controller last saw the set. They are only a hint.
+// The set as a controller last saw it running.
 struct KnownSet {
   bool operator==(const KnownSet&) const = default;
+  // Forgets the addresses if they are of another set than `running_set_uuid`.
+  void record_term(const std::string& running_set_uuid, const Lineage& lineage);
 
   std::string set_uuid;
-  std::vector<std::string> addresses;
+  std::vector<std::string> addresses;  // Of the members. They are only a hint.
+  // The newest committed term. Disks that do not descend from it are an older copy of the set (M11).
+  uint64_t term = 0;
+  uint32_t term_nonce = 0;
 };
 
 struct Assembly {

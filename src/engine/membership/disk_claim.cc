@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "engine/membership/disk_usage.h"
+#include "engine/membership/shared_drive.h"
 
 namespace ecvol {
 namespace {
@@ -56,6 +57,17 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
     }
   }
   co_return options.force ? Status{} : co_await disk.check_blank(table.set_uuid);
+}
+
+Status check_drive_unshared(const MemberTable& table, const std::string& address, const DriveIdentity& drive,
+                            std::optional<uint32_t> replaced_member) {
+  for (uint32_t slot = 0; table.has_slot(slot); ++slot) {
+    const uint32_t member = slot < table.layout.get_member_count() ? slot : table.state.copied_member;
+    if (member == replaced_member) continue;
+    ECVOL_RETURN_IF_ERROR(check_other_drive(address, drive, fmt::format("member {}", member),
+                                            table.get_member(slot).get_drive_identity()));
+  }
+  return {};
 }
 
 Task<Result<Uuid>> claim_new_disk(MemberTable& table, std::string address, ClaimOptions options) {

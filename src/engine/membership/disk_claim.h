@@ -13,6 +13,9 @@ struct ClaimOptions {
 
 // Fails unless `options` allow the disk to be overwritten. Does not look for other running sets.
 Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions options);
+// Fails if `drive`, which holds the disk at `address`, also holds a member other than `replaced_member`, or its copy.
+Status check_drive_unshared(const MemberTable& table, const std::string& address, const DriveIdentity& drive,
+                            std::optional<uint32_t> replaced_member);
 // Returns the disk's new UUID. The caller holds the change lock, and checks the failure budget afterwards.
 Task<Result<Uuid>> claim_new_disk(MemberTable& table, std::string address, ClaimOptions options);
 

@@ -60,6 +60,9 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
     co_return co_await commit_change();
 
   ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));
+  // The claim has a more exact message for a disk that is a member itself.
+  if (!options.force && !(probe.superblock.ok() && table_.find_slot(*probe.superblock)))
+    ECVOL_CO_RETURN_IF_ERROR(check_drive_unshared(table_, address, probe.identity, member));
   ClaimOptions claim_options{.force = options.force};
   if (options.force && !table_.has_session(member)) claim_options.overwritable_uuid = record.disk_uuid;
   const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, claim_options);
@@ -94,6 +97,7 @@ Task<Status> DiskCommands::cancel_replacement(uint32_t member) {
     context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
                         member, table_.state.slots.back().address);
     copier_.cancel_copy();
+    table_.slots[member].declined_copy_source = record.disk_uuid;
   } else if (record.is_rebuilding && !record.address.empty()) {
     // The rebuilt rows may be what keeps the set readable without a member that died a moment ago.
     co_await table_.confirm_sessions();
@@ -164,6 +168,8 @@ Task<Status> DiskCommands::clear_errors(uint32_t member) {
   SlotStatistics& statistics = table_.sessions.get_statistics(member);
   context_.emit_event(EventSeverity::kInfo, "errors_cleared", "member {} had {} media errors and {} checksum errors",
                       member, statistics.media_error_count.exchange(0), statistics.checksum_error_count.exchange(0));
+  table_.slots[member].failure_detector = {};
+  table_.slots[member].declined_copy_source.reset();
   co_return co_await commit_change();
 }
 

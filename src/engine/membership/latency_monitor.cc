@@ -9,13 +9,18 @@ namespace {
 // that slows every disk names none, and neither does a difference that tenants cannot notice.
 constexpr int kMedianFactor = 4;
 constexpr int kHedgeDelayFactor = 5;
+// Fast drives are far below that sum. A latency is also high above this multiple of the median, if it exceeds half of
+// the minimum hedge delay.
+constexpr int kFastMedianFactor = 12;
 // A disk is slow when its intervals with a high latency outnumber the others by this count, and until they no longer
 // do.
 constexpr uint32_t kSlowIntervalCount = 5;
 
 void judge_latency(MemberTable& table, uint32_t member, Duration median) {
   DiskLatency& latency = table.slots[member].latency;
-  const Duration limit = kMedianFactor * median + kHedgeDelayFactor * table.context.options.min_hedge_delay;
+  const Duration hedge_delay = table.context.options.min_hedge_delay;
+  const Duration limit = std::min(kMedianFactor * median + kHedgeDelayFactor * hedge_delay,
+                                  std::max(kFastMedianFactor * median, hedge_delay / 2));
   if (latency.mean <= limit) {
     if (latency.high_interval_count != 0) --latency.high_interval_count;
     if (latency.high_interval_count == 0) latency.is_slow = false;

@@ -39,7 +39,12 @@ bool MemberTable::is_of_this_set(const Superblock& superblock) const {
 
 Status MemberTable::check_lineage(const Superblock& superblock, DiskLocation location) const {
   if (superblock.set_uuid != set_uuid || !superblock.has_checkpoint()) return {};
-  if (is_of_this_set(superblock) && superblock.checkpoint.id.term >= state.lineage.find_move_term(location)) return {};
+  const uint64_t term = superblock.checkpoint.id.term;
+  // If the member's disk took part in a move, a disk from before that move is its original, wherever it appears.
+  const std::optional<uint32_t> slot = find_slot(superblock);
+  const bool is_original = term < state.lineage.find_move_term(location) ||
+                           (slot && state.lineage.has_moved_between(term, state.slots[*slot].confirmed.term));
+  if (is_of_this_set(superblock) && !is_original) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "disk {} belongs to another copy of the set; disk replace --force overwrites it", location.address);
 }

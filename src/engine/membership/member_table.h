@@ -3,6 +3,7 @@
 
 #include "engine/membership/absence_timer.h"
 #include "engine/membership/checkpointer.h"
+#include "engine/membership/failure_detector.h"
 #include "engine/membership/member.h"
 #include "engine/membership/takeover.h"
 
@@ -36,6 +37,8 @@ class MemberTable {
     DiskLatency latency;
     std::vector<uint64_t> lost_fragment_heads;  // The record's has_lost_fragments ends when the tails pass these.
     bool was_claimed_automatically = false;
+    FailureDetector failure_detector{};
+    std::optional<Uuid> declined_copy_source{};  // The operator has cancelled a copy of this disk.
   };
   // Held during a change of disks, which may take several round trips.
   using ChangeLock = std::unique_ptr<MemberTable, void (*)(MemberTable*)>;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/membership/failure_monitor.h"
 #include "engine/membership/latency_monitor.h"
 
 namespace ecvol {
@@ -33,6 +34,7 @@ void Membership::start() {
   connector_.start();
   tasks.spawn(supervise());
   tasks.spawn(monitor_latencies(table_));
+  tasks.spawn(monitor_failures(table_));
 }
 
 void Membership::start_service() {

@@ -74,7 +74,7 @@ class Membership {
   MemberTable table_;
   MemberConnector connector_;
   MemberCopier copier_{table_};
-  SparePool spares_{table_};
+  SparePool spares_{table_, copier_};
   LagMonitor lag_monitor_{context_, sessions_};
   DiskCommands commands_{table_, copier_};
 

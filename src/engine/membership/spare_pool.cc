@@ -4,6 +4,7 @@
 
 #include "engine/membership/disk_claim.h"
 #include "engine/membership/member_connector.h"
+#include "engine/membership/shared_drive.h"
 
 namespace ecvol {
 
@@ -80,6 +81,7 @@ Task<> SparePool::keep_reserved(std::string address) {
     }
     // A claim of the disk also ends these writes, so only the next reservation tells whether the spare has failed.
     spare.disk_uuid = reserved->superblock.disk_uuid;
+    spare.drive = reserved->disk.get_drive_identity();
     table_.sessions.changed.notify_all();
     while (co_await sleep_while_listed(address, delay) &&
            (co_await reserved->disk.write_superblock(reserved->superblock)).ok()) {
@@ -102,6 +104,14 @@ Task<Status> SparePool::add_spare(std::string address, bool force) {
     if (table_.state.spare_addresses.size() >= kMaxSpareCount) {
       co_return make_error(ErrorCode::kFailedPrecondition, "the set already has {} spares, which is the limit",
                            kMaxSpareCount);
+    }
+    // The claim has a more exact message for a disk that is a member itself.
+    if (!force && !(probe.superblock.ok() && table_.find_slot(*probe.superblock))) {
+      ECVOL_CO_RETURN_IF_ERROR(check_drive_unshared(table_, address, probe.identity, std::nullopt));
+      for (const auto& [other_address, other] : spares_) {
+        if (is_listed(other_address))
+          ECVOL_CO_RETURN_IF_ERROR(check_other_drive(address, probe.identity, "spare " + other_address, other.drive));
+      }
     }
     ECVOL_CO_RETURN_IF_ERROR((co_await claim_new_disk(table_, address, {.force = force})).status());
     table_.state.spare_addresses.push_back(address);
@@ -135,18 +145,31 @@ bool SparePool::needs_spare(uint32_t member) const {
   return !table_.is_being_copied(member) && table_.is_given_up(member);
 }
 
+bool SparePool::needs_copy(uint32_t member) const {
+  const MemberRecord& record = table_.state.slots[member];
+  const MemberTable::Slot& slot = table_.slots[member];
+  if (!slot.failure_detector.get_diagnosis(record.disk_uuid) || slot.declined_copy_source == record.disk_uuid ||
+      table_.has_copy() || record.is_rebuilding || !table_.has_session(member) || table_.sessions.has_excess_loss()) {
+    return false;
+  }
+  // One spare is kept for each disconnected member, which may be given up soon.
+  const BitMask disconnected = table_.layout.get_all_members() - table_.sessions.get_connected_members();
+  return table_.state.spare_addresses.size() > get_problems().size() + disconnected.get_count();
+}
+
 Task<> SparePool::activate_spares() {
   std::vector<std::string>& addresses = table_.state.spare_addresses;
   const auto is_usable = [&](const std::string& address) { return !get_problems().contains(address); };
   while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
     for (const uint32_t member : table_.layout.get_all_members()) {
-      if (!needs_spare(member)) continue;
+      if (!needs_spare(member) && !needs_copy(member)) continue;
       const auto usable = std::ranges::find_if(addresses, is_usable);
       if (usable == addresses.end()) continue;
       // The rotation gives the next attempt another spare.
       std::ranges::rotate(addresses, usable + 1);
       const std::string address = addresses.back();
-      const Status status = co_await activate_spare(member, address);
+      Task<Status> change = needs_spare(member) ? activate_spare(member, address) : copy_to_spare(member, address);
+      const Status status = co_await change;
       if (status.ok() || context_.scope.is_stopped()) continue;
       context_.emit_event(EventSeverity::kWarning, "spare_failed", "spare {} cannot replace member {}: {}", address,
                           member, get_message(status));
@@ -166,6 +189,18 @@ Task<Status> SparePool::activate_spare(uint32_t member, std::string address) {
   table_.assign_disk(member, *disk_uuid, address);
   context_.counters.spare_activations.add();
   context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is rebuilt onto {}", member, address);
+  co_return Status{};
+}
+
+Task<Status> SparePool::copy_to_spare(uint32_t member, std::string address) {
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  ECVOL_CO_RETURN_IF_ERROR(lock.status());
+  if (!needs_copy(member) || !is_listed(address)) co_return Status{};
+  const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {});
+  if (!disk_uuid.ok() || !needs_copy(member)) co_return disk_uuid.status();
+  copier_.start_copy(member, *disk_uuid, address);
+  context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is failing, and is copied to {}", member,
+                      address);
   co_return Status{};
 }
 

@@ -1,4 +1,4 @@
-// Keeps the spares reserved and probed, and gives them to members that are given up.
+// Keeps the spares reserved and probed, and gives them to members that are given up or failing.
 //
 // A spare holds a superblock of the set without a checkpoint. The controller rewrites it as often as an idle member's,
 // which tests the disk and shows to other sets that it is in use.
@@ -6,14 +6,14 @@
 
 #include <map>
 
-#include "engine/membership/member_table.h"
+#include "engine/membership/member_copier.h"
 
 namespace ecvol {
 
 // Belongs to the control thread.
 class SparePool {
  public:
-  explicit SparePool(MemberTable& table) : table_(table), context_(table.context) {}
+  SparePool(MemberTable& table, MemberCopier& copier) : table_(table), context_(table.context), copier_(copier) {}
   void start();
 
   // `force` overwrites a disk that is not blank.
@@ -27,6 +27,7 @@ class SparePool {
   struct Spare {
     Status problem;
     std::optional<Uuid> disk_uuid;  // While it is reserved.
+    DriveIdentity drive;            // As of the last reservation.
   };
   struct ReservedSpare {
     DiskHandle disk;
@@ -42,11 +43,14 @@ class SparePool {
   Task<Result<ReservedSpare>> reserve_spare(std::string address);
   Task<Status> check_spare(std::string address);
   bool needs_spare(uint32_t member) const;
+  bool needs_copy(uint32_t member) const;
   Task<> activate_spares();
   Task<Status> activate_spare(uint32_t member, std::string address);
+  Task<Status> copy_to_spare(uint32_t member, std::string address);
 
   MemberTable& table_;
   Context& context_;
+  MemberCopier& copier_;
   std::map<std::string, Spare> spares_;  // Has an entry while keep_reserved() runs for the address.
 };
 

@@ -151,6 +151,22 @@ bool Standby::check_for_mixed_copies(const Survey& survey) {
   return true;
 }
 
+bool Standby::check_for_older_copy(const Survey& survey) {
+  const Superblock& newest = *survey.assembly.newest;
+  const KnownSet& known_set = standby_options_.known_set;
+  if (known_set.term == 0 || newest.set_uuid.to_string() != known_set.set_uuid ||
+      (newest.checkpoint.id.term >= known_set.term &&
+       !newest.checkpoint.lineage.lacks_term({known_set.term, known_set.term_nonce}))) {
+    return false;
+  }
+  const std::map<uint32_t, size_t>& members = survey.assembly.disk_by_member;
+  status_handler_(
+      &newest, {}, Condition::kCopiedSet,
+      fmt::format("disk {} and {} more belong to another copy of the set, which lacks the writes of term {}",
+                  survey.disks[members.begin()->second].address, members.size() - 1, known_set.term));
+  return true;
+}
+
 Standby::Activity Standby::assess_activity(const Survey& survey) {
   const Superblock& newest = *survey.assembly.newest;
   const Duration lease_duration = std::max(options_.lease_duration, Duration(newest.checkpoint.lease_nanoseconds));
@@ -259,6 +275,7 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
     if (activity.live.get_count() < newest.layout.data_count) {
       if (activity.is_settled) report_missing_members(survey, activity);
     } else if (activity.is_controller_running) {
+      standby_options_.known_set.record_term(newest.set_uuid.to_string(), newest.checkpoint.lineage);
       status_handler_(&newest, activity.live, Condition::kOtherControllerActive,
                       fmt::format("the controller of term {} holds the lease", term));
     } else {
@@ -272,6 +289,7 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
     status_handler_(&newest, activity.live, Condition::kWaiting, "waiting for the remaining disks to answer");
     co_return std::nullopt;
   }
+  if (check_for_older_copy(survey)) co_return std::nullopt;
   Result<TakeoverResult> result = co_await take_over(survey, activity);
   if (result.ok()) co_return *std::move(result);
   status_handler_(nullptr, {},

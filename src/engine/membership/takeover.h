@@ -59,6 +59,8 @@ class Standby {
   Task<> stop();
   // Whether a takeover may write to the disk at `address`.
   bool is_trusted(const std::string& address) const { return trusted_addresses_.contains(address); }
+  // The term follows that of a running controller.
+  const KnownSet& get_known_set() const { return standby_options_.known_set; }
 
  private:
   // The disks at the trusted addresses.
@@ -84,6 +86,8 @@ class Standby {
   Task<bool> check_for_originals(const Survey& survey);
   // Returns whether the disks of two copies of the set are listed, and the intended copy is uncertain.
   bool check_for_mixed_copies(const Survey& survey);
+  // Returns whether the disks lack a term that this controller has seen committed.
+  bool check_for_older_copy(const Survey& survey);
   Activity assess_activity(const Survey& survey);
   bool should_take_over(const Superblock& newest, const Activity& activity);
   void report_missing_members(const Survey& survey, const Activity& activity);
@@ -98,7 +102,7 @@ class Standby {
   const EngineOptions& options_;
   const Timeouts timeouts_{options_};
   DiskConnector& connector_;
-  const StandbyOptions standby_options_;
+  StandbyOptions standby_options_;
   StatusHandler status_handler_;
   Scope scope_;
   DiskObserver observer_;

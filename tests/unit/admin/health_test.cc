@@ -83,12 +83,25 @@ TEST(HealthTest, WarnsBeforeRedundancyIsLost) {
   expect_warning("NO_CHECKSUMS", "no space");
   status.duplicate_disks.push_back({4, "/dev/copy"});
   expect_warning("DUPLICATE_DISK", "/dev/copy is a copy of member 4");
+  status.members[3].same_drive_members = {5};
+  status.members[5].same_drive_members = {3};
+  expect_warning("SHARED_DRIVE", "members 3, 5 share");
   status.members[1].is_slow = true;
   expect_warning("MEMBER_SLOW", "member 1");
+  status.members[4].failure_symptom = "has disconnected 6 times";
+  expect_warning("MEMBER_FAILING", "member 4 has disconnected 6 times");
   status.members[2].checksum_error_count = 10;
   expect_warning("MEMBER_CORRUPTING", "member 2");
   lose_member(status, 0);
   expect_warning("MEMBER_DOWN", "member 0 is absent; member 2 has returned 10 corrupt blocks");
+}
+
+TEST(HealthTest, FailingMembersThatLeaveNoRedundancyAreCritical) {
+  SetStatus status = make_healthy_status();
+  status.members[1].failure_symptom = status.members[2].failure_symptom = "has had 200 media errors";
+  status.tolerated_failure_count = 0;
+  EXPECT_EQ(assess_health(status).code, "MEMBER_FAILING");
+  EXPECT_EQ(assess_health(status).severity, EventSeverity::kCritical);
 }
 
 TEST(HealthTest, OneWarningHidesNoOther) {
