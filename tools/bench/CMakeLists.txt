@@ -1,2 +1,2 @@
-ecvol_add_library(bench ecvol_campaign ecvol_cluster ecvol_workload ecvol_command_line)
+ecvol_add_library(bench ecvol_campaign ecvol_checksum_store ecvol_cluster ecvol_workload ecvol_command_line)
 ecvol_add_program(ecvol-bench ecvol_bench)

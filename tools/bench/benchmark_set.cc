@@ -9,6 +9,7 @@
 #include "io/file_descriptor.h"
 #include "io/socket.h"
 #include "tools/bench/interruption.h"
+#include "tools/bench/table_aging.h"
 #include "tools/cluster/memory_usage.h"
 
 namespace ecvol {
@@ -44,12 +45,21 @@ ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
                          .cpus = setup.set_cpus,
                          .disk_cpus = setup.disk_cpus,
                          .is_bound_to_parent = kind != SetKind::kPersistent};
-  if (kind != SetKind::kSparse) options.disk_arguments.emplace_back("--preallocate");
+  options.disk_arguments.push_back(setup.compact ? fmt::format("--store-size={}", setup.compact->store_size)
+                                                 : "--preallocate");
   for (const std::string& option : setup.disk_options) options.disk_arguments.push_back("--" + option);
   for (const std::string& setting : setup.controller_settings) {
     options.controller_arguments.insert(options.controller_arguments.end(), {"--set", setting});
   }
   return options;
+}
+
+Status check_store_memory(const BenchmarkSetup& setup) {
+  const uint64_t available_bytes = measure_resources(setup.parent_directory).available_bytes;
+  if (setup.compact->store_size <= available_bytes / (kMemberCount + 1)) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "{} disks with store_size={} exceed the {} available for them; lower --disk-size or --store-size",
+                    kMemberCount + 1, format_size(setup.compact->store_size), format_size(available_bytes));
 }
 
 bool is_healthy(const SetStatus& status) {
@@ -73,16 +83,22 @@ std::string make_volume_name(uint32_t index) {
 Result<std::unique_ptr<BenchmarkSet>> BenchmarkSet::create_set(const BenchmarkSetup& setup,
                                                                const std::filesystem::path& directory, SetKind kind) {
   spdlog::info("starting {} disks of {} in {}", kMemberCount + 1, format_size(setup.disk_size), directory.string());
-  Result<LocalCluster> cluster = LocalCluster::create_cluster(directory, make_cluster_options(setup, kind));
+  Result<uint64_t> log_capacity = 0;
+  const auto age_table = [&](const LocalCluster& formatted) {
+    if (!setup.compact) return Status();
+    spdlog::info("aging the checksum table in compact stores of {}", format_size(setup.compact->store_size));
+    log_capacity = age_checksum_table(formatted, setup.compact->log_fraction);
+    return log_capacity.status();
+  };
+  if (setup.compact) ECVOL_RETURN_IF_ERROR(check_store_memory(setup));
+  Result<LocalCluster> cluster = LocalCluster::create_cluster(directory, make_cluster_options(setup, kind), age_table);
   if (!cluster.ok()) return cluster.status();
   std::unique_ptr<BenchmarkSet> set(new BenchmarkSet(setup, *std::move(cluster)));
   ECVOL_RETURN_IF_ERROR(set->cluster_.kill_node(set->get_standby()));
   ECVOL_RETURN_IF_ERROR(set->create_volumes());
   ECVOL_RETURN_IF_ERROR(set->attach_to_set(InitialContent::kZeros));
-  if (kind != SetKind::kSparse) {
-    spdlog::info("prefilling {} volumes of {}", set->volumes_.size(), format_size(set->volumes_.front().size_bytes));
-    ECVOL_RETURN_IF_ERROR(set->generator_->prefill_volumes());
-  }
+  ECVOL_RETURN_IF_ERROR(set->fill_volumes());
+  set->checksum_log_capacity_ = *log_capacity;
   set->is_persistent_ = kind == SetKind::kPersistent;
   return set;
 }
@@ -147,6 +163,13 @@ uint64_t BenchmarkSet::get_controller_peak_bytes() const {
   return get_peak_resident_bytes(cluster_.get_node_status(get_controller()).process_id);
 }
 
+Result<double> BenchmarkSet::read_store_fraction(uint32_t member_index) const {
+  const Result<std::string> reply = cluster_.send_disk_command(members_[member_index], "store-usage");
+  const Result<uint64_t> used_bytes = reply.ok() ? parse_count(*reply) : reply.status();
+  if (!used_bytes.ok()) return used_bytes.status();
+  return static_cast<double>(*used_bytes) / setup_.compact->store_size;
+}
+
 Result<uint64_t> BenchmarkSet::count_decoded_bytes() const {
   const Result<std::vector<VolumeInfo>> volumes = get_admin().list_volumes();
   if (!volumes.ok()) return volumes.status();
@@ -158,7 +181,7 @@ Result<uint64_t> BenchmarkSet::count_decoded_bytes() const {
 Status BenchmarkSet::kill_member(uint32_t index) const {
   ECVOL_RETURN_IF_ERROR(cluster_.kill_node(members_[index]));
   const auto is_lost = [index](const SetStatus& status) {
-    return status.members.at(index).state != MemberState::kInSync;
+    return status.members.at(index).state != MemberState::kInSync && !status.members.at(index).is_reachable;
   };
   return wait_for_status(fmt::format("member {} to be absent", index), is_lost).status();
 }
@@ -170,7 +193,8 @@ Status BenchmarkSet::replace_member(uint32_t index) {
 }
 
 Status BenchmarkSet::prepare_blank_disk() const {
-  ECVOL_RETURN_IF_ERROR(overwrite_with_zeros(blank_disk_.file_path, cluster_.get_options().disk_size));
+  ECVOL_RETURN_IF_ERROR(
+      overwrite_with_zeros(blank_disk_.file_path, setup_.compact ? kBlockSize : cluster_.get_options().disk_size));
   // A new drive has no reservation either.
   std::error_code error;
   std::filesystem::remove(blank_disk_.file_path.string() + ".reservation", error);
@@ -178,21 +202,26 @@ Status BenchmarkSet::prepare_blank_disk() const {
 }
 
 Status BenchmarkSet::read_back_degraded() const {
-  const auto change_members = [this](const std::string& operation, Json arguments) {
-    Status status;
-    for (uint32_t index = kDataDiskCount; index < kMemberCount; ++index) {
-      arguments["index"] = index;
-      status.Update(get_admin().send_request(operation, arguments).status());
-    }
-    return status;
-  };
-  // With a backlog, the cache would answer some of the reads.
   ECVOL_RETURN_IF_ERROR(wait_until_idle());
-  spdlog::info("reading everything back with members {} and {} offline", kDataDiskCount, kDataDiskCount + 1);
-  ECVOL_RETURN_IF_ERROR(change_members("disk/offline", {{"is_confirmed", true}}));
-  ECVOL_RETURN_IF_ERROR(generator_->read_back_volumes());
-  ECVOL_RETURN_IF_ERROR(change_members("disk/online", Json::object()));
+  const Result<uint32_t> offline_count = read_back_without_redundancy();
+  if (!offline_count.ok()) return offline_count.status();
+  for (uint32_t index = kMemberCount - *offline_count; index < kMemberCount; ++index)
+    ECVOL_RETURN_IF_ERROR(get_admin().send_request("disk/online", {{"index", index}}).status());
   return wait_until_healthy();
+}
+
+Result<uint32_t> BenchmarkSet::read_back_without_redundancy() const {
+  // With a backlog, the cache would answer some of the reads.
+  const Result<SetStatus> status = wait_for_status(
+      "an empty destage backlog", [](const SetStatus& current) { return current.destage_backlog_bytes == 0; });
+  if (!status.ok()) return status.status();
+  const uint32_t offline_count = status->tolerated_failure_count;
+  spdlog::info("reading everything back with the last {} of the members offline", offline_count);
+  for (uint32_t index = kMemberCount - offline_count; index < kMemberCount; ++index)
+    ECVOL_RETURN_IF_ERROR(
+        get_admin().send_request("disk/offline", {{"index", index}, {"is_confirmed", true}}).status());
+  ECVOL_RETURN_IF_ERROR(generator_->read_back_volumes());
+  return offline_count;
 }
 
 void BenchmarkSet::save_logs(const std::filesystem::path& output_directory) const {
@@ -210,7 +239,9 @@ void BenchmarkSet::save_logs(const std::filesystem::path& output_directory) cons
 Status BenchmarkSet::create_volumes() const {
   const Result<SetStatus> status = wait_for_status("a healthy set", is_healthy);
   if (!status.ok()) return status.status();
-  const auto covered_bytes = static_cast<uint64_t>(kVolumeCoverage * static_cast<double>(status->capacity_bytes)) + 1;
+  const uint64_t covered_bytes =
+      setup_.compact ? status->free_bytes
+                     : static_cast<uint64_t>(kVolumeCoverage * static_cast<double>(status->capacity_bytes)) + 1;
   const uint64_t extent_count =
       std::max<uint64_t>(divide_rounding_up(covered_bytes, status->extent_bytes), setup_.volume_count);
   if (extent_count * status->extent_bytes > status->free_bytes) {
@@ -219,10 +250,28 @@ Status BenchmarkSet::create_volumes() const {
                       "use fewer volumes or larger disks",
                       setup_.volume_count, status->extent_bytes, status->free_bytes);
   }
+  spdlog::info("creating {} volumes", setup_.volume_count);
   std::vector<std::string> names;
   names.reserve(setup_.volume_count);
   for (uint32_t index = 0; index < setup_.volume_count; ++index) names.push_back(make_volume_name(index));
   return ecvol::create_volumes(get_admin(), names, extent_count, status->extent_bytes);
+}
+
+Status BenchmarkSet::fill_volumes() const {
+  if (!setup_.compact) {
+    spdlog::info("prefilling {} volumes of {}", volumes_.size(), format_size(volumes_.front().size_bytes));
+    return generator_->prefill_volumes();
+  }
+  const Result<SetStatus> status = get_admin().get_status();
+  if (!status.ok()) return status.status();
+  spdlog::info("allocating {} extents of {}", status->capacity_bytes / status->extent_bytes,
+               format_size(status->extent_bytes));
+  ECVOL_RETURN_IF_ERROR(generator_->allocate_extents(status->extent_bytes));
+  const Result<uint64_t> member_bytes = count_decoded_bytes();
+  if (!member_bytes.ok()) return member_bytes.status();
+  if (*member_bytes * kDataDiskCount == status->capacity_bytes) return wait_until_idle();
+  return make_error(ErrorCode::kInternal, "allocated_bytes={} differs from capacity_bytes={}",
+                    *member_bytes * kDataDiskCount, status->capacity_bytes);
 }
 
 Status BenchmarkSet::attach_to_set(InitialContent initial_content) {
@@ -241,6 +290,7 @@ Status BenchmarkSet::attach_to_set(InitialContent initial_content) {
   std::ranges::sort(volumes_, {}, &VolumeInfo::name);
   LoadOptions options = make_load_options();
   options.initial_content = initial_content;
+  if (setup_.compact) options.block_stride = setup_.compact->block_stride;
   for (const VolumeInfo& volume : volumes_) options.volume_names.push_back(volume.name);
   Result<std::unique_ptr<LoadGenerator>> generator = LoadGenerator::connect(std::move(options));
   if (!generator.ok()) return generator.status();

@@ -15,9 +15,8 @@
 namespace ecvol {
 
 enum class SetKind : uint8_t {
-  kTemporary,   // Preallocated and prefilled. The processes end with the benchmark.
-  kPersistent,  // The same, but the processes keep running.
-  kSparse,      // Temporary, and neither preallocated nor prefilled.
+  kTemporary,   // The processes end with the benchmark.
+  kPersistent,  // The processes keep running.
 };
 
 // A 10+2 set with one blank disk, a stopped standby controller, and a connected load generator.
@@ -54,6 +53,9 @@ class BenchmarkSet {
   // Of the tenants' connections to the controllers, and of the controllers' connections to the disks.
   Result<PacketCounts> read_packet_counts() const;
   uint64_t get_controller_peak_bytes() const;
+  // These two need BenchmarkSetup::compact.
+  uint64_t get_checksum_log_capacity() const { return checksum_log_capacity_; }
+  Result<double> read_store_fraction(uint32_t member_index) const;
   // The volumes' allocated bytes on one member, which is a lower bound of what a rebuild decodes.
   Result<uint64_t> count_decoded_bytes() const;
 
@@ -64,20 +66,25 @@ class BenchmarkSet {
   // Starts a rebuild onto the blank disk. The former member takes the blank disk's role, and needs
   // prepare_blank_disk().
   Status replace_member(uint32_t index);
-  // Overwrites the blank disk's file in place with zeros, and starts its process.
+  // Erases the blank disk's file in place, and starts its process.
   Status prepare_blank_disk() const;
   // Reads everything back while the two members that are never replaced are offline.
   Status read_back_degraded() const;
+  // Takes as many of those members offline as the set tolerates in any state, reads everything back, and leaves them
+  // offline. Returns their count.
+  Result<uint32_t> read_back_without_redundancy() const;
   void save_logs(const std::filesystem::path& output_directory) const;
 
  private:
   BenchmarkSet(BenchmarkSetup setup, LocalCluster cluster) : setup_(std::move(setup)), cluster_(std::move(cluster)) {}
   Status create_volumes() const;
+  Status fill_volumes() const;
   Status attach_to_set(InitialContent initial_content);
 
   BenchmarkSetup setup_;
   LocalCluster cluster_;
   bool is_persistent_ = false;
+  uint64_t checksum_log_capacity_ = 0;
   std::atomic<size_t> controller_index_ = 0;
   std::vector<ClusterNode> members_;
   ClusterNode blank_disk_;

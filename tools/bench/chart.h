@@ -8,5 +8,7 @@
 namespace ecvol {
 
 std::string draw_timeline_chart(std::string_view title, const Timeline& timeline);
+// The same for a run of named phases, with rates, the checksum log and memory.
+std::string draw_interval_chart(std::string_view title, const std::vector<IntervalSample>& intervals);
 
 }  // namespace ecvol

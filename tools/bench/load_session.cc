@@ -87,12 +87,7 @@ Measurement LoadSession::finish_load() {
   enter_phase(Phase::kUnmeasured);
   stop_threads();
   Measurement measurement{.timeline = timeline_};
-  const LoadTotals totals = set_.get_generator().get_totals();
-  for (const auto& [name, count] : {std::pair("failed_request_count", &LoadTotals::failed_request_count),
-                                    std::pair("dropped_request_count", &LoadTotals::dropped_request_count)}) {
-    const auto increase = static_cast<double>(totals.*count - first_totals_.*count);
-    measurement.metrics.push_back({.name = name, .value = increase, .target = require_at_most(0)});
-  }
+  measurement.add_request_errors(first_totals_, set_.get_generator().get_totals());
   if (const Result<SetStatus> status = set_.get_admin().get_status(); status.ok()) {
     for (const auto& [name, value] : status->counters) {
       // A restarted controller counts from zero.

@@ -3,6 +3,7 @@
 #include "tools/bench/campaign_command.h"
 #include "tools/bench/history_command.h"
 #include "tools/bench/load_command.h"
+#include "tools/bench/real_size_command.h"
 #include "tools/bench/run_command.h"
 #include "tools/bench/up_command.h"
 
@@ -14,6 +15,7 @@ int main(int argc, char** argv) {
   ecvol::add_history_command(app);
   ecvol::add_campaign_command(app);
   ecvol::add_run_command(app);
+  ecvol::add_real_size_command(app);
   ecvol::add_up_command(app);
   ecvol::add_load_command(app);
   CLI11_PARSE(app, argc, argv);

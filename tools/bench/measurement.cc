@@ -18,6 +18,14 @@ void Measurement::add_latencies(const std::string& prefix, const RequestStatisti
   add_detail(prefix + "max_ms", get_worse_quantile_ms(statistics, 1));
 }
 
+void Measurement::add_request_errors(const LoadTotals& first_totals, const LoadTotals& last_totals) {
+  for (const auto& [name, count] : {std::pair("failed_request_count", &LoadTotals::failed_request_count),
+                                    std::pair("dropped_request_count", &LoadTotals::dropped_request_count)}) {
+    const auto increase = static_cast<double>(last_totals.*count - first_totals.*count);
+    metrics.push_back({.name = name, .value = increase, .target = require_at_most(0)});
+  }
+}
+
 double Measurement::get_value(std::string_view name) const {
   const auto metric = std::ranges::find(metrics, name, &Metric::name);
   ECVOL_CHECK(metric != metrics.end());

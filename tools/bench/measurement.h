@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "tools/workload/statistics.h"
+#include "tools/workload/load_generator.h"
 
 namespace ecvol {
 
@@ -51,6 +51,27 @@ struct ProgressSample {
   double checkpoint_fraction = 0;
 };
 
+// One printed line of `ecvol-bench real-size`. docs/benchmark.md defines the fields.
+struct IntervalSample {
+  double seconds = 0;  // Of the interval's end.
+  std::string phase;
+  double writes_per_second = 0;
+  double reads_per_second = 0;
+  double write_p50_ms = 0;
+  double write_p99_ms = 0;
+  double read_p99_ms = 0;
+  double max_ms = 0;
+  double gb_per_second = 0;
+  double cursor_percent = 0;
+  double log_percent = 0;
+  double backlog_mib = 0;
+  double memory_gib = 0;
+  double cache_gib = 0;
+  double write_amplification = 0;
+  double controller_core_count = 0;
+  double steal_core_count = 0;
+};
+
 struct Timeline {
   std::vector<LatencySample> latencies;
   std::vector<ProgressSample> progress;
@@ -69,6 +90,8 @@ struct Measurement {
   }
   // Adds `prefix` + write_p50_ms, write_p99_ms, read_p99_ms, p999_ms and max_ms as details.
   void add_latencies(const std::string& prefix, const RequestStatistics& statistics);
+  // Adds the increases of failed_request_count and dropped_request_count, each with a target of 0.
+  void add_request_errors(const LoadTotals& first_totals, const LoadTotals& last_totals);
   // The metric must exist.
   double get_value(std::string_view name) const;
   // The sum of core_counts over the threads of one process group.

@@ -1,6 +1,7 @@
 #include "tools/bench/process_usage.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -34,6 +35,16 @@ std::map<std::string, double> CpuUsage::get_core_counts() const {
   std::map<std::string, double> core_counts;
   for (const auto& [name, cpu_time] : cpu_times_) core_counts[name] = to_seconds(cpu_time) / to_seconds(elapsed_);
   return core_counts;
+}
+
+double read_steal_seconds() {
+  constexpr int kStealColumn = 8;
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  double tick_count = 0;
+  for (int column = 1; column <= kStealColumn; ++column) file >> tick_count;
+  return tick_count / sysconf(_SC_CLK_TCK);
 }
 
 }  // namespace ecvol

@@ -38,4 +38,7 @@ class CpuUsage {
   std::map<std::string, Duration> cpu_times_;
 };
 
+// The CPU time that the hypervisor has withheld from this machine since its boot.
+double read_steal_seconds();
+
 }  // namespace ecvol

@@ -132,10 +132,7 @@ Status write_charts(const BenchmarkReport& report, const std::filesystem::path& 
 }
 
 Result<int> run_and_report(const RunOptions& options) {
-  if (std::error_code error; std::filesystem::create_directories(options.output_directory, error), error) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot create output_directory={}: {}",
-                      options.output_directory.string(), error.message());
-  }
+  ECVOL_RETURN_IF_ERROR(create_output_directory(options.output_directory));
   const BenchmarkReport report = BenchmarkRunner(options).run_benchmark();
   const std::string json = format_json(format_report_json(report), 1) + "\n";
   fmt::print("{}", options.prints_json ? json : format_report_table(report) + "\n" + format_report_summary(report));
@@ -152,24 +149,16 @@ void add_selection_options(CLI::App& command, RunOptions& options) {
       ->delimiter(',')
       ->check(CLI::IsMember(names))
       ->capture_default_str();
-  command.add_option("--distributions", options.distributions, "Of the main load")
-      ->delimiter(',')
-      ->check(CLI::IsMember({"skewed", "uniform"}))
-      ->capture_default_str();
   command.add_option("--runs", options.setup.run_count, "Runs of each scenario; the median counts")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
 }
 
-void add_load_options(CLI::App& command, BenchmarkSetup& setup) {
-  command
-      .add_option("--writes-per-second", setup.writes_per_second, "Of the main load [150000, or less on fewer CPUs]")
-      ->check(CLI::Range(1.0, 1e7));
+void add_duration_options(CLI::App& command, BenchmarkSetup& setup) {
   add_duration_option(command, "--healthy", setup.healthy_duration, "Healthy load before the rebuild cycles");
   add_duration_option(command, "--cycles", setup.cycle_duration, "Minimum time of the rebuild cycles");
   add_duration_option(command, "--duration", setup.scenario_duration, "Measured time of the other scenarios");
   add_duration_option(command, "--absence", setup.absence_duration, "Absence of a disk before its catch-up");
-  command.add_flag("--skip-read-back", setup.skips_read_back, "Omit the read-back, which invalidates the headline");
 }
 
 }  // namespace
@@ -179,18 +168,14 @@ void add_run_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("run", "Measure the benchmark's targets on a temporary set");
   command.footer("Example: ecvol-bench run --scenarios rebuild,floor --runs 1 --healthy 5s --cycles 10s");
   add_selection_options(command, *options);
-  add_load_options(command, options->setup);
+  add_main_load_options(command, options->setup, options->distributions);
+  add_duration_options(command, options->setup);
   add_set_options(command, options->setup);
   add_generator_options(command, options->setup);
-  command.add_option("--parent-directory", options->setup.parent_directory, "Holds the temporary set's directory")
-      ->check(CLI::ExistingDirectory)
-      ->capture_default_str();
+  add_output_options(command, options->setup, options->output_directory, options->fails_on_miss);
   command.add_option("--reuse", options->reused_directory, "Use the set of `ecvol-bench up` in this directory")
       ->excludes("--disk-size", "--profile", "--volumes", "--set");
-  command.add_option("--output-directory", options->output_directory, "Receives result.json, charts and logs")
-      ->capture_default_str();
   command.add_flag("--json", options->prints_json, "Print result.json instead of the table and the summary");
-  command.add_flag("--fail-on-miss", options->fails_on_miss, "Exit with 1 if a target is missed");
   set_command_handler(command, [options] { return run_and_report(*options); });
 }
 

@@ -81,7 +81,6 @@ const std::vector<Scenario>& list_scenarios() {
       {.name = "cpu_gaps", .measure = measure_cpu_gaps, .is_in_target_table = false},
       {.name = "controller_loss", .measure = measure_controller_loss, .has_distributions = true},
       {.name = "rebuild_crash", .measure = measure_rebuild_crash},
-      {.name = "large_set", .measure = measure_large_set, .set_usage = SetUsage::kOwn},
       {.name = kUncachedScenarioName,
        .measure = measure_uncached_rebuild,
        .has_distributions = true,

@@ -85,7 +85,6 @@ Result<Measurement> measure_sequential_reads(const ScenarioContext& context);
 Result<Measurement> measure_hot_volume(const ScenarioContext& context);
 Result<Measurement> measure_bulk_writer(const ScenarioContext& context);
 Result<Measurement> measure_overload(const ScenarioContext& context);
-Result<Measurement> measure_large_set(const ScenarioContext& context);
 
 // variant_scenarios.cc
 Result<Measurement> measure_uncached_rebuild(const ScenarioContext& context);

@@ -20,6 +20,15 @@ constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
 constexpr uint64_t kDiskSizeStep = 256 * kMiB;
 constexpr double kMemoryFractionForDisks = 0.6;
 
+// The index and the stamped blocks of the checksum table; the used blocks with their parities and table entries; and
+// the checksum log, the state log and the journal's headers.
+uint64_t estimate_store_size(uint64_t disk_size, uint32_t block_stride) {
+  constexpr uint64_t kBytesPerUsedBlock = 64;
+  return round_up(disk_size / 12'000 + disk_size / kBlockSize / block_stride * kBytesPerUsedBlock +
+                      std::min(disk_size / 4, 768 * kMiB),
+                  kHugePageSize);
+}
+
 }  // namespace
 
 Workload BenchmarkSetup::make_main_load(AccessPattern pattern) const {
@@ -64,6 +73,8 @@ BenchmarkSetup fit_to_machine(BenchmarkSetup setup, const MachineResources& reso
     const uint64_t affordable_size = resources.available_bytes / (kMemberCount + 1) / kDiskSizeStep * kDiskSizeStep;
     setup.disk_size = std::clamp(affordable_size, kDiskSizeStep, kReferenceDiskSize);
   }
+  if (setup.compact && setup.compact->store_size == 0)
+    setup.compact->store_size = estimate_store_size(setup.disk_size, setup.compact->block_stride);
   return setup;
 }
 
@@ -79,7 +90,9 @@ std::vector<std::string> list_deviations(const BenchmarkSetup& setup) {
   compare_values("set_cpus", setup.set_cpus.size(), kReferenceSetCpuCount);
   compare_values("load_cpus", setup.load_cpus.size(), kReferenceLoadCpuCount);
   compare_values("writes_per_second", setup.writes_per_second, kReferenceWritesPerSecond);
-  compare_values("disk_size", format_size(setup.disk_size), format_size(kReferenceDiskSize));
+  compare_values("disk_size", format_size(setup.disk_size),
+                 format_size(setup.compact ? kRealDiskSize : kReferenceDiskSize));
+  if (setup.compact) compare_values("block_stride", setup.compact->block_stride, CompactSetup().block_stride);
   compare_values("profile", setup.disk_profile, reference.disk_profile);
   compare_values("volumes", setup.volume_count, reference.volume_count);
   compare_values("skip_read_back", setup.skips_read_back, false);

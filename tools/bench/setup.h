@@ -13,11 +13,20 @@ namespace ecvol {
 inline constexpr uint32_t kDataDiskCount = 10;
 inline constexpr uint32_t kParityDiskCount = 2;
 inline constexpr uint32_t kMemberCount = kDataDiskCount + kParityDiskCount;
+inline constexpr uint64_t kRealDiskSize = 7'680'000'000'000;
+
+// A set on compact stores, with fully allocated volumes and an aged checksum table, and without a prefill.
+struct CompactSetup {
+  uint32_t block_stride = 64;  // See LoadOptions.
+  uint64_t store_size = 0;
+  double log_fraction = 0.45;
+};
 
 // The defaults are the reference set-up of docs/benchmark.md. A zero or empty value is chosen by fit_to_machine().
 struct BenchmarkSetup {
   std::filesystem::path parent_directory = "/dev/shm";
   uint64_t disk_size = 0;
+  std::optional<CompactSetup> compact;
   DiskBackend disk_backend = DiskBackend::kNbd;
   std::string disk_profile = "nvme";
   uint32_t volume_count = 300;

@@ -31,6 +31,35 @@ void add_generator_options(CLI::App& command, BenchmarkSetup& setup) {
   command.add_option("--seed", setup.seed, "Seed of the arrivals and addresses")->capture_default_str();
 }
 
+void add_main_load_options(CLI::App& command, BenchmarkSetup& setup, std::vector<std::string>& distributions) {
+  command.add_option("--distributions", distributions, "Of the main load")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"skewed", "uniform"}))
+      ->capture_default_str();
+  command
+      .add_option("--writes-per-second", setup.writes_per_second, "Of the main load [150000, or less on fewer CPUs]")
+      ->check(CLI::Range(1.0, 1e7));
+  command.add_flag("--skip-read-back", setup.skips_read_back, "Omit the read-back, which invalidates the headline");
+}
+
+void add_output_options(CLI::App& command, BenchmarkSetup& setup, std::filesystem::path& output_directory,
+                        bool& fails_on_miss) {
+  command.add_option("--parent-directory", setup.parent_directory, "Holds the temporary set's directory")
+      ->check(CLI::ExistingDirectory)
+      ->capture_default_str();
+  command.add_option("--output-directory", output_directory, "Receives result.json, charts and logs")
+      ->capture_default_str();
+  command.add_flag("--fail-on-miss", fails_on_miss, "Exit with 1 if a target is missed");
+}
+
+Status create_output_directory(const std::filesystem::path& output_directory) {
+  std::error_code error;
+  std::filesystem::create_directories(output_directory, error);
+  if (!error) return {};
+  return make_error(ErrorCode::kInvalidArgument, "cannot create output_directory={}: {}", output_directory.string(),
+                    error.message());
+}
+
 BenchmarkSetup prepare_process(const BenchmarkSetup& setup) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ecvol-bench"));
   spdlog::set_pattern("%T %v");

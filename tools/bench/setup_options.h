@@ -12,6 +12,12 @@ namespace ecvol {
 void add_set_options(CLI::App& command, BenchmarkSetup& setup);
 // Adds the options of the load generator's threads.
 void add_generator_options(CLI::App& command, BenchmarkSetup& setup);
+// Adds the main load's rate and distributions, and --skip-read-back.
+void add_main_load_options(CLI::App& command, BenchmarkSetup& setup, std::vector<std::string>& distributions);
+// Adds the directories of a temporary set and of its results, and --fail-on-miss.
+void add_output_options(CLI::App& command, BenchmarkSetup& setup, std::filesystem::path& output_directory,
+                        bool& fails_on_miss);
+Status create_output_directory(const std::filesystem::path& output_directory);
 
 // Fits `setup` to this machine, confines this thread and its future children to the set's CPUs, sends the log to
 // standard error, and handles SIGINT and SIGTERM.

@@ -11,10 +11,6 @@ namespace ecvol {
 namespace {
 
 constexpr uint32_t kSustainedRequestCount = 4800;  // Outstanding, over all volumes.
-constexpr uint64_t kLargeDiskSize = 7'680'000'000'000;
-constexpr uint32_t kLargeSetVolumeCount = 1000;
-// tmpfs pages that one write allocates on sparse disks: three at home, and its share of the journal's first lap.
-constexpr uint64_t kSparseBytesPerWrite = 10 * kBlockSize;
 constexpr const char* kBulkVolumeName = "bulk-writer";
 
 Result<Measurement> measure_write_rate(const ScenarioContext& context, const Workload& workload, Target target) {
@@ -216,29 +212,6 @@ Result<Measurement> measure_overload(const ScenarioContext& context) {
   measurement.add_result("slowest_volume_ratio", std::ranges::min(counts) / compute_mean(counts));
   measurement.add_result("deep_queue_ratio", compute_mean(deep_counts) / compute_mean(counts));
   measurement.add_result("peak_memory_gib", static_cast<double>(context.set->get_controller_peak_bytes()) / kGiB);
-  return measurement;
-}
-
-Result<Measurement> measure_large_set(const ScenarioContext& context) {
-  BenchmarkSetup setup = context.setup;
-  setup.disk_size = kLargeDiskSize;
-  setup.volume_count = kLargeSetVolumeCount;
-  const TimePoint start_time = get_steady_time();
-  const auto set = BenchmarkSet::create_set(setup, context.unused_directory, SetKind::kSparse);
-  if (!set.ok()) return set.status();
-  const double setup_seconds = to_seconds(get_steady_time() - start_time);
-  const double affordable_seconds = static_cast<double>(measure_resources(setup.parent_directory).available_bytes) /
-                                    (setup.writes_per_second * kSparseBytesPerWrite);
-  const Duration duration = std::min(setup.scenario_duration, Duration(static_cast<int64_t>(affordable_seconds * 1e9)));
-  Result<SteadyResult> result = run_steady_load(**set, {setup.make_main_load(AccessPattern::kUniform)}, duration);
-  if (!result.ok()) return result.status();
-  if (!setup.skips_read_back) ECVOL_RETURN_IF_ERROR((*set)->read_back_degraded());
-  ECVOL_RETURN_IF_ERROR(check_no_wrong_blocks((*set)->get_generator().get_totals()));
-  Measurement& measurement = result->measurement;
-  measurement.add_detail("setup_seconds", setup_seconds);
-  measurement.add_detail("load_seconds", to_seconds(duration));
-  measurement.add_result("peak_memory_gib", static_cast<double>((*set)->get_controller_peak_bytes()) / kGiB,
-                         require_at_most(4));
   return measurement;
 }
 

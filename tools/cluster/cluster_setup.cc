@@ -51,7 +51,8 @@ Status create_empty_directory(const fs::path& directory) {
 
 }  // namespace
 
-Result<LocalCluster> LocalCluster::create_cluster(const fs::path& directory, ClusterOptions options) {
+Result<LocalCluster> LocalCluster::create_cluster(const fs::path& directory, ClusterOptions options,
+                                                  const FormatHandler& format_handler) {
   const Result<fs::path> absolute_directory = make_absolute_path(directory);
   if (!absolute_directory.ok()) return absolute_directory.status();
   LocalCluster cluster;
@@ -61,7 +62,7 @@ Result<LocalCluster> LocalCluster::create_cluster(const fs::path& directory, Clu
   ECVOL_RETURN_IF_ERROR(cluster.assign_nodes());
   ECVOL_RETURN_IF_ERROR(create_empty_directory(cluster.directory_));
   Status status = cluster.create_loop_disks();
-  if (status.ok()) status = cluster.start_new_set();
+  if (status.ok()) status = cluster.start_new_set(format_handler);
   if (!status.ok()) {
     cluster.destroy_cluster().IgnoreError();
     return status;
@@ -144,7 +145,7 @@ Status LocalCluster::save_configuration() const {
   }
 }
 
-Status LocalCluster::start_new_set() const {
+Status LocalCluster::start_new_set(const FormatHandler& format_handler) const {
   ECVOL_RETURN_IF_ERROR(save_configuration());
   ECVOL_RETURN_IF_ERROR(start_nodes(disks_));
   std::vector<std::string> arguments = {"format", "--data", std::to_string(options_.data_count), "--parity",
@@ -154,6 +155,7 @@ Status LocalCluster::start_new_set() const {
     arguments.push_back(disks_[index].get_uri());
   }
   ECVOL_RETURN_IF_ERROR(run_cli(arguments).status());
+  if (format_handler) ECVOL_RETURN_IF_ERROR(format_handler(*this));
   return start_cluster();
 }
 

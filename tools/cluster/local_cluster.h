@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -75,9 +76,13 @@ struct NodeStatus {
 // A handle: destroying it leaves the nodes running.
 class LocalCluster {
  public:
+  // Runs between the format and the first start of a controller. It may leave disks stopped.
+  using FormatHandler = std::function<Status(const LocalCluster&)>;
+
   // Starts the disks, formats the set, starts the controllers and waits until controller0 serves. `directory` must be
   // missing or empty. After an error no node is running.
-  static Result<LocalCluster> create_cluster(const std::filesystem::path& directory, ClusterOptions options);
+  static Result<LocalCluster> create_cluster(const std::filesystem::path& directory, ClusterOptions options,
+                                             const FormatHandler& format_handler = nullptr);
   // Fails with kNotFound if `directory` holds no cluster.
   static Result<LocalCluster> open_cluster(const std::filesystem::path& directory);
 
@@ -132,7 +137,7 @@ class LocalCluster {
   Status assign_nodes();
   Status create_loop_disks();
   Status save_configuration() const;
-  Status start_new_set() const;
+  Status start_new_set(const FormatHandler& format_handler) const;
   std::filesystem::path get_node_path(const ClusterNode& node, const char* extension) const;
   std::filesystem::path get_program_path(const char* name) const;
   std::optional<Process> find_process(const ClusterNode& node) const;

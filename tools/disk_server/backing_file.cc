@@ -36,13 +36,15 @@ void copy_past_cache(uint8_t* destination, Bytes source) {
   std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
 }
 
+Status validate_size(uint64_t size) {
+  if (size != 0 && size % kBlockSize == 0 && size <= std::numeric_limits<off_t>::max()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "size {} must be a positive multiple of {} bytes", size, kBlockSize);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<BackingFile>> BackingFile::open_file(const std::string& path, std::optional<uint64_t> size) {
-  if (size && (*size == 0 || *size % kBlockSize != 0 || *size > std::numeric_limits<off_t>::max())) {
-    return make_error(ErrorCode::kInvalidArgument, "size {} must be a positive multiple of {} bytes", *size,
-                      kBlockSize);
-  }
+  if (size) ECVOL_RETURN_IF_ERROR(validate_size(*size));
   std::unique_ptr<BackingFile> file(new BackingFile);
   file->path_ = path;
   const bool existed = access(path.c_str(), F_OK) == 0;
@@ -93,6 +95,10 @@ Status BackingFile::make_io_error(std::string_view operation, uint64_t offset) c
 }
 
 Status BackingFile::read_bytes(uint64_t offset, MutableBytes buffer) const {
+  if (compact_store_) {
+    compact_store_->read_bytes(offset, buffer);
+    return {};
+  }
   if (mapped_content_ != nullptr) {
     std::memcpy(buffer.data(), mapped_content_ + offset, buffer.size());
     return {};
@@ -108,6 +114,7 @@ Status BackingFile::read_bytes(uint64_t offset, MutableBytes buffer) const {
 }
 
 Status BackingFile::write_bytes(uint64_t offset, Bytes data) const {
+  if (compact_store_) return compact_store_->write_bytes(offset, data);
   if (mapped_content_ != nullptr) {
     copy_past_cache(mapped_content_ + offset, data);
     return {};
@@ -122,11 +129,12 @@ Status BackingFile::write_bytes(uint64_t offset, Bytes data) const {
 }
 
 Status BackingFile::sync_data() const {
-  if (mapped_content_ != nullptr) return {};  // tmpfs has nothing to write back.
+  if (is_on_tmpfs_) return {};  // tmpfs has nothing to write back.
   return TEMP_FAILURE_RETRY(fdatasync(get_descriptor())) == 0 ? Status() : make_io_error("sync", 0);
 }
 
-uint64_t BackingFile::find_data(uint64_t offset) const {
+uint64_t BackingFile::find_data(uint64_t offset, uint64_t end) const {
+  if (compact_store_) return compact_store_->find_data(offset, end);
   if (mapped_content_ != nullptr) return offset;
   const off_t position = lseek(get_descriptor(), offset, SEEK_DATA);
   if (position >= 0) return position;
@@ -135,6 +143,20 @@ uint64_t BackingFile::find_data(uint64_t offset) const {
 
 Status BackingFile::preallocate() {
   if (!is_on_tmpfs_) return fallocate(get_descriptor(), 0, 0, size_) == 0 ? Status() : make_io_error("preallocate", 0);
+  return map_content();
+}
+
+Status BackingFile::open_compact_store(uint64_t disk_size) {
+  ECVOL_RETURN_IF_ERROR(validate_size(disk_size));
+  ECVOL_RETURN_IF_ERROR(map_content());
+  if (mapped_content_ == nullptr) return make_error(ErrorCode::kResourceExhausted, "cannot populate '{}'", path_);
+  auto store = CompactStore::open_store({std::exchange(mapped_content_, nullptr), size_}, disk_size);
+  if (!store.ok()) return make_error(store.status().code(), "'{}': {}", path_, get_message(store.status()));
+  compact_store_ = *std::move(store);
+  return {};
+}
+
+Status BackingFile::map_content() {
   // The kernel places a mapping on a huge-page boundary only if the mount has huge pages, so this one is placed by
   // hand.
   void* const area =

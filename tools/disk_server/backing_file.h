@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "io/file_descriptor.h"
+#include "tools/disk_server/compact_store.h"
 
 namespace ecvol {
 
@@ -19,7 +20,7 @@ class BackingFile {
 
   ~BackingFile();
 
-  uint64_t get_size() const { return size_; }
+  uint64_t get_size() const { return compact_store_ ? compact_store_->get_disk_size() : size_; }
   int get_descriptor() const { return descriptor_.get(); }
   // True if open_file() found no content.
   bool is_new() const { return is_new_; }
@@ -32,15 +33,21 @@ class BackingFile {
   Status read_bytes(uint64_t offset, MutableBytes buffer) const;
   Status write_bytes(uint64_t offset, Bytes data) const;
   Status sync_data() const;
-  // The first offset at or after `offset` that is not in a hole, or the file's size.
-  uint64_t find_data(uint64_t offset) const;
+  // The first offset at or after `offset` that is not in a hole, or one of at least `end`.
+  uint64_t find_data(uint64_t offset, uint64_t end) const;
   // Allocates the holes without changing the content. On tmpfs, later I/O goes through a mapping of huge pages, which
   // needs neither system calls nor the inode lock. Call it before any other thread uses the file.
   Status preallocate();
+  // Allocates and maps the file, which then holds a CompactStore of `disk_size` bytes. Call it instead of
+  // preallocate().
+  Status open_compact_store(uint64_t disk_size);
+  // Null unless open_compact_store() has succeeded.
+  const CompactStore* get_compact_store() const { return compact_store_.get(); }
 
  private:
   BackingFile() = default;
   Status initialize_size(std::optional<uint64_t> size);
+  Status map_content();
   Status make_io_error(std::string_view operation, uint64_t offset) const;
 
   std::string path_;
@@ -50,6 +57,7 @@ class BackingFile {
   bool is_on_tmpfs_ = false;
   MutableBytes mapped_area_;
   uint8_t* mapped_content_ = nullptr;
+  std::unique_ptr<CompactStore> compact_store_;
 };
 
 // Makes the directory entry of `path` durable.

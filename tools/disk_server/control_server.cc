@@ -62,6 +62,11 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     return words.size() == argument_count + 1 && words[0] == name;
   };
   if (is_command("status", 0)) return format_status();
+  if (is_command("store-usage", 0)) {
+    const CompactStore* const store = device_.file->get_compact_store();
+    if (store == nullptr) return make_error(ErrorCode::kInvalidArgument, "store-usage needs a disk with --store-size");
+    return std::to_string(store->get_used_bytes());
+  }
   if (is_command("cut", 0) || is_command("heal", 0)) {
     set_cut(words[0] == "cut");
   } else if (!words.empty() && words[0] == "cut-processes") {
@@ -81,11 +86,12 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     cut_process_ids_.clear();
     set_cut(false);
   } else {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid command '{}': expected status, cut, heal, latency DURATION, media-error OFFSET LENGTH, "
-                      "garbage OFFSET LENGTH, flip-bits OFFSET LENGTH, lose-writes OFFSET LENGTH COUNT, "
-                      "misdirect-writes OFFSET LENGTH COUNT, no-space on|off, cut-processes [PID...] or clear",
-                      absl::CHexEscape(absl::StrJoin(words, " ")));
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "invalid command '{}': expected status, cut, heal, latency DURATION, media-error OFFSET LENGTH, "
+        "garbage OFFSET LENGTH, flip-bits OFFSET LENGTH, lose-writes OFFSET LENGTH COUNT, "
+        "misdirect-writes OFFSET LENGTH COUNT, no-space on|off, cut-processes [PID...], store-usage or clear",
+        absl::CHexEscape(absl::StrJoin(words, " ")));
   }
   return "";
 }

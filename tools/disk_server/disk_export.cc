@@ -99,7 +99,8 @@ Task<Status> DiskExport::read_bytes(uint64_t offset, MutableBytes buffer) {
 
 // sendfile() cannot report a read error once the reply's header is sent, and only tmpfs has none.
 std::optional<int> DiskExport::get_read_descriptor(uint64_t /*offset*/, uint64_t length) {
-  if (length < kMinSendfileLength || device_.volatile_cache != nullptr || !device_.file->is_on_tmpfs())
+  if (length < kMinSendfileLength || device_.volatile_cache != nullptr || !device_.file->is_on_tmpfs() ||
+      device_.file->get_compact_store() != nullptr)
     return std::nullopt;
   return device_.file->get_descriptor();
 }
@@ -144,7 +145,8 @@ Task<Status> DiskExport::write_zeroes(uint64_t offset, uint64_t length, bool for
   if (status.ok() && device_.volatile_cache != nullptr)
     status = device_.volatile_cache->write_back_range(offset, length);
   uint64_t position = offset;
-  for (uint64_t chunk_count = 1; status.ok() && (position = device_.file->find_data(position)) < end; ++chunk_count) {
+  for (uint64_t chunk_count = 1; status.ok() && (position = device_.file->find_data(position, end)) < end;
+       ++chunk_count) {
     const uint64_t chunk_length = get_chunk_length(position, end);
     status = zero_chunk(position, chunk_length, force_unit_access);
     position += chunk_length;
@@ -186,7 +188,8 @@ Task<Status> DiskExport::flush_writes() {
 // Data is not searched for its end, because SEEK_HOLE on tmpfs takes time in proportion to the file's size.
 Task<Result<std::vector<NbdExtent>>> DiskExport::get_allocation(uint64_t offset, uint64_t length) {
   ECVOL_CO_RETURN_IF_ERROR(check_access());
-  const uint64_t data_offset = device_.volatile_cache != nullptr ? offset : device_.file->find_data(offset);
+  const uint64_t data_offset =
+      device_.volatile_cache != nullptr ? offset : device_.file->find_data(offset, offset + length);
   const NbdExtent extent = data_offset > offset ? NbdExtent{.length = std::min(data_offset - offset, length)}
                                                 : NbdExtent{.length = std::min(kMiB, length), .is_allocated = true};
   co_return std::vector{extent};

@@ -43,7 +43,9 @@ Result<std::unique_ptr<DiskServer>> DiskServer::start(const DiskServerOptions& o
 }
 
 Status DiskServer::open_device(const DiskServerOptions& options) {
-  Result<std::unique_ptr<BackingFile>> file = BackingFile::open_file(options.file_path, options.size);
+  if (options.store_size && !options.size) return make_error(ErrorCode::kInvalidArgument, "--store-size needs --size");
+  Result<std::unique_ptr<BackingFile>> file =
+      BackingFile::open_file(options.file_path, options.store_size ? options.store_size : options.size);
   if (!file.ok()) return file.status();
   device_ = std::make_unique<DiskDevice>(std::move(*file), options.profile);
   Result<std::unique_ptr<Reservation>> reservation =
@@ -57,6 +59,7 @@ Status DiskServer::open_device(const DiskServerOptions& options) {
     device_->link = std::move(*link);
   }
   if (options.has_volatile_cache) device_->volatile_cache = std::make_unique<VolatileCache>(*device_->file);
+  if (options.store_size) return device_->file->open_compact_store(*options.size);
   return options.preallocate ? device_->file->preallocate() : Status();
 }
 

@@ -12,8 +12,9 @@ namespace ecvol {
 
 struct DiskServerOptions {
   std::string file_path;
-  std::optional<uint64_t> size;  // Needed to create the file.
-  std::string listen_address;    // HOST:PORT.
+  std::optional<uint64_t> size;        // Needed to create the file.
+  std::optional<uint64_t> store_size;  // With it, the file has this size and holds a CompactStore of `size`.
+  std::string listen_address;          // HOST:PORT.
   bool allow_remote = false;
   DiskProfile profile = DiskProfile::kNone;
   std::string link_file_path;  // Empty for no shared link.

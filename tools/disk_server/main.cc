@@ -37,6 +37,9 @@ void add_disk_options(CLI::App& app, DiskServerOptions& options) {
   bind_parsed_option(app, "--size", parse_size, options.size,
                      "The disk's size, such as 4GiB; needed to create the file")
       ->type_name("SIZE");
+  bind_parsed_option(app, "--store-size", parse_size, options.store_size,
+                     "Compress periodic and sparse blocks into a file of this size, to test disks of several TB")
+      ->type_name("SIZE");
   app.add_option("--listen", options.listen_address, "Where to serve NBD")->type_name("HOST:PORT");
   app.add_flag("--allow-remote", options.allow_remote,
                "Listen on an address other than loopback; whoever can connect can read and write the disk");
@@ -119,10 +122,11 @@ int main(int argument_count, char** arguments) {
   CLI::App& control = *app.add_subcommand("control", "Inject or remove a fault of a running disk");
   control.add_option("socket", socket_path, "The disk's --control socket")->required();
   control
-      .add_option("command", words,
-                  "status | cut | heal | cut-processes [PID...] | latency DURATION | media-error OFFSET LENGTH | "
-                  "garbage OFFSET LENGTH | flip-bits OFFSET LENGTH | lose-writes OFFSET LENGTH COUNT | "
-                  "misdirect-writes OFFSET LENGTH COUNT | no-space on|off | clear")
+      .add_option(
+          "command", words,
+          "status | store-usage | cut | heal | cut-processes [PID...] | latency DURATION | media-error OFFSET LENGTH | "
+          "garbage OFFSET LENGTH | flip-bits OFFSET LENGTH | lose-writes OFFSET LENGTH COUNT | "
+          "misdirect-writes OFFSET LENGTH COUNT | no-space on|off | clear")
       ->required();
   control.footer("Example:\n  ecvol-disk control disk0.sock media-error 1MiB 4KiB");
   app.footer("Example:\n  ecvol-disk --file disk0.img --size 4GiB --listen 127.0.0.1:7010");

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/mix_bits.h"
+#include "tools/workload/periodic_block.h"
+
 namespace ecvol {
 namespace {
 
@@ -44,15 +47,16 @@ Status check_not_torn(const std::array<SectorLabel, kSectorsPerBlock>& labels) {
 }  // namespace
 
 ExpectedContent::ExpectedContent(std::string name, uint64_t size, InitialContent initial_content,
-                                 uint64_t first_version)
+                                 uint64_t first_version, ContentFormat format)
     : name_(std::move(name)),
       key_(get_volume_key(name_)),
       size_(size),
       initial_content_(initial_content),
+      format_(format),
       first_version_(first_version),
       clock_(first_version - 1) {}
 
-void ExpectedContent::prepare_for_prefill() {
+void ExpectedContent::use_dense_versions() {
   dense_versions_.resize(size_ / kBlockSize, kInitialVersion);
   for (const auto& [block_index, version] : sparse_versions_) dense_versions_[block_index] = version;
   sparse_versions_.clear();
@@ -61,11 +65,17 @@ void ExpectedContent::prepare_for_prefill() {
 uint64_t ExpectedContent::begin_write(ByteRange range, MutableBytes data) {
   const uint64_t version = ++clock_;
   visit_blocks(range, [&](uint64_t block_index, uint8_t sector_mask, uint64_t data_offset) {
-    for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
-      if (!has_sector(sector_mask, index)) continue;
-      encode_sector({key_, block_index * kSectorsPerBlock + index, version, sector_mask}, &data[data_offset]);
-      data_offset += kLabelledSectorSize;
+    if (format_ == ContentFormat::kPeriodicBlocks) {
+      ECVOL_CHECK(sector_mask == kAllSectors);
+      encode_periodic_block(mix_bits(key_ + block_index), version, &data[data_offset]);
+    } else {
+      for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
+        if (!has_sector(sector_mask, index)) continue;
+        encode_sector({key_, block_index * kSectorsPerBlock + index, version, sector_mask}, &data[data_offset]);
+        data_offset += kLabelledSectorSize;
+      }
     }
+    if (dense_versions_.empty()) sparse_versions_.try_emplace(block_index, kInitialVersion);
     Candidates& candidates = unsettled_blocks_[block_index];
     if (candidates.empty()) candidates.push_back(get_settled_candidate(block_index));
     candidates.push_back({block_index, version, kNotEnded, sector_mask});
@@ -120,22 +130,24 @@ ExpectedContent::ReadVerdict ExpectedContent::end_read(const PendingRead& read, 
   return verdict;
 }
 
-std::vector<ByteRange> ExpectedContent::list_written_ranges(uint32_t max_length) const {
-  std::vector<ByteRange> ranges;
-  const auto add_block = [&](uint64_t block_index) {
-    const uint64_t offset = block_index * kBlockSize;
-    if (ranges.empty() || ranges.back().offset + ranges.back().length != offset || ranges.back().length >= max_length) {
-      ranges.push_back({offset, 0});
-    }
-    ranges.back().length += kBlockSize;
-  };
-  for (uint64_t block_index = 0; block_index < dense_versions_.size(); ++block_index) add_block(block_index);
-  if (!dense_versions_.empty()) return ranges;
-  for (const auto& [block_index, version] : sparse_versions_) add_block(block_index);
-  for (const auto& [block_index, candidates] : unsettled_blocks_) {
-    if (!sparse_versions_.contains(block_index)) add_block(block_index);
+ByteRange ExpectedContent::find_written_range(uint64_t offset, uint32_t max_length) const {
+  const uint64_t begin = find_written_block(offset / kBlockSize, size_ / kBlockSize);
+  const uint64_t max_end = std::min(begin + max_length / kBlockSize, size_ / kBlockSize);
+  uint64_t end = begin;
+  while (end < max_end && find_written_block(end, end + 1) == end) ++end;
+  return {begin * kBlockSize, static_cast<uint32_t>((end - begin) * kBlockSize)};
+}
+
+// Returns `end_block_index` if there is none.
+uint64_t ExpectedContent::find_written_block(uint64_t first_block_index, uint64_t end_block_index) const {
+  if (dense_versions_.empty()) {
+    const auto entry = sparse_versions_.lower_bound(first_block_index);
+    return entry == sparse_versions_.end() ? end_block_index : std::min(entry->first, end_block_index);
   }
-  return ranges;
+  for (uint64_t index = first_block_index; index < end_block_index; ++index) {
+    if (dense_versions_[index] != kInitialVersion || unsettled_blocks_.contains(index)) return index;
+  }
+  return end_block_index;
 }
 
 ExpectedContent::Candidate ExpectedContent::get_settled_candidate(uint64_t block_index) const {
@@ -163,9 +175,16 @@ Result<SectorLabel> ExpectedContent::identify_sector(uint64_t sector_index, cons
   return *label;
 }
 
-Result<ExpectedContent::Versions> ExpectedContent::check_block(const BlockRead& read) const {
-  std::array<SectorLabel, kSectorsPerBlock> labels{};
+Result<ExpectedContent::Versions> ExpectedContent::identify_versions(const BlockRead& read) const {
   Versions versions{};
+  if (format_ == ContentFormat::kPeriodicBlocks) {
+    const std::optional<uint64_t> version = decode_periodic_block(mix_bits(key_ + read.block_index), clock_, read.data);
+    if (!version || (*version != kInitialVersion && *version < first_version_))
+      return make_error(ErrorCode::kDataLoss, "corrupt or misdirected: the block is not the data of any write to it");
+    versions.fill(*version);
+    return versions;
+  }
+  std::array<SectorLabel, kSectorsPerBlock> labels{};
   const uint8_t* sector = read.data;
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
     if (!has_sector(read.sector_mask, index)) continue;
@@ -176,8 +195,14 @@ Result<ExpectedContent::Versions> ExpectedContent::check_block(const BlockRead& 
     sector += kLabelledSectorSize;
   }
   ECVOL_RETURN_IF_ERROR(check_not_torn(labels));
+  return versions;
+}
+
+Result<ExpectedContent::Versions> ExpectedContent::check_block(const BlockRead& read) const {
+  Result<Versions> versions = identify_versions(read);
+  if (!versions.ok()) return versions;
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
-    const uint64_t version = versions[index];
+    const uint64_t version = (*versions)[index];
     if (!has_sector(read.sector_mask, index) || (version > read.start_clock && version <= clock_)) continue;
     const auto is_match = [&](const Candidate& candidate) {
       return candidate.version == version && has_sector(candidate.sector_mask, index);

@@ -14,6 +14,11 @@
 
 namespace ecvol {
 
+enum class ContentFormat : uint8_t {
+  kLabelledSectors,  // See sector_content.h.
+  kPeriodicBlocks,   // See periodic_block.h. Ranges are whole blocks, and the initial content is zeros.
+};
+
 // A write is a candidate for a sector from its start. It stops being one when a write that started after its end is
 // acknowledged, or when a read that started after its end returns another version. A read must return, for each sector,
 // a candidate from the time of its start or a later write, and must not mix two writes that overlap within a block.
@@ -43,10 +48,11 @@ class ExpectedContent {
   };
 
   // `first_version` must be positive, and higher than every version that an earlier model wrote to the volume.
-  ExpectedContent(std::string name, uint64_t size, InitialContent initial_content, uint64_t first_version);
+  ExpectedContent(std::string name, uint64_t size, InitialContent initial_content, uint64_t first_version,
+                  ContentFormat format = ContentFormat::kLabelledSectors);
 
-  // Switches to an array of versions, which is smaller and faster once every block is written.
-  void prepare_for_prefill();
+  // Switches to an array of versions, which is smaller and faster once most blocks are written.
+  void use_dense_versions();
 
   // Fills `data` and returns the version.
   uint64_t begin_write(ByteRange range, MutableBytes data);
@@ -55,8 +61,8 @@ class ExpectedContent {
   // For a successful read. A failed read needs no call.
   ReadVerdict end_read(const PendingRead& read, Bytes data);
 
-  // Block-aligned ranges of at most `max_length` bytes that cover what was written or prefilled.
-  std::vector<ByteRange> list_written_ranges(uint32_t max_length) const;
+  // The first consecutive written blocks at or after `offset`, up to `max_length` bytes. Empty if there is none.
+  ByteRange find_written_range(uint64_t offset, uint32_t max_length) const;
 
  private:
   using Versions = std::array<uint64_t, kSectorsPerBlock>;
@@ -68,8 +74,10 @@ class ExpectedContent {
     uint64_t start_clock = 0;
   };
 
+  uint64_t find_written_block(uint64_t first_block_index, uint64_t end_block_index) const;
   Candidate get_settled_candidate(uint64_t block_index) const;
   Result<SectorLabel> identify_sector(uint64_t sector_index, const uint8_t* sector) const;
+  Result<Versions> identify_versions(const BlockRead& read) const;
   Result<Versions> check_block(const BlockRead& read) const;
   void apply_observation(const BlockRead& read, const Versions& versions);
   void remove_dead_candidates(absl::flat_hash_map<uint64_t, Candidates>::iterator entry);
@@ -78,6 +86,7 @@ class ExpectedContent {
   uint64_t key_;
   uint64_t size_;
   InitialContent initial_content_;
+  ContentFormat format_;
   uint64_t first_version_;
   uint64_t clock_;
   // A block with one finished candidate is settled, and its version is in one of these two. Version 0 is the initial

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
 #include "io/event_loop.h"
 #include "tools/workload/load_worker.h"
 
@@ -24,7 +26,24 @@ Status validate_options(const LoadOptions& options) {
   return {};
 }
 
+bool has_only_single_blocks(const Workload& workload) {
+  return workload.alignment % kBlockSize == 0 &&
+         std::ranges::all_of(workload.sizes, [](const RequestSize& size) { return size.byte_count == kBlockSize; });
+}
+
 }  // namespace
+
+LoadTotals& LoadTotals::operator+=(const LoadTotals& other) {
+  checked_block_count += other.checked_block_count;
+  wrong_block_count += other.wrong_block_count;
+  failed_request_count += other.failed_request_count;
+  dropped_request_count += other.dropped_request_count;
+  reconnect_count += other.reconnect_count;
+  for (const std::string& problem : other.first_problems) {
+    if (first_problems.size() < LoadWorker::kMaxProblemCount) first_problems.push_back(problem);
+  }
+  return *this;
+}
 
 class LoadGenerator::Implementation {
  public:
@@ -79,32 +98,22 @@ class LoadGenerator::Implementation {
 
   LoadTotals get_totals() {
     LoadTotals sum;
-    visit_workers([&](const LoadWorker& worker) {
-      const LoadTotals& totals = worker.get_totals();
-      sum.checked_block_count += totals.checked_block_count;
-      sum.wrong_block_count += totals.wrong_block_count;
-      sum.failed_request_count += totals.failed_request_count;
-      sum.dropped_request_count += totals.dropped_request_count;
-      sum.reconnect_count += totals.reconnect_count;
-      for (const std::string& problem : totals.first_problems) {
-        if (sum.first_problems.size() < LoadWorker::kMaxProblemCount) sum.first_problems.push_back(problem);
-      }
-    });
+    visit_workers([&](const LoadWorker& worker) { sum += worker.get_totals(); });
     return sum;
   }
 
-  Status sweep_volumes(SweepMode mode) {
+  Status sweep_volumes(Sweep sweep) {
     ECVOL_CHECK(!is_running);
     const LoadTotals before = get_totals();
-    run_on_workers([mode](LoadWorker& worker) { return worker.sweep_volumes(mode); });
+    run_on_workers([sweep](LoadWorker& worker) { return worker.sweep_volumes(sweep); });
     ECVOL_RETURN_IF_ERROR(options.check_cancellation());
     const LoadTotals after = get_totals();
     const uint64_t wrong_block_count = after.wrong_block_count - before.wrong_block_count;
     const uint64_t failed_request_count = after.failed_request_count - before.failed_request_count;
     if (wrong_block_count == 0 && failed_request_count == 0) return {};
     return make_error(ErrorCode::kDataLoss, "{}: wrong_block_count={} failed_request_count={}; first problem: {}",
-                      mode == SweepMode::kPrefill ? "prefill" : "read-back", wrong_block_count, failed_request_count,
-                      after.first_problems.front());
+                      sweep.mode == SweepMode::kReadBack ? "read-back" : "prefill", wrong_block_count,
+                      failed_request_count, after.first_problems.front());
   }
 
   const LoadOptions options;
@@ -145,17 +154,25 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::connect(LoadOptions option
 }
 
 Status LoadGenerator::prefill_volumes() {
-  return implementation_->sweep_volumes(SweepMode::kPrefill);
+  return implementation_->sweep_volumes({SweepMode::kPrefill});
+}
+
+Status LoadGenerator::allocate_extents(uint64_t extent_size) {
+  const uint32_t block_stride = implementation_->options.block_stride.value_or(1);
+  ECVOL_CHECK(extent_size % (block_stride * kBlockSize) == 0, extent_size, block_stride);
+  return implementation_->sweep_volumes({SweepMode::kAllocate, extent_size / block_stride});
 }
 
 Status LoadGenerator::read_back_volumes() {
-  return implementation_->sweep_volumes(SweepMode::kReadBack);
+  return implementation_->sweep_volumes({SweepMode::kReadBack});
 }
 
 Status LoadGenerator::start_load(std::vector<Workload> workloads, uint32_t phase_count) {
   Implementation& state = *implementation_;
   ECVOL_CHECK(!state.is_running && phase_count > 0);
   for (const Workload& workload : workloads) ECVOL_RETURN_IF_ERROR(validate_workload(workload, state.volume_sizes));
+  if (state.options.block_stride && !std::ranges::all_of(workloads, has_only_single_blocks))
+    return make_error(ErrorCode::kInvalidArgument, "block_stride needs aligned requests of {} bytes", kBlockSize);
   state.is_running = true;
   state.phase_count = phase_count;
   set_phase(0);

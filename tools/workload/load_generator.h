@@ -37,6 +37,9 @@ struct LoadOptions {
   bool is_polling = false;  // Threads never sleep during a load: less jitter, for CPUs that nothing else uses.
   uint64_t seed = 1;
   InitialContent initial_content = InitialContent::kZeros;
+  // If set, the generator uses one pseudo-random block of every `block_stride` consecutive ones, and writes periodic
+  // blocks. Every request must then be one block, and the offset of a wrong block counts only the used blocks.
+  std::optional<uint32_t> block_stride;
   // After a lost connection, requests are sent again on a new one. They fail when there is none within this time.
   Duration reconnect_timeout = 30s;
   // Called on any thread. Once it returns an error, a prefill or a read-back ends early with that error.
@@ -52,6 +55,8 @@ struct LoadTotals {
   uint64_t dropped_request_count = 0;
   uint64_t reconnect_count = 0;
   std::vector<std::string> first_problems;  // Descriptions of the first wrong blocks and failed requests.
+
+  LoadTotals& operator+=(const LoadTotals& other);
 };
 
 // Methods block, and must not be called on an executor. The `get_`, `take_` and `set_` methods may be called from any
@@ -64,6 +69,8 @@ class LoadGenerator {
 
   // Overwrites every volume with incompressible data. Returns an error if a request failed. No load may be running.
   Status prefill_volumes();
+  // The same for only one block of every `extent_size` bytes, which must be a multiple of the block stride.
+  Status allocate_extents(uint64_t extent_size);
   // Reads and checks every block of prefilled volumes, and every written block of the others. Returns an error if a
   // request failed or a block was wrong. No load may be running.
   Status read_back_volumes();

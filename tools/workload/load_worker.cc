@@ -45,6 +45,7 @@ struct LoadWorker::VolumeState {
   std::deque<ScheduledRequest> queue;
   size_t outstanding_count = 0;
   uint64_t outstanding_bytes = 0;
+  uint64_t sweep_offset = 0;
   std::vector<RequestStatistics> phase_statistics;
 };
 
@@ -83,11 +84,14 @@ Task<Status> LoadWorker::connect_volumes(std::span<uint64_t> volume_sizes) {
       co_return make_error(client.status().code(), "cannot open volume={} at address={}: {}", name, options_.address,
                            get_message(client.status()));
     }
-    const uint64_t size = volume_sizes[index] = (*client)->get_size() / kBlockSize * kBlockSize;
+    const uint64_t size = volume_sizes[index] =
+        (*client)->get_size() / options_.block_stride.value_or(1) / kBlockSize * kBlockSize;
+    const ContentFormat format =
+        options_.block_stride ? ContentFormat::kPeriodicBlocks : ContentFormat::kLabelledSectors;
     volumes_.push_back(std::make_unique<VolumeState>(
         VolumeState{.index = index,
                     .size = size,
-                    .model = ExpectedContent(name, size, options_.initial_content, choose_first_version()),
+                    .model = ExpectedContent(name, size, options_.initial_content, choose_first_version(), format),
                     .client = *std::move(client)}));
   }
   co_return Status();
@@ -99,21 +103,14 @@ Task<> LoadWorker::disconnect_volumes() {
   volumes_.clear();
 }
 
-Task<> LoadWorker::sweep_volumes(SweepMode mode) {
-  uint64_t total_bytes = 0;
+Task<> LoadWorker::sweep_volumes(Sweep sweep) {
+  sweep_ = sweep;
   for (const auto& volume : volumes_) {
-    if (mode == SweepMode::kPrefill) volume->model.prepare_for_prefill();
-    for (const ByteRange range : volume->model.list_written_ranges(kSweepRequestSize)) {
-      sweep_requests_.emplace_back(volume.get(), LoadRequest{range, mode == SweepMode::kPrefill});
-      total_bytes += range.length;
-    }
+    if (sweep.mode != SweepMode::kReadBack) volume->model.use_dense_versions();
+    volume->sweep_offset = 0;
+    sweep_volumes_.push_back(volume.get());
   }
-  if (total_bytes == 0) co_return;
-  // Interleaves the volumes, which spreads the requests over the server's threads.
-  std::ranges::sort(sweep_requests_, {},
-                    [](const auto& item) { return std::pair(item.second.range.offset, item.first->index); });
-  const uint64_t depth = std::min(kSweepBytesPerThread / (total_bytes / sweep_requests_.size()), kMaxSweepDepth);
-  for (uint64_t count = 0; count < depth; ++count) send_next_sweep_request();
+  send_sweep_requests();
   co_await wait_until_idle();
 }
 
@@ -194,7 +191,7 @@ Task<> LoadWorker::reconnect_volume(VolumeState* volume) {
     const Status error = make_error(ErrorCode::kUnavailable, "no connection within reconnect_timeout={}s: {}",
                                     to_seconds(options_.reconnect_timeout), get_message(client.status()));
     // A sweep would otherwise wait for the timeout once per remaining request.
-    totals_.failed_request_count += std::exchange(sweep_requests_, {}).size();
+    totals_.failed_request_count += std::exchange(sweep_volumes_, {}).size();
     for (Request* request : requests) finish_request(*request, error);
     co_return;
   }
@@ -248,12 +245,38 @@ void LoadWorker::send_queued_requests(VolumeState& volume) {
   }
 }
 
-void LoadWorker::send_next_sweep_request() {
-  if (!options_.check_cancellation().ok()) sweep_requests_.clear();
-  if (sweep_requests_.empty()) return;
-  const auto [volume, request] = sweep_requests_.front();
-  sweep_requests_.pop_front();
-  send_request(*volume, {.request = request, .time = get_time()});
+// Empty at the volume's end.
+ByteRange LoadWorker::take_sweep_range(VolumeState& volume) const {
+  if (volume.sweep_offset >= volume.size) return {};
+  if (sweep_.mode == SweepMode::kAllocate)
+    return {std::exchange(volume.sweep_offset, volume.sweep_offset + sweep_.write_distance), kBlockSize};
+  const auto max_length = static_cast<uint32_t>(
+      std::min(options_.block_stride ? kBlockSize : kSweepRequestSize, volume.size - volume.sweep_offset));
+  const ByteRange range = sweep_.mode == SweepMode::kPrefill
+                              ? ByteRange{volume.sweep_offset, max_length}
+                              : volume.model.find_written_range(volume.sweep_offset, max_length);
+  volume.sweep_offset = range.offset + range.length;
+  return range;
+}
+
+void LoadWorker::send_sweep_requests() {
+  if (!options_.check_cancellation().ok()) sweep_volumes_.clear();
+  while (!sweep_volumes_.empty() && outstanding_count_ < kMaxSweepDepth &&
+         sweep_outstanding_bytes_ < kSweepBytesPerThread) {
+    VolumeState& volume = *sweep_volumes_.front();
+    sweep_volumes_.pop_front();
+    const ByteRange range = take_sweep_range(volume);
+    if (range.length == 0) continue;
+    sweep_volumes_.push_back(&volume);
+    sweep_outstanding_bytes_ += range.length;
+    send_request(volume, {.request = {range, sweep_.mode != SweepMode::kReadBack}, .time = get_time()});
+  }
+}
+
+uint64_t LoadWorker::get_export_offset(const VolumeState& volume, uint64_t offset) const {
+  if (!options_.block_stride) return offset;
+  const uint64_t block_stride = *options_.block_stride;
+  return offset * block_stride + mix_bits(mix_bits(volume.index) + offset) % block_stride * kBlockSize;
 }
 
 void LoadWorker::send_request(VolumeState& volume, const ScheduledRequest& scheduled) {
@@ -269,7 +292,7 @@ void LoadWorker::send_request(VolumeState& volume, const ScheduledRequest& sched
   request.worker = this;
   request.volume = &volume;
   request.scheduled = scheduled;
-  request.offset = range.offset;
+  request.offset = get_export_offset(volume, range.offset);
   request.length = range.length;
   request.data_vector = {request.buffer.data(), range.length};
   request.buffers = {&request.data_vector, 1};
@@ -315,7 +338,8 @@ void LoadWorker::finish_request(Request& request, const Status& status) {
   free_requests_[get_size_class(request.length)].push_back(&request);
 
   if (stream == nullptr) {
-    send_next_sweep_request();
+    sweep_outstanding_bytes_ -= request.length;
+    send_sweep_requests();
   } else if (is_running_ && !stream->is_open_loop()) {
     send_request(volume, schedule_request(*stream, volume, get_time()));
   }
@@ -331,7 +355,7 @@ void LoadWorker::record_result(const Request& request, const Status& status, Tim
     // Failures come in bursts, and must not displace the description of a wrong block.
     if (++totals_.failed_request_count > kMaxDescribedFailureCount) return;
     record_problem(fmt::format("volume={} offset={} length={}: {} failed: {}", options_.volume_names[volume.index],
-                               range.offset, range.length, is_write ? "write" : "read", get_message(status)));
+                               request.offset, range.length, is_write ? "write" : "read", get_message(status)));
     return;
   }
   if (!is_write) {

@@ -26,7 +26,12 @@ struct LoadPlan {
   TimePoint start_time;
 };
 
-enum class SweepMode : uint8_t { kPrefill, kReadBack };
+enum class SweepMode : uint8_t { kPrefill, kAllocate, kReadBack };
+
+struct Sweep {
+  SweepMode mode = SweepMode::kPrefill;
+  uint64_t write_distance = 0;  // For kAllocate: the bytes from one written block to the next.
+};
 
 // Owns the volumes whose index is `thread_index` modulo the thread count. Every method runs on the worker's EventLoop.
 class LoadWorker {
@@ -37,12 +42,13 @@ class LoadWorker {
              const LoadControls& controls);
   ~LoadWorker();
 
-  // Stores the sizes of this worker's volumes in `volume_sizes`, by volume index.
+  // Stores the sizes of this worker's volumes in `volume_sizes`, by volume index. With a block stride, sizes and
+  // offsets count only the used blocks.
   Task<Status> connect_volumes(std::span<uint64_t> volume_sizes);
   // Must complete before the worker is destroyed.
   Task<> disconnect_volumes();
 
-  Task<> sweep_volumes(SweepMode mode);
+  Task<> sweep_volumes(Sweep sweep);
   // Allocates the statistics, which takes too long for the timed part.
   void prepare_load(uint32_t phase_count);
   void start_load(const LoadPlan& plan);
@@ -73,7 +79,9 @@ class LoadWorker {
   void process_arrivals(Stream& stream);
   ScheduledRequest schedule_request(Stream& stream, const VolumeState& volume, TimePoint time);
   void send_queued_requests(VolumeState& volume);
-  void send_next_sweep_request();
+  ByteRange take_sweep_range(VolumeState& volume) const;
+  void send_sweep_requests();
+  uint64_t get_export_offset(const VolumeState& volume, uint64_t offset) const;
   void send_request(VolumeState& volume, const ScheduledRequest& scheduled);
   void submit_request(Request& request);
   void handle_reply(Request& request, const Status& status);
@@ -92,7 +100,9 @@ class LoadWorker {
   bool is_running_ = false;
   TimePoint start_time_;
   std::vector<std::unique_ptr<Stream>> streams_;
-  std::deque<std::pair<VolumeState*, LoadRequest>> sweep_requests_;
+  Sweep sweep_;
+  std::deque<VolumeState*> sweep_volumes_;  // They alternate, which spreads the requests over the server's threads.
+  uint64_t sweep_outstanding_bytes_ = 0;
   size_t queued_count_ = 0;
   size_t outstanding_count_ = 0;
   Notifier became_idle_;

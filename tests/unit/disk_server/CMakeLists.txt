@@ -1,4 +1,4 @@
-ecvol_add_test(disk_server ecvol_disk_server ecvol_system_disks)
+ecvol_add_test(disk_server ecvol_disk_server ecvol_system_disks ecvol_test_data)
 
 add_executable(disk_benchmark disk_benchmark.cc)
 set_target_properties(disk_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)

@@ -49,7 +49,7 @@ Data overlay_data(Data base, size_t offset, Bytes top) {
 class ExpectedContentTest : public testing::TestWithParam<bool> {
  protected:
   ExpectedContentTest() {
-    if (GetParam()) model.prepare_for_prefill();
+    if (GetParam()) model.use_dense_versions();
   }
   ExpectedContent model{"volume", kVolumeSize, InitialContent::kZeros, 100};
 };
@@ -180,14 +180,34 @@ TEST(ExpectedContentContentTest, AcceptsAnEarlierLoadOnlyWhenConfigured) {
   EXPECT_THAT(check_read(model, earlier_data), HasSubstr("stale"));
 }
 
-TEST(ExpectedContentContentTest, ListsOnlyTheWrittenBlocksOfAHugeVolume) {
+TEST(ExpectedContentContentTest, FindsOnlyTheWrittenBlocksOfAHugeVolume) {
   constexpr uint64_t kOffset = uint64_t{1} << 55;
   ExpectedContent model("volume", 2 * kOffset, InitialContent::kZeros, 1);
   complete_write(model, {kOffset, 3 * kBlockSize});
   complete_write(model, {512, 512});
-  EXPECT_THAT(model.list_written_ranges(2 * kBlockSize),
-              testing::UnorderedElementsAre(ByteRange{0, kBlockSize}, ByteRange{kOffset, 2 * kBlockSize},
-                                            ByteRange{kOffset + 2 * kBlockSize, kBlockSize}));
+  EXPECT_EQ(model.find_written_range(0, 2 * kBlockSize), (ByteRange{0, kBlockSize}));
+  EXPECT_EQ(model.find_written_range(kBlockSize, 2 * kBlockSize), (ByteRange{kOffset, 2 * kBlockSize}));
+  EXPECT_EQ(model.find_written_range(kOffset + 2 * kBlockSize, 2 * kBlockSize),
+            (ByteRange{kOffset + 2 * kBlockSize, kBlockSize}));
+  EXPECT_EQ(model.find_written_range(kOffset + 3 * kBlockSize, 2 * kBlockSize).length, 0);
+}
+
+TEST(ExpectedContentContentTest, PeriodicBlocksRevealStaleMisdirectedAndTornData) {
+  ExpectedContent model("volume", kVolumeSize, InitialContent::kZeros, uint64_t{1} << 52,
+                        ContentFormat::kPeriodicBlocks);
+  model.use_dense_versions();
+  const Data zeros(kBlockSize);
+  EXPECT_EQ(check_read(model, zeros), "");
+  const Data old_data = complete_write(model);
+  const Data new_data = complete_write(model);
+  const Data other_block_data = complete_write(model, {0, kBlockSize});
+  EXPECT_EQ(check_read(model, new_data), "");
+  EXPECT_THAT(check_read(model, zeros), HasSubstr("stale"));
+  EXPECT_THAT(check_read(model, old_data), HasSubstr("stale"));
+  EXPECT_THAT(check_read(model, other_block_data), HasSubstr("misdirected"));
+  EXPECT_THAT(check_read(model, overlay_data(new_data, kBlockSize - 512, Bytes(old_data).first(512))),
+              HasSubstr("corrupt"));
+  EXPECT_EQ(model.find_written_range(kBlockSize, kVolumeSize), kBlock);
 }
 
 TEST(ExpectedContentContentTest, DataHasUniformBytesAndNoRepeatedWord) {
