@@ -12,6 +12,8 @@ constexpr uint64_t kMaxReadCost = 1280 * kKiB;
 // It zeroes at most 32 MiB at a time, with an entry in a record and in the cache for each block, but no payload.
 constexpr uint64_t kMaxZeroLength = 32 * kMiB;
 constexpr uint64_t kZeroedBytesPerCost = 8;
+// A short trim costs the disks as much as a write. The cap lets mkfs discard a large volume under a bandwidth limit.
+constexpr uint64_t kMaxZeroTokenCount = kMiB;
 
 uint64_t get_cost(RequestDemand demand) {
   switch (demand.kind) {
@@ -53,8 +55,8 @@ void AdmissionPool::remove_request(uint64_t& volume_cost, uint64_t cost, Duratio
 }
 
 bool VolumeAdmission::try_take_tokens(RequestDemand demand) {
-  const bool has_payload = demand.kind == RequestKind::kRead || demand.kind == RequestKind::kWrite;
-  return limiter_.try_take_tokens(has_payload ? demand.length : 0);
+  if (demand.kind == RequestKind::kZero) return limiter_.try_take_tokens(std::min(demand.length, kMaxZeroTokenCount));
+  return limiter_.try_take_tokens(demand.kind == RequestKind::kBlockStatus ? 0 : demand.length);
 }
 
 void VolumeAdmission::start_request(RequestDemand demand) {
@@ -87,9 +89,11 @@ void VolumeAdmission::resume_waiters() {
       .add_amount((get_time() - wait_start_time_).count());
   is_resuming_ = true;
   while (!waiters_.empty() && can_start(waiters_.front().demand) && try_take_tokens(waiters_.front().demand)) {
-    const std::coroutine_handle<> handle = waiters_.front().handle;
+    const Waiter waiter = waiters_.front();
     waiters_.pop_front();
-    handle.resume();
+    statistics_->requests[static_cast<size_t>(waiter.demand.kind)].wait_microseconds.add_amount(
+        (get_time() - waiter.arrival_time) / 1us);
+    waiter.handle.resume();
   }
   is_resuming_ = false;
   if (!waiters_.empty()) schedule_retry();

@@ -84,6 +84,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
     std::coroutine_handle<> handle;
     RequestDemand demand;
     const void* owner = nullptr;
+    TimePoint arrival_time = get_time();
   };
 
   AdmissionPool& get_pool(RequestDemand demand) { return demand.is_write() ? pools_->writes : pools_->reads; }

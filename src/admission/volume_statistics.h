@@ -43,7 +43,8 @@ struct RequestCounters {
   StatisticsCounter request_count;
   StatisticsCounter byte_count;
   StatisticsCounter error_count;
-  StatisticsCounter latency_microseconds;
+  StatisticsCounter latency_microseconds;  // From the admission to the reply.
+  StatisticsCounter wait_microseconds;     // From the arrival to the admission.
   std::array<StatisticsCounter, kVolumeLatencyBounds.size() + 1> latency_counts;
 };
 

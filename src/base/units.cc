@@ -92,6 +92,13 @@ Result<Duration> parse_duration(std::string_view text) {
   return absl::ToChronoNanoseconds(duration);
 }
 
+Result<Duration> parse_short_duration(std::string_view text) {
+  Result<Duration> duration = parse_duration(text);
+  if (!duration.ok() || *duration < 1s || std::ranges::any_of(text, absl::ascii_isalpha)) return duration;
+  return make_error(ErrorCode::kInvalidArgument, "duration '{0}' needs a unit, such as {0}ms or {0}s",
+                    normalize_text(text));
+}
+
 std::string format_size(uint64_t byte_count) {
   constexpr std::array kUnits = {"KiB", "MiB", "GiB", "TiB", "PiB"};
   if (byte_count < 1024) return fmt::format("{} B", byte_count);

@@ -18,6 +18,8 @@ Result<uint64_t> parse_size(std::string_view text);
 Result<uint64_t> parse_rate(std::string_view text);
 // Accepts seconds, or numbers with the units us, ms, s, m and h.
 Result<Duration> parse_duration(std::string_view text);
+// For a value that is usually below a second. It refuses a number of 1 or more without a unit, which may mean ms.
+Result<Duration> parse_short_duration(std::string_view text);
 // For example "1.50 GiB".
 std::string format_size(uint64_t byte_count);
 // For example "1.50 GiB (1610612736 bytes)", for errors that compare two sizes.

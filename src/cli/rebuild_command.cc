@@ -5,6 +5,7 @@
 #include "admin/health.h"
 #include "base/units.h"
 #include "cli/status_text.h"
+#include "command_line/parsed_option.h"
 
 namespace ecvol {
 namespace {
@@ -75,9 +76,11 @@ void add_rebuild_set_command(CLI::App& group, CommandContext& context) {
   add_rate_option(
       command, "--cap", [=](uint64_t rate) { (*arguments)["max_bytes_per_second"] = rate; },
       "Maximum bytes per second, which overrides the floor; 0 is unlimited");
-  add_duration_option(
-      command, "--latency-goal", [=](Duration goal) { (*arguments)["latency_goal_seconds"] = to_seconds(goal); },
-      "The rebuild does not slow down for tenants whose p99 is below this");
+  add_parsed_option(
+      command, "--latency-goal", parse_short_duration,
+      [=](Duration goal) { (*arguments)["latency_goal_seconds"] = to_seconds(goal); },
+      "The rebuild does not slow down for tenants whose p99 is below this, such as 2ms")
+      ->type_name("TIME");
 }
 
 }  // namespace

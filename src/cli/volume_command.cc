@@ -34,10 +34,18 @@ Result<uint64_t> parse_volume_size(std::string_view text) {
 }
 
 std::string format_volume_list(const Json& response) {
-  TableRows rows = {{"NAME", "SIZE", "ALLOCATED", "CONNECTIONS"}};
-  for (const VolumeInfo& volume : response.get<std::vector<VolumeInfo>>()) {
-    rows.push_back({volume.name, format_size(volume.size_bytes), format_size(volume.allocated_bytes),
-                    std::to_string(volume.open_count)});
+  TableRows rows = {{"NAME", "SIZE", "ALLOCATED", "CONNECTIONS", "MODE", "MAX IOPS", "MAX BANDWIDTH", "PROTECTED"}};
+  for (const Json& volume : response) {
+    rows.push_back({volume.at("name"), format_size(volume.at("size_bytes")), format_size(volume.at("allocated_bytes")),
+                    volume.at("open_count").dump()});
+    if (!volume.contains("is_protected")) continue;  // A controller of release 2.0.0 lists no settings.
+    const uint64_t max_iops = volume.at("max_iops");
+    const uint64_t max_rate = volume.at("max_bytes_per_second");
+    const char* const write_mode = volume.at("is_single_writer") ? "single-writer" : "shared";
+    rows.back().insert(
+        rows.back().end(),
+        {volume.at("is_read_only") ? "read-only" : write_mode, max_iops == 0 ? "-" : std::to_string(max_iops),
+         max_rate == 0 ? "-" : format_rate(max_rate), volume.at("is_protected") ? "yes" : "no"});
   }
   return format_table(rows);
 }

@@ -6,10 +6,13 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/buffer.h"
 #include "cli/text.h"
 
 namespace ecvol {
 namespace {
+
+constexpr uint16_t kDefaultTerminalRowCount = 24;
 
 struct TopOptions {
   Duration interval = 1s;
@@ -34,7 +37,7 @@ Result<Sample> take_sample(const CommandContext& context) {
 Json compute_rates(const Json& previous, const Json& current, double seconds) {
   const auto get_increase = [&](const std::string& path) {
     const Json::json_pointer pointer(path);
-    const double value = current.at(pointer);
+    const double value = current.value(pointer, 0.0);
     const double previous_value = previous.value(pointer, 0.0);
     // The counters start from zero when the controller restarts.
     return value >= previous_value ? value - previous_value : value;
@@ -48,8 +51,9 @@ Json compute_rates(const Json& previous, const Json& current, double seconds) {
     const double request_count = get_increase("/" + kind + "/request_count");
     rates[kind + "_iops"] = request_count / seconds;
     rates[kind + "_bytes_per_second"] = get_increase("/" + kind + "/byte_count") / seconds;
-    rates[kind + "_latency_seconds"] =
-        request_count == 0 ? 0 : get_increase("/" + kind + "/latency_seconds") / request_count;
+    const double total_seconds =
+        get_increase("/" + kind + "/wait_seconds") + get_increase("/" + kind + "/latency_seconds");
+    rates[kind + "_latency_seconds"] = request_count == 0 ? 0 : total_seconds / request_count;
     error_count += get_increase("/" + kind + "/error_count");
   }
   rates["error_count"] = static_cast<uint64_t>(error_count);
@@ -58,14 +62,17 @@ Json compute_rates(const Json& previous, const Json& current, double seconds) {
 
 double get_sort_value(const Json& rates, const std::string& sort_key) {
   const auto get_rate = [&](const char* key) { return rates.at(key).get<double>(); };
-  if (sort_key == "bytes") return get_rate("read_bytes_per_second") + get_rate("write_bytes_per_second");
-  if (sort_key == "latency") return std::max(get_rate("read_latency_seconds"), get_rate("write_latency_seconds"));
+  if (sort_key == "bytes")
+    return get_rate("read_bytes_per_second") + get_rate("write_bytes_per_second") + get_rate("zero_bytes_per_second");
+  if (sort_key == "latency")
+    return std::max(
+        {get_rate("read_latency_seconds"), get_rate("write_latency_seconds"), get_rate("zero_latency_seconds")});
   return get_rate("read_iops") + get_rate("write_iops") + get_rate("zero_iops");
 }
 
 std::string format_rates(const Json& volumes, size_t max_row_count) {
-  TableRows rows = {{"NAME", "CONNECTIONS", "READS/S", "WRITES/S", "TRIMS/S", "READ", "WRITE", "READ MS", "WRITE MS",
-                     "LIMITED", "OVERLOADED", "ERRORS"}};
+  TableRows rows = {{"NAME", "CONNECTIONS", "READS/S", "WRITES/S", "TRIMS/S", "READ", "WRITE", "TRIM", "READ MS",
+                     "WRITE MS", "TRIM MS", "LIMITED", "OVERLOADED", "ERRORS"}};
   for (const Json& rates : volumes) {
     if (rows.size() > max_row_count) break;
     const auto get_rate = [&](const char* key) { return rates.at(key).get<double>(); };
@@ -77,11 +84,24 @@ std::string format_rates(const Json& volumes, size_t max_row_count) {
     rows.push_back({rates.at("name"), format_count("connection_count"), format_count("read_iops"),
                     format_count("write_iops"), format_count("zero_iops"),
                     format_rate(rates.at("read_bytes_per_second")), format_rate(rates.at("write_bytes_per_second")),
-                    format_latency("read_latency_seconds"), format_latency("write_latency_seconds"),
+                    format_rate(rates.at("zero_bytes_per_second")), format_latency("read_latency_seconds"),
+                    format_latency("write_latency_seconds"), format_latency("zero_latency_seconds"),
                     format_fraction("limited_fraction"), format_fraction("overloaded_fraction"),
                     format_count("error_count")});
   }
   return format_table(rows);
+}
+
+// Shows the first volumes that fit on the terminal, with lines that may wrap.
+std::string format_screen(const Json& volumes, const winsize& window) {
+  const size_t table_width = format_rates(volumes, window.ws_row).find('\n');
+  const size_t lines_per_row =
+      window.ws_col == 0 || volumes.empty() ? 1 : divide_rounding_up(table_width, window.ws_col);
+  // The count of omitted volumes, a blank line and the cursor take three lines, and the heading takes one row.
+  const size_t row_count = std::max<size_t>((window.ws_row - 3) / lines_per_row, 2) - 1;
+  std::string table = format_rates(volumes, row_count);
+  if (volumes.size() > row_count) table += fmt::format("\n... and {} more", volumes.size() - row_count);
+  return table;
 }
 
 Status run_top(const CommandContext& context, const TopOptions& options) {
@@ -99,12 +119,15 @@ Status run_top(const CommandContext& context, const TopOptions& options) {
     std::ranges::sort(volumes, {}, [&](const Json& rates) {
       return std::pair(-get_sort_value(rates, options.sort_key), rates.at("name").get<std::string>());
     });
-    // A terminal shows the busiest volumes that fit, in place.
     winsize window{};
-    const bool is_screen =
-        options.report_count == UINT64_MAX && ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_row > 3;
-    const std::string text =
-        is_screen ? "\x1b[H\x1b[2J" + format_rates(volumes, window.ws_row - 2) : format_rates(volumes, SIZE_MAX) + "\n";
+    const bool is_terminal = ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0;
+    if (window.ws_row < 3) window.ws_row = kDefaultTerminalRowCount;  // A serial console reports no size.
+    std::string text = is_terminal ? format_screen(volumes, window) : format_rates(volumes, SIZE_MAX);
+    if (is_terminal && options.report_count == UINT64_MAX) {
+      text.insert(0, "\x1b[H\x1b[2J");
+    } else {
+      text += "\n";
+    }
     CommandContext().print_result({}, context.is_json ? format_json(volumes) : text);
     previous = std::move(current);
   }

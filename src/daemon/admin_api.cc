@@ -55,9 +55,6 @@ Task<Status> AdminApi::run_when_reachable(std::string address, Task<Status> task
 }
 
 void AdminApi::add_volume_operations() {
-  operations_["volume/list"] = [this](RequestArguments& arguments) {
-    return encode_result(run_task(arguments, controller_.list_volumes()));
-  };
   operations_["volume/create"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.create_volume(arguments.read_value<std::string>("name"),
                                                            arguments.read_value<uint64_t>("size_bytes"),

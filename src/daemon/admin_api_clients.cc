@@ -42,6 +42,18 @@ std::string get_tls_mode(const NbdTlsOptions& tls) {
   return tls.psk_file.empty() ? "x509" : "psk";
 }
 
+Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
+  const VolumePolicy policy = access.get_volume_policy(volume.name, volume.attributes);
+  Json document = volume;
+  document.update({{"identity", volume.identity},
+                   {"is_protected", volume.attributes.contains(kProtectedAttribute)},
+                   {"is_read_only", policy.is_read_only},
+                   {"is_single_writer", policy.is_single_writer},
+                   {"max_iops", policy.limits.max_iops},
+                   {"max_bytes_per_second", policy.limits.max_bytes_per_second}});
+  return document;
+}
+
 Json describe_statistics(const ExportedVolume& volume) {
   const VolumeStatistics& statistics = volume.get_statistics();
   Json document = {{"name", volume.get_name()},
@@ -51,16 +63,22 @@ Json describe_statistics(const ExportedVolume& volume) {
                    {"overloaded_seconds", to_seconds(Duration(statistics.overloaded_nanoseconds.get_value()))}};
   for (size_t index = 0; index < kRequestKindNames.size(); ++index) {
     const RequestCounters& requests = statistics.requests[index];
-    document[kRequestKindNames[index]] = {{"request_count", requests.request_count.get_value()},
-                                          {"byte_count", requests.byte_count.get_value()},
-                                          {"error_count", requests.error_count.get_value()},
-                                          {"latency_seconds", requests.get_latency_seconds()}};
+    document[kRequestKindNames[index]] = {
+        {"request_count", requests.request_count.get_value()},
+        {"byte_count", requests.byte_count.get_value()},
+        {"error_count", requests.error_count.get_value()},
+        {"latency_seconds", requests.get_latency_seconds()},
+        {"wait_seconds", static_cast<double>(requests.wait_microseconds.get_value()) / 1e6}};
   }
   return document;
 }
 
 Task<Status> set_volume(ExportProvider& provider, Controller& controller, std::string name, VolumeAttributes settings,
                         bool is_reset) {
+  if (settings.empty() && !is_reset) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "no setting is given for volume {}; `ecvol volume show` prints the current ones", name);
+  }
   ECVOL_CO_RETURN_IF_ERROR(co_await controller.update_volume_attributes(name, [&](VolumeInfo& info) {
     for (const char* key : kSettingKeys) {
       if (is_reset) info.attributes.erase(key);
@@ -105,6 +123,14 @@ VolumeAttributes read_volume_settings(RequestArguments& arguments) {
 void AdminApi::add_client_operations() {
   ExportProvider& provider = dependencies_.export_provider;
   operations_["volume/show"] = [this](RequestArguments& arguments) { return show_volume(arguments); };
+  operations_["volume/list"] = [this, &provider](RequestArguments& arguments) -> Result<Json> {
+    const Result<std::vector<VolumeInfo>> volumes = run_task(arguments, controller_.list_volumes());
+    ECVOL_RETURN_IF_ERROR(volumes.status());
+    const std::shared_ptr<const AccessPolicy> access = provider.get_policy();
+    Json documents = Json::array();
+    for (const VolumeInfo& volume : *volumes) documents.push_back(describe_volume(*access, volume));
+    return documents;
+  };
   operations_["volume/set"] = [this, &provider](RequestArguments& arguments) {
     return run_change(arguments,
                       set_volume(provider, controller_, arguments.read_value<std::string>("name"),
@@ -138,20 +164,13 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
       run_task(arguments, dependencies_.export_provider.load_volume(volume->identity));
   ECVOL_RETURN_IF_ERROR(exported_volume.status());
   const std::shared_ptr<const AccessPolicy> access = dependencies_.export_provider.get_policy();
-  const VolumePolicy policy = access->get_volume_policy(volume->name, volume->attributes);
   const WriterRecord record = WriterRecord::load(volume->attributes);
   Json stored_settings = Json::array();
   for (const char* key : kSettingKeys) {
     if (volume->attributes.contains(key)) stored_settings.push_back(key);
   }
-  Json document = *volume;
-  document.update({{"identity", volume->identity},
-                   {"is_protected", volume->attributes.contains(kProtectedAttribute)},
-                   {"is_read_only", policy.is_read_only},
-                   {"is_single_writer", policy.is_single_writer},
-                   {"max_iops", policy.limits.max_iops},
-                   {"max_bytes_per_second", policy.limits.max_bytes_per_second},
-                   {"stored_settings", stored_settings},
+  Json document = describe_volume(*access, *volume);
+  document.update({{"stored_settings", stored_settings},
                    {"writer", record.writer.empty() ? Json() : Json(record.writer)},
                    {"fenced_clients", record.fenced_clients},
                    {"name_holders", list_name_holders(volume->attributes)},

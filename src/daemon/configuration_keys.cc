@@ -23,7 +23,7 @@ std::vector<Setting> bind_reloadable_settings(Configuration& configuration) {
       bind_setting("hook.timeout", configuration.hook.timeout, make_duration_codec(1ms, 1h)),
       bind_setting("pacer.min_bytes_per_second", pacer.min_bytes_per_second, make_rate_codec()),
       bind_setting("pacer.max_bytes_per_second", pacer.max_bytes_per_second, make_rate_codec()),
-      bind_setting("pacer.latency_goal", pacer.latency_goal, make_duration_codec(1us, 1min)),
+      bind_setting("pacer.latency_goal", pacer.latency_goal, make_short_duration_codec(1us, 1min)),
       bind_setting(std::string(kAnonymousKey), configuration.access.anonymous,
                    make_choice_codec<AnonymousAccess>({{"none", AnonymousAccess::kNone},
                                                        {"loopback", AnonymousAccess::kLoopback},
@@ -38,7 +38,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
   ResourceOptions& resources = configuration.resources;
   NbdServerOptions& nbd = configuration.nbd;
   const auto timeout = make_duration_codec(1ms, 1h);
-  const auto delay = make_duration_codec(0s, 10s);
+  const auto delay = make_short_duration_codec(0s, 10s);
   const auto thread_count = make_count_codec(1, 64);
   const auto payload_limit = make_size_codec(kNbdMaxPayloadSize);
   return {
@@ -50,13 +50,13 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
 
       bind_setting("engine.io_timeout", engine.io_timeout, timeout),
       bind_setting("engine.absence_timeout", engine.absence_timeout, timeout),
-      bind_setting("engine.reconnect_grace", engine.reconnect_grace, make_duration_codec(0s, 1h)),
+      bind_setting("engine.reconnect_grace", engine.reconnect_grace, make_short_duration_codec(0s, 1h)),
       bind_setting("engine.spare_timeout", engine.spare_timeout, make_duration_codec(0s, 8760h)),
       bind_setting("engine.lease_duration", engine.lease_duration, make_duration_codec(10ms, 1min)),
-      bind_setting("engine.checkpoint_interval", engine.checkpoint_interval, make_duration_codec(1ms, 10s)),
-      bind_setting("engine.min_hedge_delay", engine.min_hedge_delay, make_duration_codec(10us, 1h)),
+      bind_setting("engine.checkpoint_interval", engine.checkpoint_interval, make_short_duration_codec(1ms, 10s)),
+      bind_setting("engine.min_hedge_delay", engine.min_hedge_delay, make_short_duration_codec(10us, 1h)),
       bind_setting("engine.group_commit_delay", engine.group_commit_delay, delay),
-      bind_setting("engine.destage_delay", engine.destage_delay, make_duration_codec(0s, 1h)),
+      bind_setting("engine.destage_delay", engine.destage_delay, make_short_duration_codec(0s, 1h)),
       bind_setting("engine.max_mirrored_block_count", engine.max_mirrored_block_count, make_count_codec(0, 8192)),
       bind_setting("engine.max_dirty_bytes", engine.max_dirty_bytes, make_size_codec(kMiB)),
       bind_setting("engine.checksum_cache_size", engine.checksum_cache_size, make_size_codec(0)),

@@ -72,6 +72,11 @@ Codec<Duration> make_duration_codec(Duration minimum, Duration maximum) {
   return limit_range<Duration>({parse_duration, format_value}, minimum, maximum);
 }
 
+Codec<Duration> make_short_duration_codec(Duration minimum, Duration maximum) {
+  return limit_range<Duration>({parse_short_duration, make_duration_codec(minimum, maximum).format_value}, minimum,
+                               maximum);
+}
+
 Setting bind_list_setting(std::string key, std::vector<std::string>& variable) {
   const auto store_value = [&variable](const SettingValue& value) {
     if (const auto* const text = std::get_if<std::string>(&value)) {

@@ -36,6 +36,8 @@ Codec<uint64_t> make_count_codec(uint64_t minimum, uint64_t maximum);
 Codec<uint64_t> make_size_codec(uint64_t minimum, uint64_t maximum = std::numeric_limits<int64_t>::max());
 Codec<uint64_t> make_rate_codec();
 Codec<Duration> make_duration_codec(Duration minimum, Duration maximum);
+// The syntax is that of parse_short_duration().
+Codec<Duration> make_short_duration_codec(Duration minimum, Duration maximum);
 
 template <typename T>
 Codec<T> make_choice_codec(std::map<std::string, T> choices) {

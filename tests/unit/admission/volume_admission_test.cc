@@ -76,6 +76,16 @@ TEST_F(VolumeAdmissionTest, RequestsLargerThanTheBurstPassAtTheRate) {
   EXPECT_EQ(volume.started_indexes.size(), 11U);
 }
 
+TEST_F(VolumeAdmissionTest, BandwidthLimitCountsUpToOneMiBOfEachTrim) {
+  for (const auto& [length, expected_count] : {std::pair{256 * kKiB, 41U}, {kGiB, 11U}}) {
+    TestVolume& trimmed_volume = add_volume();
+    trimmed_volume.admission->set_limits({.max_bytes_per_second = kMiB});
+    submit_requests(trimmed_volume, 100, {RequestKind::kZero, length});
+    executor.advance_time(10s);
+    EXPECT_EQ(trimmed_volume.started_indexes.size(), expected_count);
+  }
+}
+
 TEST_F(VolumeAdmissionTest, NewRequestDoesNotOvertakeWaitingOnesAfterTheLimitIsRemoved) {
   volume.admission->set_limits({.max_iops = 1});
   submit_requests(volume, 3);
