@@ -46,7 +46,7 @@ class SharedPool {
     uint8_t* const chunk = buffer.data();
     FreeList list;
     for (uint64_t offset = Block::kChunkSize - kBlockSize;
-         offset >= Block::kChunkSize / kBlockSize * Block::kReferenceCountSize; offset -= kBlockSize) {
+         offset >= Block::kChunkSize / kBlockSize * Block::kMetadataSize; offset -= kBlockSize) {
       list.push_back(chunk + offset);
     }
     const std::lock_guard lock(mutex_);
@@ -103,6 +103,7 @@ Block Block::allocate() {
   free_list.pop_back();
   ASAN_UNPOISON_MEMORY_REGION(block.data_, kBlockSize);
   block.get_reference_count().store(1, std::memory_order_relaxed);
+  block.set_cached_hash(0);
   return block;
 }
 

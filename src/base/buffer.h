@@ -92,19 +92,27 @@ class Block {
   void prefetch_reference_count() const {
     if (data_ != nullptr) __builtin_prefetch(&get_reference_count(), 1);
   }
+  // The hash that the journal has computed of a data block, which its table entry reuses. 0 if there is none.
+  uint64_t get_cached_hash() const { return get_metadata().cached_hash.load(std::memory_order_relaxed); }
+  void set_cached_hash(uint64_t hash) const { get_metadata().cached_hash.store(hash, std::memory_order_relaxed); }
   bool is_zero_block() const { return data_ == get_zero_block().data_; }
   explicit operator bool() const { return data_ != nullptr; }
 
-  // Blocks are carved from chunks of this size and alignment. A chunk starts with the reference counts, each in a
+  // Blocks are carved from chunks of this size and alignment. A chunk starts with the blocks' metadata, each in a
   // cache line of its own, because neighbouring blocks end up on different threads.
   static constexpr uint64_t kChunkSize = kHugePageSize;
-  static constexpr uint64_t kReferenceCountSize = 64;
+  static constexpr uint64_t kMetadataSize = 64;
 
  private:
-  std::atomic<uint32_t>& get_reference_count() const {
+  struct Metadata {
+    std::atomic<uint32_t> reference_count;
+    std::atomic<uint64_t> cached_hash;
+  };
+
+  std::atomic<uint32_t>& get_reference_count() const { return get_metadata().reference_count; }
+  Metadata& get_metadata() const {
     const uintptr_t chunk_offset = reinterpret_cast<uintptr_t>(data_) % kChunkSize;
-    return *reinterpret_cast<std::atomic<uint32_t>*>(data_ - chunk_offset +
-                                                     chunk_offset / kBlockSize * kReferenceCountSize);
+    return *reinterpret_cast<Metadata*>(data_ - chunk_offset + chunk_offset / kBlockSize * kMetadataSize);
   }
   static void release(uint8_t* data);
 

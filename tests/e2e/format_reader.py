@@ -31,7 +31,7 @@ def compute_crc(data):
 
 def compute_hash(secret, data):
     assert len(secret) == 192
-    return XXH3_WITH_SECRET(data, len(data), secret, len(secret))
+    return XXH3_WITH_SECRET(bytes(data), len(data), secret, len(secret))
 
 
 def hash_integers(secret, *integers):
@@ -190,7 +190,7 @@ def parse_fragment_header(magic, body):
     reader = FieldReader(body)
     if magic == b"EVOLJRNL":
         header = reader.read_struct("segment_nonce segment_head journal term sequence previous_term complete_sequence "
-                                    "width index block_count payload_crc descriptor", descriptor=reader.read_bytes)
+                                    "width index block_count payload_checksum descriptor", descriptor=reader.read_bytes)
         header.stream, header.group, header.records = header.journal, header.sequence, [header]
         header.slice = b""
         return header
@@ -200,20 +200,41 @@ def parse_fragment_header(magic, body):
                                   descriptor=reader.read_bytes)
 
     return reader.read_struct(
-        "segment_nonce segment_serial earlier_ends term stream group width index payload_crc records slice",
+        "segment_nonce segment_serial earlier_ends term stream group width index payload_checksum records slice",
         earlier_ends=lambda: reader.read_list(lambda: reader.read_ints(2)),
         records=lambda: reader.read_list(read_record), slice=reader.read_bytes)
 
 
-def read_chain(image, disk_uuid, offset, end_offset):
+def read_header_body(image, secret, disk_uuid, offset):
+    """Returns the magic and the body of a fragment header. The body is None if the header is invalid."""
+    magic, checksum, length = struct.unpack_from("<8sQI", image, offset)
+    if magic == b"EVOLJRN3":
+        body = image[offset + 20:offset + 20 + min(length, BLOCK_SIZE)]
+        is_valid = checksum == hash_integers(secret, compute_hash(secret, body), *disk_uuid, offset)
+    else:
+        crc, length = struct.unpack_from("<II", image, offset + 8)
+        body = image[offset + 16:offset + 16 + min(length, BLOCK_SIZE)]
+        is_valid = (magic in (b"EVOLJRNL", b"EVOLJRN2") and
+                    crc == compute_crc(struct.pack("<3Q", *disk_uuid, offset) + body))
+    return magic, body if is_valid else None
+
+
+def compute_payload_checksum(secret, magic, blocks):
+    if magic != b"EVOLJRN3":
+        return compute_crc(blocks)
+    return hash_integers(secret, *(compute_hash(secret, blocks[offset:offset + BLOCK_SIZE])
+                                   for offset in range(0, len(blocks), BLOCK_SIZE)))
+
+
+def read_chain(image, secret, disk_uuid, offset, end_offset):
     """Yields the header and the blocks of each fragment of one undamaged segment."""
     nonce = None
     while offset < end_offset:
-        magic, crc, length = struct.unpack_from("<8sII", image, offset)
-        body = image[offset + 16:offset + 16 + min(length, BLOCK_SIZE)]
-        if magic not in (b"EVOLJRNL", b"EVOLJRN2") or crc != compute_crc(struct.pack("<3Q", *disk_uuid, offset) + body):
+        magic, body = read_header_body(image, secret, disk_uuid, offset)
+        if body is None:
             return
         header = parse_fragment_header(magic, body)
+        header.magic = magic
         start, block_count = offset + BLOCK_SIZE, sum(record.block_count for record in header.records)
         column_count = block_count // header.width if header.slice else divide_rounding_up(block_count, header.width)
         offset = start + column_count * BLOCK_SIZE
@@ -257,13 +278,15 @@ class SetReader:
         """Returns a list of (header, payload) for each journal."""
         found: dict[tuple[int, int, int], dict[int, Record]] = defaultdict(dict)
         tails = {journal: state.tail for journal, state in enumerate(self.state.journals)}
+        secret = self.state.hash_secret
         table_segment_count = divide_rounding_up(self.state.segment_count, self.state.segment_block_count + 1)
         end_offset = self.journal_end - self.state.has_segment_table * table_segment_count * self.segment_size
         for superblock, image in self.members.values():
             for offset in range(self.journal_offset, end_offset, self.segment_size):
-                for header, blocks in read_chain(image, superblock.disk_uuid, offset, offset + self.segment_size):
+                for header, blocks in read_chain(image, secret, superblock.disk_uuid, offset,
+                                                 offset + self.segment_size):
                     if (any(record.sequence >= tails.get(record.journal, 2**64) for record in header.records) and
-                            compute_crc(blocks) == header.payload_crc):
+                            compute_payload_checksum(secret, header.magic, blocks) == header.payload_checksum):
                         found[header.term, header.stream, header.group][header.index] = header, blocks
         records = {}
         for fragments in found.values():

@@ -23,13 +23,16 @@ std::vector<Block> make_payload(size_t block_count) {
 // Decodes a record of the accepted header's shape from `width` fragments, starting at the header's own.
 void use_header(FuzzedDataProvider& input, const Layout& layout) {
   const Uuid disk_uuid{1, 2};
+  const KeyedHash hash;
+  const char* const magic = input.PickValueInArray({"EVOLJRN3", "EVOLJRN2", "EVOLJRNL"});
   const std::vector<uint8_t> body = apply_difference(encode_value(FragmentHeader{.width = 1, .records = {{}}}),
-                                                     input.ConsumeBytes<uint8_t>(kBlockSize - 16));
-  const std::optional<FragmentHeader> header = decode_fragment_header(
-      make_header_block(body, disk_uuid, 0, input.ConsumeBool() ? "EVOLJRNL" : "EVOLJRN2"), disk_uuid, 0, layout);
+                                                     input.ConsumeBytes<uint8_t>(kBlockSize - 20));
+  const std::optional<FragmentHeader> header =
+      decode_fragment_header(hash, make_header_block(hash, body, disk_uuid, 0, magic), disk_uuid, 0, layout);
   if (!header) return;
-  const Block encoded = encode_fragment_header(*header, disk_uuid, 0);
-  ECVOL_CHECK(encode_value(decode_fragment_header(encoded, disk_uuid, 0, layout).value()) == encode_value(*header));
+  const Block encoded = encode_fragment_header(hash, *header, disk_uuid, 0);
+  ECVOL_CHECK(encode_value(decode_fragment_header(hash, encoded, disk_uuid, 0, layout).value()) ==
+              encode_value(*header));
 
   const std::vector<Block> payload = make_payload(
       header->slice.empty() ? header->get_group_block_count() : header->get_payload_block_count() * header->width);

@@ -21,11 +21,12 @@ inline std::vector<StoredFragment> list_data_fragments(TestSet& set) {
   for (uint32_t member = 0; member < set.get_cluster().get_member_count(); ++member) {
     const Superblock superblock = *read_superblock(set.get_disk(member));
     const Layout& layout = superblock.layout;
+    const KeyedHash hash(superblock.checkpoint.hash_secret);
     const uint64_t end_offset = SegmentMap(layout, true).get_entry_offset(0);
     for (uint64_t offset = layout.get_segment_offset(0); offset < end_offset; offset += kBlockSize) {
       const Block& block = set.get_disk(member).get_media().get_block(offset / kBlockSize);
       std::optional<FragmentHeader> header =
-          block ? decode_fragment_header(block, superblock.disk_uuid, offset, layout) : std::nullopt;
+          block ? decode_fragment_header(hash, block, superblock.disk_uuid, offset, layout) : std::nullopt;
       if (!header) continue;
       const RecordHeader& record = header->records.front();
       if (record.journal != 0 && record.journal % 2 == 0 &&

@@ -266,15 +266,16 @@ TEST(JournalTest, TenantDataThatLooksLikeAFragmentIsNotReplayed) {
   const auto [disk, first_block] = fragments.at(0);
   DiskMedia& media = disk->get_media();
   const Superblock superblock = *read_superblock(*disk);
-  FragmentHeader header = *decode_fragment_header(media.get_block(first_block), superblock.disk_uuid,
+  const KeyedHash hash(superblock.checkpoint.hash_secret);
+  FragmentHeader header = *decode_fragment_header(hash, media.get_block(first_block), superblock.disk_uuid,
                                                   first_block * kBlockSize, superblock.layout);
   const Block payload = Block::get_zero_block();
   ++header.group;
   ++header.records[0].sequence;
   ++header.position.segment_nonce;
-  header.payload_crc = compute_payload_crc({&payload, 1});
+  header.payload_checksum = compute_payload_checksum(hash, {&payload, 1});
   media.write_block(first_block + 2,
-                    encode_fragment_header(header, superblock.disk_uuid, (first_block + 2) * kBlockSize), 0,
+                    encode_fragment_header(hash, header, superblock.disk_uuid, (first_block + 2) * kBlockSize), 0,
                     /*is_torn=*/false);
   media.write_block(first_block + 3, payload, 0, /*is_torn=*/false);
   set.restart_controller();

@@ -63,8 +63,9 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
       for (const auto& [position, block] : update.blocks) {
         if (position >= context.layout.data_count) continue;
         const BlockLocation location{update.row, position};
-        checksums.set_entry(location, block.is_zero_block() ? 0 : checksums.compute_entry(location, block.data()),
-                            records);
+        const uint32_t entry =
+            derive_entry(context.hash, context.layout.get_address(location), context.hash.hash_data_block(block));
+        checksums.set_entry(location, entry, records);
       }
     }
   }

@@ -34,8 +34,7 @@ uint64_t LogRecord::get_region(uint64_t region_span) const {
   return (get_kind() == Kind::kEntry ? get_location().row : get_key()) / region_span;
 }
 
-uint32_t compute_entry(const KeyedHash& hash, uint64_t address, const uint8_t* block) {
-  const uint64_t block_hash = hash.hash_block(block);
+uint32_t derive_entry(const KeyedHash& hash, uint64_t address, uint64_t block_hash) {
   if (block_hash == hash.get_zero_block_hash()) return 0;
   return 1 + static_cast<uint32_t>(hash.hash_integers(std::array{block_hash, address}) % (kLostEntry - 1));
 }

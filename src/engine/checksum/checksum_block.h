@@ -64,7 +64,10 @@ static_assert(sizeof(LogRecord) == kLogRecordSize);
 
 // The table's entry for the data block at the array address `address`. That of a zero block is 0, so free extents need
 // none. It is never kLostEntry.
-uint32_t compute_entry(const KeyedHash& hash, uint64_t address, const uint8_t* block);
+uint32_t derive_entry(const KeyedHash& hash, uint64_t address, uint64_t block_hash);
+inline uint32_t compute_entry(const KeyedHash& hash, uint64_t address, const uint8_t* block) {
+  return derive_entry(hash, address, hash.hash_block(block));
+}
 // The entry of format version 2.
 uint32_t compute_crc_entry(const uint8_t* block);
 // The entry of a block whose value is unknown, so that its check fails even without its lost mark (M8).

@@ -23,4 +23,17 @@ uint64_t KeyedHash::hash_bytes(Bytes bytes) const {
   return XXH3_64bits_withSecret(bytes.data(), bytes.size(), secret_.data(), secret_.size());
 }
 
+uint64_t KeyedHash::hash_and_cache_block(const Block& block) const {
+  if (block.is_zero_block()) return zero_block_hash_;
+  const uint64_t hash = hash_block(block.data());
+  block.set_cached_hash(hash);
+  return hash;
+}
+
+uint64_t KeyedHash::hash_data_block(const Block& block) const {
+  if (block.is_zero_block()) return zero_block_hash_;
+  const uint64_t cached_hash = block.get_cached_hash();
+  return cached_hash != 0 ? cached_hash : hash_block(block.data());
+}
+
 }  // namespace ecvol

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <vector>
 
 #include "base/buffer.h"
 
@@ -22,6 +21,10 @@ class KeyedHash {
   uint64_t hash_integers(std::span<const uint64_t> integers) const {
     return hash_bytes({reinterpret_cast<const uint8_t*>(integers.data()), integers.size_bytes()});
   }
+  // Also caches the result in `block`. It never uses an earlier one, because a parity block may change in place.
+  uint64_t hash_and_cache_block(const Block& block) const;
+  // Uses the cached hash, if there is one.
+  uint64_t hash_data_block(const Block& block) const;
   uint64_t get_zero_block_hash() const { return zero_block_hash_; }
 
  private:

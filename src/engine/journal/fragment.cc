@@ -10,17 +10,39 @@ namespace ecvol {
 namespace {
 
 constexpr uint64_t kVersion1Magic = 0x4c4e524a4c4f5645;  // "EVOLJRNL"
-constexpr uint64_t kMagic = 0x324e524a4c4f5645;          // "EVOLJRN2"
+constexpr uint64_t kVersion2Magic = 0x324e524a4c4f5645;  // "EVOLJRN2"
+constexpr uint64_t kMagic = 0x334e524a4c4f5645;          // "EVOLJRN3"
 
-struct HeaderPrefix {
+struct [[gnu::packed]] HeaderPrefix {
   uint64_t magic;
-  uint32_t crc;
+  uint64_t checksum;
   uint32_t body_length;
 };
+
+// Of format versions 1 and 2.
+struct CrcHeaderPrefix {
+  uint64_t magic;
+  uint32_t checksum;
+  uint32_t body_length;
+};
+
+uint64_t compute_header_checksum(const KeyedHash& hash, Bytes body, const Uuid& disk_uuid, uint64_t offset) {
+  return hash.hash_integers(std::array{hash.hash_bytes(body), disk_uuid.high, disk_uuid.low, offset});
+}
 
 uint32_t compute_header_crc(Bytes body, const Uuid& disk_uuid, uint64_t offset) {
   const std::array<uint64_t, 3> location = {disk_uuid.high, disk_uuid.low, offset};
   return compute_crc32c(body, compute_crc32c({reinterpret_cast<const uint8_t*>(location.data()), sizeof(location)}));
+}
+
+// Returns the bytes that follow the prefix of `block`, if they have its checksum.
+template <typename Prefix>
+std::optional<Bytes> find_valid_body(const Block& block, const auto& compute_checksum) {
+  Prefix prefix;
+  std::memcpy(&prefix, block.data(), sizeof(prefix));
+  if (prefix.body_length > kBlockSize - sizeof(prefix)) return std::nullopt;
+  const Bytes body = block.get_bytes().subspan(sizeof(prefix), prefix.body_length);
+  return prefix.checksum == compute_checksum(body) ? std::optional(body) : std::nullopt;
 }
 
 // `blocks` holds the fragments one after the other. Allocates and computes those in `targets`.
@@ -50,7 +72,7 @@ bool decode_version_1_body(Bytes body, FragmentHeader& header) {
   Decoder decoder(body);
   decoder(position.segment_nonce, position.segment_serial, record.journal, header.term, record.sequence,
           record.previous_term, record.complete_sequence, header.width, header.index, record.block_count,
-          header.payload_crc, record.descriptor);
+          header.payload_checksum, record.descriptor);
   position.earlier_ends.raise_end(record.journal, position.segment_serial);
   header.stream = record.journal;
   header.group = record.sequence;
@@ -95,10 +117,12 @@ uint64_t FragmentHeader::get_group_block_count() const {
   return block_count;
 }
 
-Block encode_fragment_header(const FragmentHeader& header, const Uuid& disk_uuid, uint64_t offset) {
+Block encode_fragment_header(const KeyedHash& hash, const FragmentHeader& header, const Uuid& disk_uuid,
+                             uint64_t offset) {
   const std::vector<uint8_t> body = encode_value(header);
   ECVOL_CHECK(body.size() <= kBlockSize - sizeof(HeaderPrefix));
-  const HeaderPrefix prefix{kMagic, compute_header_crc(body, disk_uuid, offset), static_cast<uint32_t>(body.size())};
+  const HeaderPrefix prefix{kMagic, compute_header_checksum(hash, body, disk_uuid, offset),
+                            static_cast<uint32_t>(body.size())};
   Block block = Block::allocate();
   std::memcpy(block.data(), &prefix, sizeof(prefix));
   std::memcpy(block.data() + sizeof(prefix), body.data(), body.size());
@@ -106,24 +130,37 @@ Block encode_fragment_header(const FragmentHeader& header, const Uuid& disk_uuid
   return block;
 }
 
-std::optional<FragmentHeader> decode_fragment_header(const Block& block, const Uuid& disk_uuid, uint64_t offset,
-                                                     const Layout& layout) {
-  HeaderPrefix prefix;
-  std::memcpy(&prefix, block.data(), sizeof(prefix));
-  if ((prefix.magic != kMagic && prefix.magic != kVersion1Magic) || prefix.body_length > kBlockSize - sizeof(prefix))
-    return std::nullopt;
-  const Bytes body = block.get_bytes().subspan(sizeof(prefix), prefix.body_length);
-  if (prefix.crc != compute_header_crc(body, disk_uuid, offset)) return std::nullopt;
-  FragmentHeader header;
-  const bool is_decoded = prefix.magic == kMagic ? decode_value(body, header) : decode_version_1_body(body, header);
+std::optional<FragmentHeader> decode_fragment_header(const KeyedHash& hash, const Block& block, const Uuid& disk_uuid,
+                                                     uint64_t offset, const Layout& layout) {
+  uint64_t magic = 0;
+  std::memcpy(&magic, block.data(), sizeof(magic));
+  FragmentHeader header{.has_crcs = magic == kVersion1Magic || magic == kVersion2Magic};
+  std::optional<Bytes> body;
+  if (magic == kMagic) {
+    body = find_valid_body<HeaderPrefix>(
+        block, [&](Bytes bytes) { return compute_header_checksum(hash, bytes, disk_uuid, offset); });
+  } else if (header.has_crcs) {
+    body = find_valid_body<CrcHeaderPrefix>(block,
+                                            [&](Bytes bytes) { return compute_header_crc(bytes, disk_uuid, offset); });
+  }
+  if (!body) return std::nullopt;
+  const bool is_decoded = magic == kVersion1Magic ? decode_version_1_body(*body, header) : decode_value(*body, header);
   if (!is_decoded || !is_in_range(header, layout)) return std::nullopt;
   return header;
 }
 
-uint32_t compute_payload_crc(std::span<const Block> blocks) {
+uint64_t compute_payload_checksum(const KeyedHash& hash, std::span<const Block> blocks) {
+  absl::InlinedVector<uint64_t, 64> block_hashes;
+  block_hashes.reserve(blocks.size());
+  for (const Block& block : blocks) block_hashes.push_back(hash.hash_and_cache_block(block));
+  return hash.hash_integers(block_hashes);
+}
+
+bool verify_payload(const KeyedHash& hash, const FragmentHeader& header, std::span<const Block> blocks) {
+  if (!header.has_crcs) return compute_payload_checksum(hash, blocks) == header.payload_checksum;
   uint32_t crc = 0;
   for (const Block& block : blocks) crc = compute_crc32c(block.get_bytes(), crc);
-  return crc;
+  return crc == header.payload_checksum;
 }
 
 std::vector<Block> encode_fragments(std::vector<Block> payload, uint32_t width, uint32_t parity_count) {

@@ -16,7 +16,7 @@ namespace ecvol {
 
 inline constexpr size_t kMaxDescriptorSize = 3900;
 // Bounds the header of a fragment of any stream, without its records and its slice.
-inline constexpr size_t kMaxSharedHeaderSize = 88 + 11 * kMaxLaneCount;
+inline constexpr size_t kMaxSharedHeaderSize = 97 + 11 * kMaxLaneCount;
 
 // The journal does not interpret either part. Every fragment holds the whole descriptor.
 struct RecordContent {
@@ -72,14 +72,16 @@ struct FragmentHeader {
   uint64_t group = 0;  // Unique in the stream and the term.
   uint32_t width = 0;  // The number of data fragments; 1 is a mirror.
   uint32_t index = 0;
-  uint32_t payload_crc = 0;
+  uint64_t payload_checksum = 0;
   absl::InlinedVector<RecordHeader, 1> records;  // Their payloads follow each other in the group's.
   // Empty, or this fragment's share of the blocks that remain after `width` equal parts. It saves a block of padding.
   std::vector<uint8_t> slice;
+  // The magic is that of format version 1 or 2, whose CRCs stale bytes can pass. Such a header is never encoded.
+  bool has_crcs = false;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.position, self.term, self.stream, self.group, self.width, self.index, self.payload_crc, self.records,
-            self.slice);
+    archive(self.position, self.term, self.stream, self.group, self.width, self.index, self.payload_checksum,
+            self.records, self.slice);
   }
   uint64_t get_group_block_count() const;
   uint32_t get_payload_block_count() const {
@@ -88,11 +90,14 @@ struct FragmentHeader {
 };
 
 // The checksum covers the disk and the offset, so a header is valid only where it was written.
-Block encode_fragment_header(const FragmentHeader& header, const Uuid& disk_uuid, uint64_t offset);
-// Also accepts a header of format version 1, as a group of one record. Its `earlier_ends` omit its own segment.
-std::optional<FragmentHeader> decode_fragment_header(const Block& block, const Uuid& disk_uuid, uint64_t offset,
-                                                     const Layout& layout);
-uint32_t compute_payload_crc(std::span<const Block> blocks);
+Block encode_fragment_header(const KeyedHash& hash, const FragmentHeader& header, const Uuid& disk_uuid,
+                             uint64_t offset);
+// Accepts every format version. A header of version 1 is a group of one record, and its `earlier_ends` omit its own
+// segment.
+std::optional<FragmentHeader> decode_fragment_header(const KeyedHash& hash, const Block& block, const Uuid& disk_uuid,
+                                                     uint64_t offset, const Layout& layout);
+uint64_t compute_payload_checksum(const KeyedHash& hash, std::span<const Block> blocks);
+bool verify_payload(const KeyedHash& hash, const FragmentHeader& header, std::span<const Block> blocks);
 
 // Returns the blocks of the `width` data fragments and the `parity_count` parity fragments, one fragment after the
 // other. For a mirror it returns the payload once.

@@ -24,15 +24,15 @@ bool can_slice(const FragmentHeader& header, size_t block_count, uint32_t width)
   return block_count % width != 0 && size <= kBlockSize;
 }
 
-MemberIo make_fragment_write(const FragmentHeader& header, std::span<const Block> payload,
+MemberIo make_fragment_write(const KeyedHash& hash, const FragmentHeader& header, std::span<const Block> payload,
                              const FragmentPlacement& placement) {
   MemberIo io{.operation = DiskOperation::kWrite, .force_unit_access = true, .offset = placement.offset};
-  io.add_block(encode_fragment_header(header, placement.disk_uuid, placement.offset));
+  io.add_block(encode_fragment_header(hash, header, placement.disk_uuid, placement.offset));
   for (const Block& block : payload) io.add_block(block);
   if (placement.entry_offset) {
     io.add_range(placement.offset, io.length);
     io.add_range(*placement.entry_offset, kBlockSize);
-    io.add_block(encode_fragment_header(header, placement.disk_uuid, *placement.entry_offset));
+    io.add_block(encode_fragment_header(hash, header, placement.disk_uuid, *placement.entry_offset));
   }
   return io;
 }
@@ -149,8 +149,9 @@ void FragmentWriter::encode_group(Group& group) const {
   group.blocks = encode_fragments(std::move(group.blocks), width, context_.layout.parity_count);
   group.fragments.resize(width + context_.layout.parity_count);
   for (uint32_t index = 0; index < group.fragments.size(); ++index) {
-    group.fragments[index].crc =
-        width == 1 && index > 0 ? group.fragments[0].crc : compute_payload_crc(group.get_fragment_blocks(index));
+    group.fragments[index].checksum = width == 1 && index > 0
+                                          ? group.fragments[0].checksum
+                                          : compute_payload_checksum(context_.hash, group.get_fragment_blocks(index));
   }
 }
 
@@ -198,13 +199,13 @@ bool FragmentWriter::try_send_fragment(Group& group, uint32_t index, BitMask can
   fragment.attempt_time = now;
 
   header.index = index;
-  header.payload_crc = fragment.crc;
+  header.payload_checksum = fragment.checksum;
   std::copy_n(group.slices.begin() + index * header.slice.size(), header.slice.size(), header.slice.begin());
   Attempt& attempt = attempt_queues_[placement->member].attempts.emplace_back(header.group, index,
                                                                               placement->session_id, std::nullopt);
   channels_.submit_through(is_helped ? *group.options.helper_channels : channels_, placement->member,
                            placement->session_id,
-                           make_fragment_write(header, group.get_fragment_blocks(index), *placement),
+                           make_fragment_write(context_.hash, header, group.get_fragment_blocks(index), *placement),
                            [this, &attempt, placement = *placement](const Status& status, MemberIo&) {
                              space_.finish_write(placement, status.ok());
                              attempt.is_successful = status.ok();

@@ -33,7 +33,7 @@ class FragmentWriter {
 
  private:
   struct Fragment {
-    uint32_t crc = 0;
+    uint64_t checksum = 0;
     uint32_t attempt_count = 0;                 // Outstanding.
     TimePoint attempt_time = TimePoint::min();  // Of the last attempt.
     bool is_durable = false;

@@ -11,8 +11,9 @@ namespace {
 constexpr int kErasurePauseFactor = 4;
 
 // `blocks` start at the segment's first block, and the table entry follows the segment. Unreadable ones are null.
-uint64_t count_corrupt_blocks(const Layout& layout, SegmentMap map, const ClaimedSegment& claimed,
+uint64_t count_corrupt_blocks(const Context& context, SegmentMap map, const ClaimedSegment& claimed,
                               std::span<const Block> blocks) {
+  const Layout& layout = context.layout;
   const SegmentContent& content = claimed.content;
   if (content.kind == SegmentContent::Kind::kUnknown) return 0;
   if (content.kind == SegmentContent::Kind::kZeros) {
@@ -21,7 +22,8 @@ uint64_t count_corrupt_blocks(const Layout& layout, SegmentMap map, const Claime
   uint64_t corrupt_count = 0;
   const auto verify_header = [&](const Block& block, uint64_t offset) -> std::optional<FragmentHeader> {
     if (!block) return std::nullopt;
-    std::optional<FragmentHeader> header = decode_fragment_header(block, claimed.disk_uuid, offset, layout);
+    std::optional<FragmentHeader> header =
+        decode_fragment_header(context.hash, block, claimed.disk_uuid, offset, layout);
     if (header && header->position.segment_nonce == content.nonce) return header;
     ++corrupt_count;
     return std::nullopt;
@@ -32,7 +34,7 @@ uint64_t count_corrupt_blocks(const Layout& layout, SegmentMap map, const Claime
         verify_header(blocks[index], layout.get_segment_offset(claimed.segment) + index * kBlockSize);
     if (!header) break;
     const std::span<const Block> payload = blocks.subspan(index + 1, header->get_payload_block_count());
-    if (std::ranges::all_of(payload, &Block::operator bool) && compute_payload_crc(payload) != header->payload_crc)
+    if (std::ranges::all_of(payload, &Block::operator bool) && !verify_payload(context.hash, *header, payload))
       ++corrupt_count;
     index += 1 + payload.size();
   }
@@ -118,7 +120,7 @@ Task<Status> JournalMaintenance::scrub_segment(SessionId session_id, ClaimedSegm
     }
   }
   const uint64_t unreadable_count = std::ranges::count(blocks, false, &Block::operator bool);
-  const uint64_t corrupt_count = count_corrupt_blocks(context_.layout, map, claimed, blocks);
+  const uint64_t corrupt_count = count_corrupt_blocks(context_, map, claimed, blocks);
   if (unreadable_count + corrupt_count == 0) co_return Status{};
   sessions_.get_statistics(claimed.member).checksum_error_count += corrupt_count;
   ECVOL_CO_RETURN_IF_ERROR(co_await erase_segment(session_id, claimed));

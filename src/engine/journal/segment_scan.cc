@@ -25,7 +25,7 @@ std::vector<uint32_t> list_stream_journals(uint32_t stream, size_t journal_count
 }
 
 std::optional<FragmentHeader> SegmentScan::decode_header(const Block& block, uint64_t offset) const {
-  return block ? decode_fragment_header(block, disk_uuid_, offset, layout_) : std::nullopt;
+  return block ? decode_fragment_header(hash_, block, disk_uuid_, offset, layout_) : std::nullopt;
 }
 
 bool SegmentScan::is_in_live_term(const FragmentHeader& header) const {
@@ -128,7 +128,7 @@ Task<Status> SegmentScan::read_chain(const SegmentStart& start, const FragmentHa
           unreadable_records_.emplace_back(record.journal, record.sequence);
       }
       payload.reset();
-    } else if (compute_payload_crc(*payload) != header->payload_crc) {
+    } else if (!verify_payload(hash_, *header, *payload)) {
       ++corruption_count;
       payload.reset();
     }

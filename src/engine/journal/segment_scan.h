@@ -36,6 +36,7 @@ class SegmentScan {
   SegmentScan(const Context& context, SegmentMap map, Channels& channels, uint32_t member, const Session& session,
               const std::vector<JournalState>& states)
       : layout_(context.layout),
+        hash_(context.hash),
         map_(map),
         reader_(context, channels, member, session.id),
         disk_uuid_(session.disk_uuid),
@@ -67,6 +68,7 @@ class SegmentScan {
   Task<Status> extend_blocks(uint32_t segment, std::vector<Block>& blocks, uint32_t block_count);
 
   const Layout& layout_;
+  const KeyedHash& hash_;
   const SegmentMap map_;
   BlockReader reader_;
   const Uuid disk_uuid_;

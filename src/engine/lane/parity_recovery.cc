@@ -43,7 +43,7 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
     RowUpdate& update = row.update;
     update.witnessed_parities =
         update.witnessed_parities - layout_.get_positions(update.row, array_.validity.get_invalid_members(update.row));
-    rows_.push_back({row, ParitySolver(layout_, context_.code, row)});
+    rows_.push_back({row, ParitySolver(layout_, context_.code, context_.hash, row)});
   }
 
   // Returns false if no further answer can help.

@@ -5,8 +5,8 @@
 
 namespace ecvol {
 
-ParitySolver::ParitySolver(const Layout& layout, const ErasureCode& code, WitnessedRow& row)
-    : layout_(layout), code_(code), row_(row) {
+ParitySolver::ParitySolver(const Layout& layout, const ErasureCode& code, const KeyedHash& hash, WitnessedRow& row)
+    : layout_(layout), code_(code), hash_(hash), row_(row) {
   for (const auto& [position, block] : row.update.blocks) {
     if (position < layout.data_count) {
       journaled_.insert(position);
@@ -32,7 +32,7 @@ void ParitySolver::add_stored_block(uint32_t position, Block block) {
 }
 
 bool ParitySolver::try_accept_parity(uint32_t position, const Block& block) {
-  if (!get_witness(position).matches_block(block.data())) return false;
+  if (!get_witness(position).matches_block(hash_, block.data())) return false;
   std::ranges::find(row_.update.blocks, position, &PositionBlock::position)->block = stored_[position] = block;
   present_.insert(position);
   solved_.insert(position);

@@ -20,7 +20,7 @@ struct WitnessedRow {
 // one.
 class ParitySolver {
  public:
-  ParitySolver(const Layout& layout, const ErasureCode& code, WitnessedRow& row);
+  ParitySolver(const Layout& layout, const ErasureCode& code, const KeyedHash& hash, WitnessedRow& row);
 
   // The witnessed parities that are still null in the row's update.
   BitMask get_unsolved_parities() const { return row_.update.witnessed_parities - solved_; }
@@ -41,6 +41,7 @@ class ParitySolver {
 
   const Layout& layout_;
   const ErasureCode& code_;
+  const KeyedHash& hash_;
   WitnessedRow& row_;
   // All masks hold positions.
   BitMask journaled_;  // The data positions of the row's update.

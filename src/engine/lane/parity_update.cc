@@ -54,7 +54,7 @@ void modify_parity(const Context& context, RowUpdate& update, RowRead& read, std
   if (witnesses == nullptr) return;
   update.witnessed_parities = parities;
   for (const uint32_t position : parities)
-    witnesses->push_back(compute_witness(get_old_parity(position), buffers[position]));
+    witnesses->push_back(compute_witness(context.hash, get_old_parity(position), buffers[position]));
 }
 
 // Returns whether it was a read-modify-write.

@@ -10,6 +10,10 @@ namespace {
 
 constexpr uint32_t kSectorBitCount = 8 * kWitnessedSectorSize;
 
+uint32_t compute_checksum(const KeyedHash& hash, const uint8_t* block) {
+  return static_cast<uint32_t>(hash.hash_block(block));
+}
+
 uint32_t get_bit(const uint8_t* sector, uint32_t index) {
   return (sector[index / 8] >> (index % 8)) & 1;
 }
@@ -38,12 +42,14 @@ BitMask ParityWitness::find_old_sectors(const uint8_t* block) const {
   return sectors;
 }
 
-bool ParityWitness::matches_block(const uint8_t* block) const {
-  return find_old_sectors(block).is_empty() && compute_crc32c({block, kBlockSize}) == crc;
+bool ParityWitness::matches_block(const KeyedHash& hash, const uint8_t* block) const {
+  // The old and the new block may have the same CRC.
+  if (!find_old_sectors(block).is_empty()) return false;
+  return checksum == (has_crc ? compute_crc32c({block, kBlockSize}) : compute_checksum(hash, block));
 }
 
-ParityWitness compute_witness(const uint8_t* old_block, const uint8_t* new_block) {
-  ParityWitness witness{.crc = compute_crc32c({new_block, kBlockSize})};
+ParityWitness compute_witness(const KeyedHash& hash, const uint8_t* old_block, const uint8_t* new_block) {
+  ParityWitness witness{.checksum = compute_checksum(hash, new_block)};
   for (uint32_t sector = 0; sector < kBlockSectorCount; ++sector) {
     const uint8_t* const new_sector = new_block + sector * kWitnessedSectorSize;
     const uint32_t index = find_changed_bit(old_block + sector * kWitnessedSectorSize, new_sector);

@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "base/bit_mask.h"
-#include "base/buffer.h"
+#include "engine/format/keyed_hash.h"
 
 namespace ecvol {
 
@@ -19,15 +19,17 @@ inline constexpr uint32_t kMaxWitnessedDataCount = 6;
 struct ParityWitness {
   // The sectors of `block` that are not new. The result is exact if each sector is either old or new.
   BitMask find_old_sectors(const uint8_t* block) const;
-  // Whether `block` is the new parity. The CRC alone would not do: all blocks that end with their own CRC share one.
-  bool matches_block(const uint8_t* block) const;
+  // Whether `block` is the new parity.
+  bool matches_block(const KeyedHash& hash, const uint8_t* block) const;
 
-  uint32_t crc = 0;  // Of the new block.
+  uint32_t checksum = 0;  // The low bits of the new block's hash.
   // For each sector: twice the index of a bit that changes, or of any bit if none does, plus that bit's new value.
   std::array<uint16_t, kBlockSectorCount> sector_bits{};
+  bool has_crc = false;  // It is of format version 2, and `checksum` is a CRC. The intent's descriptor stores this.
 };
-static_assert(sizeof(ParityWitness) == 20);
+inline constexpr size_t kEncodedWitnessSize = offsetof(ParityWitness, has_crc);
+static_assert(kEncodedWitnessSize == 20);
 
-ParityWitness compute_witness(const uint8_t* old_block, const uint8_t* new_block);
+ParityWitness compute_witness(const KeyedHash& hash, const uint8_t* old_block, const uint8_t* new_block);
 
 }  // namespace ecvol

@@ -20,11 +20,14 @@ struct DataDescriptor {
   static void visit_fields(auto& self, auto& archive) { archive(self.kind, self.runs); }
 };
 
-constexpr size_t kBlockWitnessCount = kBlockSize / sizeof(ParityWitness);
+constexpr size_t kBlockWitnessCount = kBlockSize / kEncodedWitnessSize;
 // In a row's parities: the payload has their witnesses, and not their blocks.
 constexpr uint32_t kWitnessBit = kMaxParityCount;
 // Also in a row's parities: the payload has its data blocks.
 constexpr uint32_t kDataBit = kWitnessBit + 1;
+// With kWitnessBit: the witnesses hold hashes, and not CRCs.
+constexpr uint32_t kHashBit = kDataBit + 1;
+constexpr BitMask kFlagBits{1U << kWitnessBit | 1U << kDataBit | 1U << kHashBit};
 
 struct IntentDescriptor {
   struct Row {
@@ -54,6 +57,7 @@ RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> row
   descriptor.rows.reserve(rows.size());
   RecordContent content;
   uint64_t previous_row = 0;
+  size_t witness_index = 0;
   for (const RowUpdate& update : rows) {
     IntentDescriptor::Row& row = descriptor.rows.emplace_back(update.row - std::exchange(previous_row, update.row));
     for (const auto& [position, block] : update.blocks) {
@@ -62,6 +66,7 @@ RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> row
       } else if (update.witnessed_parities.contains(position)) {
         row.parities.insert(position - layout.data_count);
         row.parities.insert(kWitnessBit);
+        if (!witnesses[witness_index++].has_crc) row.parities.insert(kHashBit);
       } else if (block && !is_full_row(update, layout)) {
         row.parities.insert(position - layout.data_count);
         content.payload.push_back(block);
@@ -73,10 +78,11 @@ RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> row
       content.payload.push_back(std::ranges::find(update.blocks, position, &PositionBlock::position)->block);
   }
   for (size_t first = 0; first < witnesses.size(); first += kBlockWitnessCount) {
-    const size_t size = std::min(witnesses.size() - first, kBlockWitnessCount) * sizeof(ParityWitness);
+    const size_t count = std::min(witnesses.size() - first, kBlockWitnessCount);
     uint8_t* const block = content.payload.emplace_back(Block::allocate()).data();
-    std::memcpy(block, &witnesses[first], size);
-    std::memset(block + size, 0, kBlockSize - size);
+    for (size_t index = 0; index < count; ++index)
+      std::memcpy(block + index * kEncodedWitnessSize, &witnesses[first + index], kEncodedWitnessSize);
+    std::fill(block + count * kEncodedWitnessSize, block + kBlockSize, 0);
   }
   content.descriptor = encode_value(descriptor);
   return content;
@@ -153,10 +159,9 @@ Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
   Intent intent{.data_sequence = descriptor.data_sequence};
   auto next_block = content.payload.begin();
   uint64_t previous_row = 0;
-  size_t witness_count = 0;
   for (const IntentDescriptor::Row& row : descriptor.rows) {
     const bool has_witnesses = row.parities.contains(kWitnessBit);
-    const BitMask parities = row.parities - BitMask::make_single(kWitnessBit) - BitMask::make_single(kDataBit);
+    const BitMask parities = row.parities - kFlagBits;
     const bool has_data = row.parities.contains(kDataBit);
     const BitMask payload_positions = has_data ? row.data_positions : has_witnesses ? BitMask{} : parities;
     const bool can_have_witnesses =
@@ -165,7 +170,7 @@ Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
     if (row.row_increment >= layout.get_row_count() - previous_row ||
         !layout.get_data_positions().contains_all(row.data_positions) ||
         !BitMask::make_prefix(layout.parity_count).contains_all(parities) ||
-        (has_witnesses ? !can_have_witnesses : has_data) ||
+        (has_witnesses ? !can_have_witnesses : parities != row.parities) ||
         payload_positions.get_count() > content.payload.end() - next_block) {
       return make_malformed_error("an intent");
     }
@@ -177,16 +182,17 @@ Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
       update.blocks.push_back({position, parities.contains(parity) && !has_witnesses ? *next_block++ : Block()});
       if (parities.contains(parity) && has_witnesses) update.witnessed_parities.insert(position);
     }
-    witness_count += update.witnessed_parities.get_count();
+    intent.witnesses.insert(intent.witnesses.end(), update.witnessed_parities.get_count(),
+                            {.has_crc = !row.parities.contains(kHashBit)});
   }
+  const size_t witness_count = intent.witnesses.size();
   const std::span witness_blocks(next_block, content.payload.end());
   if (witness_blocks.size() != divide_rounding_up(witness_count, kBlockWitnessCount))
     return make_malformed_error("an intent");
-  intent.witnesses.resize(witness_count);
   for (size_t index = 0; index < witness_count; ++index) {
-    std::memcpy(&intent.witnesses[index],
-                witness_blocks[index / kBlockWitnessCount].data() + index % kBlockWitnessCount * sizeof(ParityWitness),
-                sizeof(ParityWitness));
+    std::memcpy(static_cast<void*>(&intent.witnesses[index]),
+                witness_blocks[index / kBlockWitnessCount].data() + index % kBlockWitnessCount * kEncodedWitnessSize,
+                kEncodedWitnessSize);
   }
   return intent;
 }

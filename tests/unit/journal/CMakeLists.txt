@@ -1,2 +1,2 @@
 find_package(rapidcheck REQUIRED)
-ecvol_add_test(journal ecvol_journal rapidcheck)
+ecvol_add_test(journal ecvol_journal ecvol_test_data rapidcheck)

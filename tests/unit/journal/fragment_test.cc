@@ -1,5 +1,6 @@
 #include "engine/journal/fragment.h"
 
+#include "tools/test_data/self_checking_block.h"
 #include "unit/base/generators.h"
 #include "unit/format/example_set.h"
 #include "unit/journal/header_block.h"
@@ -9,11 +10,12 @@ namespace {
 
 constexpr Uuid kDiskUuid{11, 12};
 constexpr uint64_t kOffset = 5 * kMiB;
+const KeyedHash kHash(make_random_block(1).get_bytes().first(kHashSecretSize));
 const Layout kLayout = make_layout(28, 4, 1024 * kGiB);
 
 bool is_accepted(const FragmentHeader& header) {
-  return decode_fragment_header(make_header_block(encode_value(header), kDiskUuid, kOffset), kDiskUuid, kOffset,
-                                kLayout)
+  return decode_fragment_header(kHash, make_header_block(kHash, encode_value(header), kDiskUuid, kOffset), kDiskUuid,
+                                kOffset, kLayout)
       .has_value();
 }
 
@@ -25,26 +27,29 @@ TEST(FragmentTest, TheLargestHeaderFitsTheDocumentedBlock) {
                               kMax,
                               24,
                               27,
-                              UINT32_MAX,
+                              kMax,
                               {{UINT32_MAX, kMax, kMax, kMax, kLayout.get_max_record_block_count(),
                                 std::vector<uint8_t>(kMaxDescriptorSize, 7)}},
                               {}};
-  const Block block = encode_fragment_header(header, kDiskUuid, kOffset);
-  EXPECT_TRUE(has_same_content(block, make_header_block(encode_value(header), kDiskUuid, kOffset)));
-  EXPECT_EQ(encode_value(decode_fragment_header(block, kDiskUuid, kOffset, kLayout).value()), encode_value(header));
+  const Block block = encode_fragment_header(kHash, header, kDiskUuid, kOffset);
+  EXPECT_TRUE(has_same_content(block, make_header_block(kHash, encode_value(header), kDiskUuid, kOffset)));
+  EXPECT_EQ(encode_value(decode_fragment_header(kHash, block, kDiskUuid, kOffset, kLayout).value()),
+            encode_value(header));
 }
 
 TEST(FragmentTest, AHeaderIsValidOnlyUnchangedAndWhereItWasWritten) {
   const FragmentHeader header{.width = 1, .records = {{.descriptor = {1, 2, 3}}}};
-  const Block block = encode_fragment_header(header, kDiskUuid, kOffset);
-  EXPECT_FALSE(decode_fragment_header(block, kDiskUuid, kOffset + kBlockSize, kLayout));
-  EXPECT_FALSE(decode_fragment_header(block, {11, 13}, kOffset, kLayout));
-  for (uint8_t& byte : block.get_bytes().first(16 + encode_value(header).size())) {
+  const Block block = encode_fragment_header(kHash, header, kDiskUuid, kOffset);
+  EXPECT_FALSE(decode_fragment_header(kHash, block, kDiskUuid, kOffset + kBlockSize, kLayout));
+  EXPECT_FALSE(decode_fragment_header(kHash, block, {11, 13}, kOffset, kLayout));
+  EXPECT_FALSE(decode_fragment_header(KeyedHash(), block, kDiskUuid, kOffset, kLayout));
+  for (uint8_t& byte : block.get_bytes().first(20 + encode_value(header).size())) {
     byte ^= 1;
-    EXPECT_FALSE(decode_fragment_header(block, kDiskUuid, kOffset, kLayout)) << "offset=" << &byte - block.data();
+    EXPECT_FALSE(decode_fragment_header(kHash, block, kDiskUuid, kOffset, kLayout))
+        << "offset=" << &byte - block.data();
     byte ^= 1;
   }
-  EXPECT_TRUE(decode_fragment_header(block, kDiskUuid, kOffset, kLayout));
+  EXPECT_TRUE(decode_fragment_header(kHash, block, kDiskUuid, kOffset, kLayout));
 }
 
 TEST(FragmentTest, RefusesFieldsOutOfRange) {
@@ -67,16 +72,64 @@ TEST(FragmentTest, AVersion1HeaderIsAGroupOfOneRecord) {
   // record_block_count, payload_crc, descriptor
   const std::vector<uint8_t> body = {99, 40, 3, 7, 45, 6, 42, 2, 1, 9, 77, 2, 10, 11};
   const FragmentHeader expected{{99, 40, {{{3, 40}}}}, 7, 3, 45, 2, 1, 77, {{3, 45, 6, 42, 9, {10, 11}}}, {}};
-  const Block block = make_header_block(body, kDiskUuid, kOffset, "EVOLJRNL");
-  EXPECT_EQ(encode_value(decode_fragment_header(block, kDiskUuid, kOffset, kLayout).value()), encode_value(expected));
+  const Block block = make_header_block(kHash, body, kDiskUuid, kOffset, "EVOLJRNL");
+  EXPECT_EQ(encode_value(decode_fragment_header(kHash, block, kDiskUuid, kOffset, kLayout).value()),
+            encode_value(expected));
+}
+
+Block make_self_checking_block(uint64_t seed, SelfCheckingLayout layout) {
+  Block block = make_random_block(seed);
+  make_self_checking(block.get_bytes(), layout);
+  return block;
+}
+
+TEST(FragmentTest, AVersion2FragmentIsVerifiedByItsCrcs) {
+  const Block payload = make_random_block(1);
+  const FragmentHeader stored{
+      .width = 1, .payload_checksum = compute_crc32c(payload.get_bytes()), .records = {{.block_count = 1}}};
+  const Block block = make_header_block(kHash, encode_value(stored), kDiskUuid, kOffset, "EVOLJRN2");
+  const FragmentHeader header = decode_fragment_header(kHash, block, kDiskUuid, kOffset, kLayout).value();
+  EXPECT_TRUE(verify_payload(kHash, header, std::array{payload}));
+  EXPECT_FALSE(verify_payload(kHash, header, std::array{make_random_block(2)}));
+  EXPECT_FALSE(decode_fragment_header(kHash, block, kDiskUuid, kOffset + kBlockSize, kLayout));
+}
+
+TEST(FragmentTest, RefusesAStaleSelfCheckingPayload) {
+  for (const SelfCheckingLayout layout : kSelfCheckingLayouts) {
+    const std::array payload = {make_self_checking_block(1, layout), make_self_checking_block(2, layout)};
+    const FragmentHeader header{.payload_checksum = compute_payload_checksum(kHash, payload)};
+    EXPECT_TRUE(verify_payload(kHash, header, payload));
+    EXPECT_FALSE(verify_payload(kHash, header, std::array{payload[0], make_self_checking_block(3, layout)}));
+    EXPECT_FALSE(verify_payload(kHash, header, std::array{payload[1], payload[0]}));
+  }
+}
+
+TEST(FragmentTest, RefusesATornHeaderWithAStaleSelfCheckingSlice) {
+  const auto is_torn_header_accepted = [](const auto& encode_header) {
+    std::array<Block, 2> blocks;
+    for (uint64_t lap = 0; lap < 2; ++lap) {
+      FragmentHeader header{.group = lap, .width = 2, .records = {{.block_count = 1}}};
+      header.slice =
+          encode_slices(std::array{make_self_checking_block(lap, SelfCheckingLayout::kExt4Superblock)}, 2, 1);
+      header.slice.resize(get_slice_size(1, 2));
+      blocks[lap] = encode_header(header);
+    }
+    std::memcpy(blocks[0].data(), blocks[1].data(), 512);
+    return decode_fragment_header(kHash, blocks[0], kDiskUuid, kOffset, kLayout).has_value();
+  };
+  ASSERT_TRUE(is_torn_header_accepted([](const FragmentHeader& header) {
+    return make_header_block(kHash, encode_value(header), kDiskUuid, kOffset, "EVOLJRN2");
+  }));
+  EXPECT_FALSE(is_torn_header_accepted(
+      [](const FragmentHeader& header) { return encode_fragment_header(kHash, header, kDiskUuid, kOffset); }));
 }
 
 TEST(FragmentTest, TheLargestSharedHeaderFitsItsBound) {
   constexpr uint64_t kMax = UINT64_MAX;
-  FragmentHeader header{{kMax, kMax, {}}, kMax, 255, kMax, 24, 27, UINT32_MAX, {}, std::vector<uint8_t>(2048)};
+  FragmentHeader header{{kMax, kMax, {}}, kMax, 255, kMax, 24, 27, kMax, {}, std::vector<uint8_t>(2048)};
   for (uint32_t lane = 0; lane < kMaxLaneCount; ++lane) header.position.earlier_ends.raise_end(2 * lane, kMax);
   header.records.push_back({2 * kMaxLaneCount, kMax, kMax, kMax, 1023, std::vector<uint8_t>(1024)});
-  EXPECT_LE(16 + encode_value(header).size(),
+  EXPECT_LE(20 + encode_value(header).size(),
             kMaxSharedHeaderSize + header.records[0].get_max_encoded_size() + header.slice.size());
 }
 

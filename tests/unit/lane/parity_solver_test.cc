@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tools/test_data/self_checking_block.h"
 #include "unit/format/example_set.h"
 
 namespace ecvol {
@@ -57,10 +58,12 @@ class TornRow {
     for (const uint32_t position : changed_) row.update.blocks.push_back({position, new_blocks[position]});
     for (const uint32_t position : layout.get_parity_positions()) {
       row.update.blocks.push_back({position, {}});
-      row.witnesses[position - layout.data_count] =
-          compute_witness(old_blocks[position].data(), new_blocks[position].data());
+      ParityWitness& witness = row.witnesses[position - layout.data_count];
+      witness = compute_witness(hash_, old_blocks[position].data(), new_blocks[position].data());
+      witness.has_crc = has_crc_witnesses;
+      if (has_crc_witnesses) witness.checksum = compute_crc32c(new_blocks[position].get_bytes());
     }
-    ParitySolver solver(layout, code_, row);
+    ParitySolver solver(layout, code_, hash_, row);
     Solution solution;
     for (BitMask reads; !(reads = solver.choose_reads(layout.get_all_members() - missing)).is_empty();) {
       for (const uint32_t position : reads) solver.add_stored_block(position, stored[position]);
@@ -78,9 +81,11 @@ class TornRow {
   const Layout layout;
   Codeword old_blocks;
   Codeword new_blocks;
+  bool has_crc_witnesses = false;
 
  private:
   const ErasureCode code_;
+  const KeyedHash hash_;
   const BitMask changed_;
   std::mt19937 generator_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
@@ -141,13 +146,27 @@ TEST(ParitySolverTest, GivesNoParityBeyondPLosses) {
 // In a 3+2 row, the first parity changes by exactly the change of position 2.
 TEST(ParitySolverTest, TellsOldFromNewParityWithTheSameCrc) {
   TornRow row(3, 2, {0b100});
-  for (const Codeword* blocks : {&row.old_blocks, &row.new_blocks}) {
-    const uint32_t crc = compute_crc32c((*blocks)[2].get_bytes().first(kBlockSize - sizeof(crc)));
-    std::memcpy((*blocks)[2].data() + kBlockSize - sizeof(crc), &crc, sizeof(crc));
-  }
+  row.has_crc_witnesses = true;
+  for (const Codeword* blocks : {&row.old_blocks, &row.new_blocks})
+    make_self_checking((*blocks)[2].get_bytes(), SelfCheckingLayout::kWholeBlock);
   row.encode_rows();
   ASSERT_EQ(compute_crc32c(row.old_blocks[3].get_bytes()), compute_crc32c(row.new_blocks[3].get_bytes()));
   expect_solutions(row, {}, {});
+}
+
+// For odd k, the first parity has the factor 1 for position k - 1. A read-modify-write that is repeated with a stale
+// version of that block gives a wrong parity with the right CRC.
+TEST(ParitySolverTest, StaleSelfCheckingBlockIsOneLossForOddK) {
+  for (const uint32_t data_count : {3, 5, 9}) {
+    const uint32_t position = data_count - 1;
+    TornRow row(data_count, 2, BitMask::make_single(position));
+    make_self_checking(row.old_blocks[position].get_bytes(), SelfCheckingLayout::kWholeBlock);
+    row.encode_rows();
+    const Codeword stored = row.make_stored_blocks({}, {});
+    stored[position].data()[kBlockSize - 100] ^= 1;
+    make_self_checking(stored[position].get_bytes(), SelfCheckingLayout::kWholeBlock);
+    EXPECT_EQ(row.solve_parities(stored, {}).right_parities, row.layout.get_parity_positions()) << data_count;
+  }
 }
 
 }  // namespace

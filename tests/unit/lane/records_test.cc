@@ -72,14 +72,16 @@ TEST(RecordsTest, WitnessesReplaceTheParityPayload) {
   for (uint32_t row = 0; row < 150; ++row) {
     rows.push_back({row, {{1, block}, {4, row % 3 == 0 ? Block() : block}, {5, block}}});
     if (row != 7) rows.back().witnessed_parities = {row % 3 == 0 ? 0b100000U : 0b110000U};
-    for (const uint32_t position : rows.back().witnessed_parities) witnesses.push_back({.crc = 8 * row + position});
+    for (const uint32_t position : rows.back().witnessed_parities)
+      witnesses.push_back({.checksum = 8 * row + position, .has_crc = row % 5 == 0});
   }
   RecordContent content = encode_intent(5, rows, layout, witnesses);
   EXPECT_EQ(content.payload.size(), 4);
   const Intent intent = decode_intent(content, layout).value();
   EXPECT_TRUE(
       std::ranges::equal(intent.rows, rows, {}, &RowUpdate::witnessed_parities, &RowUpdate::witnessed_parities));
-  EXPECT_TRUE(std::ranges::equal(intent.witnesses, witnesses, {}, &ParityWitness::crc, &ParityWitness::crc));
+  EXPECT_TRUE(std::ranges::equal(intent.witnesses, witnesses, {}, &ParityWitness::checksum, &ParityWitness::checksum));
+  EXPECT_TRUE(std::ranges::equal(intent.witnesses, witnesses, {}, &ParityWitness::has_crc, &ParityWitness::has_crc));
   EXPECT_TRUE(has_same_content(intent.rows[7].blocks[2].block, block));
   EXPECT_FALSE(decode_intent(content, make_layout(4, 3)).ok());
   content.payload.pop_back();
