@@ -1,4 +1,5 @@
-// Incompressible sector data that names its own address and version.
+// Incompressible sector data that names its own address and version. Each sector ends with its own CRC-32C, so all
+// blocks of such sectors have the same CRC-32C (SelfCheckingLayout::kEverySector).
 #pragma once
 
 #include <optional>

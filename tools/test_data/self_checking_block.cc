@@ -13,13 +13,12 @@ constexpr size_t kSectorSize = 512;
 constexpr size_t kExt4SuperblockOffset = 1024;
 constexpr size_t kExt4SuperblockSize = 1024;
 
-// Like ext4, this omits the final inversion of the CRC.
+}  // namespace
+
 void store_trailing_crc(MutableBytes record) {
   const uint32_t crc = ~compute_crc32c(record.first(record.size() - sizeof(crc)));
   std::memcpy(record.last(sizeof(crc)).data(), &crc, sizeof(crc));
 }
-
-}  // namespace
 
 void make_self_checking(MutableBytes block, SelfCheckingLayout layout) {
   ECVOL_CHECK(block.size() == kBlockSize);

@@ -17,6 +17,8 @@ enum class SelfCheckingLayout : uint8_t {
 inline constexpr std::array kSelfCheckingLayouts = {
     SelfCheckingLayout::kWholeBlock, SelfCheckingLayout::kExt4Superblock, SelfCheckingLayout::kEverySector};
 
+// Overwrites the last 4 bytes of `record` with the CRC-32C of the others. Like ext4, it omits the final inversion.
+void store_trailing_crc(MutableBytes record);
 // Overwrites the CRC fields and the padding of `layout` in `block`, which has kBlockSize bytes.
 void make_self_checking(MutableBytes block, SelfCheckingLayout layout);
 

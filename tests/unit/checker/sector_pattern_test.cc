@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "tools/test_data/self_checking_block.h"
+
 namespace ecvol::history {
 namespace {
 
@@ -14,6 +16,16 @@ TEST(SectorPatternTest, DecodesWriteIdsAndZeros) {
   std::vector<uint64_t> words(3 * kWordsPerSector);
   encode_sectors(kAddress, 7, std::span(words).first(2 * kWordsPerSector));
   EXPECT_THAT(decode_sectors(kAddress, words), ElementsAre(SectorRun{2, 7}, SectorRun{1, kZeroSector}));
+}
+
+TEST(SectorPatternTest, EverySectorEndsWithItsOwnCrc) {
+  for (int64_t write_id = 1; write_id < 100; ++write_id) {
+    std::vector<uint64_t> words(kBlockSize / sizeof(uint64_t));
+    encode_sectors(kAddress, write_id, words);
+    std::vector<uint64_t> expected_words = words;
+    make_self_checking({reinterpret_cast<uint8_t*>(expected_words.data()), kBlockSize}, SelfCheckingLayout::kEverySector);
+    ASSERT_EQ(words, expected_words);
+  }
 }
 
 TEST(SectorPatternTest, DetectsAnyFlippedBit) {
