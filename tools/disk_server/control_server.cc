@@ -6,6 +6,8 @@
 #include <absl/strings/str_split.h>
 #include <poll.h>
 
+#include <map>
+
 #include "base/units.h"
 #include "tools/disk_server/control_client.h"
 #include "tools/disk_server/peer_process.h"
@@ -14,6 +16,38 @@ namespace ecvol {
 namespace {
 
 constexpr Duration kMaxExtraLatency = 60s;
+
+const std::map<std::string, ReadFailure::Kind> kReadFailureCommands = {{"media-error", ReadFailure::Kind::kMediaError},
+  {"io-error", ReadFailure::Kind::kIoError}, {"read-timeout", ReadFailure::Kind::kTimeout}};
+
+Result<Duration> parse_latency(const std::string& text) {
+  Result<Duration> latency = parse_duration(text);
+  if (!latency.ok() || *latency <= kMaxExtraLatency) return latency;
+  return make_error(ErrorCode::kOutOfRange, "latency {} must be from 0 to {} s", text, to_seconds(kMaxExtraLatency));
+}
+
+Result<ReadFailure> parse_read_failure(ReadFailure::Kind kind, std::span<const std::string> options) {
+  ReadFailure failure{.kind = kind};
+  for (const std::string& option : options) {
+    const std::string value = option.substr(option.find('=') + 1);
+    if (option == "persistent") {
+      failure.is_cleared_by_write = false;
+    } else if (option.starts_with("duration=")) {
+      const Result<Duration> duration = parse_duration(value);
+      if (!duration.ok()) return duration.status();
+      failure.end_time = std::chrono::steady_clock::now() + *duration;
+    } else if (option.starts_with("delay=") && kind != ReadFailure::Kind::kTimeout) {
+      const Result<Duration> delay = parse_latency(value);
+      if (!delay.ok()) return delay.status();
+      failure.delay = *delay;
+    } else {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid option '{}': expected duration=DURATION, persistent or, for an error, delay=DURATION",
+                        absl::CHexEscape(option));
+    }
+  }
+  return failure;
+}
 
 }  // namespace
 
@@ -36,6 +70,7 @@ DiskControlServer::~DiskControlServer() {
   unlink(format_address(listener_.address).c_str());
   shutdown(listener_.socket.get(), SHUT_RDWR);
   thread_.join();
+  device_.faults.unreadable_ranges.remove_ranges();
 }
 
 void DiskControlServer::serve_connections() {
@@ -73,7 +108,7 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     ECVOL_RETURN_IF_ERROR(set_cut_processes(std::span(words).subspan(1)));
   } else if (is_command("latency", 1)) {
     ECVOL_RETURN_IF_ERROR(set_latency(words[1]));
-  } else if (is_command("media-error", 2) || is_command("garbage", 2) || is_command("flip-bits", 2) ||
+  } else if ((words.size() >= 3 && kReadFailureCommands.contains(words[0])) || is_command("garbage", 2) || is_command("flip-bits", 2) ||
              is_command("lose-writes", 3) || is_command("misdirect-writes", 3)) {
     ECVOL_RETURN_IF_ERROR(add_range_fault(words));
   } else if (is_command("no-space", 1) && (words[1] == "on" || words[1] == "off")) {
@@ -81,17 +116,14 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
   } else if (is_command("clear", 0)) {
     device_.faults.extra_latency.store(0ns);
     device_.faults.is_full.store(false);
-    device_.faults.media_errors.remove_range(0, device_.file->get_size());
+    device_.faults.unreadable_ranges.remove_ranges();
     device_.faults.write_faults.remove_faults();
     cut_process_ids_.clear();
     set_cut(false);
   } else {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "invalid command '{}': expected status, cut, heal, latency DURATION, media-error OFFSET LENGTH, "
-        "garbage OFFSET LENGTH, flip-bits OFFSET LENGTH, lose-writes OFFSET LENGTH COUNT, "
-        "misdirect-writes OFFSET LENGTH COUNT, no-space on|off, cut-processes [PID...], store-usage or clear",
-        absl::CHexEscape(absl::StrJoin(words, " ")));
+        "invalid command '{}': expected {}", absl::CHexEscape(absl::StrJoin(words, " ")), kDiskControlSyntax);
   }
   return "";
 }
@@ -116,11 +148,8 @@ Status DiskControlServer::set_cut_processes(std::span<const std::string> words) 
 }
 
 Status DiskControlServer::set_latency(const std::string& text) {
-  const Result<Duration> latency = parse_duration(text);
+  const Result<Duration> latency = parse_latency(text);
   if (!latency.ok()) return latency.status();
-  if (*latency < 0ns || *latency > kMaxExtraLatency) {
-    return make_error(ErrorCode::kOutOfRange, "latency {} must be from 0 to {} s", text, to_seconds(kMaxExtraLatency));
-  }
   device_.faults.extra_latency.store(*latency);
   return {};
 }
@@ -128,8 +157,10 @@ Status DiskControlServer::set_latency(const std::string& text) {
 Status DiskControlServer::add_range_fault(const std::vector<std::string>& words) {
   const Result<DiskRange> range = parse_range(words[1], words[2]);
   if (!range.ok()) return range.status();
-  if (words[0] == "media-error") {
-    device_.faults.media_errors.add_range(range->offset, range->length);
+  if (const auto command = kReadFailureCommands.find(words[0]); command != kReadFailureCommands.end()) {
+    const Result<ReadFailure> failure = parse_read_failure(command->second, std::span(words).subspan(3));
+    if (!failure.ok()) return failure.status();
+    device_.faults.unreadable_ranges.add_range(*range, *failure);
     return {};
   }
   if (words[0] == "garbage" || words[0] == "flip-bits") {
@@ -162,12 +193,13 @@ Result<DiskRange> DiskControlServer::parse_range(const std::string& offset_text,
 }
 
 std::string DiskControlServer::format_status() const {
+  UnreadableRanges& ranges = device_.faults.unreadable_ranges;
   return fmt::format(
       "size={} reservation_key={} connections={} cut={} latency_us={} no_space={} media_error_bytes={} "
-      "lost_writes={} misdirected_writes={}",
+      "io_error_bytes={} read_timeout_bytes={} lost_writes={} misdirected_writes={}",
       device_.file->get_size(), device_.reservation->get_key(), nbd_server_.list_connections().size(), is_cut_,
       device_.faults.extra_latency.load() / 1us, device_.faults.is_full.load(),
-      device_.faults.media_errors.count_bytes(), device_.faults.write_faults.count_writes(WriteFault::kLost),
+      ranges.count_bytes(ReadFailure::Kind::kMediaError), ranges.count_bytes(ReadFailure::Kind::kIoError), ranges.count_bytes(ReadFailure::Kind::kTimeout), device_.faults.write_faults.count_writes(WriteFault::kLost),
       device_.faults.write_faults.count_writes(WriteFault::kMisdirected));
 }
 

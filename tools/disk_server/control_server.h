@@ -9,12 +9,18 @@
 
 namespace ecvol {
 
+inline constexpr const char* kDiskControlSyntax =
+    "status | store-usage | cut | heal | cut-processes [PID...] | latency DURATION | "
+    "media-error|io-error|read-timeout OFFSET LENGTH [delay=DURATION] [duration=DURATION] [persistent] | "
+    "garbage OFFSET LENGTH | flip-bits OFFSET LENGTH | lose-writes OFFSET LENGTH COUNT | "
+    "misdirect-writes OFFSET LENGTH COUNT | no-space on|off | clear";
+
 // Serves one connection at a time, on its own thread.
 class DiskControlServer {
  public:
   static Result<std::unique_ptr<DiskControlServer>> start(const std::string& socket_path, DiskDevice& device,
                                                           NbdServer& nbd_server);
-  // Removes the socket file.
+  // Removes the socket file, and releases the reads that a fault holds.
   ~DiskControlServer();
 
  private:

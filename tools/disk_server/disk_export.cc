@@ -14,6 +14,7 @@ constexpr uint64_t kChunkSize = 64 * kKiB;
 // A request yields the event loop after this many bytes.
 constexpr uint64_t kYieldInterval = kMiB;
 constexpr uint64_t kMinSendfileLength = 64 * kKiB;
+constexpr Duration kHeldReadPollInterval = 20ms;
 
 // Chunks end at multiples of kChunkSize, so that an aborted write is never cut inside a sector.
 uint64_t get_chunk_length(uint64_t offset, uint64_t end) {
@@ -69,9 +70,19 @@ Status DiskExport::check_access() const {
   return generation_ ? device_.reservation->check_access(*generation_) : Status();
 }
 
-Status DiskExport::check_readable(uint64_t offset, uint64_t length) const {
-  ECVOL_RETURN_IF_ERROR(check_access());
-  return device_.faults.media_errors.check_range(offset, length);
+Task<Status> DiskExport::apply_read_failure(DiskRange range) {
+  while (const std::optional<ReadFailure> failure = device_.faults.unreadable_ranges.find_failure(range)) {
+    if (failure->kind == ReadFailure::Kind::kTimeout && !is_closed_) {
+      co_await sleep_for(kHeldReadPollInterval);
+      ECVOL_CO_RETURN_IF_ERROR(check_access());
+      continue;
+    }
+    if (failure->delay > 0ns) co_await sleep_for(failure->delay);
+    if (failure->kind == ReadFailure::Kind::kMediaError)
+      co_return make_error(ErrorCode::kDataLoss, "injected media error at offset={} length={}", range.offset, range.length);
+    co_return make_error(ErrorCode::kAborted, "injected I/O error at offset={} length={}", range.offset, range.length);
+  }
+  co_return Status();
 }
 
 Status DiskExport::check_writable() const {
@@ -87,7 +98,9 @@ bool DiskExport::redirect_write(uint64_t& offset, uint64_t length) {
 
 Task<Status> DiskExport::read_bytes(uint64_t offset, MutableBytes buffer) {
   const TimePoint completion_time = start_request(DiskOperation::kRead, buffer.size());
-  Status status = check_readable(offset, buffer.size());
+  Status status = check_access();
+  const DiskRange range{offset, buffer.size()};
+  if (status.ok() && device_.faults.unreadable_ranges.find_failure(range)) status = co_await apply_read_failure(range);
   for (uint64_t position = 0; status.ok() && position < buffer.size(); position += kYieldInterval) {
     if (position > 0) co_await yield_execution();
     const MutableBytes part = buffer.subspan(position, std::min(kYieldInterval, buffer.size() - position));
@@ -110,7 +123,11 @@ Bytes DiskExport::get_read_memory(uint64_t offset, uint64_t length) {
 }
 
 Task<Status> DiskExport::prepare_direct_read(uint64_t offset, uint64_t length) {
-  return finish_request(check_readable(offset, length), start_request(DiskOperation::kRead, length));
+  const TimePoint completion_time = start_request(DiskOperation::kRead, length);
+  Status status = check_access();
+  const DiskRange range{offset, length};
+  if (status.ok() && device_.faults.unreadable_ranges.find_failure(range)) status = co_await apply_read_failure(range);
+  co_return co_await finish_request(std::move(status), completion_time);
 }
 
 Task<Status> DiskExport::write_bytes(uint64_t offset, Bytes data, bool force_unit_access) {
@@ -124,7 +141,7 @@ Task<Status> DiskExport::write_bytes(uint64_t offset, Bytes data, bool force_uni
     status = write_chunk(position, chunk, force_unit_access);
     position += chunk.size();
   }
-  if (status.ok()) device_.faults.media_errors.remove_range(offset, data.size());
+  if (status.ok()) device_.faults.unreadable_ranges.record_write({offset, data.size()});
   co_return co_await finish_request(std::move(status), completion_time, force_unit_access);
 }
 
@@ -152,7 +169,7 @@ Task<Status> DiskExport::write_zeroes(uint64_t offset, uint64_t length, bool for
     position += chunk_length;
     if (chunk_count % 4 == 0) co_await yield_execution();
   }
-  if (status.ok()) device_.faults.media_errors.remove_range(offset, length);
+  if (status.ok()) device_.faults.unreadable_ranges.record_write({offset, length});
   co_return co_await finish_request(std::move(status), completion_time, force_unit_access);
 }
 

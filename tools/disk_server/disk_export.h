@@ -33,6 +33,7 @@ class DiskExport final : public NbdExport {
   uint64_t get_size() const override { return device_.file->get_size(); }
   Executor& get_executor() const override { return loop_; }
   NbdExportProperties get_properties() const override;
+  void handle_close(NbdCloseCause /*cause*/) override { is_closed_ = true; }
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override;
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) override;
@@ -47,7 +48,8 @@ class DiskExport final : public NbdExport {
   TimePoint start_request(DiskOperation operation, uint64_t length);
   Task<Status> finish_request(Status status, TimePoint completion_time, bool needs_sync = false);
   Status check_access() const;
-  Status check_readable(uint64_t offset, uint64_t length) const;
+  // Returns the error of a read that overlaps an unreadable range, or OK if the fault ends while it holds the read.
+  Task<Status> apply_read_failure(DiskRange range);
   Status check_writable() const;
   // Changes `offset` if the write is misdirected. Returns false if it is lost.
   bool redirect_write(uint64_t& offset, uint64_t length);
@@ -58,6 +60,7 @@ class DiskExport final : public NbdExport {
   EventLoop& loop_;
   const TrafficClass traffic_class_;
   const std::optional<uint64_t> generation_;
+  std::atomic<bool> is_closed_ = false;
   CompletionScheduler completions_;
   VolatileCache::BlockSet unflushed_blocks_;
 };

@@ -5,6 +5,8 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
+#include <vector>
 
 #include "base/executor.h"
 #include "base/status.h"
@@ -12,26 +14,49 @@
 
 namespace ecvol {
 
-// Thread-safe. Byte ranges that fail to read until they are written.
-class MediaErrors {
+// How the reads of a range fail. The content of the range stays intact.
+struct ReadFailure {
+  enum class Kind : uint8_t {
+    kMediaError,
+    kIoError,  // The connection is closed, which is how the driver of a local drive reports EIO.
+    kTimeout,  // The read gets no reply while the fault lasts.
+  };
+  Kind kind = Kind::kMediaError;
+  Duration delay{};  // Until the error is reported.
+  TimePoint end_time = kNoDeadline;
+  bool is_cleared_by_write = true;
+
+  bool operator==(const ReadFailure&) const = default;
+};
+
+// Thread-safe.
+class UnreadableRanges {
  public:
-  void add_range(uint64_t offset, uint64_t length);
-  void remove_range(uint64_t offset, uint64_t length);
-  Status check_range(uint64_t offset, uint64_t length) const;
-  uint64_t count_bytes() const;
+  void add_range(DiskRange range, const ReadFailure& failure);
+  void record_write(DiskRange range);
+  void remove_ranges();
+  std::optional<ReadFailure> find_failure(DiskRange range);
+  uint64_t count_bytes(ReadFailure::Kind kind);
 
  private:
-  void remove_range_locked(uint64_t start, uint64_t end);
+  struct RangeSet {
+    void remove_range(DiskRange range);
+
+    ReadFailure failure;
+    absl::btree_map<uint64_t, uint64_t> starts_by_end;  // Disjoint ranges.
+  };
+
+  void remove_ended_sets();
 
   std::atomic<bool> is_empty_ = true;
-  mutable std::mutex mutex_;
-  absl::btree_map<uint64_t, uint64_t> starts_by_end_;  // Disjoint ranges.
+  std::mutex mutex_;
+  std::vector<RangeSet> sets_;
 };
 
 struct FaultState {
   std::atomic<Duration> extra_latency{};
   std::atomic<bool> is_full = false;  // Writes fail with ENOSPC.
-  MediaErrors media_errors;
+  UnreadableRanges unreadable_ranges;
   WriteFaults write_faults;
 };
 

@@ -124,9 +124,7 @@ int main(int argument_count, char** arguments) {
   control
       .add_option(
           "command", words,
-          "status | store-usage | cut | heal | cut-processes [PID...] | latency DURATION | media-error OFFSET LENGTH | "
-          "garbage OFFSET LENGTH | flip-bits OFFSET LENGTH | lose-writes OFFSET LENGTH COUNT | "
-          "misdirect-writes OFFSET LENGTH COUNT | no-space on|off | clear")
+          kDiskControlSyntax)
       ->required();
   control.footer("Example:\n  ecvol-disk control disk0.sock media-error 1MiB 4KiB");
   app.footer("Example:\n  ecvol-disk --file disk0.img --size 4GiB --listen 127.0.0.1:7010");

@@ -18,6 +18,7 @@ namespace {
 using enum DiskAccess;
 using enum DiskOperation;
 using enum ErrorCode;
+using simulator::ReadFault;
 using testing::AnyOf;
 using Connection = std::unique_ptr<DiskConnection>;
 
@@ -32,6 +33,8 @@ class Backend {
   virtual Task<Result<Connection>> connect_disk(DiskConnectOptions options) = 0;
   // A hung disk answers no write, and no request that follows one.
   virtual void set_hung(bool is_hung) = 0;
+  // Affects block 1.
+  virtual void add_read_fault(const ReadFault& /*fault*/) { ADD_FAILURE() << "the backend has no read faults"; }
 };
 
 class SimulatedBackend final : public Backend {
@@ -39,6 +42,7 @@ class SimulatedBackend final : public Backend {
   void run_task(Task<> task) override { scheduler_.run_task(std::move(task)); }
   Task<Result<Connection>> connect_disk(DiskConnectOptions options) override { return disk_.connect_host(1, options); }
   void set_hung(bool is_hung) override { is_hung ? disk_.hold_requests() : disk_.release_held_requests(); }
+  void add_read_fault(const ReadFault& fault) override { disk_.add_read_fault(1, 1, fault); }
 
  private:
   simulator::Scheduler scheduler_{1};
@@ -64,10 +68,20 @@ class SystemBackend : public Backend {
 class NbdBackend final : public SystemBackend {
  public:
   void set_hung(bool is_hung) override {
-    EXPECT_TRUE(DiskControlClient(directory_.get_path("control")).send_command(is_hung ? "cut" : "heal").ok());
+    send_command(is_hung ? "cut" : "heal");
+  }
+  void add_read_fault(const ReadFault& fault) override {
+    constexpr std::array kCommands = {"media-error", "io-error", "read-timeout"};
+    std::string command = fmt::format("{} 4KiB 4KiB", kCommands.at(static_cast<size_t>(fault.kind)));
+    if (fault.delay > 0s) command += fmt::format(" delay={}ms", fault.delay / 1ms);
+    if (fault.duration > 0s) command += fmt::format(" duration={}ms", fault.duration / 1ms);
+    send_command(fault.is_cleared_by_write ? command : command + " persistent");
   }
 
  private:
+  void send_command(std::string_view command) {
+    EXPECT_EQ(DiskControlClient(directory_.get_path("control")).send_command(command).status(), Status());
+  }
   std::string get_address() const override { return "nbd://" + format_address(server_->get_address()); }
   const std::unique_ptr<DiskServer> server_ = DiskServer::start({.file_path = directory_.get_path("disk"),
                                                                  .size = kDiskSize,
@@ -283,6 +297,61 @@ ECVOL_COROUTINE_TEST_P(DiskContractTest, HeldWriteNeverFollowsTheNextReservation
   EXPECT_EQ(co_await write_value(*successor, 0, kMiB, 2), kOk);
   EXPECT_NE(co_await write.wait_for_code(), kDeadlineExceeded);
   EXPECT_EQ(co_await read_value(*successor, 0, kMiB), 2);
+}
+
+// A loop device cannot fail single sectors. tests/e2e/test_nvme_guest.py covers the errors of local drives.
+class ReadFaultContractTest : public DiskContractTest {};
+
+INSTANTIATE_TEST_SUITE_P(Disk, ReadFaultContractTest, testing::Values("Simulated", "Nbd"),
+                         [](const auto& parameter) { return parameter.param; });
+
+ECVOL_COROUTINE_TEST_P(ReadFaultContractTest, SlowMediaErrorKeepsTheConnectionAndEndsWithAWriteUnlessPersistent) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  for (const bool is_cleared_by_write : {true, false}) {
+    test.backend->add_read_fault({.delay = kHoldDuration, .is_cleared_by_write = is_cleared_by_write});
+    const TimePoint start_time = get_time();
+    TestRequest read(kRead, 0, kMiB);
+    EXPECT_EQ(co_await read.execute_on(*connection), kDataLoss);
+    EXPECT_GE(get_time() - start_time, kHoldDuration / 2);
+    EXPECT_EQ(co_await read_value(*connection, 0), 0);
+    EXPECT_EQ(co_await write_value(*connection, kBlockSize, kBlockSize, 7), kOk);
+    EXPECT_EQ(co_await read_value(*connection, kBlockSize), is_cleared_by_write ? 7 : -1);
+  }
+}
+
+ECVOL_COROUTINE_TEST_P(ReadFaultContractTest, TransientMediaErrorKeepsTheContent) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(co_await write_value(*connection, kBlockSize, kBlockSize, 7), kOk);
+  const TimePoint start_time = get_time();
+  test.backend->add_read_fault({.duration = kHoldDuration});
+  const int early_value = co_await read_value(*connection, kBlockSize);
+  EXPECT_TRUE(early_value == -1 || get_time() >= start_time + kHoldDuration);
+  co_await sleep_for(2 * kHoldDuration);
+  EXPECT_EQ(co_await read_value(*connection, kBlockSize), 7);
+}
+
+ECVOL_COROUTINE_TEST_P(ReadFaultContractTest, IoErrorEndsEveryConnectionThatReadsTheBlock) {
+  test.backend->add_read_fault({.kind = ReadFault::Kind::kIoError});
+  for (const uint64_t length : {kBlockSize, kMiB}) {
+    const Connection connection = co_await test.connect_disk(kReserve);
+    EXPECT_EQ(co_await read_value(*connection, 0), 0);
+    TestRequest read(kRead, kBlockSize, length);
+    EXPECT_EQ(co_await read.execute_on(*connection), kUnavailable);
+    EXPECT_TRUE(connection->is_lost());
+  }
+}
+
+ECVOL_COROUTINE_TEST_P(ReadFaultContractTest, TimeoutHoldsOnlyTheReadsOfTheBlock) {
+  test.backend->add_read_fault({.kind = ReadFault::Kind::kTimeout});
+  for (const uint64_t length : {kBlockSize, kMiB}) {
+    const Connection connection = co_await test.connect_disk(kReserve);
+    TestRequest read(kRead, kBlockSize, length);
+    connection->submit(read);
+    EXPECT_EQ(co_await read_value(*connection, 0), 0);
+    EXPECT_EQ(co_await read.wait_for_code(kHoldDuration), kDeadlineExceeded);
+    connection->close();
+    EXPECT_EQ(co_await read.wait_for_code(), kUnavailable);
+  }
 }
 
 }  // namespace
