@@ -232,9 +232,15 @@ HealthExitStatus get_health_exit_status(const SetStatus& status) {
   return is_healthy ? HealthExitStatus::kHealthy : HealthExitStatus::kWarning;
 }
 
+std::string describe_state(const SetStatus& status) {
+  const HealthExitStatus exit_status = get_health_exit_status(status);
+  if (status.state != SetState::kHealthy || exit_status == HealthExitStatus::kHealthy) return get_name(status.state);
+  return exit_status == HealthExitStatus::kRequestsFail ? "damaged" : "at risk";
+}
+
 std::string format_health(const SetStatus& status) {
   const HealthReport health = assess_health(status);
-  std::string text = fmt::format("{} ({}): {}", get_name(status.state), health.code, health.summary);
+  std::string text = fmt::format("{} ({}): {}", describe_state(status), health.code, health.summary);
   if (is_serving(status) && status.state != SetState::kUnavailable) {
     text += "; tolerates " + format_count(status.tolerated_failure_count, "more disk failure");
   }

@@ -26,6 +26,8 @@ HealthReport assess_health(const SetStatus& status);
 enum class HealthExitStatus : uint8_t { kHealthy, kWarning, kRequestsFail, kUnknown };
 HealthExitStatus get_health_exit_status(const SetStatus& status);
 
+// The name of the state, except that a set whose members are in sync is "damaged" or "at risk" unless its health is OK.
+std::string describe_state(const SetStatus& status);
 // One line, such as "degraded (MEMBER_DOWN): member 3 is absent; tolerates 1 more disk failure".
 std::string format_health(const SetStatus& status);
 

@@ -61,7 +61,7 @@ std::vector<std::string> format_row(const std::string& endpoint, const SetStatus
   const auto if_serving = [&](const std::string& cell) { return is_serving(status) ? cell : "-"; };
   return {endpoint,
           status.set_uuid.empty() ? "-" : status.set_uuid.substr(0, 8),
-          get_name(status.state),
+          describe_state(status),
           if_serving(fmt::format("{} of {}", status.tolerated_failure_count, status.parity_count)),
           if_serving(std::to_string(status.volume_count)),
           if_serving(format_size(status.free_bytes)),
@@ -95,7 +95,7 @@ Status run_fleet_status(CommandContext& context, FleetOptions options) {
     Json entry = status.ok() ? encode_status(*status) : encode_error(status.status());
     entry["endpoint"] = endpoint;
     entry.emplace("state", "unknown");
-    ++state_counts[entry["state"]];
+    ++state_counts[status.ok() ? describe_state(*status) : "unknown"];
     document.push_back(std::move(entry));
     rows.push_back(
         status.ok() ? format_row(endpoint, *status)

@@ -6,6 +6,7 @@
 #include "admin/disk_arguments.h"
 #include "admin/health.h"
 #include "base/units.h"
+#include "cli/disk_content.h"
 #include "cli/text.h"
 #include "drivers/system/system_connector.h"
 #include "engine/controller/offline.h"
@@ -188,10 +189,19 @@ std::string format_description(const DiskDescription& disk) {
   return format_table(fields) + "\n\n" + format_table(members, "  ");
 }
 
+// The error for a disk without a superblock names the disk's content.
+Task<Result<DiskDescription>> examine_any_disk(DiskConnector& connector, std::string address) {
+  Result<DiskDescription> disk = co_await examine_disk(connector, address);
+  if (!absl::IsNotFound(disk.status())) co_return disk;
+  const Result<std::string> content = co_await describe_disk_content(connector, address);
+  co_return make_error(ErrorCode::kNotFound, "{}; {}", get_message(disk.status()),
+                       content.ok() ? *content : "its content is unknown: " + get_message(content.status()));
+}
+
 Status run_examine(const CommandContext& context, const OfflineOptions& options) {
   const Result<DiskDescription> disk = run_disk_operation<DiskDescription>(
       context, options.addresses, [](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
-        return examine_disk(connector, addresses.front());
+        return examine_any_disk(connector, addresses.front());
       });
   ECVOL_RETURN_IF_ERROR(disk.status());
   context.print_result(encode_description(*disk), format_description(*disk));
@@ -238,8 +248,10 @@ void add_offline_commands(CLI::App& app, CommandContext& context) {
   add_disk_arguments(add_command(
       app, context, {"adopt", "Make copies of a set's disks a set of their own", "ecvol adopt /dev/nvme{13..24}n1"},
       [&context, options] { return run_adopt(context, *options); }));
-  add_disk_arguments(add_command(app, context, {"examine", "Print one disk's superblock", "ecvol examine /dev/nvme1n1"},
-                                 [&context, options] { return run_examine(context, *options); }))
+  add_disk_arguments(
+      add_command(app, context,
+                  {"examine", "Print one disk's superblock, or name what else it holds", "ecvol examine /dev/nvme1n1"},
+                  [&context, options] { return run_examine(context, *options); }))
       ->expected(1);
 }
 

@@ -72,12 +72,13 @@ void append_spares(TableRows& rows, const SetStatus& status) {
 }
 
 std::string format_members(const SetStatus& status) {
-  TableRows rows = {{"INDEX", "DISK", "STATE", "READ", "WRITTEN", "MEDIA ERRORS", "DISCONNECTS", ""}};
+  TableRows rows = {
+      {"INDEX", "DISK", "STATE", "READ", "WRITTEN", "MEDIA ERRORS", "CHECKSUM ERRORS", "DISCONNECTS", ""}};
   for (const MemberStatus& member : status.members) {
     rows.push_back({std::to_string(member.index), member.address, get_name(member.state),
                     format_size(member.read_bytes), format_size(member.written_bytes),
-                    std::to_string(member.media_error_count), std::to_string(member.disconnect_count),
-                    describe_member(member)});
+                    std::to_string(member.media_error_count), std::to_string(member.checksum_error_count),
+                    std::to_string(member.disconnect_count), describe_member(member)});
   }
   append_spares(rows, status);
   return format_table(rows, "  ");
@@ -127,7 +128,7 @@ std::string format_status(const SetStatus& status, const std::string& command_pr
                status.set_uuid.empty() ? "unknown: no superblock has been read"
                                        : fmt::format("{} ({}+{}, term {})", status.set_uuid, status.data_count,
                                                      status.parity_count, status.term));
-  append_field(text, "state", get_name(status.state));
+  append_field(text, "state", describe_state(status));
   append_field(text, "health", fmt::format("{}: {}", health.code, health.summary));
   if (!health.action.empty())
     append_field(text, "action", health.action + (health.command_arguments.empty() ? "." : ":"));

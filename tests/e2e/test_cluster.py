@@ -85,9 +85,18 @@ def test_unknown_node_is_named(cluster):
                                                       (("--data", 1000), "disk_count=1004"),
                                                       (("--disk-size", "64KiB"), "small"),
                                                       (("--listen", "nonsense"), "nonsense")])
-def test_failed_up_leaves_nothing(work_directory, arguments, expected_text):
+def test_failed_up_leaves_at_most_its_log(work_directory, arguments, expected_text):
     assert expected_text in run_ecvol("cluster", "up", work_directory / "set", *arguments, expected_status=1).stderr
-    assert list(work_directory.iterdir()) == []
+    assert {path.name for path in work_directory.rglob("*")} in (set(), {"set", "failed-start.log"})
+
+
+def test_failed_up_names_its_log_and_can_be_repeated(start_cluster, work_directory):
+    log_path = work_directory / "cluster0/failed-start.log"
+    result = run_ecvol("cluster", "up", log_path.parent, "--data", 2, "--parity", 1, "--listen", "nonsense",
+                       expected_status=1)
+    assert str(log_path) in result.stderr and "nonsense" in log_path.read_text()
+    assert start_cluster().directory == log_path.parent
+    assert not log_path.exists()
 
 
 def test_directory_with_other_files_is_refused(work_directory):

@@ -12,7 +12,7 @@ import nbd
 import pytest
 
 from daemon_support import run_json
-from harness import BIN_DIRECTORY, MIB, run_program, wait_until
+from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, wait_until
 
 
 def run_on_terminal(cluster, row_count, column_count, *arguments):
@@ -81,6 +81,23 @@ def test_volume_list_shows_limits_mode_and_protection(cluster):
     assert rows[1][-5:] == ["read-only", "500", "40.0", "MB/s", "yes"]
     assert rows[2][-4:] == ["single-writer", "-", "-", "no"]
     assert [volume["max_iops"] for volume in run_json(cluster, "volume", "list")] == [500, 0]
+
+
+def test_examine_names_the_content_of_a_disk_without_a_superblock(cluster):
+    disk = cluster.disks[-1]
+
+    def examine_disk():
+        return run_ecvol("examine", disk["uri"], expected_status=1).stderr
+
+    assert "it is blank" in examine_disk()
+    with open(disk["file"], "r+b") as file:
+        file.write(b"unknown")
+    assert "it holds data of an unknown type" in examine_disk()
+    subprocess.run(["sfdisk", "--quiet", disk["file"]], input=b"label: gpt\n,\n", check=True)
+    assert "it holds a gpt partition table" in examine_disk()
+    run_program("mkfs.ext4", "-q", "-F", "-L", "home\x1b", disk["file"])
+    message = examine_disk()
+    assert "it holds ext4 (LABEL=home" in message and "\x1b" not in message
 
 
 def test_volume_set_needs_a_setting(cluster):

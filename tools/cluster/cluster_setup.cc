@@ -1,6 +1,7 @@
 // Creating, opening and destroying a LocalCluster.
 #include <sys/un.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -19,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kConfigurationName = "cluster.json";
+constexpr const char* kFailureLogName = "failed-start.log";
 constexpr uint64_t kMaxDiskCount = 64;
 // Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
 constexpr uint32_t kFirstDiskPort = 20000;
@@ -44,9 +46,26 @@ Result<fs::path> make_absolute_path(const fs::path& path) {
 Status create_empty_directory(const fs::path& directory) {
   std::error_code error;
   fs::create_directories(directory, error);
-  if (!error && fs::is_empty(directory, error)) return {};
+  const auto is_failure_log = [](const fs::directory_entry& entry) {
+    return entry.path().filename() == kFailureLogName;
+  };
+  if (!error && std::ranges::all_of(fs::directory_iterator(directory, error), is_failure_log) && !error)
+    return remove_file(directory / kFailureLogName);
   return make_error(ErrorCode::kFailedPrecondition, "cannot create a cluster in '{}': {}", directory.string(),
                     error ? error.message() : "the directory is not empty");
+}
+
+// Deletes a cluster whose creation failed with `error`, but keeps its nodes' logs in one file, which the result names.
+Status destroy_failed_cluster(const LocalCluster& cluster, const Status& error) {
+  std::string logs;
+  for (const ClusterNode& node : cluster.list_nodes()) {
+    if (const std::string log = read_text_file(node.log_path); !log.empty())
+      logs += fmt::format("--- {}\n{}", node.name, log);
+  }
+  const fs::path path = cluster.get_directory() / kFailureLogName;
+  const bool has_log = !logs.empty() && replace_text_file(path, logs).ok();
+  cluster.destroy_cluster().IgnoreError();
+  return has_log ? make_error(error.code(), "{}; the logs are in {}", get_message(error), path.string()) : error;
 }
 
 }  // namespace
@@ -63,10 +82,7 @@ Result<LocalCluster> LocalCluster::create_cluster(const fs::path& directory, Clu
   ECVOL_RETURN_IF_ERROR(create_empty_directory(cluster.directory_));
   Status status = cluster.create_loop_disks();
   if (status.ok()) status = cluster.start_new_set(format_handler);
-  if (!status.ok()) {
-    cluster.destroy_cluster().IgnoreError();
-    return status;
-  }
+  if (!status.ok()) return destroy_failed_cluster(cluster, status);
   return cluster;
 }
 

@@ -18,7 +18,8 @@ namespace {
 constexpr Duration kMaxExtraLatency = 60s;
 
 const std::map<std::string, ReadFailure::Kind> kReadFailureCommands = {{"media-error", ReadFailure::Kind::kMediaError},
-  {"io-error", ReadFailure::Kind::kIoError}, {"read-timeout", ReadFailure::Kind::kTimeout}};
+                                                                       {"io-error", ReadFailure::Kind::kIoError},
+                                                                       {"read-timeout", ReadFailure::Kind::kTimeout}};
 
 Result<Duration> parse_latency(const std::string& text) {
   Result<Duration> latency = parse_duration(text);
@@ -108,8 +109,8 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     ECVOL_RETURN_IF_ERROR(set_cut_processes(std::span(words).subspan(1)));
   } else if (is_command("latency", 1)) {
     ECVOL_RETURN_IF_ERROR(set_latency(words[1]));
-  } else if ((words.size() >= 3 && kReadFailureCommands.contains(words[0])) || is_command("garbage", 2) || is_command("flip-bits", 2) ||
-             is_command("lose-writes", 3) || is_command("misdirect-writes", 3)) {
+  } else if ((words.size() >= 3 && kReadFailureCommands.contains(words[0])) || is_command("garbage", 2) ||
+             is_command("flip-bits", 2) || is_command("lose-writes", 3) || is_command("misdirect-writes", 3)) {
     ECVOL_RETURN_IF_ERROR(add_range_fault(words));
   } else if (is_command("no-space", 1) && (words[1] == "on" || words[1] == "off")) {
     device_.faults.is_full.store(words[1] == "on");
@@ -121,9 +122,8 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     cut_process_ids_.clear();
     set_cut(false);
   } else {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "invalid command '{}': expected {}", absl::CHexEscape(absl::StrJoin(words, " ")), kDiskControlSyntax);
+    return make_error(ErrorCode::kInvalidArgument, "invalid command '{}': expected {}",
+                      absl::CHexEscape(absl::StrJoin(words, " ")), kDiskControlSyntax);
   }
   return "";
 }
@@ -199,7 +199,8 @@ std::string DiskControlServer::format_status() const {
       "io_error_bytes={} read_timeout_bytes={} lost_writes={} misdirected_writes={}",
       device_.file->get_size(), device_.reservation->get_key(), nbd_server_.list_connections().size(), is_cut_,
       device_.faults.extra_latency.load() / 1us, device_.faults.is_full.load(),
-      ranges.count_bytes(ReadFailure::Kind::kMediaError), ranges.count_bytes(ReadFailure::Kind::kIoError), ranges.count_bytes(ReadFailure::Kind::kTimeout), device_.faults.write_faults.count_writes(WriteFault::kLost),
+      ranges.count_bytes(ReadFailure::Kind::kMediaError), ranges.count_bytes(ReadFailure::Kind::kIoError),
+      ranges.count_bytes(ReadFailure::Kind::kTimeout), device_.faults.write_faults.count_writes(WriteFault::kLost),
       device_.faults.write_faults.count_writes(WriteFault::kMisdirected));
 }
 

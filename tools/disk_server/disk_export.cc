@@ -79,7 +79,8 @@ Task<Status> DiskExport::apply_read_failure(DiskRange range) {
     }
     if (failure->delay > 0ns) co_await sleep_for(failure->delay);
     if (failure->kind == ReadFailure::Kind::kMediaError)
-      co_return make_error(ErrorCode::kDataLoss, "injected media error at offset={} length={}", range.offset, range.length);
+      co_return make_error(ErrorCode::kDataLoss, "injected media error at offset={} length={}", range.offset,
+                           range.length);
     co_return make_error(ErrorCode::kAborted, "injected I/O error at offset={} length={}", range.offset, range.length);
   }
   co_return Status();

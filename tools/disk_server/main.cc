@@ -121,11 +121,7 @@ int main(int argument_count, char** arguments) {
   std::vector<std::string> words;
   CLI::App& control = *app.add_subcommand("control", "Inject or remove a fault of a running disk");
   control.add_option("socket", socket_path, "The disk's --control socket")->required();
-  control
-      .add_option(
-          "command", words,
-          kDiskControlSyntax)
-      ->required();
+  control.add_option("command", words, kDiskControlSyntax)->required();
   control.footer("Example:\n  ecvol-disk control disk0.sock media-error 1MiB 4KiB");
   app.footer("Example:\n  ecvol-disk --file disk0.img --size 4GiB --listen 127.0.0.1:7010");
 

@@ -23,7 +23,8 @@ TEST(SectorPatternTest, EverySectorEndsWithItsOwnCrc) {
     std::vector<uint64_t> words(kBlockSize / sizeof(uint64_t));
     encode_sectors(kAddress, write_id, words);
     std::vector<uint64_t> expected_words = words;
-    make_self_checking({reinterpret_cast<uint8_t*>(expected_words.data()), kBlockSize}, SelfCheckingLayout::kEverySector);
+    make_self_checking({reinterpret_cast<uint8_t*>(expected_words.data()), kBlockSize},
+                       SelfCheckingLayout::kEverySector);
     ASSERT_EQ(words, expected_words);
   }
 }

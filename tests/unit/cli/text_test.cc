@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/health.h"
 #include "cli/client_settings.h"
 #include "cli/status_text.h"
 #include "unit/admin/example_status.h"
@@ -41,6 +42,22 @@ TEST(StatusTextTest, ShowsWhyAMemberIsDownAndTheNextCommand) {
   const std::string text = format_status(status, "ecvol --socket s");
   EXPECT_THAT(text, testing::ContainsRegex("2 +/dev/example2 +absent .*connection refused"));
   EXPECT_THAT(text, HasSubstr("ecvol --socket s disk replace 2 NEW_DISK\n"));
+}
+
+TEST(StatusTextTest, ShowsChecksumErrors) {
+  SetStatus status = make_healthy_status();
+  status.members[2].checksum_error_count = 4711;
+  EXPECT_THAT(format_status(status, "ecvol"), testing::ContainsRegex("CHECKSUM ERRORS.*/dev/example2 [^\n]* 4711 "));
+}
+
+TEST(StatusTextTest, SetWithBadBlocksOrAWarningIsNotCalledHealthy) {
+  SetStatus status = make_healthy_status();
+  EXPECT_THAT(format_health(status), testing::StartsWith("healthy (OK)"));
+  status.members[2].is_slow = true;
+  EXPECT_THAT(format_health(status), testing::StartsWith("at risk ("));
+  status.bad_block_count = 1;
+  EXPECT_THAT(format_health(status), testing::StartsWith("damaged (BAD_BLOCKS)"));
+  EXPECT_THAT(format_status(status, "ecvol"), Not(HasSubstr("healthy")));
 }
 
 TEST(StatusTextTest, StandbyClaimsNoRedundancyOrCapacity) {

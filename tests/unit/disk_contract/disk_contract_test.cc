@@ -67,9 +67,7 @@ class SystemBackend : public Backend {
 
 class NbdBackend final : public SystemBackend {
  public:
-  void set_hung(bool is_hung) override {
-    send_command(is_hung ? "cut" : "heal");
-  }
+  void set_hung(bool is_hung) override { send_command(is_hung ? "cut" : "heal"); }
   void add_read_fault(const ReadFault& fault) override {
     constexpr std::array kCommands = {"media-error", "io-error", "read-timeout"};
     std::string command = fmt::format("{} 4KiB 4KiB", kCommands.at(static_cast<size_t>(fault.kind)));
