@@ -13,6 +13,13 @@ std::optional<uint64_t> decode_data_sequence(const RecordHeader& intent) {
 
 }  // namespace
 
+bool FoundRecords::Group::is_duplicate(const Location& location) const {
+  return std::ranges::any_of(locations, [&](const Location& other) {
+    return other.member == location.member &&
+           std::pair(other.is_intact, other.segment_serial) > std::pair(location.is_intact, location.segment_serial);
+  });
+}
+
 void FoundRecords::add_fragment(uint32_t member, ScannedFragment fragment) {
   const FragmentHeader& header = fragment.header;
   const auto is_untrimmed = [&](const RecordHeader& record) {
@@ -38,7 +45,8 @@ void FoundRecords::add_fragment(uint32_t member, ScannedFragment fragment) {
     return location.member == member && location.segment == fragment.segment && location.index == header.index &&
            location.corruption_count == fragment.corruption_count;
   });
-  group.locations.push_back({member, fragment.segment, header.index, fragment.corruption_count});
+  group.locations.push_back({member, fragment.segment, header.index, fragment.corruption_count,
+                             fragment.payload.has_value(), header.position.segment_serial});
   if (!fragment.payload || group.is_decodable()) return;
   group.fragments.emplace(header.index, *std::move(fragment.payload));
   group.slices.emplace(header.index, std::move(fragment.header.slice));
@@ -100,8 +108,10 @@ RecoveredJournal FoundRecords::take_records(const Prefix& prefix, std::vector<Li
                                        .oldest_term = kept_count > 0 ? get_term(0) : context_.term}};
   for (const Record* record : prefix.records) {
     Group& group = *record->group;
-    for (const Location& location : group.locations)
-      live_segments[location.member][location.segment].raise_end(prefix.journal, record->header->sequence + 1);
+    for (const Location& location : group.locations) {
+      if (!group.is_duplicate(location))
+        live_segments[location.member][location.segment].raise_end(prefix.journal, record->header->sequence + 1);
+    }
     if (!group.payload) {
       if (group.header.width > 1 && group.fragments.rbegin()->first >= group.header.width)
         context_.counters.decoded_records.add();

@@ -50,9 +50,14 @@ class FoundRecords {
     uint32_t segment = 0;
     uint32_t index = 0;
     uint32_t corruption_count = 0;
+    bool is_intact = false;
+    uint64_t segment_serial = 0;
   };
   struct Group {
     bool is_decodable() const { return payload || fragments.size() == header.width; }
+    // An attempt whose reply was lost leaves a fragment that the commit did not count. Only the newest intact one of
+    // each member keeps its segment (J14).
+    bool is_duplicate(const Location& location) const;
     FragmentHeader header;
     std::map<uint32_t, std::vector<Block>> fragments;
     std::map<uint32_t, std::vector<uint8_t>> slices;  // Of the same fragments.

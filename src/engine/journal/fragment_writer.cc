@@ -58,12 +58,31 @@ Task<> FragmentWriter::run() {
     return !is_retry_idle_;
   };
   while (co_await context_.scope.wait_until(added_, has_groups)) {
-    co_await sleep_for(sessions_.has_quorum() ? std::min(channels_.get_hedge_delay() / 2, kMaxRetryInterval)
-                                              : kMaxRetryInterval);
+    const Duration interval =
+        sessions_.has_quorum() ? std::min(channels_.get_hedge_delay() / 2, kMaxRetryInterval) : kMaxRetryInterval;
+    const TimePoint start_time = get_time();
+    co_await sleep_for(interval);
     const TimePoint now = get_time();
     const BitMask responsive = get_responsive_members(channels_, now);
     for (Group& group : groups_) send_fragments(group, responsive, now);
+    // A pause of the controller does not count.
+    end_term_if_refused(std::min(now - start_time, 2 * kMaxRetryInterval));
   }
+}
+
+// A record cannot be abandoned within its term (J8). A recovery frees the segments of its failed attempts, and discards
+// a large request that lacks its last part (J14).
+void FragmentWriter::end_term_if_refused(Duration interval) {
+  const bool is_refused = !groups_.empty() && groups_.front().is_encoded &&
+                          std::ranges::none_of(groups_.front().fragments, &Fragment::attempt_count) &&
+                          !space_.can_space_increase();
+  refusal_duration_ = is_refused ? refusal_duration_ + interval : Duration();
+  if (refusal_duration_ < context_.options.io_timeout || context_.scope.is_stopped()) return;
+  context_.emit_event(
+      EventSeverity::kWarning, "journal_full",
+      "journal stream {} has found no free segment for {} s; term {} ends, so that a recovery frees them", stream_,
+      to_seconds(context_.options.io_timeout), context_.term);
+  context_.scope.stop();
 }
 
 void FragmentWriter::write_group(Records records, std::vector<Block> payload, WriteOptions options,

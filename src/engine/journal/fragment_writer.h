@@ -72,6 +72,8 @@ class FragmentWriter {
   void send_fragments(Group& group, BitMask responsive, TimePoint now);
   bool try_send_fragment(Group& group, uint32_t index, BitMask candidates, TimePoint now);
   void finish_attempts(uint32_t member);
+  // `interval` is the running time since the last call.
+  void end_term_if_refused(Duration interval);
 
   Context& context_;
   Sessions& sessions_;
@@ -82,6 +84,7 @@ class FragmentWriter {
   std::deque<Group> groups_;
   std::vector<AttemptQueue> attempt_queues_;
   uint32_t next_member_;
+  Duration refusal_duration_{};  // For which the oldest group has waited for a segment that nothing will free.
   bool is_retry_idle_ = false;
   Notifier added_;
 };

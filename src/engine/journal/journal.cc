@@ -8,6 +8,8 @@ Journal::Journal(Context& context, Sessions& sessions, JournalSpace& space, Chan
       space_(space),
       writer_(context, sessions, space, channels, index),
       index_(index),
+      term_limit_sequence_(
+          state.tail < state.start_sequence && state.oldest_term != state.previous_term ? state.start_sequence : 0),
       committed_sequence_(state.start_sequence),
       previous_term_(state.previous_term) {
   context.scope.watch(committed_);

@@ -28,6 +28,12 @@ class Journal {
   Task<std::optional<uint64_t>> commit_record(RecordContent content, AppendOptions options);
   uint64_t get_next_sequence() const { return committed_sequence_ + records_.size(); }
 
+  // Both on any thread.
+  uint64_t get_committed_tail() const { return space_.get_committed_tail(index_); }
+  // Whether records of several earlier terms are untrimmed. Each term with records costs a recovery copy below the
+  // floor, so the journal then admits only compaction records (J14).
+  bool is_at_term_limit() const { return get_committed_tail() < term_limit_sequence_; }
+
  private:
   struct Record {
     RecordContent content;  // Until it is dispatched.
@@ -46,6 +52,7 @@ class Journal {
   JournalSpace& space_;
   FragmentWriter writer_;
   const uint32_t index_;
+  const uint64_t term_limit_sequence_;
   uint64_t committed_sequence_;  // Of the first record in `records_`.
   uint64_t previous_term_;       // Of the last dispatched record.
   std::deque<Record> records_;

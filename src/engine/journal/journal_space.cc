@@ -82,6 +82,8 @@ void JournalSpace::trim_journals(const std::vector<JournalState>& committed) {
       return true;
     });
   }
+  for (size_t journal = 0; journal < committed.size(); ++journal)
+    heads_[journal].committed_tail = committed[journal].tail;
 }
 
 bool JournalSpace::try_retire_member(uint32_t member_index) {
@@ -108,7 +110,8 @@ void JournalSpace::load_member(uint32_t member_index, const Session& session, co
   const std::lock_guard lock(member.mutex);
   member.disk_uuid = session.disk_uuid;
   member.session_id = session.id;
-  member.chains.clear();
+  // A disk may leave the member and return within the term, so the chains keep their positions.
+  member.end_chains();
   member.segments.assign(get_segment_map().get_segment_count(), {});
   member.used_segments.clear();
   member.free_segments.clear();
@@ -183,6 +186,14 @@ bool JournalSpace::try_reserve(uint64_t block_count, uint32_t floor) {
   release_reservation(block_count);
   context_.counters.journal_space_waits.add();
   return false;
+}
+
+bool JournalSpace::can_space_increase() const {
+  uint32_t usable_count = 0;
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    if (members_[member].session_id == sessions_.get_session_id(member)) ++usable_count;
+  }
+  return usable_count < context_.layout.data_count || unsettled_batch_count != 0;
 }
 
 void JournalSpace::request_erasure() {

@@ -63,6 +63,8 @@ class JournalSpace final : public JournalTracker {
   void set_head(uint32_t journal, uint64_t head) { heads_[journal].value = head; }
   // The records before `sequence` have committed. The next checkpoint proves that to a recovery (J13).
   void set_committed_sequence(uint32_t journal, uint64_t sequence) { heads_[journal].committed_sequence = sequence; }
+  // The tail in the last committed checkpoint.
+  uint64_t get_committed_tail(uint32_t journal) const { return heads_[journal].committed_tail; }
 
   SegmentMap get_segment_map() const { return {context_.layout, has_segment_table_}; }
   // The journals are empty, and no member is loaded. The checkpoint that follows set_states() records the table.
@@ -79,6 +81,11 @@ class JournalSpace final : public JournalTracker {
   // Succeeds if k members have `block_count` unreserved blocks above `floor` segments.
   bool try_reserve(uint64_t block_count, uint32_t floor);
   void release_reservation(uint64_t block_count) { reserved_block_count_ -= block_count; }
+  // Whether a refused fragment may still get a segment in this term, because a trim is coming or fewer than k members
+  // are usable.
+  bool can_space_increase() const;
+  // The destage batches whose home writes are in progress.
+  alignas(64) std::atomic<uint32_t> unsettled_batch_count = 0;
 
   // Everything that the journal regions hold now is to be zeroed once it is trimmed. The next checkpoint records that
   // (J10).
@@ -128,6 +135,7 @@ class JournalSpace final : public JournalTracker {
   struct alignas(64) Head {
     std::atomic<uint64_t> value = 0;
     std::atomic<uint64_t> committed_sequence = 0;
+    std::atomic<uint64_t> committed_tail = 0;
   };
 
   Context& context_;

@@ -25,6 +25,7 @@ void BlockCache::apply_record(DataRecord record, std::span<DirtyAccount* const> 
   for (const BlockWrite& write : record.writes)
     byte_count += kBlockOverheadSize + (write.block.is_zero_block() ? 0 : kBlockSize);
   records_.push_back({.byte_count = byte_count});
+  record_bytes_ += byte_count;
   budget_.journal_bytes.fetch_add(byte_count, std::memory_order_relaxed);
   if (record.kind == RecordKind::kWhole) {
     for (const BlockWrite& write : record.writes) rows_.prefetch(layout_.locate_block(write.address).row);
@@ -55,17 +56,26 @@ void BlockCache::insert_block(BlockWrite write, DirtyAccount* account, uint64_t 
   if (!std::exchange(row.is_listed, true)) dirty_rows_.push_back({location.row, now});
   pin_record(sequence);
   ++block_count_;
+  if (row.is_undestageable) transfer_charge(*account, 1);
   CachedBlock block{std::move(write.block), account, sequence, static_cast<uint8_t>(location.position)};
   if (auto* const old = std::ranges::find(row.blocks, block.position, &CachedBlock::position);
       old != row.blocks.end()) {
-    release_block(*old);
+    release_block(row, *old);
     *old = std::move(block);
   } else {
     row.blocks.push_back(std::move(block));
   }
 }
 
-void BlockCache::release_block(const CachedBlock& block) {
+void BlockCache::transfer_charge(DirtyAccount& account, int64_t block_count) {
+  charge_account(account, -block_count);
+  account.undestageable_block_count += block_count;
+  undestageable_block_count_ += block_count;
+  budget_.undestageable_bytes += block_count * kBlockSize;
+}
+
+void BlockCache::release_block(const Row& row, const CachedBlock& block) {
+  if (row.is_undestageable) transfer_charge(*block.account, -1);
   unpin_record(block.sequence);
   --block_count_;
   block.account->dirty_bytes -= kBlockSize;
@@ -86,7 +96,7 @@ void BlockCache::drop_block(BlockLocation location, const Block& block) {
   auto& blocks = row->second.blocks;
   auto* const cached = std::ranges::find(blocks, location.position, &CachedBlock::position);
   if (cached == blocks.end() || cached->block.data() != block.data()) return;
-  release_block(*cached);
+  release_block(row->second, *cached);
   blocks.erase(cached);
 }
 
@@ -136,11 +146,45 @@ RowUpdate BlockCache::pick_blocks(uint64_t row, std::vector<uint64_t>& pins) {
   return update;
 }
 
-void BlockCache::copy_row(uint64_t row, std::vector<BlockWrite>& writes, std::vector<DirtyAccount*>& accounts) const {
-  for (const CachedBlock& cached : rows_.at(row).blocks) {
-    writes.push_back({layout_.get_address({row, cached.position}), cached.block});
-    accounts.push_back(cached.account);
+void BlockCache::mark_undestageable(uint64_t row) {
+  Row& entry = rows_.at(row);
+  if (std::exchange(entry.is_undestageable, true)) return;
+  undestageable_rows_.insert(row);
+  for (const CachedBlock& cached : entry.blocks) transfer_charge(*cached.account, 1);
+}
+
+std::vector<uint64_t> BlockCache::list_undestageable_blocks() const {
+  std::vector<std::pair<uint64_t, uint64_t>> blocks;  // Sequence and address.
+  for (const uint64_t row : undestageable_rows_) {
+    for (const CachedBlock& cached : rows_.at(row).blocks)
+      blocks.emplace_back(cached.sequence, layout_.get_address({row, cached.position}));
   }
+  std::ranges::sort(blocks);
+  std::vector<uint64_t> addresses;
+  addresses.reserve(blocks.size());
+  for (const auto& [sequence, address] : blocks) addresses.push_back(address);
+  return addresses;
+}
+
+void BlockCache::copy_undestageable_blocks(std::span<const uint64_t> addresses, std::vector<BlockWrite>& writes,
+                                           std::vector<DirtyAccount*>& accounts) const {
+  for (const uint64_t address : addresses) {
+    const BlockLocation location = layout_.locate_block(address);
+    if (!undestageable_rows_.contains(location.row)) continue;
+    const auto& blocks = rows_.at(location.row).blocks;
+    const auto* const cached = std::ranges::find(blocks, location.position, &CachedBlock::position);
+    if (cached == blocks.end()) continue;
+    writes.push_back({address, cached->block});
+    accounts.push_back(cached->account);
+  }
+}
+
+uint64_t BlockCache::find_undestageable_tail() const {
+  uint64_t sequence = get_head();
+  for (const uint64_t row : undestageable_rows_) {
+    for (const CachedBlock& cached : rows_.at(row).blocks) sequence = std::min(sequence, cached.sequence);
+  }
+  return tail_ + limit_to_whole_requests(sequence - tail_);
 }
 
 void BlockCache::prefetch_rows(std::span<const uint64_t> rows) const {
@@ -158,8 +202,12 @@ void BlockCache::return_row(uint64_t row, std::optional<TimePoint> retry_time, T
     retry_rows_.push_back({row, *retry_time});
     return;
   }
+  if (std::exchange(entry->second.is_undestageable, false)) {
+    undestageable_rows_.erase(row);
+    for (const CachedBlock& block : blocks) transfer_charge(*block.account, -1);
+  }
   for (const CachedBlock& block : blocks) {
-    if (block.is_picked) release_block(block);
+    if (block.is_picked) release_block(entry->second, block);
   }
   blocks.erase(std::remove_if(blocks.begin(), blocks.end(), [](const CachedBlock& block) { return block.is_picked; }),
                blocks.end());
@@ -170,13 +218,19 @@ void BlockCache::return_row(uint64_t row, std::optional<TimePoint> retry_time, T
   }
 }
 
+size_t BlockCache::limit_to_whole_requests(size_t record_count) const {
+  while (record_count > 0 && record_count < records_.size() && records_[record_count].is_inside_request) --record_count;
+  return record_count;
+}
+
 uint64_t BlockCache::advance_tail() {
   size_t free_count = 0;
   while (free_count < records_.size() && records_[free_count].pin_count == 0) ++free_count;
-  while (free_count > 0 && free_count < records_.size() && records_[free_count].is_inside_request) --free_count;
+  free_count = limit_to_whole_requests(free_count);
   uint64_t byte_count = 0;
   for (size_t index = 0; index < free_count; ++index) byte_count += records_[index].byte_count;
   records_.erase(records_.begin(), records_.begin() + free_count);
+  record_bytes_ -= byte_count;
   budget_.journal_bytes.fetch_sub(byte_count, std::memory_order_relaxed);
   return tail_ += free_count;
 }

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "engine/format/options.h"
 #include "engine/lane/records.h"
@@ -20,6 +21,10 @@ struct CacheBudget {
   alignas(64) std::atomic<uint64_t> dirty_bytes = 0;      // Admitted, and not yet published by a destage.
   alignas(64) std::atomic<uint64_t> journal_bytes = 0;    // Held by untrimmed records.
   alignas(64) std::atomic<uint64_t> unsettled_bytes = 0;  // Data that is published and not yet trimmed.
+  // Cached blocks of undestageable rows. They are not in dirty_bytes, so they hold up no other write (P7).
+  alignas(64) std::atomic<uint64_t> undestageable_bytes = 0;
+  // Lanes whose intents are refused, and whose undetermined rows leave no space in a compaction record.
+  std::atomic<uint32_t> blocked_lane_count = 0;
   // Lanes whose large request has waited long for journal space. Other writes leave the freed space to them.
   alignas(64) std::atomic<uint32_t> starved_lane_count = 0;
 };
@@ -27,6 +32,7 @@ struct CacheBudget {
 // One volume's share of dirty_bytes. It must outlive the volume's blocks in the cache.
 struct DirtyAccount {
   uint64_t dirty_bytes = 0;
+  uint64_t undestageable_block_count = 0;
 };
 
 // Belongs to the lane's executor.
@@ -55,13 +61,25 @@ class BlockCache {
   std::vector<uint64_t> take_rows(TimePoint dirty_before, TimePoint now, size_t max_row_count, size_t max_block_count);
   // The newest version of each of the row's blocks. Adds to `pins` the records that hold them, and pins those.
   RowUpdate pick_blocks(uint64_t row, std::vector<uint64_t>& pins);
-  // Appends the newest version of each of the row's blocks, and its account.
-  void copy_row(uint64_t row, std::vector<BlockWrite>& writes, std::vector<DirtyAccount*>& accounts) const;
+
   // Starts to load what return_row() needs for these taken rows.
   void prefetch_rows(std::span<const uint64_t> rows) const;
   // Drops the picked blocks if they were published. Otherwise the row is taken again at `retry_time`.
   void return_row(uint64_t row, std::optional<TimePoint> retry_time, TimePoint now);
 
+  // A taken row is undestageable if its parity needs a lost member or a repair. It stays so until it is published.
+  void mark_undestageable(uint64_t row);
+  const std::set<uint64_t>& get_undestageable_rows() const { return undestageable_rows_; }
+  uint64_t get_undestageable_block_count() const { return undestageable_block_count_; }
+  // Their addresses, in the order of their records.
+  std::vector<uint64_t> list_undestageable_blocks() const;
+  // Appends the newest version of each block that is still undestageable, and its account.
+  void copy_undestageable_blocks(std::span<const uint64_t> addresses, std::vector<BlockWrite>& writes,
+                                 std::vector<DirtyAccount*>& accounts) const;
+  // The furthest tail that keeps the undestageable blocks.
+  uint64_t find_undestageable_tail() const;
+
+  uint64_t get_record_bytes() const { return record_bytes_; }
   uint64_t get_block_count() const { return block_count_; }
   uint64_t get_tail() const { return tail_; }
   uint64_t get_head() const { return tail_ + records_.size(); }
@@ -81,6 +99,7 @@ class BlockCache {
   struct Row {
     absl::InlinedVector<CachedBlock, 1> blocks;
     bool is_listed = false;  // Or taken.
+    bool is_undestageable = false;
   };
   struct RecordState {
     uint32_t pin_count = 0;
@@ -94,7 +113,11 @@ class BlockCache {
   };
 
   void insert_block(BlockWrite write, DirtyAccount* account, uint64_t sequence, TimePoint now);
-  void release_block(const CachedBlock& block);
+  void release_block(const Row& row, const CachedBlock& block);
+  // Moves `block_count` blocks of the account from the dirty budget to undestageable_bytes, or back if it is negative.
+  void transfer_charge(DirtyAccount& account, int64_t block_count);
+  // The most records, up to `record_count`, that the tail can pass without stopping inside a large request.
+  size_t limit_to_whole_requests(size_t record_count) const;
 
   const Layout& layout_;
   CacheBudget& budget_;
@@ -104,6 +127,9 @@ class BlockCache {
   std::deque<RecordState> records_;
   uint64_t tail_;
   uint64_t block_count_ = 0;
+  uint64_t record_bytes_ = 0;  // This lane's share of journal_bytes.
+  std::set<uint64_t> undestageable_rows_;
+  uint64_t undestageable_block_count_ = 0;
   uint64_t dirty_byte_change_ = 0;            // Modulo 2^64.
   std::optional<uint64_t> request_sequence_;  // The first part of the request whose last part is missing.
   std::vector<BlockWrite> request_writes_;

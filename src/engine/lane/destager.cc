@@ -1,7 +1,6 @@
 #include "engine/lane/destager.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "engine/lane/parity_update.h"
 
@@ -25,7 +24,7 @@ size_t get_max_row_count(const Context& context) {
 
 Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
                    WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor,
-                   SegmentFloors floors, uint32_t lane, uint64_t intent_tail)
+                   JournalFloors floors, uint32_t lane, uint64_t intent_tail)
     : array_(array),
       context_(array.context),
       space_(space),
@@ -78,9 +77,7 @@ Task<> Destager::run() {
     const TimePoint now = get_time();
     const TimePoint due_time = get_due_time();
     if (running_count_ < (should_offload() ? kMaxHelpedBatchCount : kMaxRunningBatchCount) && due_time <= now) {
-      // The space comes before the rows: a batch that waited for it would keep a catch-up from freeing it (R2).
-      if (space_.try_reserve(reserved_block_count_, floors_.intent_admission)) {
-        start_batch(now);
+      if (try_start_batch(now)) {
         co_await yield_execution();
       } else {
         co_await wake_.wait(ticket, now + kRetryDelay / 4);
@@ -98,9 +95,24 @@ void Destager::notify_commit() {
   if (std::exchange(is_idle_, false)) wake_.notify_all();
 }
 
-void Destager::start_batch(TimePoint now) {
+// With more than p members lost, the replay may need a further intent before it can settle (W5).
+bool Destager::try_reserve_intent(uint64_t block_count) {
+  return (!intent_journal_.is_at_term_limit() || array_.sessions.has_excess_loss()) &&
+         space_.try_reserve(block_count, floors_.internal_admission);
+}
+
+// The space comes before the rows: a batch that waited for it would keep a catch-up from freeing it (R2).
+bool Destager::try_start_batch(TimePoint now) {
+  const bool is_compaction = !try_reserve_intent(reserved_block_count_);
+  if (is_compaction && (is_resolving_ || !can_compact_intents())) return false;
+  const size_t row_count = is_compaction ? count_additional_rows().value_or(0) : max_row_count_;
+  if (row_count != 0) start_batch(now, row_count, is_compaction);
+  return row_count != 0;
+}
+
+void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compaction) {
   const TimePoint dirty_before = is_urgent() ? now : now - context_.options.destage_delay / 2;
-  const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count_, kMaxBatchBlockCount);
+  const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count, kMaxBatchBlockCount);
   std::vector<uint64_t> rows = taken_rows;
   auto lock = std::make_unique<RowLocks::BatchLock>(array_.locks, rows);
   if (rows.size() != taken_rows.size()) {
@@ -110,18 +122,19 @@ void Destager::start_batch(TimePoint now) {
     }
   }
   if (rows.empty()) {
-    space_.release_reservation(reserved_block_count_);
+    if (!is_compaction) space_.release_reservation(reserved_block_count_);
     return;
   }
   const auto batch = std::make_shared<Batch>();
   batch->updates.reserve(rows.size());
   for (const uint64_t row : rows) batch->updates.push_back(cache_.pick_blocks(row, batch->pins));
   ++running_count_;
-  context_.scope.get_tasks().spawn(run_batch(batch, std::move(lock), std::move(rows)));
+  is_compacting_ |= is_compaction;
+  context_.scope.get_tasks().spawn(run_batch(batch, std::move(lock), std::move(rows), is_compaction));
 }
 
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
-                           std::vector<uint64_t> rows) {
+                           std::vector<uint64_t> rows, bool is_compaction) {
   const uint64_t data_sequence = cache_.get_head();
   const bool is_helped = are_home_writers_behind() || own_count_ == kMaxRunningBatchCount;
   if (!is_helped) ++own_count_;
@@ -135,48 +148,46 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
       co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr);
   std::optional<uint64_t> sequence;
   if (!batch->updates.empty()) {
-    RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout, witnesses);
+    RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout, witnesses,
+                                         is_compaction ? undetermined_rows_ : std::span<const WitnessedRow>());
     co_await switch_to(intent_journal_.get_executor());
-    sequence = co_await intent_journal_.commit_record(std::move(intent), {.segment_floor = floors_.intent});
+    sequence = co_await commit_intent(std::move(intent), is_compaction);
     if (sequence) publish_batch(batch, /*is_replayed=*/false);
   }
   lock.reset();
-  space_.release_reservation(reserved_block_count_);
+  if (!is_compaction) space_.release_reservation(reserved_block_count_);
 
   co_await switch_to(executor_);
   if (context_.scope.is_stopped()) co_return;
-  if (!unread.damaged_rows.empty() && !is_carrying_) co_await carry_rows(unread.damaged_rows);
+  if (!unread.damaged_rows.empty()) {
+    for (const uint64_t row : unread.damaged_rows) cache_.mark_undestageable(row);
+    trimmed_.notify_all();
+    rejournaler_.start_passes();
+  }
   const TimePoint now = get_time();
   cache_.prefetch_rows(rows);
   for (const uint64_t row : rows) {
     const bool is_failed = std::ranges::binary_search(unread.rows, row);
-    if (!is_failed) carried_rows_.erase(row);
+
     cache_.return_row(row, is_failed ? std::optional(now + kRetryDelay) : std::nullopt, now);
   }
   if (sequence) {
     batch->end_sequence = *sequence + 1;
     published_.emplace(*sequence, std::move(batch));
+    if (is_compaction) {
+      for (WitnessedRow& row : undetermined_rows_) row.intent_sequence = *sequence;
+    }
   } else {
     for (const uint64_t pin : batch->pins) cache_.unpin_record(pin);
   }
   --running_count_;
+  if (is_compaction) is_compacting_ = false;
   if (!is_helped) --own_count_;
   wake_.notify_all();
 }
 
-// Their parity needs a member that is lost, or a repair. Meanwhile the rest of the journal must stay usable (P7).
-Task<> Destager::carry_rows(std::vector<uint64_t> rows) {
-  const TimePoint now = get_time();
-  std::erase_if(rows, [&](uint64_t row) {
-    const auto carried = carried_rows_.find(row);
-    return carried != carried_rows_.end() && now < carried->second + get_carry_interval();
-  });
-  if (rows.empty()) co_return;
-  for (const uint64_t row : rows) carried_rows_[row] = now;
-  trimmed_.notify_all();
-  is_carrying_ = true;
-  co_await write_queue_.carry_rows(std::move(rows));
-  is_carrying_ = false;
+Task<std::optional<uint64_t>> Destager::commit_intent(RecordContent intent, bool is_compaction) {
+  return intent_journal_.commit_record(std::move(intent), {.segment_floor = is_compaction ? 0 : floors_.placement});
 }
 
 void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replayed) {
@@ -187,25 +198,39 @@ void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replay
   }
   budget_.unsettled_bytes += batch->data_bytes;
   budget_.journal_bytes += batch->parity_bytes;
+  ++space_.unsettled_batch_count;
   batch->id = array_.publish_rows(batch->updates, is_replayed, [this, batch] {
     batch->is_settled = true;
+    --space_.unsettled_batch_count;
     wake_.notify_all();
   });
 }
 
+bool Destager::Batch::can_be_trimmed() const {
+  return is_settled && std::ranges::all_of(solved_batches, &Batch::can_be_trimmed);
+}
+
 void Destager::trim_journals() {
   std::vector<std::shared_ptr<Batch>> batches;
-  while (!published_.empty() && published_.begin()->first == intent_tail_ && published_.begin()->second->is_settled &&
-         !published_.begin()->second->has_undetermined_rows) {
-    const Batch& batch = *batches.emplace_back(std::move(published_.begin()->second));
-    published_.erase(published_.begin());
-    intent_tail_ = batch.end_sequence;
-    for (const uint64_t pin : batch.pins) cache_.unpin_record(pin);
+  const uint64_t previous_intent_tail = intent_tail_;
+  const uint64_t needed_sequence = find_needed_intent();
+  while (intent_tail_ < needed_sequence && !published_.empty() && published_.begin()->first == intent_tail_ &&
+         published_.begin()->second->can_be_trimmed()) {
+    const std::shared_ptr<Batch> batch = std::move(published_.extract(published_.begin()).mapped());
+    intent_tail_ = std::min(batch->end_sequence, needed_sequence);
+    if (intent_tail_ < batch->end_sequence) {
+      // The replayed batch has many intents, and the remaining ones may name any of its data records.
+      published_.emplace(intent_tail_, batch);
+      break;
+    }
+    for (const uint64_t pin : batch->pins) cache_.unpin_record(pin);
+    batches.push_back(batch);
+    std::ranges::copy(batch->solved_batches, std::back_inserter(batches));
   }
   // A full journal may drain for longer than the timeout before it admits a write (J4).
   if (!batches.empty()) context_.commit_time.store(get_time(), std::memory_order_relaxed);
   const uint64_t previous_data_tail = cache_.get_tail();
-  if (cache_.advance_tail() == previous_data_tail && batches.empty()) return;
+  if (cache_.advance_tail() == previous_data_tail && intent_tail_ == previous_intent_tail) return;
   space_.set_tails(lane_, cache_.get_tail(), intent_tail_);
   array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
   // The rows leave the overlay only now, so that a checkpoint which lacks them has the new tail.
@@ -230,20 +255,18 @@ Task<> Destager::release_batches(std::vector<std::shared_ptr<Batch>> batches) {
 }
 
 Task<bool> Destager::wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited) {
-  const auto has_carried_row = [&] {
-    return is_row_awaited ? std::ranges::any_of(std::views::keys(carried_rows_), is_row_awaited)
-                          : !carried_rows_.empty();
-  };
+  if (!is_row_awaited) is_row_awaited = [](uint64_t) { return true; };
   uint64_t head = cache_.get_head();
-  bool was_carried = false;
+  bool has_awaited_row = false;
   ++trim_waiter_count_;
   wake_.notify_all();
   const bool is_trimmed = co_await context_.scope.wait_until(
       trimmed_,
       [&] {
-        // The records that hold a carried row end at the head once it is published.
-        if (std::exchange(was_carried, has_carried_row()) || was_carried) head = cache_.get_head();
-        return !was_carried && (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head;
+        // The records that hold a rejournaled row end at the head once it is published.
+        if (std::exchange(has_awaited_row, rejournaler_.has_row(is_row_awaited)) || has_awaited_row)
+          head = cache_.get_head();
+        return !has_awaited_row && (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head;
       },
       deadline);
   --trim_waiter_count_;

@@ -7,12 +7,11 @@
 
 #include "engine/array/array.h"
 #include "engine/lane/parity_recovery.h"
+#include "engine/lane/rejournaler.h"
 #include "engine/lane/replay.h"
 #include "engine/lane/write_queue.h"
 
 namespace ecvol {
-
-using RowPredicate = std::function<bool(uint64_t row)>;
 
 // Belongs to the lane's executor; reads and parity run on the intent's executor or a helper's. A batch locks its rows,
 // computes their parity, commits an intent, publishes the rows and unlocks them. It is trimmed when its home writes are
@@ -20,7 +19,7 @@ using RowPredicate = std::function<bool(uint64_t row)>;
 class Destager {
  public:
   Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-           WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor, SegmentFloors floors,
+           WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor, JournalFloors floors,
            uint32_t lane, uint64_t intent_tail);
   Task<> run();
 
@@ -35,6 +34,8 @@ class Destager {
 
  private:
   struct Batch {
+    bool can_be_trimmed() const;
+
     std::vector<RowUpdate> updates;
     std::vector<uint64_t> pins;
     uint64_t id = 0;
@@ -42,17 +43,21 @@ class Destager {
     uint64_t data_bytes = 0;
     uint64_t parity_bytes = 0;
     std::atomic<bool> is_settled = false;
-    bool has_undetermined_rows = false;  // Its intents are needed until those are carried or published (W4).
+    // The undetermined rows of its intents that were solved and published later (W4).
+    std::vector<std::shared_ptr<Batch>> solved_batches;
   };
 
   bool is_urgent() const;
   bool should_offload() const;
   bool are_home_writers_behind() const;
   TimePoint get_due_time() const;
-  Duration get_carry_interval() const { return context_.options.absence_timeout / 8; }
-  void start_batch(TimePoint now);
-  Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows);
-  Task<> carry_rows(std::vector<uint64_t> rows);
+  bool try_reserve_intent(uint64_t block_count);
+  bool try_start_batch(TimePoint now);
+  void start_batch(TimePoint now, size_t max_row_count, bool is_compaction);
+  Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows,
+                   bool is_compaction);
+  // Runs on the intent's executor. Returns nothing if the scope stops.
+  Task<std::optional<uint64_t>> commit_intent(RecordContent intent, bool is_compaction);
   void publish_batch(const std::shared_ptr<Batch>& batch, bool is_replayed);
   void trim_journals();
   Task<> finish_trim(uint64_t previous_data_tail, std::vector<std::shared_ptr<Batch>> batches);
@@ -62,11 +67,15 @@ class Destager {
   void mark_unsolved_parities(const RecoveredRow& row);
   Task<> resolve_undetermined_rows();
   // Returns false if a solved row has to be tried again.
-  Task<bool> try_publish_solved_rows();
-  Task<bool> try_publish_solved_row(const WitnessedRow& row, RecoveredRow recovered);
-  Task<> carry_undetermined_rows();
-  // Returns the intent's batch, which is empty and not settled, or null if the scope stops.
-  Task<std::shared_ptr<Batch>> commit_carried_intent(std::span<const WitnessedRow> rows);
+  bool try_publish_solved_rows(std::vector<std::optional<RecoveredRow>> recovered_rows);
+  bool try_publish_solved_row(const WitnessedRow& row, RecoveredRow recovered);
+  Task<> rejournal_undetermined_rows();
+  // The oldest intent that an undetermined row needs, or the maximum.
+  uint64_t find_needed_intent() const;
+  // Whether a compaction record is permitted now (J14). It holds every undetermined row.
+  bool can_compact_intents() const;
+  // How many rows of a batch fit one intent beside the undetermined rows. Nothing if those alone exceed it.
+  std::optional<size_t> count_additional_rows() const;
 
   Array& array_;
   Context& context_;
@@ -77,17 +86,20 @@ class Destager {
   WriteQueue& write_queue_;
   const std::vector<Channels*> helper_channels_;
   Executor& executor_;
-  const SegmentFloors floors_;
+  const JournalFloors floors_;
   const uint32_t lane_;
   const size_t max_row_count_;
   const uint64_t reserved_block_count_;  // For one intent.
 
   std::map<uint64_t, std::shared_ptr<Batch>> published_;  // By the sequence of their first intent.
   uint64_t intent_tail_;
-  std::multiset<uint64_t> releasing_tails_;      // The data tail before each trim whose rows are still in the overlay.
-  std::map<uint64_t, TimePoint> carried_rows_;   // When each was last carried, until it is published.
+  std::multiset<uint64_t> releasing_tails_;  // The data tail before each trim whose rows are still in the overlay.
+  Rejournaler rejournaler_{context_, cache_, write_queue_};
   std::vector<WitnessedRow> undetermined_rows_;  // In row order.
-  bool is_carrying_ = false;
+  // The two writers of intents with undetermined rows exclude each other, so a solved row is never journaled again.
+  bool is_compacting_ = false;  // A batch does so, and reads `undetermined_rows_` on another thread.
+  bool is_resolving_ = false;   // resolve_undetermined_rows() does so, or waits for that batch.
+  bool is_blocked_ = false;     // The lane counts in blocked_lane_count.
   size_t running_count_ = 0;
   size_t own_count_ = 0;  // Of those, on the intent's thread.
   size_t helped_count_ = 0;

@@ -1,4 +1,4 @@
-// The destager's part in a recovery: it publishes the replayed rows, and carries those that wait for a member.
+// The destager's part in a recovery: it publishes the replayed rows, and rejournals those that wait for a member.
 #include <algorithm>
 
 #include "engine/lane/destager.h"
@@ -21,6 +21,13 @@ bool has_invalid_held_block(const Array& array, const RowUpdate& update) {
       layout.get_positions(update.row, array.validity.get_invalid_members(update.row)) & layout.get_data_positions();
   return !update.witnessed_parities.is_empty() &&
          std::ranges::any_of(update.blocks, [&](const auto& content) { return invalid.contains(content.position); });
+}
+
+// The payload of the rows in a rejournaled intent: their changed data blocks and their witnesses.
+size_t count_payload_blocks(std::span<const WitnessedRow> rows) {
+  size_t block_count = divide_rounding_up(rows.size() * kMaxWitnessedParityCount, kBlockWitnessCount);
+  for (const WitnessedRow& row : rows) block_count += row.changed.get_count();
+  return block_count;
 }
 
 }  // namespace
@@ -83,7 +90,6 @@ void Destager::replay_rows(LaneReplay replay, std::vector<std::optional<Recovere
   published_.emplace(intent_tail_, batch);
   if (undetermined_rows_.empty()) return;
   context_.counters.undetermined_rows.add(undetermined_rows_.size());
-  batch->has_undetermined_rows = true;
   context_.scope.get_tasks().spawn(resolve_undetermined_rows());
 }
 
@@ -94,95 +100,100 @@ Task<> Destager::resolve_undetermined_rows() {
     std::vector<SessionId> current_ids;
     for (const uint32_t member : context_.layout.get_all_members())
       current_ids.push_back(array_.sessions.get_session_id(member));
+    std::vector<std::optional<RecoveredRow>> recovered_rows;
     if (std::exchange(session_ids, current_ids) != current_ids || ++idle_round_count >= kMaxIdleRoundCount) {
-      // A fence or a full journal is no reason to wait for many rounds.
-      idle_round_count = co_await try_publish_solved_rows() ? 0 : kMaxIdleRoundCount;
+      Channels& channels = intent_journal_.get_channels();
+      recovered_rows = co_await run_on(channels.get_executor(), recover_parity(array_, channels, undetermined_rows_));
     }
-    if (context_.scope.is_stopped()) co_return;
-    co_await carry_undetermined_rows();
-    if (!co_await context_.scope.sleep_for(get_carry_interval())) co_return;
+    is_resolving_ = true;
+    if (!co_await context_.scope.wait_until(wake_, [this] { return !is_compacting_; })) co_return;
+    // A fence is no reason to wait for many rounds.
+    if (!recovered_rows.empty())
+      idle_round_count = try_publish_solved_rows(std::move(recovered_rows)) ? 0 : kMaxIdleRoundCount;
+    if (std::exchange(is_blocked_, false)) --budget_.blocked_lane_count;
+    co_await rejournal_undetermined_rows();
+    is_resolving_ = false;
+    wake_.notify_all();
+    if (!co_await context_.scope.sleep_for(get_rejournal_interval(context_.options))) co_return;
   }
 }
 
-Task<bool> Destager::try_publish_solved_rows() {
-  Channels& channels = intent_journal_.get_channels();
-  std::vector<std::optional<RecoveredRow>> recovered_rows =
-      co_await run_on(channels.get_executor(), recover_parity(array_, channels, undetermined_rows_));
+bool Destager::try_publish_solved_rows(std::vector<std::optional<RecoveredRow>> recovered_rows) {
   std::vector<WitnessedRow> remaining_rows;
   bool is_complete = true;
   for (size_t index = 0; index < recovered_rows.size(); ++index) {
     WitnessedRow& row = undetermined_rows_[index];
-    if (recovered_rows[index] && co_await try_publish_solved_row(row, *std::move(recovered_rows[index]))) continue;
+    if (recovered_rows[index] && try_publish_solved_row(row, *std::move(recovered_rows[index]))) continue;
     is_complete &= !recovered_rows[index].has_value();
     remaining_rows.push_back(std::move(row));
   }
   undetermined_rows_ = std::move(remaining_rows);
-  co_return is_complete;
+  return is_complete;
 }
 
-// The row gets an intent of its own, whose trim then follows its home writes.
-Task<bool> Destager::try_publish_solved_row(const WitnessedRow& row, RecoveredRow recovered) {
+// The row needs no journal space, because the tail stays at its intent until its home writes are settled.
+bool Destager::try_publish_solved_row(const WitnessedRow& row, RecoveredRow recovered) {
   std::vector<uint64_t> locked_rows = {row.update.row};
   const RowLocks::BatchLock lock(array_.locks, locked_rows);
-  const uint64_t block_count = row.changed.get_count() + 2;
-  // The row holds the tail, so its intent may use the segments that other intents must leave free (J4).
-  if (locked_rows.empty() || !space_.try_reserve(block_count, floors_.intent)) co_return false;
-  const std::shared_ptr<Batch> batch = co_await commit_carried_intent({&row, 1});
-  space_.release_reservation(block_count);
-  if (batch == nullptr) co_return false;
+  if (locked_rows.empty()) return false;
+  Batch& intent_batch = *std::prev(published_.upper_bound(row.intent_sequence))->second;
+  ECVOL_CHECK(row.intent_sequence < intent_batch.end_sequence, row.intent_sequence, intent_batch.end_sequence);
+  const std::shared_ptr<Batch>& batch = intent_batch.solved_batches.emplace_back(std::make_shared<Batch>());
   mark_unsolved_parities(recovered);
   batch->updates.push_back(std::move(recovered.update));
   publish_batch(batch, /*is_replayed=*/true);
   array_.undetermined_rows.remove_row(row.update.row);
-  co_return true;
+  return true;
 }
 
-// Writes the rows' witnesses and changed data again, so that the tail can pass their earlier intents (P7).
-Task<> Destager::carry_undetermined_rows() {
-  std::vector<std::shared_ptr<Batch>> previous_batches;
-  for (const auto& [sequence, batch] : published_) {
-    if (batch->has_undetermined_rows) previous_batches.push_back(batch);
-  }
-  ECVOL_CHECK(!previous_batches.empty(), undetermined_rows_.size());
-  const Batch& oldest = *published_.begin()->second;
-  const bool holds_tail = oldest.has_undetermined_rows && oldest.is_settled &&
-                          (!oldest.pins.empty() || published_.size() > previous_batches.size());
-  if (!holds_tail && !undetermined_rows_.empty()) co_return;
+uint64_t Destager::find_needed_intent() const {
+  uint64_t sequence = UINT64_MAX;
+  for (const WitnessedRow& row : undetermined_rows_) sequence = std::min(sequence, row.intent_sequence);
+  return sequence;
+}
 
+bool Destager::can_compact_intents() const {
+  return running_count_ == 0 && intent_journal_.get_committed_tail() == intent_tail_ &&
+         (published_.empty() || intent_tail_ == find_needed_intent());
+}
+
+std::optional<size_t> Destager::count_additional_rows() const {
+  const size_t block_count = count_payload_blocks(undetermined_rows_);
+  const size_t max_block_count = context_.layout.get_max_record_block_count();
+  if (undetermined_rows_.size() > kMaxIntentRowCount || block_count > max_block_count) return std::nullopt;
+  return std::min({max_row_count_, kMaxIntentRowCount - undetermined_rows_.size(),
+                   (max_block_count - block_count) / context_.layout.parity_count});
+}
+
+// Writes the rows' witnesses and changed data again, so that the tail can pass their earlier intents (P7). It does so
+// even if no other intent follows, because the earlier ones may pin data records or segments of earlier terms.
+Task<> Destager::rejournal_undetermined_rows() {
+  if (intent_tail_ != find_needed_intent() || !published_.begin()->second->can_be_trimmed()) co_return;
+  const std::optional<size_t> additional_count = count_additional_rows();
   const size_t max_row_count =
-      std::min<size_t>(kMaxIntentRowCount, context_.layout.get_max_record_block_count() / (kMaxWitnessedDataCount + 1));
-  uint64_t block_count = 2 * divide_rounding_up(undetermined_rows_.size(), max_row_count);
-  for (const WitnessedRow& row : undetermined_rows_) block_count += row.changed.get_count();
-  if (block_count != 0 && !space_.try_reserve(block_count, floors_.intent)) co_return;
-  for (std::span rest(undetermined_rows_); !rest.empty(); rest = rest.subspan(std::min(rest.size(), max_row_count))) {
-    const std::shared_ptr<Batch> batch =
-        co_await commit_carried_intent(rest.first(std::min(rest.size(), max_row_count)));
-    if (batch == nullptr) co_return;
-    batch->has_undetermined_rows = true;
-    batch->is_settled = true;
+      std::min<size_t>(kMaxIntentRowCount,
+                       additional_count ? undetermined_rows_.size()
+                                        : context_.layout.get_max_record_block_count() / (kMaxWitnessedDataCount + 1));
+  const uint64_t block_count =
+      std::max<uint64_t>(reserved_block_count_, count_payload_blocks(undetermined_rows_) +
+                                                    2 * divide_rounding_up(undetermined_rows_.size(), max_row_count));
+  const bool is_compaction = !try_reserve_intent(block_count);
+  is_blocked_ = is_compaction && additional_count.value_or(0) == 0;
+  if (is_blocked_) ++budget_.blocked_lane_count;
+  if (is_compaction && !(additional_count && can_compact_intents())) co_return;
+  for (std::span remaining(undetermined_rows_); !remaining.empty();) {
+    const std::span<WitnessedRow> rows = remaining.first(std::min(remaining.size(), max_row_count));
+    remaining = remaining.subspan(rows.size());
+    RecordContent intent = encode_intent(0, {}, context_.layout, {}, rows);
+    const std::optional<uint64_t> sequence =
+        co_await run_on(intent_journal_.get_executor(), commit_intent(std::move(intent), is_compaction));
+    if (!sequence || context_.scope.is_stopped()) co_return;
+    Batch& batch = *published_.emplace(*sequence, std::make_shared<Batch>()).first->second;
+    batch.end_sequence = *sequence + 1;
+    batch.is_settled = true;
+    for (WitnessedRow& row : rows) row.intent_sequence = *sequence;
   }
-  space_.release_reservation(block_count);
-  for (const std::shared_ptr<Batch>& batch : previous_batches) batch->has_undetermined_rows = false;
-  wake_.notify_all();
-}
-
-Task<std::shared_ptr<Destager::Batch>> Destager::commit_carried_intent(std::span<const WitnessedRow> rows) {
-  const Layout& layout = context_.layout;
-  std::vector<RowUpdate> updates;
-  std::vector<ParityWitness> witnesses;
-  for (const WitnessedRow& row : rows) {
-    updates.push_back(row.update);
-    for (const uint32_t position : row.update.witnessed_parities)
-      witnesses.push_back(row.witnesses[position - layout.data_count]);
-  }
-  const std::optional<uint64_t> sequence = co_await run_on(
-      intent_journal_.get_executor(), intent_journal_.commit_record(encode_carried_intent(updates, layout, witnesses),
-                                                                    {.segment_floor = floors_.intent}));
-  if (!sequence || context_.scope.is_stopped()) co_return nullptr;
-  const auto batch = std::make_shared<Batch>();
-  batch->end_sequence = *sequence + 1;
-  published_.emplace(*sequence, batch);
-  co_return batch;
+  if (!is_compaction) space_.release_reservation(block_count);
 }
 
 }  // namespace ecvol

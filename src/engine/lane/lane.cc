@@ -1,6 +1,7 @@
 #include "engine/lane/lane.h"
 
 #include <algorithm>
+#include <map>
 
 #include "engine/array/row_reader.h"
 
@@ -8,6 +9,8 @@ namespace ecvol {
 namespace {
 
 constexpr size_t kMaxSharedReadBlockCount = 16;
+// Above this fraction of max_dirty_bytes in undestageable blocks, the writes of every volume are checked.
+constexpr uint64_t kUndestageableBudgetDivisor = 8;
 
 Task<std::vector<RowRead>> read_with_group(Array& array, GroupCommitter& committer, std::vector<RowRead> rows,
                                            RowReadOptions options) {
@@ -22,6 +25,7 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
     : array_(array),
       context_(array.context),
       channels_(*setup.channels),
+      budget_(budget),
       foreground_channels_(setup.foreground_channels),
       committers_(setup.committers),
       read_balancer_(setup.read_balancer),
@@ -31,9 +35,9 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       cache_(context_.layout, budget, data_state.tail),
       write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
                    committers_.empty() ? nullptr : committers_[setup.index % committers_.size()],
-                   SegmentFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
+                   JournalFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
       destager_(array, space, intent_journal_, cache_, budget, write_queue_, setup.helper_channels, get_executor(),
-                SegmentFloors(setup.lane_count), setup.index, intent_state.tail),
+                JournalFloors(setup.lane_count), setup.index, intent_state.tail),
       recovered_intent_end_(intent_state.complete_sequence) {}
 
 Task<bool> Lane::copy_records(Journal& journal, const RecoveredJournal& recovered) {
@@ -130,6 +134,39 @@ Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoin
     }
   }
   co_return result;
+}
+
+bool Lane::needs_destage_check(const DirtyAccount& account) const {
+  return account.undestageable_block_count != 0 || budget_.undestageable_bytes.load(std::memory_order_relaxed) >
+                                                       context_.options.max_dirty_bytes / kUndestageableBudgetDivisor;
+}
+
+Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, TimePoint deadline) {
+  const Layout& layout = context_.layout;
+  std::map<uint64_t, BitMask> added_positions;  // By row.
+  for (const BlockWrite& write : writes) {
+    const auto [row, position] = layout.locate_block(write.address);
+    // A block that is cached already takes no more space, and only a recovery adds undetermined rows.
+    if (cache_.find_block(write.address) == nullptr && !array_.undetermined_rows.contains(row))
+      added_positions[row].insert(position);
+  }
+  const BitMask absent_members = array_.sessions.out_of_sync_members.load() - array_.sessions.get_connected_members();
+  std::vector<RowRead> rows;
+  for (auto [row, changed] : added_positions) {
+    for (const uint32_t position : layout.get_data_positions() - changed) {
+      if (cache_.find_block(layout.get_address({row, position})) != nullptr) changed.insert(position);
+    }
+    const BitMask parities = layout.get_parity_positions() - layout.get_positions(row, absent_members);
+    if (changed == layout.get_data_positions() || parities.is_empty()) continue;
+    RowRead& read = rows.emplace_back();
+    read.row = row;
+    read.first_choice = changed | parities;
+    read.second_choice = layout.get_data_positions() - changed;
+  }
+  if (rows.empty()) co_return Status{};
+  rows = co_await read_rows(array_, channels_, std::move(rows), {.deadline = deadline, .waits_for_members = true});
+  if (std::ranges::all_of(rows, &RowRead::is_successful)) co_return Status{};
+  co_return context_.make_wait_error("enough members to compute the parity of a damaged row");
 }
 
 Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {

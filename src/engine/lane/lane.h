@@ -40,6 +40,11 @@ class Lane {
   void start();
 
   Task<BlockReads> read_blocks(std::span<const uint64_t> addresses, TimePoint deadline);
+  // Whether a write of this account has to pass check_destage() before it is queued. That bounds the undestageable
+  // blocks, and costs no read in a set without them.
+  bool needs_destage_check(const DirtyAccount& account) const;
+  // Reads what the destage of `writes` would read, and fails like a read if a row cannot supply it.
+  Task<Status> check_destage(std::span<const BlockWrite> writes, TimePoint deadline);
   // A committed block that no destage has published yet, or null.
   const Block* find_cached_block(uint64_t address) const { return cache_.find_block(address); }
   Channels& get_channels() const { return channels_; }
@@ -62,6 +67,7 @@ class Lane {
   Array& array_;
   Context& context_;
   Channels& channels_;
+  const CacheBudget& budget_;
   const std::vector<Channels*> foreground_channels_;
   const std::vector<GroupCommitter*> committers_;
   ReadBalancer* const read_balancer_;

@@ -20,7 +20,6 @@ struct DataDescriptor {
   static void visit_fields(auto& self, auto& archive) { archive(self.kind, self.runs); }
 };
 
-constexpr size_t kBlockWitnessCount = kBlockSize / kEncodedWitnessSize;
 // In a row's parities: the payload has their witnesses, and not their blocks.
 constexpr uint32_t kWitnessBit = kMaxParityCount;
 // Also in a row's parities: the payload has its data blocks.
@@ -52,7 +51,7 @@ Status make_malformed_error(const char* subject) {
 }
 
 RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
-                          std::span<const ParityWitness> witnesses, bool includes_data) {
+                          std::span<const ParityWitness> witnesses, std::span<const WitnessedRow> undetermined_rows) {
   IntentDescriptor descriptor{.data_sequence = data_sequence};
   descriptor.rows.reserve(rows.size());
   RecordContent content;
@@ -72,7 +71,8 @@ RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> row
         content.payload.push_back(block);
       }
     }
-    if (!includes_data) continue;
+    if (undetermined_rows.empty() || undetermined_rows.front().update.row != update.row) continue;
+    undetermined_rows = undetermined_rows.subspan(1);
     row.parities.insert(kDataBit);
     for (const uint32_t position : row.data_positions)
       content.payload.push_back(std::ranges::find(update.blocks, position, &PositionBlock::position)->block);
@@ -144,13 +144,25 @@ bool is_full_row(const RowUpdate& update, const Layout& layout) {
 }
 
 RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
-                            std::span<const ParityWitness> witnesses) {
-  return encode_rows(data_sequence, rows, layout, witnesses, /*includes_data=*/false);
-}
-
-RecordContent encode_carried_intent(std::span<const RowUpdate> rows, const Layout& layout,
-                                    std::span<const ParityWitness> witnesses) {
-  return encode_rows(0, rows, layout, witnesses, /*includes_data=*/true);
+                            std::span<const ParityWitness> witnesses, std::span<const WitnessedRow> undetermined_rows) {
+  if (undetermined_rows.empty()) return encode_rows(data_sequence, rows, layout, witnesses, {});
+  std::vector<RowUpdate> merged_rows;
+  std::vector<ParityWitness> merged_witnesses;
+  const auto merge_rows_before = [&](uint64_t end_row) {
+    for (; !rows.empty() && rows.front().row < end_row; rows = rows.subspan(1)) {
+      const size_t witness_count = merged_rows.emplace_back(rows.front()).witnessed_parities.get_count();
+      std::ranges::copy(witnesses.first(witness_count), std::back_inserter(merged_witnesses));
+      witnesses = witnesses.subspan(witness_count);
+    }
+  };
+  for (const WitnessedRow& row : undetermined_rows) {
+    merge_rows_before(row.update.row);
+    merged_rows.push_back(row.update);
+    for (const uint32_t position : row.update.witnessed_parities)
+      merged_witnesses.push_back(row.witnesses[position - layout.data_count]);
+  }
+  merge_rows_before(UINT64_MAX);
+  return encode_rows(data_sequence, merged_rows, layout, merged_witnesses, undetermined_rows);
 }
 
 Result<Intent> decode_intent(RecordContent content, const Layout& layout) {

@@ -5,13 +5,14 @@
 
 #include "engine/array/overlay.h"
 #include "engine/journal/fragment.h"
-#include "engine/lane/parity_witness.h"
+#include "engine/lane/parity_solver.h"
 
 namespace ecvol {
 
 // Both keep a descriptor within kMaxDescriptorSize.
 inline constexpr size_t kMaxRecordRunCount = 256;
 inline constexpr size_t kMaxIntentRowCount = 256;
+inline constexpr size_t kBlockWitnessCount = kBlockSize / kEncodedWitnessSize;
 
 struct BlockWrite {
   uint64_t address = 0;
@@ -52,11 +53,11 @@ struct Intent {
   std::vector<ParityWitness> witnesses;  // Of the rows' witnessed parities, in order.
 };
 
+// `undetermined_rows` are other rows, in row order, whose replay waits for a member. The payload has their data blocks,
+// which decoding returns.
 RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
-                            std::span<const ParityWitness> witnesses = {});
-// For rows with witnesses whose replay waits for a member. The payload has their data blocks, which decoding returns.
-RecordContent encode_carried_intent(std::span<const RowUpdate> rows, const Layout& layout,
-                                    std::span<const ParityWitness> witnesses);
+                            std::span<const ParityWitness> witnesses = {},
+                            std::span<const WitnessedRow> undetermined_rows = {});
 Result<Intent> decode_intent(RecordContent content, const Layout& layout);
 
 bool is_full_row(const RowUpdate& update, const Layout& layout);

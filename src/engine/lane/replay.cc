@@ -71,8 +71,8 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
   const VersionIndex versions = index_versions(context, replay.data_records, data.state.tail);
 
   absl::btree_map<uint64_t, WitnessedRow> rows;
-  for (RecordContent& content : intents.records) {
-    Result<Intent> intent = decode_intent(std::move(content), layout);
+  for (size_t index = 0; index < intents.records.size(); ++index) {
+    Result<Intent> intent = decode_intent(std::move(intents.records[index]), layout);
     if (!intent.ok()) return intent.status();
     const auto make_missing_error = [&] {
       return make_error(ErrorCode::kUnavailable,
@@ -84,6 +84,7 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
     for (RowUpdate& update : intent->rows) {
       WitnessedRow& merged = rows[update.row];
       merged.changed = {};
+      merged.intent_sequence = intents.state.tail + index;
       for (auto& [position, block] : update.blocks) {
         if (position >= layout.data_count) continue;
         merged.changed.insert(position);

@@ -28,7 +28,7 @@ constexpr int kOverdueTimeoutDivisor = 8;
 }  // namespace
 
 WriteQueue::WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-                       std::vector<Channels*> helper_channels, GroupCommitter* committer, SegmentFloors floors,
+                       std::vector<Channels*> helper_channels, GroupCommitter* committer, JournalFloors floors,
                        bool is_catalog, std::function<void()> on_commit)
     : context_(context),
       space_(space),
@@ -72,13 +72,8 @@ Task<> WriteQueue::run() {
     const uint64_t ticket = wake_.get_ticket();
     if (context_.scope.is_stopped()) break;
     const TimePoint now = get_time();
-    if (carry_request_) {
-      // A write that is in flight is not in the cache yet, and its block's old version must not follow it.
-      if (whole_record_count_ + part_count_ == 0) {
-        append_carried_rows();
-      } else {
-        co_await wake_.wait(ticket, now + kThrottlePollInterval);
-      }
+    if (is_draining_) {
+      co_await wake_.wait(ticket);
       continue;
     }
     const Duration delay = context_.options.group_commit_delay / (is_sharing() ? kSharedDelayDivisor : 1);
@@ -129,9 +124,17 @@ bool WriteQueue::can_admit(const WriteStream& stream) const {
   return false;
 }
 
-bool WriteQueue::try_reserve(uint64_t block_count) {
-  const bool is_reserved =
-      space_.try_reserve(block_count, is_catalog_ ? floors_.catalog_admission : floors_.tenant_admission);
+// In the smallest journals, the largest request fits only if it uses a part of the intents' share.
+uint32_t WriteQueue::get_admission_floor(uint64_t block_count) const {
+  const int64_t remaining_count =
+      int64_t{space_.get_segment_map().get_segment_count()} -
+      static_cast<int64_t>(divide_rounding_up(block_count, context_.layout.segment_block_count));
+  return std::clamp<int64_t>(remaining_count - (floors_.tenant_admission - floors_.placement), floors_.placement,
+                             is_catalog_ ? floors_.internal_admission : floors_.tenant_admission);
+}
+
+bool WriteQueue::try_reserve(uint64_t block_count, uint32_t floor) {
+  const bool is_reserved = !journal_.is_at_term_limit() && space_.try_reserve(block_count, floor);
   is_waiting_for_space_ |= !is_reserved;
   return is_reserved;
 }
@@ -189,38 +192,56 @@ bool WriteQueue::append_whole_record() {
   return true;
 }
 
-Task<> WriteQueue::carry_rows(std::vector<uint64_t> rows) {
-  if (context_.scope.is_stopped()) co_return;
-  ECVOL_CHECK(!carry_request_);
-  const auto request = carry_request_ = std::make_shared<WriteRequest>();
-  carried_rows_ = std::move(rows);
+Task<size_t> WriteQueue::rejournal_blocks(std::span<const uint64_t> addresses) {
+  // A write that is in flight is not in the cache yet, and its block's old version must not follow it.
+  is_draining_ = true;
+  if (!co_await context_.scope.wait_until(wake_, [this] { return whole_record_count_ + part_count_ == 0; }))
+    co_return 0;
+  is_draining_ = false;
   wake_.notify_all();
-  co_await request->finished.wait_until([&] { return request->is_finished(); });
-}
 
-void WriteQueue::append_carried_rows() {
-  const std::shared_ptr<WriteRequest> request = std::move(carry_request_);
-  std::vector<BlockWrite> writes;
+  DataRecord record;
   std::vector<DirtyAccount*> accounts;
-  for (const uint64_t row : carried_rows_) cache_.copy_row(row, writes, accounts);
-  // The blocks may be what has filled the journal, so they use the space that tenants leave to the catalog.
   const uint64_t reserved_count = 1 + record_limit_.payload_block_count;
-  size_t record_count = 0;
-  RecordSize size;
-  for (size_t end = 0; end < writes.size(); ++record_count)
-    end += measure_writes(std::span(writes).subspan(end), record_limit_, size);
-  if (!space_.try_reserve(record_count * reserved_count, floors_.catalog_admission)) {
-    request->state = WriteRequest::State::kAborted;
-    return request->finished.notify_all();
+  const bool is_compaction = !try_reserve(reserved_count, floors_.internal_admission);
+
+  if (!is_compaction) {
+    addresses = addresses.first(std::min(addresses.size(), record_limit_.payload_block_count));
+    cache_.copy_undestageable_blocks(addresses, record.writes, accounts);
+  } else if (!try_build_compaction(record, accounts)) {
+    co_return 0;
+  }
+  if (record.writes.empty()) {
+    space_.release_reservation(reserved_count);
+    co_return addresses.size();
   }
   for (DirtyAccount* account : accounts) cache_.charge_account(*account, 1);
-  context_.counters.carried_blocks.add(writes.size());
-  submitted_.push_back(request);
-  for (size_t begin = 0, end = 0; begin < writes.size(); begin = end) {
-    end += measure_writes(std::span(writes).subspan(begin), record_limit_, size);
-    append_record({.writes = {writes.begin() + begin, writes.begin() + end}},
-                  {accounts.begin() + begin, accounts.begin() + end}, end == writes.size() ? 1 : 0, reserved_count);
+  for (const BlockWrite& write : record.writes)
+    rejournaled_rows_.push_back(context_.layout.locate_block(write.address).row);
+  context_.counters.carried_blocks.add(record.writes.size());
+  const auto request = submitted_.emplace_back(std::make_shared<WriteRequest>());
+  append_record(std::move(record), std::move(accounts), 1, is_compaction ? 0 : reserved_count, is_compaction);
+  co_await request->finished.wait_until([&] { return request->is_finished(); });
+  rejournaled_rows_.clear();
+  cache_.update_budget();
+  co_return request->state == WriteRequest::State::kCommitted ? addresses.size() : 0;
+}
+
+bool WriteQueue::try_build_compaction(DataRecord& record, std::vector<DirtyAccount*>& accounts) {
+  const uint64_t block_count = cache_.get_block_count();
+  if (large_request_ || block_count == 0 || block_count != cache_.get_undestageable_block_count() ||
+      journal_.get_committed_tail() != cache_.find_undestageable_tail()) {
+    return false;
   }
+  std::vector<uint64_t> addresses = cache_.list_undestageable_blocks();
+  std::ranges::sort(addresses);
+  cache_.copy_undestageable_blocks(addresses, record.writes, accounts);
+  RecordSize size;
+  const RecordSize limit{context_.layout.get_max_record_block_count(), kMaxRecordRunCount};
+  const bool fits_record = block_count <= get_max_record_write_count(context_.layout) &&
+                           measure_writes(record.writes, limit, size) == block_count;
+  is_compaction_too_large_ = !fits_record;
+  return fits_record;
 }
 
 size_t WriteQueue::count_part_writes(std::span<const BlockWrite> writes) const {
@@ -293,12 +314,12 @@ Channels* WriteQueue::choose_helper() {
 }
 
 void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
-                               uint64_t reserved_count) {
+                               uint64_t reserved_count, bool is_compaction) {
   const bool is_part = record.kind != RecordKind::kWhole;
   ++(is_part ? part_count_ : whole_record_count_);
   cache_.update_budget();
   RecordContent content = encode_data_record(record);
-  const bool is_shared = !is_part && is_sharing() && GroupCommitter::can_share(content);
+  const bool is_shared = !is_part && !is_compaction && is_sharing() && GroupCommitter::can_share(content);
   if (is_shared) {
     const uint64_t required_count = 1 + content.payload.size();
     space_.release_reservation(std::exchange(reserved_count, required_count) - required_count);
@@ -315,16 +336,19 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
       submitted_.front()->state = WriteRequest::State::kCommitted;
       submitted_.front()->finished.notify_all();
     }
-    if (!streams_.empty()) wake_.notify_all();
+    if (!streams_.empty() || is_draining_) wake_.notify_all();
     on_commit_();
   };
   if (is_shared) {
     journal_.append_shared_record(std::move(content), *committer_, std::move(on_commit));
+  } else if (is_compaction) {
+    journal_.append_record(std::move(content), {.is_wide = true}, std::move(on_commit));
   } else {
-    journal_.append_record(
-        std::move(content),
-        {.segment_floor = floors_.data, .is_wide = is_part, .helper_channels = is_part ? choose_helper() : nullptr},
-        std::move(on_commit));
+    journal_.append_record(std::move(content),
+                           {.segment_floor = floors_.placement,
+                            .is_wide = is_part,
+                            .helper_channels = is_part ? choose_helper() : nullptr},
+                           std::move(on_commit));
   }
 }
 
@@ -334,7 +358,7 @@ void WriteQueue::abort_requests() {
     stream->requests.clear();
   }
   streams_.clear();
-  if (carry_request_) submitted_.push_back(std::move(carry_request_));
+
   for (const std::shared_ptr<WriteRequest>& request : submitted_) {
     request->state = WriteRequest::State::kAborted;
     request->finished.notify_all();

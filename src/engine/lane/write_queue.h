@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "engine/journal/journal.h"
+#include "engine/journal/journal_floors.h"
 #include "engine/lane/block_cache.h"
 
 namespace ecvol {
@@ -35,7 +36,7 @@ class WriteQueue {
  public:
   // `on_commit` is called after each record has entered the cache. `committer` may be null.
   WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-             std::vector<Channels*> helper_channels, GroupCommitter* committer, SegmentFloors floors, bool is_catalog,
+             std::vector<Channels*> helper_channels, GroupCommitter* committer, JournalFloors floors, bool is_catalog,
              std::function<void()> on_commit);
   // Until the scope stops; then it aborts every request.
   Task<> run();
@@ -43,9 +44,11 @@ class WriteQueue {
   void enqueue_request(WriteStream& stream, std::shared_ptr<WriteRequest> request);
   // Fails once the request is submitted (J8).
   bool try_cancel_request(WriteStream& stream, const std::shared_ptr<WriteRequest>& request);
-  // Journals the cached blocks of `rows` again, so that the tail can pass the records that hold them. The rows are
-  // taken. It does nothing if the journal is full. One call is in progress at a time.
-  Task<> carry_rows(std::vector<uint64_t> rows);
+  // Journals a prefix of the undestageable blocks at `addresses` again, in one record. Returns its length, which is 0
+  // if the journal refuses the record or the scope stops. One call is in progress at a time.
+  Task<size_t> rejournal_blocks(std::span<const uint64_t> addresses);
+  // The rows of that record, until it has committed.
+  const std::vector<uint64_t>& get_rejournaled_rows() const { return rejournaled_rows_; }
   // Another thread for the per-byte work of a large request, or null if this one should do it.
   Channels* choose_helper();
   // Succeeds once for each recent request that the committer wrote, so that reads never outnumber its writes.
@@ -63,20 +66,24 @@ class WriteQueue {
   // Whether the lane is so busy that its records go to the committer. A change of threads only delays a lone write.
   bool is_sharing() const;
   bool can_admit(const WriteStream& stream) const;
-  bool try_reserve(uint64_t block_count);
+  uint32_t get_admission_floor(uint64_t block_count) const;
+  bool try_reserve(uint64_t block_count, uint32_t floor);
+  bool try_reserve(uint64_t block_count) { return try_reserve(block_count, get_admission_floor(block_count)); }
   bool is_overdue(TimePoint start_time) const;
   void set_starved(bool is_starved);
   // Each returns whether it appended a record.
   bool append_whole_record();
   bool append_request_part();
-  void append_carried_rows();
+  // Sets `record` and `accounts` to every cached block, if that is a permitted compaction record (J14).
+  bool try_build_compaction(DataRecord& record, std::vector<DirtyAccount*>& accounts);
+
   // The length of the longest prefix of `writes` that fits one part of a large request.
   size_t count_part_writes(std::span<const BlockWrite> writes) const;
   // Among those whose first request is large and may be admitted. Null if there is none.
   WriteStream* find_oldest_large_stream() const;
   void start_large_request();
   void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
-                     uint64_t reserved_count);
+                     uint64_t reserved_count, bool is_compaction = false);
   void abort_requests();
 
   Context& context_;
@@ -86,7 +93,7 @@ class WriteQueue {
   CacheBudget& budget_;
   const std::vector<Channels*> helper_channels_;
   GroupCommitter* const committer_;
-  const SegmentFloors floors_;
+  const JournalFloors floors_;
   const bool is_catalog_;
   const std::function<void()> on_commit_;
   const RecordSize record_limit_;
@@ -95,10 +102,11 @@ class WriteQueue {
   std::deque<WriteStream*> streams_;
   std::deque<std::shared_ptr<WriteRequest>> submitted_;  // In commit order.
   std::optional<LargeRequest> large_request_;
-  std::vector<uint64_t> carried_rows_;
-  std::shared_ptr<WriteRequest> carry_request_;  // Until it is submitted.
-  size_t whole_record_count_ = 0;                // In flight.
-  size_t part_count_ = 0;                        // In flight.
+  std::vector<uint64_t> rejournaled_rows_;
+  bool is_draining_ = false;              // No record starts, because rejournal_blocks() waits for those in flight.
+  bool is_compaction_too_large_ = false;  // At the last attempt that met the other conditions.
+  size_t whole_record_count_ = 0;         // In flight.
+  size_t part_count_ = 0;                 // In flight.
   size_t helped_count_ = 0;
   double overlap_ratio_ = 0;  // The fraction of recent requests that arrived while a whole record was in flight.
   size_t shared_read_credit_ = 0;

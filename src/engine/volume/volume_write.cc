@@ -67,6 +67,8 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
+  if (lane_.needs_destage_check(stream_.account))
+    ECVOL_CO_RETURN_IF_ERROR(co_await lane_.check_destage(*writes, deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
 
