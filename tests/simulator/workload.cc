@@ -25,7 +25,11 @@ Workload::Workload(Cluster& cluster, Monitor& monitor)
       max_burst_size_(random_.draw_choice<uint64_t>({2, 8, 40})),
       read_percent_(random_.draw_choice<uint64_t>({20, 40, 60})),
       large_request_percent_(random_.draw_choice<uint64_t>({1, 3, 10})),
-      abandoned_write_percent_(random_.draw_choice<uint64_t>({0, 1, 5})) {}
+      abandoned_write_percent_(random_.draw_choice<uint64_t>({0, 1, 5})) {
+  // One layout for all volumes, so that a stale block of any volume has the CRC-32C of the expected one.
+  if (!random_.draw_one_in(4))
+    tenant_.set_self_checking_layout(kSelfCheckingLayouts[random_.draw_below(kSelfCheckingLayouts.size())]);
+}
 
 Task<> Workload::run() {
   TaskGroup generators;
