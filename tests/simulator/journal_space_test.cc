@@ -99,6 +99,50 @@ TEST_P(JournalSpaceTest, UndeterminedRowStopsNoWriteWhenTwoMembersAreFull) {
   set_.restart_controller();
   ASSERT_EQ(get_counter(set_, "undetermined_rows"), 1);
   for (int count = 0; count < 100; ++count) ASSERT_EQ(set_.write_blocks(damaged_volume_, 33, 30), Status());
+  set_.restart_controller();
+  EXPECT_EQ(get_counter(set_, "undetermined_rows"), 1);
+  restore_and_verify();
+}
+
+// One row has a media error, so it is undetermined or undestageable while the two members are absent.
+TEST_P(JournalSpaceTest, WritesResumeAfterRandomDelaysResetsAndPowerLosses) {
+  Random& random = set_.get_scheduler().get_random();
+  const uint64_t absence_round = random.draw_below(6);
+  for (uint64_t round = 0; round < 10; ++round) {
+    for (SimulatedDisk& disk : set_.get_cluster().get_disks()) {
+      disk.set_delay_function(
+          [this, home_delay = random.draw_choice<Duration>({0ms, 0ms, 0ms, 10ms, 800ms}),
+           journal_delay = random.draw_choice<Duration>({0ms, 5ms})](const OperationInfo& operation) {
+            if (is_journal_write(set_, operation)) return journal_delay;
+            return operation.is_write() && set_.is_in_volume_area(operation) ? home_delay : Duration();
+          });
+    }
+    for (auto count = random.draw_choice<int>({10, 60, 600}); count > 0; --count) {
+      const auto block = random.draw_one_in(8) ? 2 * random.draw_below(2) : random.draw_between(8, 200);
+      const uint64_t block_count = block >= 8 && random.draw_one_in(20) ? 40 : 1;
+      set_.start_request(damaged_volume_, {RequestType::kWrite, block * kBlockSize, block_count * kBlockSize});
+      set_.run_for(500us);
+      if (random.draw_one_in(200)) get_row_disk(random.draw_below(kMemberCount)).reset_connections();
+    }
+    cut_power(set_);
+    if (round >= absence_round) {
+      for (const uint32_t position : {0, 1}) get_row_disk(position).power_off();
+    }
+    if (round == absence_round) get_row_disk(2).get_media().set_media_error(home_.disk_block);
+    set_.start_controller();
+    set_.get_scheduler().run_until([this] { return is_serving(set_.get_status()); }, 500ms);
+  }
+  set_.run_for(3s);
+  // A reset may have left a third member out of sync.
+  for (int count = 0; count < 100 && is_serving(set_.get_status()); ++count)
+    ASSERT_EQ(set_.write_blocks(damaged_volume_, 33, 30), Status());
+  for (const uint32_t position : {0, 1}) get_row_disk(position).power_on();
+  set_.wait_for_state(SetState::kHealthy);
+  // If both members have missed a write of the row, it has three losses. Its blocks may then be bad, but not wrong.
+  for (const uint64_t block : {0, 2, 4}) {
+    if (absl::IsDataLoss(set_.read_blocks(damaged_volume_, block)))
+      set_.require_ok(set_.write_blocks(damaged_volume_, block));
+  }
   restore_and_verify();
 }
 
