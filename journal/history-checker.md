@@ -426,6 +426,7 @@ Commit `6d71927` lowers both to the floor `intent`. These takeovers ran on copie
 
 A reservation needs k members above its floor. In the last case exactly k are connected, and they have 38, 49, 54, 54, 54, 51, 4, 2, 9 and 37 free segments.
 The floor is 6, so the 3 blocks of the carried intent are always refused. The repeated recoveries probably used the reserve of those two members.
+[New rules for journal space](journal-space.md) have since fixed this stall.
 
 ### Runs
 
