@@ -3,6 +3,7 @@
 
 #include "engine/checksum/checksum_block.h"
 #include "simulator/journal_region.h"
+#include "unit/journal/header_block.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -79,6 +80,38 @@ TEST_P(SelfCheckingTest, TornFragmentDoesNotServeAnotherVolumesBlock) {
   for (const StoredFragment& fragment : fragments)
     set.get_disk(fragment.member).get_media().overwrite_block(fragment.header_block + 1, stale_payload);
   set.restart_controller();
+  set.verify_volumes();
+}
+
+TEST_P(SelfCheckingTest, RecoveryWaitsIfVersion2FragmentsContradictEachOther) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.engine.destage_delay = 2s;
+  TestSet set(options);
+  set.get_tenant().set_self_checking_layout(GetParam());
+  VolumeModel& volume = set.create_volume("volume", 2 * kBlockSize);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  const Home home = set.find_home(volume, 1);
+  set.require_ok(set.write_blocks(volume, 0));
+  set.crash_controller();
+
+  std::vector<StoredFragment> fragments = list_data_fragments(set);
+  for (auto& [member, header_block, header] : fragments) {
+    DiskMedia& media = set.get_disk(member).get_media();
+    header.payload_checksum = compute_crc32c(media.get_block(header_block + 1).get_bytes());
+    media.overwrite_block(header_block, make_header_block(KeyedHash(), encode_value(header),
+                                                          read_superblock(set.get_disk(member))->disk_uuid,
+                                                          header_block * kBlockSize, "EVOLJRN2"));
+  }
+  SimulatedDisk& stale_disk = set.get_disk(fragments.at(0).member);
+  stale_disk.get_media().overwrite_block(fragments[0].header_block + 1,
+                                         set.get_disk(home.member_index).get_media().get_block(home.disk_block));
+  set.start_controller();
+  set.run_for(1s);
+  ASSERT_NE(set.get_status().reason.find("contradict each other"), std::string::npos);
+
+  stale_disk.power_off();
+  set.wait_until(is_serving);
   set.verify_volumes();
 }
 

@@ -47,7 +47,10 @@ void FoundRecords::add_fragment(uint32_t member, ScannedFragment fragment) {
   });
   group.locations.push_back({member, fragment.segment, header.index, fragment.corruption_count,
                              fragment.payload.has_value(), header.position.segment_serial});
-  if (!fragment.payload || group.is_decodable()) return;
+  if (!fragment.payload) return;
+  group.is_contradicted |= header.has_crcs && contradicts_fragments(header, *fragment.payload, group.fragments,
+                                                                    group.slices, context_.layout.parity_count);
+  if (group.fragments.size() == header.width) return;
   group.fragments.emplace(header.index, *std::move(fragment.payload));
   group.slices.emplace(header.index, std::move(fragment.header.slice));
 }
@@ -87,6 +90,8 @@ FoundRecords::Prefix FoundRecords::find_prefix(uint32_t journal) const {
   std::ranges::reverse(prefix.records);
   while (const Record* const record = find_decodable_record(journal, state.term, prefix.get_end()))
     prefix.records.push_back(record);
+  const auto next = records_[journal].find({state.term, prefix.get_end()});
+  prefix.is_next_record_contradicted = next != records_[journal].end() && next->second.group->is_contradicted;
   return prefix;
 }
 

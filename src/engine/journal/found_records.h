@@ -29,6 +29,7 @@ class FoundRecords {
     uint64_t tail = 0;
     uint64_t complete_sequence = 0;  // A committed record is missing if this is above get_end().
     std::vector<const Record*> records;
+    bool is_next_record_contradicted = false;
   };
 
   FoundRecords(Context& context, const std::vector<JournalState>& states)
@@ -54,7 +55,7 @@ class FoundRecords {
     uint64_t segment_serial = 0;
   };
   struct Group {
-    bool is_decodable() const { return payload || fragments.size() == header.width; }
+    bool is_decodable() const { return !is_contradicted && (payload || fragments.size() == header.width); }
     // An attempt whose reply was lost leaves a fragment that the commit did not count. Only the newest intact one of
     // each member keeps its segment (J14).
     bool is_duplicate(const Location& location) const;
@@ -63,6 +64,7 @@ class FoundRecords {
     std::map<uint32_t, std::vector<uint8_t>> slices;  // Of the same fragments.
     std::optional<std::vector<Block>> payload;        // Replaces both.
     std::vector<Location> locations;
+    bool is_contradicted = false;  // Its fragments have valid CRCs and disagree, so an unknown one is stale.
   };
   struct Record {
     Group* group = nullptr;

@@ -212,4 +212,31 @@ std::vector<Block> decode_slices(const FragmentHeader& header, const std::map<ui
   return blocks;
 }
 
+bool contradicts_fragments(const FragmentHeader& header, std::span<const Block> payload,
+                           const std::map<uint32_t, std::vector<Block>>& fragments,
+                           const std::map<uint32_t, std::vector<uint8_t>>& slices, uint32_t parity_count) {
+  const auto copy = header.width == 1 ? fragments.begin() : fragments.find(header.index);
+  if (copy == fragments.end() && fragments.size() < header.width) return false;
+  const ErasureCode code(header.width, parity_count);
+  const Block decoded = Block::allocate();
+  // `get_source` returns the bytes of the fragment with an index that correspond to `actual`.
+  const auto is_different = [&](Bytes actual, const auto& get_source) {
+    if (copy != fragments.end()) return std::memcmp(actual.data(), get_source(copy->first), actual.size()) != 0;
+    BitMask sources;
+    CodewordBuffers buffers;
+    for (const auto& [index, blocks] : fragments) {
+      sources.insert(index);
+      buffers[index] = const_cast<uint8_t*>(get_source(index));
+    }
+    buffers[header.index] = decoded.data();
+    code.compute_positions(actual.size(), sources, buffers, BitMask::make_single(header.index), buffers);
+    return std::memcmp(actual.data(), decoded.data(), actual.size()) != 0;
+  };
+  for (size_t column = 0; column < payload.size(); ++column) {
+    if (is_different(payload[column].get_bytes(), [&](uint32_t index) { return fragments.at(index)[column].data(); }))
+      return true;
+  }
+  return !header.slice.empty() && is_different(header.slice, [&](uint32_t index) { return slices.at(index).data(); });
+}
+
 }  // namespace ecvol

@@ -116,4 +116,10 @@ std::vector<uint8_t> encode_slices(std::span<const Block> remainder, uint32_t wi
 std::vector<Block> decode_slices(const FragmentHeader& header, const std::map<uint32_t, std::vector<uint8_t>>& slices,
                                  uint32_t parity_count);
 
+// Whether the fragment with `header` and `payload` differs from what other fragments of its group determine. They are
+// at most `header.width`, and `fragments` and `slices` hold them by index.
+bool contradicts_fragments(const FragmentHeader& header, std::span<const Block> payload,
+                           const std::map<uint32_t, std::vector<Block>>& fragments,
+                           const std::map<uint32_t, std::vector<uint8_t>>& slices, uint32_t parity_count);
+
 }  // namespace ecvol

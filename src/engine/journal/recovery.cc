@@ -149,6 +149,12 @@ Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const F
                       "an unreadable block where its fragment would be, and the set tolerates {}",
                       prefix.journal, prefix.get_end(), fmt::join(incomplete_members, ", "), layout.parity_count);
   }
+  if (prefix.is_next_record_contradicted) {
+    return make_error(ErrorCode::kUnavailable,
+                      "journal {} may have a committed record {} of an earlier release, whose fragments have valid "
+                      "CRCs and contradict each other",
+                      prefix.journal, prefix.get_end());
+  }
   if (prefix.complete_sequence > prefix.get_end()) {
     return make_error(ErrorCode::kUnavailable,
                       "journal {} has committed records up to {}, and is decodable only before record {}",

@@ -170,5 +170,28 @@ RC_GTEST_PROP(FragmentTest, AnyWidthFragmentsRestoreThePayload, ()) {
   RC_ASSERT(std::ranges::equal(decode_fragments(header, fragments, parity_count), payload, has_same_content));
 }
 
+RC_GTEST_PROP(FragmentTest, ASpareFragmentRevealsAChangedByte, ()) {
+  const uint32_t width = generate_between(1, 8);
+  const std::vector<Block> blocks = encode_fragments(std::vector(width, make_random_block(1)), width, 2);
+  const std::vector<uint8_t> slice_bytes =
+      width == 1 ? std::vector<uint8_t>() : encode_slices(std::array{make_random_block(2)}, width, 2);
+  const size_t slice_size = slice_bytes.size() / (width + 2);
+  std::map<uint32_t, std::vector<Block>> fragments;
+  std::map<uint32_t, std::vector<uint8_t>> slices;
+  for (uint32_t index = 0; index < width + 2; ++index) {
+    fragments[index] = {blocks[width == 1 ? 0 : index]};
+    slices[index].assign(slice_bytes.begin() + index * slice_size, slice_bytes.begin() + (index + 1) * slice_size);
+  }
+  const uint32_t index = generate_below(width + 2);
+  FragmentHeader header{.width = width, .index = index, .slice = slices[index]};
+  const std::array payload = {Block::copy_from(fragments[index][0].data())};
+  while (fragments.size() > width)
+    slices.erase(fragments.extract(std::next(fragments.begin(), generate_below(fragments.size()))).key());
+  RC_ASSERT_FALSE(contradicts_fragments(header, payload, fragments, slices, 2));
+  const size_t offset = generate_below(kBlockSize + slice_size);
+  (offset < kBlockSize ? payload[0].data()[offset] : header.slice[offset - kBlockSize]) ^= 1;
+  RC_ASSERT(contradicts_fragments(header, payload, fragments, slices, 2));
+}
+
 }  // namespace
 }  // namespace ecvol
