@@ -22,22 +22,37 @@ static_assert(2 * size_t{OrderedConnection::kProxyStepCount} <= PeerTransport::k
 
 }  // namespace
 
-OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTransport& transport)
+void RequestOrder::ForeignSequence::add_entry(uint64_t connection_id, uint64_t sequence) {
+  if (std::exchange(last_connection_id_, connection_id) != connection_id) other_sequence_ = last_sequence_;
+  last_sequence_ = sequence;
+}
+
+OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTransport& transport,
+                                     OrderedClient client)
     : order_(std::move(order)),
       transport_(transport),
+      client_(std::move(client)),
+      client_state_(order_->clients_[client_.name]),
       id_(++order_->last_connection_id_),
       confirmed_sequence_(order_->last_sequence_),
       proxy_confirmed_sequence_(order_->last_sequence_),
-      confirmed_connection_id_(transport.is_proxied() ? 0 : id_) {
+      confirmed_connection_id_(id_) {
+  if (++client_state_.connection_count == 1) client_state_.id = ++order_->last_client_id_;
+  client_state_.newest_connection_id = client_state_.current_connection_id = id_;
   if (++order_->connection_count_ > 1) order_->history_.resize(RequestOrder::kHistoryLength);
 }
 
+OrderedConnection::~OrderedConnection() {
+  --order_->connection_count_;
+  if (--client_state_.connection_count == 0) order_->clients_.erase(client_.name);
+}
+
 uint64_t OrderedConnection::get_last_foreign_sequence() const {
-  return order_->last_requester_id_ == id_ ? order_->other_requester_sequence_ : order_->last_sequence_;
+  return (client_.has_one_connection ? order_->foreign_writes_ : order_->foreign_requests_).get_last(id_);
 }
 
 bool OrderedConnection::has_unconfirmed_successor() const {
-  return confirmed_connection_id_ < order_->last_connection_id_ &&
+  return confirmed_connection_id_ < client_state_.newest_connection_id &&
          proxy_confirmed_sequence_ < get_last_foreign_sequence();
 }
 
@@ -56,7 +71,9 @@ OrderedConnection::Confirmation OrderedConnection::get_needed_confirmation(Reque
   for (uint64_t sequence = begin_sequence + 1; sequence <= end_sequence; ++sequence) {
     const RequestOrder::HistoryEntry& entry = order_->history_[sequence % RequestOrder::kHistoryLength];
     if (!range.overlaps(entry.begin, entry.end) || entry.connection_id == id_) continue;
-    if (entry.connection_id > confirmed_connection_id_) return Confirmation::kThroughProxy;
+    if (client_.has_one_connection && !entry.is_write) continue;
+    if (entry.client_id == client_state_.id && entry.connection_id > confirmed_connection_id_)
+      return Confirmation::kThroughProxy;
     if (sequence > confirmed_sequence_) confirmation = Confirmation::kDirect;
   }
   return confirmation;
@@ -72,8 +89,9 @@ std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange
 }
 
 bool OrderedConnection::can_start(RequestRange range) {
-  if (find_reservation_expiry(range)) return false;
-  if (confirmed_connection_id_ == order_->last_connection_id_) proxy_confirmed_sequence_ = order_->last_sequence_;
+  if ((range.is_write && is_replaced()) || find_reservation_expiry(range)) return false;
+  if (confirmed_connection_id_ == client_state_.newest_connection_id)
+    proxy_confirmed_sequence_ = order_->last_sequence_;
   if (!range.is_write) return true;
   const bool is_collection_due =
       has_unconfirmed_successor() ||
@@ -86,23 +104,23 @@ bool OrderedConnection::can_start(RequestRange range) {
 
 Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint deadline) {
   Duration reservation_duration = kFirstReservationDuration;
-  while (!is_cancelled_ && get_time() < deadline) {
+  while (!is_cancelled_ && !(range.is_write && is_replaced()) && get_time() < deadline) {
     if (const std::optional<TimePoint> expiry_time = find_reservation_expiry(range)) {
       co_await order_->changed_.wait(order_->changed_.get_ticket(), *expiry_time);
       continue;
     }
     if (can_start(range)) co_return true;
     // Without the history of the time until the confirmation, every request would void it.
-    const uint64_t sequence = transport_.is_proxied() ? proxy_confirmed_sequence_ : confirmed_sequence_;
-    const bool is_history_short = order_->last_sequence_ - sequence > RequestOrder::kHistoryLength &&
+    const bool is_history_short = order_->last_sequence_ - confirmed_sequence_ > RequestOrder::kHistoryLength &&
                                   reservation_duration == kRepeatedReservationDuration;
     order_->reservations_.push_back(
         {is_history_short ? RequestRange{0, UINT64_MAX} : range, id_, get_time() + reservation_duration});
     is_confirming_ = true;
-    co_await confirm_connection(get_needed_confirmation(range), deadline);
+    const bool had_probes = co_await confirm_connection(get_needed_confirmation(range), deadline);
     is_confirming_ = false;
     std::erase_if(order_->reservations_, [this](const auto& entry) { return entry.connection_id == id_; });
     order_->changed_.notify_all();
+    if (!had_probes) break;
     reservation_duration = kRepeatedReservationDuration;
   }
   co_return false;
@@ -113,8 +131,8 @@ void OrderedConnection::cancel_wait() {
   order_->changed_.notify_all();
 }
 
-// Confirms the connection up to the requests that have started so far.
-Task<> OrderedConnection::confirm_connection(Confirmation confirmation, TimePoint deadline) {
+// Confirms the connection up to the requests that have started so far. Returns false if no probe is left.
+Task<bool> OrderedConnection::confirm_connection(Confirmation confirmation, TimePoint deadline) {
   const bool is_direct = confirmation == Confirmation::kDirect;
   const uint64_t sequence = get_last_foreign_sequence();
   const uint64_t start_position = transport_.get_sent_position();
@@ -125,7 +143,7 @@ Task<> OrderedConnection::confirm_connection(Confirmation confirmation, TimePoin
     collect_acknowledgements();
     if (is_direct ? confirmed_sequence_ >= sequence : proxy_confirmed_sequence_ >= sequence || !proxy_round_) break;
     if (transport_.get_sent_position() == (is_direct ? start_position : proxy_round_->position)) {
-      transport_.send_probe();
+      if (!transport_.send_probe()) co_return false;
       // Linux delays the acknowledgement of one small packet for 40 ms, but not that of two.
       if (is_direct) transport_.send_probe();
       // Over loopback it has arrived already.
@@ -136,6 +154,7 @@ Task<> OrderedConnection::confirm_connection(Confirmation confirmation, TimePoin
         std::max(get_time() + interval, is_between_steps ? proxy_round_->next_step_time : TimePoint()));
     interval = std::min(interval * 2, kMaxPollInterval);
   }
+  co_return true;
 }
 
 void OrderedConnection::record_transmission() {
@@ -177,7 +196,7 @@ void OrderedConnection::advance_proxy_round(uint64_t acknowledged_position) {
     if (round.step_count < kProxyStepCount) return;
     proxy_confirmed_sequence_ = round.sequence;
     confirmed_sequence_ = std::max(confirmed_sequence_, round.sequence);
-    if (!transport_.is_proxied()) confirmed_connection_id_ = round.connection_id;
+    confirmed_connection_id_ = round.connection_id;
     proxy_round_.reset();
   }
 }
@@ -188,13 +207,17 @@ void OrderedConnection::start_request(OrderedRequest& request, RequestRange rang
   request.connection_id_ = id_;
   request.serial_ = ++order.last_serial_;
   if (range.is_write) {
+    client_state_.current_connection_id = id_;
     request.index_ = order.running_writes_.size();
     order.running_writes_.push_back(&request);
   }
   // A later connection sends its requests after this one has started.
   if (order.connection_count_ == 1) return;
-  if (std::exchange(order.last_requester_id_, id_) != id_) order.other_requester_sequence_ = order.last_sequence_;
-  order.history_[++order.last_sequence_ % RequestOrder::kHistoryLength] = {range.begin, range.end, id_};
+  const uint64_t sequence = ++order.last_sequence_;
+  order.history_[sequence % RequestOrder::kHistoryLength] = {range.begin, range.end, id_, client_state_.id,
+                                                             range.is_write};
+  order.foreign_requests_.add_entry(id_, sequence);
+  if (range.is_write) order.foreign_writes_.add_entry(id_, sequence);
 }
 
 bool OrderedConnection::has_earlier_write(const OrderedRequest& read) const {

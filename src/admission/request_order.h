@@ -1,16 +1,21 @@
 // Orders the requests of a volume's connections, so that a write of an abandoned connection takes effect before every
 // conflicting request that the client sent afterwards, or never. journal/abandoned-connections.md has the reasoning.
 //
-// The end of a closed connection arrives after its data, so the server cannot wait for it. Two rules replace it:
+// The end of a closed connection arrives after its data, so the server cannot wait for it. Three rules replace it:
 //   C1  A write that overlaps a request of another connection starts only if its own connection is confirmed to have
 //       been open after that request started. A closed socket answers new data with a reset, so the acknowledgement of
 //       any byte confirms that the connection was open when the byte was sent.
 //   C2  A read waits for the overlapping writes that other connections started before it.
+//   C3  A client with a label or behind a declared proxy writes on one connection. A write on a connection that it has
+//       replaced never starts. This needs no acknowledgement, so C1 only orders its writes after those of other
+//       clients.
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/notifier.h"
@@ -26,6 +31,11 @@ struct RequestRange {
   bool is_write = false;
 };
 
+struct OrderedClient {
+  std::string name;                 // The same for all its connections.
+  bool has_one_connection = false;  // C3 applies.
+};
+
 // The sending side of a connection. Positions count bytes from its start.
 class PeerTransport {
  public:
@@ -33,13 +43,15 @@ class PeerTransport {
   static constexpr size_t kProbeCapacity = 6;
 
   virtual ~PeerTransport() = default;
-  // Whether the peer has announced that it is a proxy, whose acknowledgements say nothing about the client.
-  virtual bool is_proxied() const { return false; }
   virtual uint64_t get_sent_position() const = 0;
   // Never passes a byte that was sent after the peer closed its socket.
   virtual uint64_t query_acknowledged_position() = 0;
-  // Sends one byte that has no meaning for the client, in a packet of its own, if the capacity allows it.
-  virtual void send_probe() = 0;
+  // Sends one byte that has no meaning for the client, in a packet of its own. Returns false if the capacity is used up
+  // and no reply is due that could serve as a probe.
+  virtual bool send_probe() = 0;
+  // The time since the last packet from the peer, which answers a keepalive every second. Duration::max() once
+  // the connection is closed.
+  virtual Duration query_silence() const { return {}; }
   // False if the input so far ends within a request, as it does while the sender has a backlog. With `may_buffer`, the
   // input is moved to memory, so that the backlog can flow.
   virtual bool is_input_complete(bool may_buffer) = 0;
@@ -57,8 +69,8 @@ class OrderedRequest {
 // What the connections of one volume share. It belongs to the volume's executor, as they do.
 class RequestOrder {
  public:
-  // A write is assumed to overlap the requests that have left the history. A confirmation through a proxy takes about
-  // 100 ms, and the history must cover that time on a busy volume.
+  // A write is assumed to overlap the requests that have left the history. A confirmation after a reconnection takes
+  // about 100 ms, and the history must cover that time on a busy volume.
   static constexpr size_t kHistoryLength = 8192;
 
  private:
@@ -68,6 +80,27 @@ class RequestOrder {
     uint64_t begin = 0;
     uint64_t end = 0;
     uint64_t connection_id = 0;
+    uint32_t client_id = 0;
+    bool is_write = false;
+  };
+  // Finds the last of a series of history entries that is not of a given connection.
+  class ForeignSequence {
+   public:
+    void add_entry(uint64_t connection_id, uint64_t sequence);
+    uint64_t get_last(uint64_t connection_id) const {
+      return connection_id == last_connection_id_ ? other_sequence_ : last_sequence_;
+    }
+
+   private:
+    uint64_t last_connection_id_ = 0;
+    uint64_t last_sequence_ = 0;
+    uint64_t other_sequence_ = 0;
+  };
+  struct ClientState {
+    uint32_t id = 0;
+    size_t connection_count = 0;
+    uint64_t newest_connection_id = 0;
+    uint64_t current_connection_id = 0;  // The last to open or to start a write.
   };
   // Holds back the requests that overlap a write while that is being confirmed, because they would void the result.
   struct Reservation {
@@ -76,14 +109,16 @@ class RequestOrder {
     TimePoint expiry_time;
   };
 
+  std::map<std::string, ClientState> clients_;  // Those with a connection, by name.
+  uint32_t last_client_id_ = 0;
   size_t connection_count_ = 0;
   uint64_t last_connection_id_ = 0;
   uint64_t last_serial_ = 0;
   // A ring of the requests that started while several connections existed, indexed by their sequence numbers.
   std::vector<HistoryEntry> history_;
   uint64_t last_sequence_ = 0;
-  uint64_t last_requester_id_ = 0;
-  uint64_t other_requester_sequence_ = 0;  // Of the last entry that is not last_requester_id_'s.
+  ForeignSequence foreign_requests_;
+  ForeignSequence foreign_writes_;
   std::vector<OrderedRequest*> running_writes_;
   std::vector<Reservation> reservations_;
   Notifier changed_;
@@ -92,17 +127,21 @@ class RequestOrder {
 // It must exist before the client can send a request, and until its last request has ended.
 class OrderedConnection {
  public:
-  // A proxy acknowledges bytes itself. It learns of a closed client by forwarding one, fails to forward a second, and
-  // resets a third once it has sent what it holds. This is the time that it gets for each step.
+  // A client without a label may be behind an undeclared proxy, which acknowledges bytes itself. That learns of a
+  // closed client by forwarding one, fails to forward a second, and resets a third once it has sent what it holds. This
+  // is the time that it gets for each step, once after each new connection of the client.
   static constexpr Duration kProxyDelay = 20ms;
   static constexpr int kProxyStepCount = 3;
 
-  OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTransport& transport);
+  OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTransport& transport, OrderedClient client = {});
   OrderedConnection(const OrderedConnection&) = delete;
-  ~OrderedConnection() { --order_->connection_count_; }
+  ~OrderedConnection();
 
+  // Whether C3 keeps every further write from starting.
+  bool is_replaced() const { return client_.has_one_connection && client_state_.current_connection_id != id_; }
   bool can_start(RequestRange range);
-  // Returns true when can_start() holds, and false after cancel_wait() or at `deadline`. One call waits at a time.
+  // Returns true when can_start() holds, and false if the connection must be closed instead: it is replaced, it cannot
+  // be confirmed before `deadline`, or cancel_wait() was called. One call waits at a time.
   Task<bool> wait_until_startable(RequestRange range, TimePoint deadline);
   // Also applies to later calls.
   void cancel_wait();
@@ -139,16 +178,17 @@ class OrderedConnection {
   std::optional<TimePoint> find_reservation_expiry(RequestRange range) const;
   void collect_acknowledgements();
   void advance_proxy_round(uint64_t acknowledged_position);
-  Task<> confirm_connection(Confirmation confirmation, TimePoint deadline);
+  Task<bool> confirm_connection(Confirmation confirmation, TimePoint deadline);
 
   const std::shared_ptr<RequestOrder> order_;
   PeerTransport& transport_;
+  const OrderedClient client_;
+  RequestOrder::ClientState& client_state_;
   const uint64_t id_;
   // The connection was open after the requests up to this one started.
   uint64_t confirmed_sequence_;
-  // The same for the client's end of a proxied connection, which is only established for the requests of successors:
-  // the connections after confirmed_connection_id_, one of which may be this connection's replacement. Behind an
-  // announced proxy that ID stays zero, so every other connection is a successor.
+  // The same for the client's end of a connection through an undeclared proxy. It is only established for the requests
+  // of successors: the client's connections after confirmed_connection_id_, one of which may replace this one.
   uint64_t proxy_confirmed_sequence_;
   uint64_t confirmed_connection_id_;
   std::deque<Transmission> transmissions_;

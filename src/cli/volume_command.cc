@@ -60,9 +60,9 @@ Result<ExportLocation> locate_export(const Json& volume, const ShowOptions& opti
     address->host = host_name;
   }
   // Two clients on one host can be told apart only by their labels, so every use of the settings gets its own.
-  std::string label = options.client_label;
-  if (label.empty() && volume.at("is_single_writer")) label = fmt::format("{:08x}", std::random_device()());
-  if (!label.empty()) ECVOL_RETURN_IF_ERROR(check_client_label(label));
+  const std::string label =
+      options.client_label.empty() ? fmt::format("{:08x}", std::random_device()()) : options.client_label;
+  ECVOL_RETURN_IF_ERROR(check_client_label(label));
   // An identity that may write is preferred.
   const Json& identities = volume.at("identities");
   const auto identity =
@@ -111,7 +111,11 @@ Status run_volume_show(const CommandContext& context, const ShowOptions& options
   ECVOL_RETURN_IF_ERROR(volume.status());
   const Result<ExportLocation> location = locate_export(*volume, options);
   ECVOL_RETURN_IF_ERROR(location.status());
-  volume->update({{"uri", format_export_uri(*location)},
+  // A label allows one connection, and the URI of a shared volume may be given to many.
+  ExportLocation uri_location = *location;
+  if (options.client_label.empty() && !volume->at("is_single_writer"))
+    uri_location.export_name = format_volume_address({.name = volume->at("name"), .identity = volume->at("identity")});
+  volume->update({{"uri", format_export_uri(uri_location)},
                   {"qemu_arguments", format_qemu_arguments(*location)},
                   {"qemu_blockdev", describe_qemu_blockdev(*location)},
                   {"libvirt_commandline_xml", format_libvirt_command_line(*location)},
@@ -125,7 +129,8 @@ void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& argumen
     command.add_flag_function(names, [=](int64_t count) { (*arguments)[key] = count > 0; }, description);
   };
   add_switch("--read-only,!--no-read-only", "read_only", "Refuse every client's writes");
-  add_switch("--single-writer,!--no-single-writer", "single_writer", "Let one client write at a time");
+  add_switch("--single-writer,!--shared,!--no-single-writer", "single_writer",
+             "Let one client write (the default for a new volume), or all");
   add_parsed_option(
       command, "--max-iops", parse_count, [=](uint64_t iops) { (*arguments)["max_iops"] = iops; },
       "Requests per second; 0 is unlimited")
@@ -230,8 +235,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       group, context, {"show", "Show a volume's clients, URI, and QEMU and libvirt settings", "ecvol volume show db"},
       [&context, show_options] { return run_volume_show(context, *show_options); });
   show.add_option("NAME", show_options->name, "The volume's name")->required();
-  show.add_option("--label", show_options->client_label,
-                  "Names the client in the settings (default: random for a single-writer volume)");
+  show.add_option("--label", show_options->client_label, "Names the client in the settings (default: random)");
   show.add_option("--node-name", show_options->node_name, "Names the disk in the QEMU settings")->capture_default_str();
   show.add_option("--address", show_options->address, "The address that clients use, such as a proxy's")
       ->type_name("HOST:PORT");

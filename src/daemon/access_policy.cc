@@ -43,7 +43,7 @@ VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name, con
     if (!matches_pattern(pattern, volume_name)) continue;
     rules_by_specificity.emplace(pattern == volume_name ? SIZE_MAX : pattern.size(), &rule);
   }
-  VolumePolicy policy;
+  VolumePolicy policy{.is_single_writer = attributes.contains(kSingleWriterDefaultAttribute)};
   for (const auto& [specificity, rule] : rules_by_specificity) {
     policy.is_read_only = rule->read_only.value_or(policy.is_read_only);
     policy.is_single_writer = rule->single_writer.value_or(policy.is_single_writer);
@@ -83,8 +83,9 @@ Result<NbdExportProperties> AccessPolicy::authorize_client(const NbdClientInfo& 
     }
   }
   const VolumePolicy policy = get_volume_policy(volume_name, attributes);
-  return NbdExportProperties{.is_read_only = policy.is_read_only || !may_write,
-                             .supports_multiple_connections = !policy.is_single_writer,
+  const bool is_read_only = policy.is_read_only || !may_write;
+  return NbdExportProperties{.is_read_only = is_read_only,
+                             .supports_multiple_connections = is_read_only || !policy.is_single_writer,
                              .supports_fast_zero = true};
 }
 

@@ -35,6 +35,9 @@ inline constexpr char kMaxIopsAttribute[] = "max_iops";
 inline constexpr char kMaxBytesPerSecondAttribute[] = "max_bytes_per_second";
 inline constexpr char kIdentitiesAttribute[] = "identities";
 inline constexpr char kReadOnlyIdentitiesAttribute[] = "read_only_identities";
+// Makes a volume single-writer unless a rule or kSingleWriterAttribute says otherwise. Every new volume gets it, and
+// those of format versions 1 and 2 lack it.
+inline constexpr char kSingleWriterDefaultAttribute[] = "exclusive";
 
 std::vector<std::string> list_attribute_identities(const VolumeAttributes& attributes, const char* key);
 
@@ -49,7 +52,7 @@ struct AccessPolicy {
   // else the longest pattern.
   VolumePolicy get_volume_policy(const std::string& volume_name, const VolumeAttributes& attributes = {}) const;
   Status admit_client(const NbdClientInfo& client) const;
-  // A single-writer volume does not support multiple connections.
+  // Only a shared or read-only export supports multiple connections.
   Result<NbdExportProperties> authorize_client(const NbdClientInfo& client, const std::string& volume_name,
                                                const VolumeAttributes& attributes = {}) const;
 

@@ -56,9 +56,11 @@ Task<Status> AdminApi::run_when_reachable(std::string address, Task<Status> task
 
 void AdminApi::add_volume_operations() {
   operations_["volume/create"] = [this](RequestArguments& arguments) {
-    return run_change(arguments, controller_.create_volume(arguments.read_value<std::string>("name"),
-                                                           arguments.read_value<uint64_t>("size_bytes"),
-                                                           read_volume_settings(arguments)));
+    VolumeAttributes attributes = read_volume_settings(arguments);
+    attributes.emplace(kSingleWriterDefaultAttribute, "");
+    return run_change(arguments,
+                      controller_.create_volume(arguments.read_value<std::string>("name"),
+                                                arguments.read_value<uint64_t>("size_bytes"), std::move(attributes)));
   };
   operations_["volume/resize"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.resize_volume(arguments.read_value<std::string>("name"),

@@ -47,9 +47,16 @@ std::vector<VolumeConnection> ExportedVolume::list_connections() const {
 void ExportedVolume::set_info(VolumeInfo info) {
   const std::lock_guard lock(mutex_);
   info_.former_name_holders = info.former_name_holders;
-  if (info.name == info_.name && info.attributes == info_.attributes) return;
+  if (info.name == info_.name && info.attributes == info_.attributes &&
+      load_record(info.attributes).writer == record_.writer)
+    return;
   info_ = std::move(info);
-  record_ = WriterRecord::load(info_.attributes);
+  if (!WriterRecord::load(info_.attributes).writer.empty()) unrecorded_writer_.clear();
+  const std::string former_writer = std::exchange(record_, load_record(info_.attributes)).writer;
+  for (const std::shared_ptr<AccessGrant>& grant : grants_) {
+    if (grant->client_name == former_writer && record_.writer != former_writer && record_.is_fenced(former_writer))
+      grant->fence_release = AccessGrant::FenceRelease::kOnDisconnectCommand;
+  }
   update_grants();
 }
 
@@ -69,8 +76,8 @@ void ExportedVolume::update_grants() {
     }
     if (grant->is_writer && record_.writer != grant->client_name) {
       grant->is_writer = false;
-      grant->is_superseded = true;
-      grant->fence_release = AccessGrant::FenceRelease::kOnDisconnectCommand;
+      // A release that timed out may take effect after the client has returned.
+      grant->is_superseded = !record_.writer.empty() || record_.is_fenced(grant->client_name);
     }
     grant->may_write = grant->is_writer ||
                        (!policy.is_single_writer && !grant->is_superseded && !record_.is_fenced(grant->client_name));
@@ -108,7 +115,9 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   grant->client = client;
   grant->client_name = client_name;
   grant->uses_plain_name = address.identity.empty();
+  grant->has_one_connection = client.is_proxied || !address.client_label.empty();
   grant->properties = *properties;
+  grant->properties.supports_multiple_connections &= properties->is_read_only || !grant->has_one_connection;
   grant->executor = &executor;
   grant->may_write = properties->supports_multiple_connections && !record_.is_fenced(grant->client_name);
   return grant;
@@ -135,8 +144,14 @@ Task<> ExportedVolume::store_name_holders(std::shared_ptr<ExportedVolume> self, 
   co_await yield_execution();
   const auto edit_attributes = [&](VolumeInfo& info) {
     const std::lock_guard lock(self->mutex_);
-    for (const auto& [client_name, is_holder] : std::exchange(self->unstored_name_holders_, {}))
-      set_name_holder(info.attributes, client_name, is_holder);
+    for (const auto& [client_name, is_holder] : std::exchange(self->unstored_name_holders_, {})) {
+      const bool is_observed = self->observed_name_holders_.erase(client_name) != 0;
+      // Another program with this name may be idle, with a connection that it takes for open.
+      const bool is_lost = self->lost_name_holders_.erase(client_name) != 0 ||
+                           (!is_observed && std::ranges::count(list_name_holders(info.attributes), client_name) != 0);
+      set_name_holder(info.attributes, client_name, is_holder || is_lost);
+      if (is_holder && !is_lost) self->observed_name_holders_.insert(client_name);
+    }
     handle.reset();
     return Status();
   };
@@ -148,24 +163,40 @@ Task<> ExportedVolume::store_name_holders(std::shared_ptr<ExportedVolume> self, 
     const auto is_connected = [&](const auto& entry) { return self->is_name_held_by(entry.first); };
     if (absl::IsUnavailable(status) && std::ranges::any_of(self->unstored_name_holders_, is_connected)) continue;
     // A later term may have recorded the client again.
-    std::erase_if(self->unstored_name_holders_, [](const auto& entry) { return !entry.second; });
+    std::erase_if(self->observed_name_holders_, [&](const std::string& name) { return !self->is_name_held_by(name); });
+    std::erase_if(self->unstored_name_holders_,
+                  [&](const auto& entry) { return !entry.second && !self->lost_name_holders_.contains(entry.first); });
     co_return;
   }
 }
 
 void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant, std::shared_ptr<Volume> handle) {
-  if (!grant->uses_plain_name) return;
   const std::lock_guard lock(mutex_);
+  if (grant->has_one_connection && ended_writer_ == grant->client_name) ended_writer_.clear();
+  if (!grant->uses_plain_name) return;
   if (!is_name_held_by(grant->client_name)) change_name_holder(grant->client_name, true, std::move(handle));
   grant->holds_name = true;
 }
 
-void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, NbdCloseCause cause,
+void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
                                   std::shared_ptr<Volume> handle) {
   const std::lock_guard lock(mutex_);
-  if (std::erase(grants_, grant) == 0 || cause == NbdCloseCause::kServer) return;
-  if (grant->holds_name && cause != NbdCloseCause::kConnectionLost && !is_name_held_by(grant->client_name))
-    change_name_holder(grant->client_name, false, std::move(handle));
+  if (std::erase(grants_, grant) == 0 || !cause) return;
+  const std::string& name = grant->client_name;
+  const bool has_client_closed = cause == NbdCloseCause::kClientClose || cause == NbdCloseCause::kDisconnectCommand;
+  if (grant->holds_name && !has_client_closed) {
+    observed_name_holders_.erase(name);
+    if (unstored_name_holders_.contains(name)) lost_name_holders_.insert(name);
+  } else if (grant->holds_name && !is_name_held_by(name)) {
+    change_name_holder(name, false, std::move(handle));
+  }
+  if (name == record_.writer) writer_close_time_ = get_time();
+  if (grant->is_writer) ended_writer_ = has_client_closed || cause == NbdCloseCause::kTimeout ? name : "";
+  if (name == unrecorded_writer_ && std::ranges::count(grants_, name, &AccessGrant::client_name) == 0) {
+    unrecorded_writer_.clear();
+    record_ = load_record(info_.attributes);
+  }
+  if (cause == NbdCloseCause::kServer) return;
   const bool is_client_gone = cause == NbdCloseCause::kDisconnectCommand
                                   ? grant->is_writer || grant->fence_release != AccessGrant::FenceRelease::kNone
                                   : grant->fence_release == AccessGrant::FenceRelease::kOnClose;

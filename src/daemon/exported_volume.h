@@ -1,13 +1,15 @@
 // One volume's clients: their rights, and which of them writes.
 //
-// A single-writer volume belongs to the client that began to write last. The former writer keeps its connection, so
-// that it has no reason to open a new one, and its writes fail. That is recorded on the disks before the new writer's
-// first write, and holds until the former writer disconnects properly. journal/single-writer.md has the reasoning.
+// The writer of a single-writer volume keeps it while it is alive, unless a client with its label begins to write. A
+// former writer keeps its connection, so that it has no reason to open a new one, and its writes fail. That is recorded
+// on the disks before the new writer's first write (C4), and holds until the former writer disconnects properly.
+// journal/single-writer.md has the reasoning.
 #pragma once
 
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <set>
 
 #include "admin/volume_address.h"
 #include "base/event.h"
@@ -33,12 +35,20 @@ struct AccessGrant {
 
   NbdClientInfo client;
   std::string client_name;
-  bool uses_plain_name = false;  // The export name has no identity.
+  bool uses_plain_name = false;     // The export name has no identity.
+  bool has_one_connection = false;  // The client has a label, or is behind a declared proxy (C3).
   NbdExportProperties properties;
   Executor* executor = nullptr;
-  PeerTransport* transport = nullptr;    // Used on `executor`. Null unless the connection is open.
   std::atomic<bool> is_revoked = false;  // The connection must be closed.
   std::atomic<bool> may_write = false;   // Otherwise a write needs acquire_write_access().
+  // Used on `executor`.
+  PeerTransport* transport = nullptr;  // Null unless the connection is open.
+  bool is_admission_cancelled = false;
+  bool needs_record = false;  // The replies to its writes wait for record_writer().
+  // Whether its first request was a read at offset 0. QEMU reads the partition table when it starts, and a guest that
+  // reconnects continues with the request that it was about to send.
+  std::optional<bool> is_new_process;
+  std::optional<TimePoint> contention_time;  // When it first found that another client is the writer.
   // Guarded by the volume's mutex.
   bool holds_name = false;  // It uses the plain name, and has finished its handshake.
   bool is_acquiring = false;
@@ -79,11 +89,15 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
   Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const VolumeAddress& address,
                                                  Executor& executor);
-  // These three run on the grant's executor. `handle` keeps the volume from being deleted until the change is recorded.
+  // These four run on the grant's executor. `handle` keeps the volume from being deleted until the change is recorded.
   void open_grant(const std::shared_ptr<AccessGrant>& grant, std::shared_ptr<Volume> handle);
-  // Fails with kPermissionDenied if the client is fenced.
+  // Fails with kPermissionDenied if the client is fenced, or another one keeps the volume.
   Task<Status> acquire_write_access(std::shared_ptr<AccessGrant> grant);
-  void remove_grant(const std::shared_ptr<AccessGrant>& grant, NbdCloseCause cause, std::shared_ptr<Volume> handle);
+  // Stores the writer that has claimed a volume without one. Its first writes run meanwhile.
+  Task<Status> record_writer(std::shared_ptr<AccessGrant> grant);
+  // `cause` is absent if the grant was never opened.
+  void remove_grant(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
+                    std::shared_ptr<Volume> handle);
 
   // Fences a client and revokes its grants. An empty name selects the writer. Returns the name.
   Task<Result<std::string>> evict_client(std::string client_name);
@@ -92,17 +106,29 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
 
  private:
   using RecordEditor = std::function<Status(WriterRecord&)>;
+  struct ClientActivity {
+    Duration silence = Duration::max();
+    bool is_connected = false;
+  };
 
   // `editor` runs with the mutex held.
   Task<Status> update_record(RecordEditor editor);
   Task<Status> commit_record(RecordEditor editor);
   Task<Status> become_writer(std::shared_ptr<AccessGrant> grant);
-  Task<Status> fence_if_duplicate(std::shared_ptr<AccessGrant> grant);
+  Task<Status> check_fence(std::shared_ptr<AccessGrant> grant);
+  Task<Status> wait_for_writer_to_leave(std::shared_ptr<AccessGrant> grant, std::string writer);
+  // `get_activity` runs with the mutex held.
+  Task<bool> detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity);
+  static Task<> fence_if_duplicate(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
   static Task<> release_client(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
   static Task<> store_name_holders(std::shared_ptr<ExportedVolume> self, std::shared_ptr<Volume> handle);
   // These require the mutex.
   bool is_name_held_by(const std::string& client_name) const;
   void change_name_holder(const std::string& client_name, bool is_holder, std::shared_ptr<Volume> handle);
+  WriterRecord load_record(const VolumeAttributes& attributes) const;
+  bool try_claim_volume(AccessGrant& grant);
+  bool is_writer_detached() const;
+  std::vector<std::shared_ptr<AccessGrant>> supersede_older_writers(const AccessGrant& grant);
   void update_grants();
   Status make_refusal(const AccessGrant& grant) const;
   void record_event(EventSeverity severity, std::string type, const std::string& message) const;
@@ -113,10 +139,17 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   mutable std::mutex mutex_;
   VolumeInfo info_;
   WriterRecord record_;
+  std::string unrecorded_writer_;    // It is the writer of record_, and not yet of the attributes.
+  size_t pending_update_count_ = 0;  // Of update_record().
+  std::string ended_writer_;         // A writer whose last connection it closed itself, or timed out.
+  TimePoint writer_close_time_;
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;
   std::vector<std::shared_ptr<AccessGrant>> grants_;   // Oldest first.
   std::map<std::string, bool> unstored_name_holders_;  // Whether each of these clients now holds the name.
+  // The stored holders whose connections this process has all seen. Only their entries end with a connection (V6).
+  std::set<std::string> observed_name_holders_;
+  std::set<std::string> lost_name_holders_;  // They lost a connection before their entry was stored.
 };
 
 }  // namespace ecvol

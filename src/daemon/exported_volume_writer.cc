@@ -6,25 +6,13 @@
 namespace ecvol {
 namespace {
 
-// A new writer waits this long to learn whether the former writer with the same name still exists.
-constexpr Duration kProbeTimeout = 1s;
-
-// Whether the client's end of the connection is open, also behind a proxy.
-Task<bool> probe_client(const AccessGrant& grant) {
-  const TimePoint deadline = get_time() + kProbeTimeout;
-  if (grant.executor != &Executor::get_current()) co_return false;
-  for (int step = 0; step < OrderedConnection::kProxyStepCount; ++step) {
-    if (step > 0) co_await sleep_for(OrderedConnection::kProxyDelay);
-    if (grant.transport == nullptr) co_return false;
-    const uint64_t position = grant.transport->get_sent_position();
-    grant.transport->send_probe();
-    do {
-      co_await sleep_for(1ms);
-      if (grant.transport == nullptr || get_time() > deadline) co_return false;
-    } while (grant.transport->query_acknowledged_position() <= position);
-  }
-  co_return true;
-}
+// These times decide which client writes, and never whether data is right.
+// A client has stopped answering after this silence, in which it has missed four keepalives.
+constexpr Duration kSilenceTimeout = 5s;
+// A client is alive if it answers this long after the question arose. The close of one that has just ended arrives
+// meanwhile.
+constexpr Duration kMinObservationTime = 1s;
+constexpr Duration kActivityPollInterval = 10ms;
 
 }  // namespace
 
@@ -39,17 +27,31 @@ Status ExportedVolume::make_refusal(const AccessGrant& grant) const {
       grant.client_name, info_.name);
 }
 
+WriterRecord ExportedVolume::load_record(const VolumeAttributes& attributes) const {
+  WriterRecord record = WriterRecord::load(attributes);
+  if (record.writer.empty()) record.writer = unrecorded_writer_;
+  return record;
+}
+
 Task<Status> ExportedVolume::update_record(RecordEditor editor) {
-  return run_on(services_.control_executor, commit_record(std::move(editor)));
+  {
+    const std::lock_guard lock(mutex_);
+    ++pending_update_count_;
+  }
+  const Status status = co_await run_on(services_.control_executor, commit_record(std::move(editor)));
+  const std::lock_guard lock(mutex_);
+  --pending_update_count_;
+  co_return status;
 }
 
 Task<Status> ExportedVolume::commit_record(RecordEditor editor) {
   ECVOL_CO_RETURN_IF_ERROR(
       co_await services_.controller.update_volume_attributes(identity_, [&](VolumeInfo& info) -> Status {
         const std::lock_guard lock(mutex_);
-        WriterRecord record = WriterRecord::load(info.attributes);
+        WriterRecord record = load_record(info.attributes);
         const std::vector<std::string> previous_clients = record.fenced_clients;
         ECVOL_RETURN_IF_ERROR(editor(record));
+        if (record.writer != unrecorded_writer_) unrecorded_writer_.clear();
         if (record.fenced_clients.size() == WriterRecord::kMaxFencedCount &&
             record.fenced_clients.size() == previous_clients.size() && record.fenced_clients != previous_clients) {
           record_event(EventSeverity::kWarning, "fence_dropped",
@@ -66,82 +68,171 @@ Task<Status> ExportedVolume::commit_record(RecordEditor editor) {
 }
 
 Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> grant) {
-  bool is_superseded = false;
+  bool needs_commit = false;
   {
     const std::lock_guard lock(mutex_);
     if (grant->may_write) co_return Status();
-    is_superseded = grant->is_superseded;
-    grant->is_acquiring = !is_superseded;
+    grant->is_acquiring = true;
+    needs_commit = !grant->is_superseded && !try_claim_volume(*grant);
   }
-  const Status status = co_await (is_superseded ? fence_if_duplicate(grant) : become_writer(grant));
-  const std::lock_guard lock(mutex_);
+  Status status;
+  if (needs_commit) status = co_await become_writer(grant);
+  std::unique_lock lock(mutex_);
   grant->is_acquiring = false;
-  if (status.ok() && !grant->is_superseded && record_.writer == grant->client_name) {
-    grant->may_write = grant->is_writer = true;
-    co_return Status();
-  }
-  if (!status.ok() && status.code() != ErrorCode::kPermissionDenied) co_return status;
-  const Status refusal = make_refusal(*grant);
-  if (!std::exchange(grant->has_logged_refusal, true)) {
+  if (status.ok() && (grant->is_superseded || record_.writer != grant->client_name)) status = make_refusal(*grant);
+  if (absl::IsPermissionDenied(status) && !std::exchange(grant->has_logged_refusal, true)) {
     record_event(EventSeverity::kWarning, "write_refused",
-                 fmt::format("refusing the writes of {}: {}", grant->client.peer_address, get_message(refusal)));
+                 fmt::format("refusing the writes of {}: {}", grant->client.peer_address, get_message(status)));
   }
-  co_return refusal;
+  ECVOL_CO_RETURN_IF_ERROR(status);
+  grant->may_write = grant->is_writer = true;
+  ended_writer_.clear();
+  const std::vector<std::shared_ptr<AccessGrant>> superseded_grants = supersede_older_writers(*grant);
+  lock.unlock();
+  for (const std::shared_ptr<AccessGrant>& other : superseded_grants)
+    services_.tasks.spawn_on(*other->executor, fence_if_duplicate(shared_from_this(), other));
+  co_return Status();
+}
+
+// Succeeds if no other client has to be fenced first.
+bool ExportedVolume::try_claim_volume(AccessGrant& grant) {
+  const std::string& name = grant.client_name;
+  if (pending_update_count_ != 0 || record_.is_fenced(name)) return false;
+  if (record_.writer.empty()) record_.writer = unrecorded_writer_ = name;
+  grant.needs_record = unrecorded_writer_ == name;
+  return record_.writer == name;
+}
+
+Task<Status> ExportedVolume::record_writer(std::shared_ptr<AccessGrant> grant) {
+  const RecordEditor check_writer = [&](WriterRecord& record) {
+    return record.writer == grant->client_name ? Status() : make_refusal(*grant);
+  };
+  const Status status = co_await run_on(services_.control_executor, commit_record(check_writer));
+  // A catalog that is damaged or full must not stop the volume, which then has its writer in memory only.
+  if (!absl::IsDataLoss(status) && !absl::IsResourceExhausted(status)) ECVOL_CO_RETURN_IF_ERROR(status);
+  grant->needs_record = false;
+  co_return Status();
 }
 
 Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_fence(grant));
+  std::string writer;
   {
     const std::lock_guard lock(mutex_);
-    if (record_.is_fenced(name)) co_return make_refusal(*grant);
+    writer = record_.writer;
   }
-  std::string previous_name;
-  ECVOL_CO_RETURN_IF_ERROR(co_await update_record([&](WriterRecord& record) -> Status {
-    if (record.is_fenced(name) || grant->is_superseded) return make_refusal(*grant);
-    previous_name = std::exchange(record.writer, name);
-    if (!previous_name.empty() && previous_name != name) record.fence_client(previous_name);
-    return {};
+  for (bool is_stored = false; !is_stored;) {
+    if (!writer.empty() && writer != name && !have_same_label(writer, name))
+      ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_writer_to_leave(grant, writer));
+    ECVOL_CO_RETURN_IF_ERROR(co_await update_record([&](WriterRecord& record) -> Status {
+      if (record.is_fenced(name)) return make_refusal(*grant);
+      if (std::exchange(writer, record.writer) != record.writer) return {};
+      if (!writer.empty() && writer != name)
+        record.fence_client(writer, /*is_provisional=*/have_same_label(writer, name) && is_writer_detached());
+      record.writer = name;
+      is_stored = true;
+      return {};
+    }));
+  }
+  const std::lock_guard lock(mutex_);
+  if (!writer.empty() && writer != name)
+    record_event(EventSeverity::kInfo, "writer_changed",
+                 fmt::format("{} is the writer, and {} is fenced", name, writer));
+  co_return Status();
+}
+
+// A provisional fence ends for a new process, and becomes permanent when an old one tries to write.
+Task<Status> ExportedVolume::check_fence(std::shared_ptr<AccessGrant> grant) {
+  const std::string& name = grant->client_name;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!record_.provisional_clients.contains(name))
+      co_return record_.is_fenced(name) ? make_refusal(*grant) : Status();
+  }
+  const bool is_new_process = grant->is_new_process.value_or(false);
+  ECVOL_CO_RETURN_IF_ERROR(co_await update_record([&](WriterRecord& record) {
+    if (record.provisional_clients.erase(name) != 0 && is_new_process) std::erase(record.fenced_clients, name);
+    return Status();
   }));
-  // Older connections with this name may be the client's own abandoned ones, whose late writes must not depose it.
-  std::shared_ptr<AccessGrant> same_name_writer;
-  {
-    const std::lock_guard lock(mutex_);
-    if (previous_name.empty()) {
-      record_event(EventSeverity::kInfo, "writer_changed", fmt::format("{} is the writer", name));
-    } else if (previous_name != name) {
-      record_event(EventSeverity::kInfo, "writer_changed",
-                   fmt::format("{} is the writer, and {} is fenced", name, previous_name));
+  const std::lock_guard lock(mutex_);
+  co_return record_.is_fenced(name) ? make_refusal(*grant) : Status();
+}
+
+// Whether a controller or a proxy ended the writer's last connection. An idle QEMU does not open another one.
+bool ExportedVolume::is_writer_detached() const {
+  return ended_writer_ != record_.writer && std::ranges::count(grants_, record_.writer, &AccessGrant::client_name) == 0;
+}
+
+Task<bool> ExportedVolume::detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity) {
+  while (true) {
+    {
+      const std::lock_guard lock(mutex_);
+      const auto [silence, is_connected] = get_activity();
+      if (silence >= kSilenceTimeout) co_return false;
+      if (is_connected && get_time() - silence >= start_time + kMinObservationTime) co_return true;
     }
-    for (const std::shared_ptr<AccessGrant>& other : grants_) {
-      if (other == grant || grant->is_superseded) break;
-      if (other->client_name != name) continue;
-      if (other->is_writer) same_name_writer = other;
-      other->may_write = other->is_writer = false;
-      other->is_superseded = true;
-    }
+    co_await sleep_for(kActivityPollInterval);
   }
-  co_return same_name_writer ? co_await fence_if_duplicate(same_name_writer) : Status();
+}
+
+Task<Status> ExportedVolume::wait_for_writer_to_leave(std::shared_ptr<AccessGrant> grant, std::string writer) {
+  const TimePoint start_time = grant->contention_time.value_or(get_time());
+  grant->contention_time = start_time;
+  const auto get_activity = [&]() -> ClientActivity {
+    if (record_.writer != writer || grant->is_admission_cancelled) return {};
+    Duration silence = Duration::max();
+    for (const std::shared_ptr<AccessGrant>& other : grants_) {
+      if (other->client_name == writer && other->executor == grant->executor && other->transport != nullptr)
+        silence = std::min(silence, other->transport->query_silence());
+    }
+    if (silence != Duration::max() || ended_writer_ == writer) return {silence, true};
+    // The writer may be idle, or about to reconnect.
+    if (is_writer_detached() && info_.attributes.contains(kProtectedAttribute)) return {Duration::zero(), true};
+    return {get_time() - std::max(start_time, writer_close_time_), false};
+  };
+  const bool is_alive = co_await detect_live_client(start_time, get_activity);
+  if (grant->is_admission_cancelled) co_return absl::AbortedError("the connection has ended");
+  if (!is_alive) co_return Status();
+  co_return make_error(ErrorCode::kPermissionDenied,
+                       "client {} is the writer; stop it, use `ecvol volume evict {}`, or make the volume --shared",
+                       writer, get_name());
+}
+
+// They are the client's abandoned connections, or those of a second process with its name.
+std::vector<std::shared_ptr<AccessGrant>> ExportedVolume::supersede_older_writers(const AccessGrant& grant) {
+  std::vector<std::shared_ptr<AccessGrant>> superseded_grants;
+  for (const std::shared_ptr<AccessGrant>& other : grants_) {
+    if (other.get() == &grant || !grant.has_one_connection) break;
+    if (!other->is_writer || !other->has_one_connection) continue;
+    other->may_write = other->is_writer = false;
+    other->is_superseded = true;
+    superseded_grants.push_back(other);
+  }
+  return superseded_grants;
 }
 
 // A superseded client with the writer's name could pass for the writer on a new connection. While one exists, that name
 // is fenced, and only the writer's current connection writes.
-Task<Status> ExportedVolume::fence_if_duplicate(std::shared_ptr<AccessGrant> grant) {
+Task<> ExportedVolume::fence_if_duplicate(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
-  {
-    const std::lock_guard lock(mutex_);
-    if (record_.writer != name || record_.is_fenced(name)) co_return Status();
-  }
-  if (!co_await probe_client(*grant)) co_return Status();
-  co_return co_await update_record([&](WriterRecord& record) -> Status {
-    if (std::ranges::count(grants_, grant) == 0) return {};
+  const auto get_activity = [&] {
+    return grant->transport == nullptr ? ClientActivity{} : ClientActivity{grant->transport->query_silence(), true};
+  };
+  const RecordEditor fence_name = [&](WriterRecord& record) -> Status {
+    if (std::ranges::count(self->grants_, grant) == 0 || record.writer != name) return {};
     grant->fence_release = AccessGrant::FenceRelease::kOnClose;
     record.fence_client(name);
-    record_event(EventSeverity::kWarning, "duplicate_writer",
-                 fmt::format("a second client named {} has become the writer; until the one at {} disconnects, neither "
-                             "can write on a new connection",
-                             name, grant->client.peer_address));
+    self->record_event(
+        EventSeverity::kWarning, "duplicate_writer",
+        fmt::format("a second client named {} has become the writer; until the one at {} disconnects, neither "
+                    "can write on a new connection",
+                    name, grant->client.peer_address));
     return {};
-  });
+  };
+  while (co_await self->detect_live_client(get_time(), get_activity)) {
+    if (!absl::IsUnavailable(co_await self->update_record(fence_name))) break;
+  }
 }
 
 // After a failure the client stays recorded, which is safe.

@@ -21,12 +21,12 @@ Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   if (demand.is_write() && !grant_->may_write)
     ECVOL_CO_RETURN_IF_ERROR(co_await exported_volume_->acquire_write_access(grant_));
-  if (!is_admission_cancelled_) co_await request_path_.admission->wait_for_admission(demand, this);
+  if (!grant_->is_admission_cancelled) co_await request_path_.admission->wait_for_admission(demand, this);
   co_return Status();
 }
 
 void VolumeExport::cancel_admission() {
-  is_admission_cancelled_ = true;
+  grant_->is_admission_cancelled = true;
   request_path_.admission->cancel_wait(this);
 }
 
@@ -46,16 +46,25 @@ Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
   co_return result;
 }
 
+Task<Status> VolumeExport::run_write(RequestDemand demand, Task<Status> write) {
+  if (!grant_->needs_record) return run_request(demand, std::move(write));
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(std::move(write));
+  tasks.push_back(exported_volume_->record_writer(grant_));
+  return run_request(demand, run_all_checked(std::move(tasks)));
+}
+
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {
+  if (!grant_->is_new_process.has_value()) grant_->is_new_process = offset == 0;
   return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer));
 }
 
 Task<Status> VolumeExport::write_bytes(uint64_t offset, Bytes data, bool /*force_unit_access*/) {
-  return run_request({RequestKind::kWrite, data.size()}, volume_->write_bytes(offset, data));
+  return run_write({RequestKind::kWrite, data.size()}, volume_->write_bytes(offset, data));
 }
 
 Task<Status> VolumeExport::write_zeroes(uint64_t offset, uint64_t length, bool /*force_unit_access*/) {
-  return run_request({RequestKind::kZero, length}, volume_->write_zeroes(offset, length));
+  return run_write({RequestKind::kZero, length}, volume_->write_zeroes(offset, length));
 }
 
 Task<Status> VolumeExport::flush_writes() {

@@ -24,6 +24,7 @@ class VolumeExport final : public NbdExport {
 
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override;
   void handle_close(NbdCloseCause cause) override;
+  OrderedClient describe_client() const override { return {grant_->client_name, grant_->has_one_connection}; }
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;
   void cancel_admission() override;
@@ -37,14 +38,14 @@ class VolumeExport final : public NbdExport {
  private:
   template <typename T>
   Task<T> run_request(RequestDemand demand, Task<T> request);
+  Task<Status> run_write(RequestDemand demand, Task<Status> write);
   Status check_grant() const;
 
   const std::shared_ptr<Volume> volume_;
   const std::shared_ptr<ExportedVolume> exported_volume_;
   const std::shared_ptr<AccessGrant> grant_;
   const ExportedVolume::RequestPath request_path_;
-  NbdCloseCause close_cause_ = NbdCloseCause::kServer;
-  bool is_admission_cancelled_ = false;
+  std::optional<NbdCloseCause> close_cause_;
 };
 
 }  // namespace ecvol

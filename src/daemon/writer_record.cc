@@ -11,6 +11,7 @@ namespace {
 
 constexpr char kWriterAttribute[] = "writer";
 constexpr char kFencedAttribute[] = "fenced_clients";
+constexpr std::string_view kProvisionalSuffix = "\tprovisional";
 
 void store_attribute(VolumeAttributes& attributes, const std::string& key, std::string value) {
   if (value.empty()) {
@@ -20,12 +21,22 @@ void store_attribute(VolumeAttributes& attributes, const std::string& key, std::
   }
 }
 
+std::string get_label(const std::string& client_name) {
+  const size_t position = client_name.find_last_of("+@");
+  return position != std::string::npos && client_name[position] == '+' ? client_name.substr(position + 1) : "";
+}
+
 }  // namespace
 
 std::string format_client_name(const NbdClientInfo& client, const std::string& label) {
   const Result<HostPort> address = parse_host_port(client.peer_address);
+  const std::string peer_host = address.ok() ? address->host : client.peer_address;
   return fmt::format("{}{}{}", client.identity ? fmt::format("{:.100}@", absl::CHexEscape(*client.identity)) : "",
-                     address.ok() ? address->host : client.peer_address, label.empty() ? "" : "+" + label);
+                     client.proxied_host.empty() ? peer_host : client.proxied_host, label.empty() ? "" : "+" + label);
+}
+
+bool have_same_label(const std::string& first_name, const std::string& second_name) {
+  return !get_label(first_name).empty() && get_label(first_name) == get_label(second_name);
 }
 
 WriterRecord WriterRecord::load(const VolumeAttributes& attributes) {
@@ -34,16 +45,27 @@ WriterRecord WriterRecord::load(const VolumeAttributes& attributes) {
   if (const auto entry = attributes.find(kFencedAttribute); entry != attributes.end()) {
     record.fenced_clients = absl::StrSplit(entry->second, '\n');
   }
+  for (std::string& name : record.fenced_clients) {
+    if (!name.ends_with(kProvisionalSuffix)) continue;
+    name.resize(name.size() - kProvisionalSuffix.size());
+    record.provisional_clients.insert(name);
+  }
   return record;
 }
 
 void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kWriterAttribute, writer);
-  store_attribute(attributes, kFencedAttribute, absl::StrJoin(fenced_clients, "\n"));
+  std::vector<std::string> lines = fenced_clients;
+  for (std::string& line : lines) {
+    if (provisional_clients.contains(line)) line += kProvisionalSuffix;
+  }
+  store_attribute(attributes, kFencedAttribute, absl::StrJoin(lines, "\n"));
 }
 
-void WriterRecord::fence_client(const std::string& client_name) {
+void WriterRecord::fence_client(const std::string& client_name, bool is_provisional) {
+  provisional_clients.erase(client_name);
   if (is_fenced(client_name)) return;
+  if (is_provisional) provisional_clients.insert(client_name);
   if (fenced_clients.size() == kMaxFencedCount) fenced_clients.erase(fenced_clients.begin());
   fenced_clients.push_back(client_name);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace ecvol {
 
 // "[IDENTITY@]HOST[+LABEL]": all that stays the same when a client connects again.
 std::string format_client_name(const NbdClientInfo& client, const std::string& label);
+// Whether two results of format_client_name() have one label, as the source and the destination of a migration do.
+bool have_same_label(const std::string& first_name, const std::string& second_name);
 
 struct WriterRecord {
   // Bounded by the size of the attributes. A further client replaces the oldest.
@@ -21,11 +24,13 @@ struct WriterRecord {
   void store(VolumeAttributes& attributes) const;
 
   bool is_fenced(const std::string& client_name) const { return std::ranges::count(fenced_clients, client_name) != 0; }
-  void fence_client(const std::string& client_name);
+  void fence_client(const std::string& client_name, bool is_provisional = false);
 
   std::string writer;  // Of a single-writer volume, until it disconnects properly. May be empty.
   // They cannot begin to write. The writer is among them while a second client has its name.
   std::vector<std::string> fenced_clients;
+  // Those of them that were idle and had no connection when they migrated away, so that they cannot report their end.
+  std::set<std::string> provisional_clients;
 };
 
 }  // namespace ecvol

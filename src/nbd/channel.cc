@@ -249,6 +249,18 @@ uint64_t Channel::query_acknowledged_position() const {
   return sent_position_ - std::min<uint64_t>(unacknowledged_length, sent_position_);
 }
 
+void Channel::enable_frequent_keepalives() {
+  for (const auto& [option, value] : {std::pair(TCP_KEEPCNT, 120), {TCP_KEEPINTVL, 1}, {TCP_KEEPIDLE, 1}})
+    setsockopt(socket_.get(), IPPROTO_TCP, option, &value, sizeof(value));
+}
+
+Duration Channel::query_silence() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+}
+
 Status Channel::check_usable(TimePoint deadline) const {
   if (!is_open() || is_input_finished()) return {ErrorCode::kUnavailable, "connection closed during the NBD handshake"};
   if (get_time() >= deadline) return {ErrorCode::kUnavailable, "timeout during the NBD handshake"};

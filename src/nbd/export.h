@@ -36,7 +36,8 @@ struct NbdExportProperties {
 
 enum class NbdCloseCause : uint8_t {
   kServer,             // The client may connect again.
-  kConnectionLost,     // It timed out, or a proxy ended it. The client may not know that yet.
+  kProxyClose,         // A declared proxy ended it. The client may not know that yet.
+  kTimeout,            // The peer stopped answering.
   kClientClose,        // The client closed or reset the connection without NBD_CMD_DISC.
   kDisconnectCommand,  // The client has finished.
 };
@@ -63,6 +64,7 @@ class NbdExport {
   // `transport` is valid between these two calls. The result is null if the export needs no order between connections.
   virtual std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) { return nullptr; }
   virtual void handle_close(NbdCloseCause /*cause*/) {}
+  virtual OrderedClient describe_client() const { return {}; }
 
   // Every request but a flush passes one of these two before it starts. The connection is not read while it waits.
   virtual bool try_admit_request(RequestDemand /*demand*/) { return true; }
@@ -90,6 +92,9 @@ struct NbdClientInfo {
   std::optional<std::string> identity;
   std::string peer_address;
   bool is_loopback = false;
+  bool is_proxied = false;  // The connection began with a header of the PROXY protocol.
+  // The client's IP address in that header, unless it is a loopback address. Any peer can claim one.
+  std::string proxied_host;
 };
 
 struct NbdOpenRequest {

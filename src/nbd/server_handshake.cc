@@ -1,6 +1,8 @@
 #include "nbd/server_handshake.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
 
@@ -32,6 +34,16 @@ std::string make_protocol_string(std::string_view text) {
   return escaped.substr(0, kMaxStringLength);
 }
 
+// `header` is "PROXY TCP4 SOURCE DESTINATION PORT PORT". The result is empty unless SOURCE is another host's address.
+std::string parse_proxied_host(const std::string& header) {
+  const std::vector<std::string> fields = absl::StrSplit(header, ' ');
+  in6_addr address{};
+  if (fields.size() < 3 || inet_pton(fields[1] == "TCP6" ? AF_INET6 : AF_INET, fields[2].c_str(), &address) != 1)
+    return "";
+  const std::string host = fields[2].substr(0, fields[2].find('\0'));
+  return host == "::1" || host.starts_with("127.") || host.starts_with("::ffff:127.") ? "" : host;
+}
+
 // Option handlers append their replies to output_, and return an error to end the connection after those are sent.
 class Handshake {
  public:
@@ -58,8 +70,7 @@ class Handshake {
     ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
     ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
     if (std::ranges::equal(view_bytes(client_flags_), kProxyHeaderPrefix)) {
-      ECVOL_CO_RETURN_IF_ERROR(co_await skip_proxy_header());
-      session_.is_proxied = true;
+      ECVOL_CO_RETURN_IF_ERROR(co_await receive_proxy_header());
       ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
     }
     if ((client_flags_ & ~uint32_t{kSupportedFlags}) != 0) {
@@ -70,12 +81,15 @@ class Handshake {
         {ErrorCode::kPermissionDenied, "TLS is required, but the client lacks the fixed newstyle handshake"});
   }
 
-  // Any client can send the header, so its addresses are ignored.
-  Task<Status> skip_proxy_header() {
-    for (size_t length = kProxyHeaderPrefix.size(); length < kMaxProxyHeaderLength; ++length) {
+  Task<Status> receive_proxy_header() {
+    for (std::string header(kProxyHeaderPrefix); header.size() < kMaxProxyHeaderLength;) {
       uint8_t byte = 0;
       ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all({&byte, 1}, options_.deadline));
-      if (byte == '\n') co_return Status();
+      header += static_cast<char>(byte);
+      if (byte != '\n') continue;
+      session_.client.is_proxied = true;
+      session_.client.proxied_host = parse_proxied_host(header);
+      co_return Status();
     }
     co_return make_error(ErrorCode::kInvalidArgument, "the PROXY header exceeds {} bytes", kMaxProxyHeaderLength);
   }

@@ -11,7 +11,6 @@ struct Session {
   std::string export_name;
   std::shared_ptr<NbdExport> export_handle;
   NbdClientInfo client;
-  bool is_proxied = false;  // The connection began with a header of the PROXY protocol.
   bool uses_structured_replies = false;
   bool has_allocation_context = false;
   // The end of the handshake, which the transmission phase sends: the client can send no request before that exists.

@@ -31,7 +31,8 @@ Transmission::Transmission(Channel& channel, const Session& session, Transmissio
 
 Task<> Transmission::run() {
   if (std::shared_ptr<RequestOrder> order = session_.export_handle->handle_open(*this)) {
-    order_.emplace(std::move(order), static_cast<PeerTransport&>(*this));
+    order_.emplace(std::move(order), static_cast<PeerTransport&>(*this), session_.export_handle->describe_client());
+    channel_.enable_frequent_keepalives();
   }
   if (!is_closed_) output_.append_bytes(make_iovec(view_bytes(session_.final_reply)));
   // Attaching makes the loop report the socket's current state.
@@ -54,8 +55,8 @@ void Transmission::close() {
   is_closed_ = true;
   const bool is_lost = channel_.has_peer_closed() || !channel_.is_open();
   if (is_lost && close_cause_ == NbdCloseCause::kServer) {
-    const bool is_client_close = !session_.is_proxied && !channel_.is_peer_unreachable();
-    close_cause_ = is_client_close ? NbdCloseCause::kClientClose : NbdCloseCause::kConnectionLost;
+    close_cause_ = session_.client.is_proxied ? NbdCloseCause::kProxyClose : NbdCloseCause::kClientClose;
+    if (channel_.is_peer_unreachable()) close_cause_ = NbdCloseCause::kTimeout;
   }
   channel_.close();
   release_backlog_memory();
@@ -280,6 +281,12 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
   if (!is_admitted_by_export) status = co_await session_.export_handle->wait_for_admission(request.get_demand());
   if (status.ok() && order_ &&
       !co_await order_->wait_until_startable(request.get_range(), get_time() + options_.transfer_timeout)) {
+    if (order_->is_replaced() && !is_abandoned_) {
+      spdlog::info(
+          "closing the NBD connection of {} at a write, because client {} has opened another one; programs that run "
+          "together need different labels",
+          session_.client.peer_address, session_.export_handle->describe_client().name);
+    }
     is_abandoned_ = true;
   }
   is_start_pending_ = false;
@@ -296,12 +303,15 @@ void Transmission::abandon_pending_request() {
 }
 
 // The probe is the next byte of whichever reply comes next. Output that is already queued serves the same purpose.
-void Transmission::send_probe() {
+bool Transmission::send_probe() {
   const Bytes prefix = ServerRequest::get_reply_prefix(session_);
-  if (is_closed_ || !output_.is_empty() || probe_length_ == prefix.size()) return;
+  if (is_closed_ || !output_.is_empty() || channel_.has_unsent_ciphertext()) return !is_closed_;
+  // One running operation is the write that asks for the probe.
+  if (probe_length_ == prefix.size()) return running_operation_count_ > 1;
   output_.append_bytes(make_iovec(prefix.subspan(probe_length_++, 1)));
   output_.send_to(channel_, 1);
   loop_.schedule_batch(*this);
+  return true;
 }
 
 void Transmission::send_replies() {

@@ -59,10 +59,10 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
 
   void handle_events(uint32_t events) override;
   void process_batch() override;
-  bool is_proxied() const override { return session_.is_proxied; }
   uint64_t get_sent_position() const override { return channel_.get_sent_position(); }
   uint64_t query_acknowledged_position() override { return channel_.query_acknowledged_position(); }
-  void send_probe() override;
+  bool send_probe() override;
+  Duration query_silence() const override { return is_closed_ ? Duration::max() : channel_.query_silence(); }
   bool is_input_complete(bool may_buffer) override;
   void finish_turn();
   void stop_receiving();

@@ -14,16 +14,19 @@ def encode_request(command: int, offset: int, length: int) -> bytes:
 class RawClient:
     """Uses simple replies. Raises ConnectionError when the connection ends."""
 
-    def __init__(self, uri: str, max_segment_size: int = 0, timeout: float = 60) -> None:
+    def __init__(self, uri: str, max_segment_size: int = 0, timeout: float = 60, source_host: str = "",
+                 proxy_header: bytes = b"") -> None:
         address = urlsplit(uri)
         self.socket = socket.socket()
         self.socket.settimeout(timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_size)
+        if source_host:
+            self.socket.bind((source_host, 0))
         self.socket.connect((address.hostname, address.port))
         self.receive_bytes(18)
         name = address.path[1:].encode()
-        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+        self.socket.sendall(proxy_header + struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
         self.receive_bytes(10)
 
     def close(self) -> None:

@@ -15,7 +15,8 @@ import pytest
 
 from daemon_support import run_json
 from harness import BIN_DIRECTORY, MIB, REPOSITORY, find_free_port, run_program, wait_until
-from raw_client import RawClient
+from raw_client import READ, RawClient, encode_request
+from relay import Relay
 
 SO_MAX_PACING_RATE = 47
 SYS_PIDFD_GETFD = 438
@@ -163,14 +164,52 @@ def test_late_writes_through_haproxy_never_follow_their_repetition(cluster, prox
     assert set(client.read_range(0, 2 * MIB)) == {2}
 
 
-def test_connections_through_haproxy_that_share_blocks_all_keep_working(proxy):
+def test_clients_through_haproxy_that_share_blocks_all_keep_working(cluster, proxy):
     _, uri = proxy
-    clients = [RawClient(uri) for _ in range(3)]
+    cluster.run_admin("volume", "set", "db", "--shared")
+    clients = [RawClient(f"{uri}+client{index}") for index in range(3)]
     for value in range(1, 13):
         clients[value % 3].write_range(0, bytes([value]) * 4096)
         assert clients[(value + 1) % 3].read_range(0, 4096) == bytes([value]) * 4096
-    run_program("fio", "--name=shared", "--ioengine=nbd", f"--uri={uri}", "--rw=randrw", "--size=1m", "--numjobs=3",
-                "--iodepth=8", "--time_based", "--runtime=2")
+    run_program("fio", "--ioengine=nbd", "--rw=randrw", "--size=1m", "--iodepth=8", "--time_based", "--runtime=2",
+                *(word for index in range(3) for word in (f"--name=job{index}", f"--uri={uri}+job{index}")))
+
+
+@pytest.mark.parametrize("route", ["label", "haproxy"])
+@pytest.mark.parametrize("replacement", ["new", "older"])
+def test_write_that_a_relay_holds_never_follows_its_repetition(cluster, proxy, route, replacement):
+    """The relay acknowledges everything and never reports the close, like a proxy that is far from its client."""
+    with Relay(proxy[1] if route == "haproxy" else cluster.uri) as relay:
+        uri = f"nbd://{relay.address}/db{'+vm1' if route == 'label' else ''}"
+        client = RawClient(uri) if replacement == "older" else None
+        old_client = RawClient(uri)
+        old_client.write_range(0, b"\1" * 4096)
+        session = relay.hold_last_session()
+        old_client.send_write(0, b"\1" * 4096)
+        old_client.close()
+        client = client or RawClient(uri)
+        try:
+            client.write_range(0, b"\2" * 4096)
+        except ConnectionError:
+            assert replacement == "older"
+            client = RawClient(uri)
+            client.write_range(0, b"\2" * 4096)
+        session.deliver_requests()
+        assert client.read_range(0, 4096) == b"\2" * 4096
+        client.write_range(0, b"\3" * 4096)
+
+
+@pytest.mark.parametrize("route", ["direct", "haproxy"])
+def test_write_needs_no_acknowledgement_beside_a_reader(cluster, proxy, route):
+    """The writer reads no reply, so that its TCP acknowledges nothing, as on a link that loses packets."""
+    uri = proxy[1] if route == "haproxy" else f"{cluster.uri}/db"
+    writer, reader = RawClient(f"{uri}+vm1"), RawClient(f"{uri}+backup")
+    writer.write_range(0, b"\1" * 4096)
+    writer.socket.sendall(encode_request(READ, MIB, 15 * MIB) * 3)
+    time.sleep(1)  # The replies fill the buffers.
+    assert reader.read_range(0, 4096) == b"\1" * 4096
+    writer.send_write(0, b"\2" * 4096)
+    wait_until(lambda: reader.read_range(0, 4096) == b"\2" * 4096, "the write", timeout=30)
 
 
 def test_client_that_haproxy_has_dropped_never_reaches_a_new_volume_by_the_plain_name(cluster, proxy):

@@ -200,7 +200,7 @@ def test_read_only_export_refuses_every_change(start_cluster, work_directory):
 def test_single_writer_fences_the_older_connection_and_its_delayed_writes(start_cluster, work_directory):
     cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
                                        "[volume.db]\nsingle_writer = true\nmax_iops = 20")
-    uri = cluster.create_volume("db", "4MiB")
+    uri = cluster.create_volume("db", "4MiB") + "+vm1"
     old_client = connect_client(uri)
     assert not old_client.can_multi_conn()
     for _ in range(20):

@@ -14,14 +14,24 @@ from client_support import QemuClient, get_block_device
 from daemon_support import fetch_url, list_event_types, run_json, start_configured_cluster
 from harness import MIB, run_program, verify_pattern, wait_until, write_pattern
 from raw_client import RawClient
+from relay import Relay
 
 DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
 
 
 @pytest.fixture
-def start_qemu(cluster, work_directory):
+def host_arguments(cluster):
+    """The arguments of `volume show` for one virtual machine on each of two hosts."""
+    with Relay(cluster.uri, "127.0.0.2") as first, Relay(cluster.uri, "127.0.0.3") as second:
+        yield [("--label", "vm1", "--address", relay.address) for relay in (first, second)]
+
+
+@pytest.fixture
+def start_qemu(cluster, work_directory, host_arguments):
     with ExitStack() as stack:
-        def start_client(*show_arguments, block_device=None):
+        def start_client(*show_arguments, block_device=None, host_index=None):
+            if host_index is not None:
+                show_arguments = host_arguments[host_index]
             if block_device is None:
                 block_device = get_block_device(show_volume(cluster, *show_arguments))
             client = QemuClient(block_device, work_directory / f"qemu{len(list(work_directory.iterdir()))}.txt")
@@ -71,10 +81,14 @@ def start_plain_name_qemu(cluster, start_qemu):
     return client
 
 
+@pytest.mark.parametrize("has_other_program", [False, True])
 @pytest.mark.parametrize("command", [("delete", "db"), ("rename", "db", "db-old")], ids=["delete", "rename"])
-def test_idle_client_of_the_plain_name_never_reaches_a_new_volume(cluster, start_qemu, command):
+def test_idle_client_of_the_plain_name_never_reaches_a_new_volume(cluster, start_qemu, command, has_other_program):
     client = start_plain_name_qemu(cluster, start_qemu)
     restart_controller(cluster)
+    if has_other_program:
+        run_program("nbdinfo", f"{cluster.uri}/db")
+        write_pattern(f"{cluster.uri}/db", 7, MIB)
     cluster.run_admin("volume", *command)
     restart_controller(cluster)
     plain_uri = cluster.create_volume("db", "8MiB")
@@ -93,7 +107,6 @@ def test_idle_client_of_the_plain_name_never_reaches_a_new_volume(cluster, start
 @pytest.mark.parametrize("ending", ["quit", "kill"])
 def test_plain_name_is_reusable_after_its_client_has_ended(cluster, start_qemu, ending):
     client = start_plain_name_qemu(cluster, start_qemu)
-    restart_controller(cluster)
     assert client.write_value(1)
     client.quit() if ending == "quit" else client.process.kill()
     for value in range(2, 12):
@@ -104,7 +117,7 @@ def test_plain_name_is_reusable_after_its_client_has_ended(cluster, start_qemu, 
 def test_former_writer_stays_fenced_across_a_restart_and_readers_stay(cluster, start_qemu):
     reader = nbd.NBD()
     reader.connect_uri(f"{cluster.uri}/db")
-    first, second = start_qemu(), start_qemu()
+    first, second = start_qemu(host_index=0), start_qemu(host_index=1)
     assert first.write_value(1) and second.write_value(2)
     assert not first.write_value(3)
     assert reader.pread(4096, 0) == b"\2" * 4096
@@ -134,6 +147,8 @@ def test_indistinguishable_clients_never_both_write(cluster, start_qemu):
     second = start_qemu(block_device=first.block_device)
     assert first.write_value(1) and second.write_value(2)
     assert second.write_value(3)
+    assert not first.write_value(4)
+    wait_until(lambda: show_volume(cluster)["fenced_clients"], "the fence")
     assert "duplicate_writer" in list_event_types(cluster)
     restart_controller(cluster)
     assert not first.write_value(4) and not second.write_value(5)
@@ -142,11 +157,11 @@ def test_indistinguishable_clients_never_both_write(cluster, start_qemu):
     assert second.write_value(6)
 
 
-@pytest.mark.parametrize("labels", [("host1", "host2"), ("host1", "host1")])
-def test_volume_migrates_there_and_back(cluster, start_qemu, labels):
-    source = start_qemu("--label", labels[0])
+@pytest.mark.parametrize("host_indexes", [(0, 1), (0, 0)])
+def test_volume_migrates_there_and_back(cluster, start_qemu, host_indexes):
+    source = start_qemu(host_index=host_indexes[0])
     for index in (1, 0, 1):
-        destination = start_qemu("--label", labels[index])
+        destination = start_qemu(host_index=host_indexes[index])
         assert source.write_value(1) and destination.write_value(2)
         source.quit()
         wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the source")
@@ -164,10 +179,12 @@ def run_monitor_command(socket_path, command):
 
 
 @pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs qemu-system-x86")
-def test_virtual_machine_migrates_with_the_printed_settings(cluster, work_directory):
+@pytest.mark.parametrize("is_idle_after_restart", [False, True])
+def test_virtual_machine_migrates_with_the_printed_settings(cluster, work_directory, host_arguments,
+                                                            is_idle_after_restart):
     with ExitStack() as stack:
         def start_machine(index, *arguments):
-            settings = show_volume(cluster, "--label", f"host{index % 2}")["qemu_arguments"].replace("\\\n", "")
+            settings = show_volume(cluster, *host_arguments[index % 2])["qemu_arguments"].replace("\\\n", "")
             process = stack.enter_context(subprocess.Popen(
                 ["qemu-system-x86_64", "-accel", "tcg", "-m", "16", "-nodefaults", "-display", "none", "-qmp",
                  f"unix:{work_directory}/qmp{index},server,nowait", *shlex.split(settings), *arguments]))
@@ -178,19 +195,25 @@ def test_virtual_machine_migrates_with_the_printed_settings(cluster, work_direct
             monitor_path = work_directory / f"qmp{index}"
             wait_until(lambda: "running" in run_monitor_command(monitor_path, "info status"), "a running machine")
             run_monitor_command(monitor_path, f'qemu-io -d {DEVICE_PATH} "write -P {index + 1} 0 4k"')
+            # QEMU would reconnect to flush an unflushed write when it migrates.
+            run_monitor_command(monitor_path, f'qemu-io -d {DEVICE_PATH} flush')
             verify_pattern(f"{cluster.uri}/db", index + 1, 4096)
 
         source = start_machine(0)
         write_value(0)
+        if is_idle_after_restart:
+            restart_controller(cluster)
         for index in (1, 2):
             address = f"unix:{work_directory}/migration{index}"
             destination = start_machine(index, "-incoming", address)
             run_monitor_command(work_directory / f"qmp{index}", "info status")
             run_monitor_command(work_directory / f"qmp{index - 1}", f"migrate -d {address}")
             write_value(index)
-            assert show_volume(cluster)["writer"] == f"127.0.0.1+host{index % 2}"
+            assert show_volume(cluster)["writer"] == f"127.0.0.{2 + index % 2}+vm1"
             source.terminate()
-            wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the source")
+            source.wait(timeout=60)
+            if not (is_idle_after_restart and index == 1):
+                wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the source")
             source = destination
 
 

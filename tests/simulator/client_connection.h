@@ -37,8 +37,9 @@ class ClientConnection final : private PeerTransport {
  private:
   uint64_t get_sent_position() const override { return sent_position_; }
   uint64_t query_acknowledged_position() override { return std::min(sent_position_, end_position_); }
-  void send_probe() override {
+  bool send_probe() override {
     if (++sent_position_ > end_position_) connection_.cancel_wait();
+    return true;
   }
   bool is_input_complete(bool /*may_buffer*/) override { return true; }
 

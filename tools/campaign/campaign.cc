@@ -52,14 +52,30 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
   return cluster;
 }
 
+// The volumes take these modes in turn, because the controller orders the connections of each by other rules.
+struct ClientMode {
+  bool is_single_writer;
+  const char* label_suffix;
+};
+constexpr std::array<ClientMode, 3> kClientModes = {{{true, "+recorder"}, {false, ""}, {true, ""}}};
+
+Status create_volume(const AdminClient& client, const std::string& name, uint64_t size, const ClientMode& mode) {
+  return client
+      .send_request("volume/create", {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
+      .status();
+}
+
+// Returns their export names.
 Result<std::vector<std::string>> create_volumes(const Testbed& testbed, uint32_t volume_count) {
   const Result<ActiveController> controller = testbed.wait_for_active_controller(30s);
   if (!controller.ok()) return controller.status();
   const uint64_t size = controller->status.free_bytes / 100 * kVolumeCapacityPercent / volume_count / kMiB * kMiB;
   std::vector<std::string> names;
   for (uint32_t index = 0; index < volume_count; ++index) {
-    names.push_back(fmt::format("volume{}", index));
-    ECVOL_RETURN_IF_ERROR(controller->client.create_volume(names.back(), size));
+    const std::string name = fmt::format("volume{}", index);
+    const ClientMode& mode = kClientModes[index % kClientModes.size()];
+    ECVOL_RETURN_IF_ERROR(create_volume(controller->client, name, size, mode));
+    names.push_back(name + mode.label_suffix);
   }
   return names;
 }
@@ -81,16 +97,17 @@ void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::
   options.workload.requests_per_second = std::max(options.workload.requests_per_second / 2, 1U);
   for (uint64_t index = 0;; ++index) {
     const std::string name = fmt::format("scratch{}", index);
-    const auto create_volume = [&](const AdminClient& client) {
-      const Status status = client.create_volume(name, kScratchVolumeSize);
+    const ClientMode& mode = kClientModes[index % kClientModes.size()];
+    const auto ensure_volume = [&](const AdminClient& client) {
+      const Status status = create_volume(client, name, kScratchVolumeSize, mode);
       return status.ok() || absl::IsAlreadyExists(status);
     };
     const auto delete_volume = [&](const AdminClient& client) {
       const Status status = client.delete_volume(name);
       return status.ok() || absl::IsNotFound(status);
     };
-    if (!retry_operation(testbed, stop_token, create_volume)) return;
-    history::VolumeClient client(testbed.get_writer(), options, name);
+    if (!retry_operation(testbed, stop_token, ensure_volume)) return;
+    history::VolumeClient client(testbed.get_writer(), options, name + mode.label_suffix);
     if (client.open_volume(history::InitialContent::kAssumeZeros, stop_token).ok()) {
       std::jthread workload([&](std::stop_token workload_stop_token) { client.run_workload(workload_stop_token); });
       history::sleep_unless_stopped(2s, stop_token);

@@ -31,11 +31,16 @@ class ConnectionWait : public RequestSource {
   std::stop_token stop_token_;
 };
 
+ClientOptions adapt_options(ClientOptions options, const std::string& export_name) {
+  if (export_name.find('+') != std::string::npos) options.queue_depth *= std::exchange(options.connection_count, 1);
+  return options;
+}
+
 }  // namespace
 
 VolumeClient::VolumeClient(HistoryWriter& writer, ClientOptions options, std::string name)
     : writer_(writer),
-      options_(std::move(options)),
+      options_(adapt_options(std::move(options), name)),
       name_(std::move(name)),
       random_(options_.seed ^ std::hash<std::string>{}(name_)) {
   for (uint32_t index = 0; index < options_.addresses.size() * options_.connection_count; ++index) {

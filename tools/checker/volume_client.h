@@ -5,6 +5,9 @@
 //
 // Some connections are closed with requests in flight, and some stall first, so that their last write arrives late. The
 // next connection then reads or overwrites that write's range, and it is read again when the write may have arrived.
+//
+// A name with a label (NAME+LABEL) gets one connection to each address, with the queue depth of all, as a virtual
+// machine has.
 #pragma once
 
 #include "tools/checker/history_writer.h"

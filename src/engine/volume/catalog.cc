@@ -248,17 +248,22 @@ Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttri
   co_return co_await change_volume(std::move(volume), count_extents(size), deadline);
 }
 
-Task<Status> Catalog::change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline) {
+Status Catalog::check_entry_size(const VolumeEntry& volume) const {
   if (const size_t size = get_encoded_size(volume.attributes); size > kMaxVolumeAttributesSize) {
-    co_return make_error(ErrorCode::kInvalidArgument, "the settings of volume {} take {} bytes, and the limit is {}",
-                         quote_name(volume.name), size, kMaxVolumeAttributesSize);
+    return make_error(ErrorCode::kInvalidArgument, "the settings of volume {} take {} bytes, and the limit is {}",
+                      quote_name(volume.name), size, kMaxVolumeAttributesSize);
   }
   if (!store_.can_store_volume(volume)) {
-    co_return make_error(ErrorCode::kResourceExhausted,
-                         "the volume table has no block with {} free bytes for volume {}; shorten the settings of "
-                         "other volumes",
-                         get_encoded_size(volume), quote_name(volume.name));
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the volume table has no block with {} free bytes for volume {}; shorten the settings of "
+                      "other volumes",
+                      get_encoded_size(volume), quote_name(volume.name));
   }
+  return {};
+}
+
+Task<Status> Catalog::change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline) {
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
   reserved_extent_count_ += added_extent_count;
   update_totals();
   co_return co_await apply_change(commit_volume(std::move(volume)), deadline);
@@ -296,21 +301,52 @@ Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
 
 Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor editor) {
   const TimePoint deadline = context_.get_io_deadline();
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
-  const Result<Entry*> entry = find_entry(name);
+  const auto update =
+      std::make_shared<AttributeUpdate>(AttributeUpdate{.name = std::move(name), .editor = std::move(editor)});
+  queued_updates_.push_back(update);
+  co_await context_.scope.wait_until(changed_, [&] { return update->result || !is_changing_; }, deadline);
+  Status status;
+  if (!update->result) status = co_await wait_for_change(0, deadline);
+  if (!update->result && status.ok()) status = co_await apply_change(commit_attribute_updates(), deadline);
+  // The editor must not run after its caller has returned.
+  std::erase(queued_updates_, update);
+  co_return update->result.value_or(status);
+}
+
+Task<> Catalog::commit_attribute_updates() {
+  const std::vector<std::shared_ptr<AttributeUpdate>> updates = std::exchange(queued_updates_, {});
+  AttributeBatch batch;
+  std::vector<Task<Status>> stores;
+  stores.reserve(updates.size());
+  for (const std::shared_ptr<AttributeUpdate>& update : updates) stores.push_back(store_attributes(*update, batch));
+  const std::vector<Status> results = co_await run_all(std::move(stores));
+  // An update that changed nothing may rely on an earlier one of the batch.
+  const auto abort_status = std::ranges::find_if(results, absl::IsAborted);
+  for (size_t index = 0; index < updates.size(); ++index)
+    updates[index]->result = abort_status == results.end() ? results[index] : *abort_status;
+  if (abort_status != results.end()) co_return;
+  for (auto& [volume_id, attributes] : batch) entries_.at(volume_id).volume.attributes = std::move(attributes);
+}
+
+Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeBatch& batch) {
+  const Result<Entry*> entry = find_entry(update.name);
   if (!entry.ok()) co_return entry.status();
-  VolumeInfo info = describe_entry(**entry);
-  ECVOL_CO_RETURN_IF_ERROR(editor(info));
   VolumeEntry volume = (*entry)->volume;
+  VolumeInfo info = describe_entry(**entry);
+  if (batch.contains(volume.id)) info.attributes = volume.attributes = batch.at(volume.id);
+  ECVOL_CO_RETURN_IF_ERROR(update.editor(info));
   std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
   const size_t removed_count = std::erase_if(holders, [&](const FormerNameHolder& holder) {
     return holder.name == volume.name && holder.volume_id != volume.id &&
            std::ranges::count(info.former_name_holders, holder.client_name) == 0;
   });
   if (info.attributes == volume.attributes && removed_count == 0) co_return Status{};
-  store_.set_former_name_holders(std::move(holders));
   volume.attributes = std::move(info.attributes);
-  co_return co_await change_volume(std::move(volume), 0, deadline);
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
+  store_.set_former_name_holders(std::move(holders));
+  batch[volume.id] = volume.attributes;
+  const bool is_committed = co_await store_.store_volume(std::move(volume));
+  co_return is_committed ? Status() : absl::AbortedError("the controller is no longer active");
 }
 
 Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {

@@ -71,6 +71,12 @@ class Catalog {
     std::shared_ptr<VolumeState> state;
     std::shared_ptr<std::atomic<uint32_t>> open_count = std::make_shared<std::atomic<uint32_t>>(0);
   };
+  struct AttributeUpdate {
+    std::string name;
+    AttributeEditor editor;
+    std::optional<Status> result;  // Set when its batch is committed.
+  };
+  using AttributeBatch = std::map<uint32_t, VolumeAttributes>;  // The new attributes, by volume id.
 
   void add_entry(VolumeEntry volume);
   std::string get_identity(uint32_t volume_id) const { return identity_prefix_ + std::to_string(volume_id); }
@@ -88,6 +94,10 @@ class Catalog {
   Task<> run_change(Task<> change, std::shared_ptr<bool> is_finished);
   // Adds or replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
   Task<Status> change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline);
+  Status check_entry_size(const VolumeEntry& volume) const;
+  // Commits all queued updates as one change, because hundreds of clients may connect or begin to write at once.
+  Task<> commit_attribute_updates();
+  Task<Status> store_attributes(const AttributeUpdate& update, AttributeBatch& batch);
   void retire_name(VolumeEntry& volume);
   Task<> commit_volume(VolumeEntry volume);
   Task<> commit_deletion(Entry entry);
@@ -130,6 +140,7 @@ class Catalog {
   uint64_t freeing_extent_count_ = 0;
   std::vector<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.
   size_t rewrite_count_ = 0;                                   // Of rewrite_rows() in progress.
+  std::vector<std::shared_ptr<AttributeUpdate>> queued_updates_;
   bool is_changing_ = false;
   Notifier changed_;
 };

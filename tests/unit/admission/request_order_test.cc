@@ -14,21 +14,22 @@ constexpr RequestRange kOtherWrite = {8192, 12288, true};
 
 class TestClient final : public PeerTransport {
  public:
-  explicit TestClient(std::shared_ptr<RequestOrder> order, bool is_behind_proxy = false)
-      : has_announced_proxy(is_behind_proxy), connection(std::move(order), *this) {}
+  explicit TestClient(std::shared_ptr<RequestOrder> order, OrderedClient client = {})
+      : connection(std::move(order), *this, std::move(client)) {}
 
-  bool is_proxied() const override { return has_announced_proxy; }
   uint64_t get_sent_position() const override { return sent_count_; }
   uint64_t query_acknowledged_position() override { return std::min(sent_count_, max_acknowledged_count_); }
   bool is_input_complete(bool /*may_buffer*/) override { return !has_backlog; }
-  void send_probe() override {
-    if (probe_count == kProbeCapacity) return;
+  bool send_probe() override {
+    if (probe_count == kProbeCapacity) return false;
     ++probe_count;
     ++sent_count_;
+    return true;
   }
 
   // A proxy acknowledges `proxy_byte_count` further bytes.
   void close_socket(uint64_t proxy_byte_count = 0) { max_acknowledged_count_ = sent_count_ + proxy_byte_count; }
+  void acknowledge_sent_bytes() { max_acknowledged_count_ = sent_count_; }
 
   Task<> run_request(RequestRange range, Duration latency = 0s) {
     if (!co_await connection.wait_until_startable(range, get_time() + 60s)) co_return;
@@ -43,7 +44,6 @@ class TestClient final : public PeerTransport {
     ++sent_count_;
   }
 
-  const bool has_announced_proxy;
   OrderedConnection connection;
   bool has_backlog = false;
   size_t executed_count = 0;
@@ -72,6 +72,7 @@ class RequestOrderTest : public testing::Test {
   std::shared_ptr<RequestOrder> order = std::make_shared<RequestOrder>();
   TestClient older{order};
   TestClient newer{order};
+  const OrderedClient labelled_client{.name = "host+vm1", .has_one_connection = true};
 };
 
 TEST_F(RequestOrderTest, LateWriteNeverFollowsAnOverlappingRequestOfAConnectionThatHasEnded) {
@@ -99,25 +100,70 @@ TEST_F(RequestOrderTest, AcknowledgementsOfAProxyDoNotConfirmAReplacedConnection
   EXPECT_EQ(older.executed_count, 1U);
 }
 
-TEST_F(RequestOrderTest, AcknowledgementsOfAnAnnouncedProxyNeverConfirmAConnection) {
-  TestClient proxied(order, /*is_behind_proxy=*/true);
-  run_request(older, kWrite);
-  run_request(proxied, kWrite);
-  proxied.close_socket(/*proxy_byte_count=*/2);
-  run_request(older, kWrite);
-  run_request(proxied, kWrite);
-  EXPECT_EQ(proxied.executed_count, 1U);
+TEST_F(RequestOrderTest, ReplacedConnectionStartsNoWriteWhateverItsPeerAcknowledges) {
+  TestClient replaced(order, labelled_client);
+  run_request(replaced, kWrite);
+  {
+    TestClient replacement(order, labelled_client);
+    tasks.spawn(replacement.run_request(kWrite));
+    EXPECT_EQ(replacement.executed_count, 1U);
+  }
+  tasks.spawn(replaced.run_request(kOtherWrite));
+  EXPECT_EQ(tasks.get_task_count(), 0U);
+  EXPECT_EQ(replaced.executed_count, 1U);
+  EXPECT_EQ(replaced.probe_count, 0U);
 }
 
-TEST_F(RequestOrderTest, RequestsThatOverflowTheHistoryDoNotStarveAProxiedWrite) {
-  TestClient proxied(order, /*is_behind_proxy=*/true);
+TEST_F(RequestOrderTest, ReadsNeverDelayTheWritesOfALabelledClient) {
+  TestClient writer(order, labelled_client);
+  for (const size_t read_count : {size_t{1}, 2 * RequestOrder::kHistoryLength}) {
+    for (size_t index = 0; index < read_count; ++index) run_request(newer, kRead);
+    tasks.spawn(writer.run_request(kWrite));
+    EXPECT_EQ(tasks.get_task_count(), 0U);
+  }
+  EXPECT_EQ(writer.executed_count, 2U);
+  EXPECT_EQ(writer.total_probe_count, 0U);
+}
+
+TEST_F(RequestOrderTest, LateWriteOfALabelledClientNeverFollowsTheWriteOfAnotherClient) {
+  TestClient writer(order, labelled_client);
+  writer.close_socket();
+  run_request(older, kWrite);
+  run_request(writer, kWrite);
+  EXPECT_EQ(writer.executed_count, 0U);
+}
+
+TEST_F(RequestOrderTest, ConnectionOfAnotherClientIsNoReconnection) {
+  TestClient reader(order, {.name = "other host"});
+  older.has_backlog = true;
+  run_request(reader, kRead);
+  tasks.spawn(older.run_request(kWrite));
+  EXPECT_EQ(older.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, WriteDoesNotWaitWithoutProbes) {
+  run_request(older, kRead);
+  newer.acknowledge_sent_bytes();
+  tasks.spawn(newer.run_request(kWrite));
+  // Each acknowledgement arrives after the reservation has expired and another read has started.
+  for (size_t index = 0; index < PeerTransport::kProbeCapacity / 2; ++index) {
+    executor.advance_time(3s);
+    tasks.spawn(older.run_request(kRead));
+    newer.acknowledge_sent_bytes();
+    executor.advance_time(100ms);
+  }
+  EXPECT_EQ(tasks.get_task_count(), 0U);
+  EXPECT_EQ(newer.executed_count, 0U);
+}
+
+TEST_F(RequestOrderTest, RequestsThatOverflowTheHistoryDoNotStarveAWrite) {
   run_request(newer, kRead);
-  tasks.spawn(proxied.run_request(kWrite));
-  for (int index = 0; index < 500'000 && proxied.executed_count == 0; ++index) {
+  tasks.spawn(older.run_request(kWrite));
+  for (int index = 0; index < 500'000 && older.executed_count == 0; ++index) {
     if (tasks.get_task_count() == 1) tasks.spawn(newer.run_request(kOtherWrite));
     executor.advance_time(2us);
   }
-  EXPECT_EQ(proxied.executed_count, 1U);
+  EXPECT_EQ(older.executed_count, 1U);
 }
 
 TEST_F(RequestOrderTest, ProxyWithABacklogConfirmsNothing) {
