@@ -134,7 +134,7 @@ void add_member_metrics(MetricSnapshot& metrics, const SetStatus& status) {
 void add_background_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   metrics.add_scalar("rebuild_paused", "1 if the operator paused the rebuild.", status.is_rebuild_paused);
   metrics.add_family("rebuild_limit", "1 for what limits the rebuild rate.");
-  for (const char* limit : {"disks", "latency", "backlog", "share", "floor", "cap", "paused"}) {
+  for (const char* limit : {"disks", "latency", "backlog", "checksum_log", "share", "floor", "cap", "paused"}) {
     metrics.add_sample(status.pacer_limit == limit, {{"limit", limit}});
   }
   metrics.add_family("checksum_state", "1 for the current state of the checksums.");

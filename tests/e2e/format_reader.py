@@ -99,9 +99,11 @@ def parse_superblock(body, version):
     if version >= 2:
         start = reader.tell()
         superblock.checksums = reader.read_struct(
-            "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_head "
+            "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_heads "
             "next_region uncovered_begin uncovered_end was_damaged distrusted_members"
-            + " unconverted_row_count" * (version >= 3),
+            + " unconverted_row_count later_uncovered_rows" * (version >= 3),
+            pass_heads=lambda: reader.read_list(reader.read_int) if version >= 3 else [reader.read_int()],
+            later_uncovered_rows=lambda: reader.read_list(read_pair),
             extents=lambda: reader.read_list(read_pair))
         superblock.checksum_field_range = start, reader.tell()
         superblock.lineage = reader.read_struct(

@@ -1,5 +1,5 @@
 // Fills the checksum log of a stopped set without data as hours of uniform writes would: with entries of random blocks,
-// up to its limit in a pass that is nine tenths done. The entries are those of zeros, so the set stays consistent.
+// up to its limit with a merge that is behind. The entries are those of zeros, so the set stays consistent.
 #include <CLI/CLI.hpp>
 #include <random>
 
@@ -45,11 +45,11 @@ Task<Status> fill_log(std::vector<std::string> addresses) {
   const Layout layout = superblocks.front().layout;
   ChecksumRecord record{.geometry = superblocks.front().checkpoint.checksums.geometry};
   const ChecksumGeometry& geometry = record.geometry;
-  const uint64_t remaining_step_count = divide_rounding_up(geometry.get_step_count(layout), 10);
-  record.next_region = (geometry.get_step_count(layout) - remaining_step_count) * geometry.step_region_count;
-  record.pass_head = geometry.log_row_count / 2;
-  record.log_head = geometry.log_row_count - geometry.get_log_window() -
-                    remaining_step_count * geometry.get_step_log_row_count(layout);
+  for (uint64_t step = 0; step + 1 < geometry.get_step_count(layout); ++step)
+    record.advance_merge(
+        layout, std::exchange(record.log_head, static_cast<double>(step + 1) * geometry.get_step_interval(layout)));
+  record.log_head +=
+      geometry.get_max_log_length() - record.predict_log_length(layout, geometry.get_step_log_row_count(layout));
   Counters counters;
   const Context context(layout, {}, 1, counters, nullptr);
   std::mt19937_64 random(1);

@@ -66,6 +66,10 @@ Result<Superblock> set_log_head(const BackingFile& file, double log_fraction) {
   if (!superblock.ok()) return superblock;
   ChecksumRecord& record = superblock->checkpoint.checksums;
   record.log_head = static_cast<uint64_t>(std::ceil(record.geometry.log_row_count * log_fraction));
+  do {
+    const uint64_t region_count = record.geometry.get_region_count(superblock->layout);
+    record.advance_merge(superblock->layout, record.log_head * record.next_region / region_count);
+  } while (record.next_region != 0);
   ++superblock->write_count;
   const AlignedBuffer bytes = encode_superblock(*superblock);
   for (const uint64_t offset : {uint64_t{0}, kBackupSuperblockOffset})

@@ -20,7 +20,9 @@ class ChecksumQueue {
   // Moves at most `max_count` records to `records`, and returns the callbacks that are due when those are logged.
   std::vector<Callback> take_records(size_t max_count, std::vector<LogRecord>& records);
 
-  // Notified when the queue stops being empty.
+  // The merge is far behind, so background work should leave the log and the disks to it.
+  std::atomic<bool> is_log_nearly_full = false;
+  // Notified when the queue stops being empty, and when the log stops being nearly full.
   Notifier changed;
 
  private:

@@ -348,8 +348,14 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
   auto row = rows.begin();
   for (const TableBlockId& id : ids) {
     if (row->row != id.location.row) ++row;
-    if (row->is_successful || row->is_damaged) {
-      blocks[id.index] = {id.stamp, row->is_successful ? row->blocks[id.location.position] : Block()};
+    if (row->is_damaged && row->first_choice.get_count() > 1) {
+      // A row that cannot be decoded may still have this block.
+      is_complete &= co_await read_table_blocks(array, channels, {id}, options, blocks);
+    } else if (row->is_successful || row->is_damaged) {
+      // The read has not checked the blocks of a discarded row.
+      const Block& block = row->blocks[id.location.position];
+      const bool is_intact = row->is_successful && verify_stamp(id.location, block.data()) == id.stamp;
+      blocks[id.index] = {id.stamp, is_intact ? block : Block()};
     } else {
       is_complete = false;
     }

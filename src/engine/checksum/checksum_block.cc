@@ -60,6 +60,11 @@ Stamp read_stamp(const uint8_t* block) {
   return {header.term, header.serial};
 }
 
+std::optional<Stamp> verify_stamp(BlockLocation location, const uint8_t* block) {
+  if (read_header(block).crc != compute_stamped_crc(location, block)) return std::nullopt;
+  return read_stamp(block);
+}
+
 bool RowChecksums::matches_entry(BlockLocation location, const uint8_t* block) const {
   const uint32_t entry = entries[location.position];
   return (is_unconverted && compute_crc_entry(block) == entry) ||

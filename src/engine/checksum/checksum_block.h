@@ -76,6 +76,8 @@ inline constexpr uint32_t kLostEntry = UINT32_MAX;
 // A block of the table or the log, with a header that binds `payload` to its location and its stamp.
 Block encode_stamped_block(BlockLocation location, Stamp stamp, Bytes payload);
 Stamp read_stamp(const uint8_t* block);
+// The same, or nothing if the block fails its CRC.
+std::optional<Stamp> verify_stamp(BlockLocation location, const uint8_t* block);
 template <typename Element>
 std::span<const Element> get_stamped_payload(const Block& block) {
   return {reinterpret_cast<const Element*>(block.data() + kChecksumHeaderSize),

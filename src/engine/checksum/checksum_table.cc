@@ -1,10 +1,24 @@
 #include "engine/checksum/checksum_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace ecvol {
 namespace {
 constexpr uint64_t kMaxShardCount = 1024;
+
+// Keeps `ranges` disjoint, in ascending order, and at most kMaxUncoveredRangeCount.
+void add_bounded_range(std::vector<RowRange>& ranges, RowRange rows) {
+  const auto first = std::ranges::lower_bound(ranges, rows.begin, {}, &RowRange::end);
+  const auto last = std::ranges::upper_bound(ranges, rows.end, {}, &RowRange::begin);
+  if (first != last) rows = {std::min(rows.begin, first->begin), std::max(rows.end, std::prev(last)->end)};
+  ranges.insert(ranges.erase(first, last), rows);
+  if (ranges.size() <= kMaxUncoveredRangeCount) return;
+  const size_t nearest = std::ranges::min(std::views::iota(size_t{1}, ranges.size()), {},
+                                          [&](size_t index) { return ranges[index].begin - ranges[index - 1].end; });
+  ranges[nearest - 1].end = ranges[nearest].end;
+  ranges.erase(ranges.begin() + nearest);
+}
 }  // namespace
 
 void ChecksumTable::create(const ChecksumRecord& record) {
@@ -22,8 +36,10 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   log_stamps_.resize(geometry_.log_row_count);
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
     set_log_stamp(sequence, Stamp{.serial = sequence});
-  uncovered_begin_ = record.uncovered_rows.begin;
-  uncovered_end_ = record.uncovered_rows.end;
+  uncovered_ranges_.assign(record.later_uncovered_rows.begin(), record.later_uncovered_rows.end());
+  if (record.uncovered_rows.get_count() != 0)
+    uncovered_ranges_.insert(uncovered_ranges_.begin(), record.uncovered_rows);
+  update_uncovered_bounds();
   was_damaged_ = was_damaged_earlier_ = record.was_damaged;
   unconverted_row_count_ = record.unconverted_row_count;
   exists_ = true;
@@ -74,8 +90,14 @@ void ChecksumTable::find_stamp(uint64_t table_row, RowChecksums& checksums) cons
     stamp = log_stamps_[table_row];
   } else {
     const uint64_t copy_index = (table_row - geometry_.log_row_count) / geometry_.region_row_count;
-    stamp = get_region_stamp(copy_index % regions_.size());
-    if (stamp->is_empty() || stamp->get_copy() != copy_index / regions_.size()) return;
+    const uint64_t row_index = (table_row - geometry_.log_row_count) % geometry_.region_row_count;
+    const std::lock_guard lock(get_shard(copy_index % regions_.size()).mutex);
+    const Region& region = regions_[copy_index % regions_.size()];
+    if (region.stamp.is_empty() || region.stamp.get_copy() != copy_index / regions_.size() ||
+        std::ranges::count(region.discarded_rows, row_index) != 0) {
+      return;
+    }
+    stamp = region.stamp;
   }
   if (!stamp) return;
   checksums.check = RowCheck::kStamp;
@@ -99,7 +121,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   checksums.is_unconverted = row >= get_unconverted_rows().begin;
   checksums.layout = &layout_;
   checksums.hash = &hash_;
-  const bool is_row_uncovered = is_uncovered(row);
+  bool is_row_uncovered = is_uncovered(row);
   if (is_row_uncovered && !was_damaged_) return std::nullopt;
   checksums.check = RowCheck::kParity;
   if (checksums.is_loading || (is_row_uncovered && get_distrusted_members().is_empty())) return std::nullopt;
@@ -119,14 +141,15 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
       const auto block = blocks.find(block_index);
       if (block == blocks.end() || block->second.stamp != region.stamp) return get_block_id(block_index, region.stamp);
       stored = &block->second.block;
-      if (!*stored) return std::nullopt;
     }
-    if (slot == nullptr) {
+    if (slot == nullptr || !*stored) {
       for (const uint32_t position : positions& layout_.get_data_positions()) {
         std::optional<uint32_t> entry = region.changes.find_entry(get_index({row, position}));
         if (!entry && region.frozen_changes) entry = region.frozen_changes->find_entry(get_index({row, position}));
-        checksums.entries[position] = entry.value_or(get_stamped_payload<uint32_t>(*stored)[first_entry + position]);
+        if (!entry && *stored) entry = get_stamped_payload<uint32_t>(*stored)[first_entry + position];
+        checksums.entries[position] = entry.value_or(kLostEntry);
       }
+      is_row_uncovered |= !*stored;
       return accept_entries();
     }
     fill_slot(*slot, block_index, *stored);
@@ -225,7 +248,8 @@ std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(
   ECVOL_CHECK(region.frozen_changes == nullptr);
   insert_loaded_entries(region);
   if (region.stamp.is_empty()) region.changes.forget_cleared_ranges();
-  if (region.changes.has_cleared_ranges() || region.changes.get_entries().size() > max_count) {
+  if (!region.discarded_rows.empty() || region.changes.has_cleared_ranges() ||
+      region.changes.get_entries().size() > max_count) {
     region.frozen_changes = std::make_unique<RegionChanges>(std::exchange(region.changes, {}));
     return std::nullopt;
   }
@@ -252,18 +276,37 @@ void ChecksumTable::finish_merge(uint64_t region, Stamp stamp) {
   std::unique_ptr<RegionChanges> merged_changes;
   const std::lock_guard lock(get_shard(region).mutex);
   regions_[region].stamp = stamp;
+  regions_[region].discarded_rows.clear();
   merged_changes = std::move(regions_[region].frozen_changes);
 }
 
 ChecksumTable::Coverage ChecksumTable::get_coverage() const {
   const std::lock_guard lock(mutex_);
-  return {{uncovered_begin_, uncovered_end_}, was_damaged_, damage_count_};
+  Coverage coverage{.was_damaged = was_damaged_, .damage_count = damage_count_};
+  if (uncovered_ranges_.empty()) return coverage;
+  coverage.uncovered_rows = uncovered_ranges_.front();
+  coverage.later_uncovered_rows.assign(uncovered_ranges_.begin() + 1, uncovered_ranges_.end());
+  return coverage;
+}
+
+bool ChecksumTable::is_uncovered(uint64_t row) const {
+  if (row >= uncovered_end_.load() || row < uncovered_begin_.load()) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(uncovered_ranges_, [row](RowRange rows) { return rows.overlaps({row, row + 1}); });
+}
+
+void ChecksumTable::update_uncovered_bounds() {
+  uncovered_end_ = uncovered_ranges_.empty() ? 0 : uncovered_ranges_.back().end;
+  uncovered_begin_ = uncovered_ranges_.empty() ? 0 : uncovered_ranges_.front().begin;
 }
 
 bool ChecksumTable::try_cover_rows(RowRange rows, const Coverage& coverage) {
   const std::lock_guard lock(mutex_);
-  if (coverage.damage_count != damage_count_ || rows.begin != uncovered_begin_) return false;
-  uncovered_begin_ = std::min<uint64_t>(rows.end, uncovered_end_);
+  if (coverage.damage_count != damage_count_ || uncovered_ranges_.empty() || rows.begin != uncovered_begin_)
+    return false;
+  std::erase_if(uncovered_ranges_, [&](RowRange range) { return range.end <= rows.end; });
+  if (!uncovered_ranges_.empty()) uncovered_ranges_.front().begin = std::max(uncovered_ranges_.front().begin, rows.end);
+  update_uncovered_bounds();
   return true;
 }
 
@@ -273,11 +316,8 @@ void ChecksumTable::uncover_rows(RowRange rows) {
   if (rows.begin >= rows.end) return;
   ++damage_count_;
   was_damaged_ = true;
-  if (uncovered_begin_ != uncovered_end_) {
-    rows = {std::min<uint64_t>(rows.begin, uncovered_begin_), std::max<uint64_t>(rows.end, uncovered_end_)};
-  }
-  uncovered_end_ = rows.end;
-  uncovered_begin_ = rows.begin;
+  add_bounded_range(uncovered_ranges_, rows);
+  update_uncovered_bounds();
 }
 
 void ChecksumTable::mark_rows_converted(RowRange rows) {
@@ -297,14 +337,15 @@ void ChecksumTable::discard_table_row(uint64_t row) {
   RowChecksums checksums;
   find_stamp(table_row, checksums);
   if (checksums.check == RowCheck::kUnused) return;
+  record_damage();
   if (table_row < geometry_.log_row_count) {
     set_log_stamp(table_row, std::nullopt);
-    record_damage();
   } else {
     const uint64_t region = (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
-    uncover_rows({region * region_span_, (region + 1) * region_span_});
+
     const std::lock_guard lock(get_shard(region).mutex);
-    if (regions_[region].stamp == checksums.stamp) regions_[region].stamp = {};
+    if (regions_[region].stamp == checksums.stamp)
+      regions_[region].discarded_rows.push_back((table_row - geometry_.log_row_count) % geometry_.region_row_count);
   }
   ++discard_count_;
 }

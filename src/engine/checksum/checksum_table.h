@@ -78,7 +78,8 @@ class ChecksumTable {
 
   // Rows without entries.
   struct Coverage {
-    RowRange uncovered_rows;
+    RowRange uncovered_rows;  // The first range. It is empty if there is none.
+    std::vector<RowRange> later_uncovered_rows;
     bool was_damaged = false;
     uint64_t damage_count = 0;
   };
@@ -88,7 +89,8 @@ class ChecksumTable {
   void uncover_rows(RowRange rows);
   // An unused row of the table may no longer be zero, or a row of the log no longer valid.
   void record_damage() { was_damaged_ = true; }
-  // Gives up a row of the table or the log that cannot be decoded, which makes it unused.
+  // Gives up a row of the table or the log that cannot be decoded, which makes it unused. The blocks of a region that
+  // still have its stamp stay in use, until the next merge has copied their entries.
   void discard_table_row(uint64_t row);
 
   // Rows that may have CRC entries. The range ends with the array.
@@ -106,6 +108,7 @@ class ChecksumTable {
   struct Region {
     Stamp stamp;
     bool is_stamp_loaded = false;
+    std::vector<uint8_t> discarded_rows;  // Indexes in the current copy.
     // The log's entries as (index, entry), the newest first, until the region is first used. Appending costs the load a
     // tenth of an insertion. Only the region's loading thread uses them during the load, and without the lock.
     std::vector<std::pair<uint32_t, uint32_t>> loaded_entries;
@@ -131,7 +134,9 @@ class ChecksumTable {
   // Null without a cache. The shard's mutex is held for these two.
   CacheSlot* find_slot(uint64_t block_index);
   void fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored);
-  bool is_uncovered(uint64_t row) const { return row < uncovered_end_.load() && row >= uncovered_begin_.load(); }
+  bool is_uncovered(uint64_t row) const;
+  // `mutex_` is held.
+  void update_uncovered_bounds();
   void find_stamp(uint64_t table_row, RowChecksums& checksums) const;
 
   const Layout& layout_;
@@ -154,6 +159,7 @@ class ChecksumTable {
   std::vector<std::optional<Stamp>> log_stamps_;
   std::atomic<uint64_t> discard_count_ = 0;
   std::atomic<uint64_t> replaced_discard_count_ = 0;
+  std::vector<RowRange> uncovered_ranges_;  // In ascending order, and within the next two.
   std::atomic<uint64_t> uncovered_begin_ = 0;
   std::atomic<uint64_t> uncovered_end_ = 0;
   std::atomic<bool> was_damaged_ = false;

@@ -1,6 +1,7 @@
 #include "engine/checksum_store/checksum_log.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/archive.h"
 
@@ -13,8 +14,8 @@ ChecksumLog::ChecksumLog(Array& array, ChecksumRecord record, RecordHandler reco
       record_handler_(std::move(record_handler)),
       row_record_count_(layout_.data_count * kLogBlockRecordCount),
       record_(std::move(record)),
-      committed_head_(record_.log_head),
-      next_sequence_(record_.log_head) {}
+      next_record_(record_),
+      committed_head_(record_.log_head) {}
 
 std::vector<uint64_t> ChecksumLog::list_window_rows() const {
   std::vector<uint64_t> rows;
@@ -23,26 +24,38 @@ std::vector<uint64_t> ChecksumLog::list_window_rows() const {
   return rows;
 }
 
-// The rest of a pass always has its rows, so a full log slows the destage and cannot deadlock.
+// The merge always has the rows that it needs to free others, so a full log slows the destage and cannot deadlock.
 uint64_t ChecksumLog::count_free_rows() const {
   const uint64_t step_row_count = geometry_.get_step_log_row_count(layout_);
-  const uint64_t pass_row_count = geometry_.get_step_count(layout_) * step_row_count;
-  uint64_t used_count = next_sequence_ - record_.log_tail;
-  // A pass that frees little must still leave the next one its rows.
-  if (record_.pass_head != 0) used_count = std::max(used_count, next_sequence_ - record_.pass_head + pass_row_count);
-  const uint64_t unavailable_count = used_count + geometry_.get_log_window() + pass_row_count -
-                                     record_.next_region / geometry_.step_region_count * step_row_count;
-  return geometry_.log_row_count - std::min<uint64_t>(geometry_.log_row_count, unavailable_count);
+  const uint64_t head = next_record_.log_head;
+  uint64_t length = std::max(head - record_.log_tail, next_record_.predict_log_length(layout_, step_row_count));
+  // A step that has begun may start a pass, which holds the tail until the end of the same section's next visit.
+  if (!step_start_sequences_.empty()) {
+    const uint64_t step_count = geometry_.get_step_count(layout_) + geometry_.get_section_step_count(layout_) +
+                                geometry_.get_concurrent_step_count(layout_);
+    length = std::max(length, head - step_start_sequences_.front() + step_count * step_row_count);
+  }
+  return geometry_.get_max_log_length() - std::min(geometry_.get_max_log_length(), length);
+}
+
+uint64_t ChecksumLog::count_due_steps() const {
+  const double interval = geometry_.get_step_interval(layout_);
+  const uint64_t length = next_record_.predict_log_length(layout_, interval);
+  const uint64_t excess_length = length - std::min(length, geometry_.get_target_log_length());
+  const auto step_count = static_cast<uint64_t>(std::ceil(static_cast<double>(excess_length) / interval));
+  return step_count - std::min<uint64_t>(step_count, step_start_sequences_.size());
 }
 
 ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
   const ChecksumTable::Coverage coverage = array_.checksums.get_coverage();
   record.uncovered_rows = coverage.uncovered_rows;
+  record.later_uncovered_rows = {coverage.later_uncovered_rows.begin(), coverage.later_uncovered_rows.end()};
+  record.unconverted_row_count = array_.checksums.get_unconverted_rows().get_count();
   record.was_damaged = coverage.was_damaged;
   return record;
 }
 
-std::vector<LogRecord> ChecksumLog::list_step_records(const PassStep& step) const {
+std::vector<LogRecord> ChecksumLog::list_step_records(const MergeStep& step) const {
   std::vector<LogRecord> records = step.region_stamps;
   for (const BlockLocation location : step.locations)
     records.push_back(LogRecord::make_entry(location, array_.checksums.find_unfrozen_entry(location).value()));
@@ -79,25 +92,36 @@ Task<> ChecksumLog::run() {
 Task<bool> ChecksumLog::try_start_write() {
   std::vector<LogRecord> records = step_ ? list_step_records(*step_) : std::vector<LogRecord>();
   const uint64_t step_row_count = divide_rounding_up(records.size(), row_record_count_);
-  const uint64_t window_row_count = committed_head_ + geometry_.get_log_window() - next_sequence_;
+  uint64_t& head = next_record_.log_head;
+  const uint64_t window_row_count =
+      std::min(committed_head_ + geometry_.get_log_window(), record_.log_tail + geometry_.get_max_log_length()) - head;
+  const uint64_t free_row_count = count_free_rows();
+  const bool is_nearly_full = free_row_count < (geometry_.get_max_log_length() - geometry_.get_target_log_length()) / 2;
+  if (array_.checksum_queue.is_log_nearly_full.exchange(is_nearly_full) && !is_nearly_full)
+    array_.checksum_queue.changed.notify_all();
   if (step_row_count > window_row_count) co_return false;
   std::vector<Callback> callbacks = array_.checksum_queue.take_records(
-      std::min(window_row_count, step_row_count + count_free_rows()) * row_record_count_ - records.size(), records);
+      std::min(window_row_count, step_row_count + free_row_count) * row_record_count_ - records.size(), records);
+  if (free_row_count == 0 && array_.checksum_queue.get_record_count() != 0)
+    array_.context.counters.checksum_log_waits.add();
   const bool has_new_coverage = writes_.empty() && encode_value(add_coverage(record_)) != encode_value(record_);
   if (!step_ && records.empty() && callbacks.empty() && !has_new_coverage) co_return false;
 
   const Bytes payload(reinterpret_cast<const uint8_t*>(records.data()), records.size() * kLogRecordSize);
   std::vector<RowUpdate> updates;
-  for (size_t index = 0; index < records.size(); index += row_record_count_, ++next_sequence_) {
-    updates.push_back(encode_table_row(array_.context,
-                                       geometry_.get_array_row(layout_, next_sequence_ % geometry_.log_row_count),
-                                       {static_cast<uint32_t>(array_.context.term), next_sequence_},
+  for (size_t index = 0; index < records.size(); index += row_record_count_, ++head) {
+    updates.push_back(encode_table_row(array_.context, geometry_.get_array_row(layout_, head % geometry_.log_row_count),
+                                       {static_cast<uint32_t>(array_.context.term), head},
                                        payload.subspan(index * kLogRecordSize), kLogBlockRecordCount * kLogRecordSize));
   }
   array_.context.counters.checksum_log_rows.add(updates.size());
   Write& write = writes_.emplace_back(array_);
-  write.end_sequence = next_sequence_;
-  write.step = std::exchange(step_, std::nullopt);
+  write.end_sequence = head;
+  if (std::exchange(step_, std::nullopt)) {
+    write.step_start_sequence = step_start_sequences_.front();
+    next_record_.advance_merge(layout_, step_start_sequences_.front());
+    step_start_sequences_.pop_front();
+  }
   write.callbacks = std::move(callbacks);
   co_await write.rows.publish_rows(std::move(updates));
   write.is_published = true;
@@ -109,13 +133,9 @@ void ChecksumLog::advance_record(const Write& write) {
   for (; record_.log_head < write.end_sequence; ++record_.log_head)
     array_.checksums.set_log_stamp(record_.log_head,
                                    Stamp{static_cast<uint32_t>(array_.context.term), record_.log_head});
-  if (write.step) {
-    record_.log_tail = write.step->log_tail;
-    record_.pass_head = write.step->pass_head;
-    record_.next_region = write.step->next_region;
-  }
+  if (write.step_start_sequence) record_.advance_merge(layout_, *write.step_start_sequence);
   record_ = add_coverage(std::move(record_));
-  ECVOL_CHECK(record_.is_valid(layout_), record_.log_tail, record_.log_head, record_.pass_head);
+  ECVOL_CHECK(record_.is_valid(layout_), record_.log_tail, record_.log_head, record_.next_region);
   write_duration_ = get_time() - write.start_time;
 }
 
@@ -137,13 +157,14 @@ Task<> ChecksumLog::commit_writes() {
     committed_head_ = record_.log_head;
     for (uint64_t sequence = previous_tail; sequence < record_.log_tail; ++sequence)
       array_.checksums.set_log_stamp(sequence, std::nullopt);
-    for (; write_count > 0; --write_count, writes_.pop_front()) committed_step_count_ += writes_.front().step ? 1 : 0;
+    for (; write_count > 0; --write_count, writes_.pop_front())
+      committed_step_count_ += writes_.front().step_start_sequence ? 1 : 0;
     array_.checksum_queue.changed.notify_all();
   }
 }
 
-Task<bool> ChecksumLog::commit_step(PassStep step) {
-  ECVOL_CHECK(!step_);
+Task<bool> ChecksumLog::commit_step(MergeStep step) {
+  ECVOL_CHECK(!step_ && !step_start_sequences_.empty());
   step_ = std::move(step);
   array_.checksum_queue.changed.notify_all();
   const uint64_t step_count = committed_step_count_;

@@ -8,14 +8,11 @@
 
 namespace ecvol {
 
-// What one step of a pass adds to the log, and the state of the pass after it.
-struct PassStep {
+// What one step of the merge adds to the log.
+struct MergeStep {
   std::vector<LogRecord> region_stamps;
   // Logged with the entries that they have when they get their position in the log, so that none hides a newer one.
   std::vector<BlockLocation> locations;
-  uint64_t log_tail = 0;
-  uint64_t pass_head = 0;
-  uint64_t next_region = 0;
 };
 
 // Belongs to one executor. It writes only within a window beyond the committed head (K3).
@@ -29,8 +26,12 @@ class ChecksumLog {
   const ChecksumRecord& get_record() const { return record_; }
   // The rows that a controller that crashed may have left half written.
   std::vector<uint64_t> list_window_rows() const;
+  // Precedes a step's first access to its regions. Steps are committed in the order in which they begin.
+  void begin_step() { step_start_sequences_.push_back(next_record_.log_head); }
   // Returns false if the scope stops.
-  Task<bool> commit_step(PassStep step);
+  Task<bool> commit_step(MergeStep step);
+  // The steps that should have begun by now and have not.
+  uint64_t count_due_steps() const;
   // Lets run() return after the writes that are in flight.
   void close();
 
@@ -41,14 +42,14 @@ class ChecksumLog {
     bool is_published = false;
     uint64_t end_sequence = 0;
     TimePoint start_time = get_time();
-    std::optional<PassStep> step;
+    std::optional<uint64_t> step_start_sequence;  // If it holds a step.
     std::vector<Callback> callbacks;
   };
 
   TimePoint get_next_write_time() const;
   uint64_t count_free_rows() const;
   ChecksumRecord add_coverage(ChecksumRecord record) const;
-  std::vector<LogRecord> list_step_records(const PassStep& step) const;
+  std::vector<LogRecord> list_step_records(const MergeStep& step) const;
   // Returns false if there is nothing to write, or no space for it.
   Task<bool> try_start_write();
   Task<> commit_writes();
@@ -59,12 +60,13 @@ class ChecksumLog {
   const ChecksumGeometry& geometry_;
   const RecordHandler record_handler_;
   const uint64_t row_record_count_;
-  ChecksumRecord record_;
-  std::deque<Write> writes_;  // Until they are committed.
+  ChecksumRecord record_;       // After the writes that are settled.
+  ChecksumRecord next_record_;  // After those that have started.
+  std::deque<Write> writes_;    // Until they are committed.
   uint64_t committed_head_;
-  uint64_t next_sequence_;
-  Duration write_duration_{};  // Of the last write that was settled.
-  std::optional<PassStep> step_;
+  Duration write_duration_{};                  // Of the last write that was settled.
+  std::deque<uint64_t> step_start_sequences_;  // Of the steps that have begun and are in no write yet.
+  std::optional<MergeStep> step_;
   uint64_t committed_step_count_ = 0;
   bool is_closed_ = false;
   bool has_started_last_write_ = false;

@@ -30,7 +30,7 @@ void ChecksumStore::open_table() {
   }
   log_.emplace(array_, record_,
                [this](ChecksumRecord record) { return run_on(control_executor_, store_record(std::move(record))); });
-  merger_.emplace(array_, *channels_.front(), *log_);
+  merger_.emplace(array_, channels_, *log_);
 }
 
 Task<> ChecksumStore::store_record(ChecksumRecord record) {

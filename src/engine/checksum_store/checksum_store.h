@@ -7,7 +7,7 @@
 
 namespace ecvol {
 
-// Belongs to the control thread. The log and the merges run on the executor of the first of `channels`.
+// Belongs to the control thread. The log runs on the executor of the first of `channels`, and merges on all.
 class ChecksumStore {
  public:
   // Every checkpoint carries `record`, which belongs to the control thread.

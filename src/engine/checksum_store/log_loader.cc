@@ -14,6 +14,8 @@ constexpr uint64_t kChunkRowCount = 32;
 // One thread applies this many adjacent regions, because they share cache lines.
 constexpr uint64_t kAdjacentRegionCount = 8;
 
+constexpr uint64_t kStampSearchRegionCount = 256;
+
 // Some consecutive rows' records, the newest first, by the thread that applies them.
 using Chunk = std::vector<std::vector<LogRecord>>;
 
@@ -42,6 +44,7 @@ class LogLoader {
       // The destage waits for the load, and writes that wait for the destage must not fail meanwhile (J4).
       array_.context.commit_time.store(get_time(), std::memory_order_relaxed);
     }
+    if (!is_complete_) co_await find_lost_stamps();
     co_return is_complete_.load();
   }
 
@@ -90,6 +93,46 @@ class LogLoader {
     co_return true;
   }
 
+  // Gives each region without a stamp that of its newer copy, whose entries then serve as hints (K7).
+  Task<> find_lost_stamps() {
+    const uint64_t region_count = geometry_.get_region_count(layout_);
+    for (uint64_t region = 0; region < region_count && !array_.context.scope.is_stopped();) {
+      std::vector<uint64_t> regions;
+      std::vector<RowRead> rows;
+      for (; region < region_count && regions.size() < kStampSearchRegionCount; ++region) {
+        if (!array_.checksums.get_region_stamp(region).is_empty()) continue;
+        regions.push_back(region);
+        for (const uint32_t copy : {0, 1}) rows.push_back(make_stamp_read(region, copy));
+      }
+      rows = co_await read_rows(array_, *channels_.front(), std::move(rows),
+                                {.deadline = array_.context.get_io_deadline()});
+      std::vector<LogRecord> records;
+      for (size_t index = 0; index < regions.size(); ++index) {
+        const Stamp stamp = std::max(find_newest_stamp(rows[2 * index]), find_newest_stamp(rows[2 * index + 1]));
+        if (!stamp.is_empty()) records.push_back(LogRecord::make_region_stamp(regions[index], stamp));
+      }
+      array_.checksums.load_records(records);
+    }
+  }
+
+  // Two blocks of the copy's last row, which a merge writes last.
+  RowRead make_stamp_read(uint64_t region, uint32_t copy) const {
+    RowRead row;
+    row.row = geometry_.get_array_row(
+        layout_, geometry_.get_copy_table_row(layout_, region, copy) + geometry_.region_row_count - 1);
+    const BitMask members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
+                            array_.validity.get_invalid_members(row.row);
+    row.first_choice = (layout_.get_positions(row.row, members) & layout_.get_data_positions()).take_lowest(2);
+    return row;
+  }
+
+  Stamp find_newest_stamp(const RowRead& row) const {
+    Stamp stamp;
+    for (const uint32_t position : row.present & layout_.get_data_positions())
+      stamp = std::max(stamp, verify_stamp({row.row, position}, row.blocks[position].data()).value_or(Stamp{}));
+    return stamp;
+  }
+
   void discard_row(uint64_t row) {
     is_complete_ = false;
     array_.checksums.discard_table_row(row);
@@ -123,7 +166,7 @@ class LogLoader {
   const Layout& layout_;
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
-  // The whole table is at stake, so members that are only disconnected get some time.
+  // A discarded row uncovers every row of the array, so disconnected members get `absence_timeout` to return.
   const TimePoint damage_deadline_ = get_time() + array_.context.options.absence_timeout;
   std::atomic<bool> is_complete_ = true;
 };

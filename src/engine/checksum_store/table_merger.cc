@@ -9,21 +9,24 @@ namespace {
 // A merge then writes at most half a block for each change.
 constexpr uint64_t kMergedChangesPerBlock = 2;
 
+// The merge visits one more region at a time for each step that it is behind.
+constexpr uint64_t kMaxConcurrentMergeCount = 16;
+
 uint32_t get_next_copy(Stamp stamp) {
   return stamp.is_empty() ? 0 : 1 - stamp.get_copy();
 }
 }  // namespace
 
-TableMerger::TableMerger(Array& array, Channels& channels, ChecksumLog& log)
+TableMerger::TableMerger(Array& array, std::vector<Channels*> channels, ChecksumLog& log)
     : array_(array),
       layout_(array.context.layout),
       table_(array.checksums),
       geometry_(table_.get_geometry()),
-      channels_(channels),
+      channels_(std::move(channels)),
       log_(log) {}
 
-uint64_t TableMerger::get_step_end() const {
-  return std::min(geometry_.get_region_count(layout_), log_.get_record().next_region + geometry_.step_region_count);
+uint64_t TableMerger::get_step_end(uint64_t first_region) const {
+  return std::min(geometry_.get_region_count(layout_), first_region + geometry_.step_region_count);
 }
 
 std::vector<uint64_t> TableMerger::list_copy_rows(uint64_t region, uint32_t copy) const {
@@ -37,14 +40,17 @@ std::vector<uint64_t> TableMerger::list_copy_rows(uint64_t region, uint32_t copy
 
 std::vector<uint64_t> TableMerger::list_step_rows() const {
   std::vector<uint64_t> rows;
-  if (log_.get_record().pass_head == 0) return rows;
-  for (uint64_t region = log_.get_record().next_region; region < get_step_end(); ++region) {
-    // An empty stamp may have been lost with the log, and then either copy may have been in flight.
-    const Stamp stamp = table_.get_region_stamp(region);
-    for (const uint32_t copy : {0, 1}) {
-      if (stamp.is_empty() || copy != stamp.get_copy())
-        std::ranges::copy(list_copy_rows(region, copy), std::back_inserter(rows));
+  uint64_t region = log_.get_record().next_region;
+  for (uint64_t step = 0; step < geometry_.get_concurrent_step_count(layout_); ++step) {
+    for (const uint64_t end = get_step_end(region); region < end; ++region) {
+      // An empty stamp may have been lost with the log, and then either copy may have been in flight.
+      const Stamp stamp = table_.get_region_stamp(region);
+      for (const uint32_t copy : {0, 1}) {
+        if (stamp.is_empty() || copy != stamp.get_copy())
+          std::ranges::copy(list_copy_rows(region, copy), std::back_inserter(rows));
+      }
     }
+    region %= geometry_.get_region_count(layout_);
   }
   return rows;
 }
@@ -74,56 +80,66 @@ void TableMerger::close() {
 }
 
 Task<> TableMerger::run() {
-  const ChecksumRecord& record = log_.get_record();
-  const auto has_work = [&] {
-    return is_closed_ || record.pass_head != 0 || record.log_head - record.log_tail >= geometry_.log_row_count / 2 ||
-           table_.has_pending_discards();
-  };
-  uint64_t discard_count = 0;  // At the start of the pass.
-  while (co_await array_.context.scope.wait_until(array_.checksum_queue.changed, has_work) && !is_closed_) {
-    if (record.pass_head != 0) {
-      if (!co_await run_step()) co_return;
-    } else {
-      discard_count = table_.get_discard_count();
-      if (record.log_head != record.log_tail &&
-          !co_await log_.commit_step({.log_tail = record.log_tail, .pass_head = record.log_head})) {
-        co_return;
-      }
-    }
-    if (record.pass_head == 0) table_.finish_discards(discard_count);
+  Scope& scope = array_.context.scope;
+  const auto has_work = [&] { return is_closed_ || log_.count_due_steps() != 0 || table_.has_pending_discards(); };
+  uint64_t next_region = log_.get_record().next_region;
+  uint64_t discard_count = 0;
+  uint64_t remaining_step_count = 0;  // Until a pass has ended that began after those discards.
+  TaskGroup commit;
+  while (co_await scope.wait_until(array_.checksum_queue.changed, has_work) && !is_closed_) {
+    if (const uint64_t count = table_.get_discard_count(); std::exchange(discard_count, count) != count)
+      remaining_step_count = geometry_.get_step_count(layout_) + geometry_.get_section_step_count(layout_) - 1;
+    auto step = std::make_unique<Step>(next_region, get_step_end(next_region));
+    next_region = step->end_region % geometry_.get_region_count(layout_);
+    const uint64_t visitor_count = std::clamp<uint64_t>(log_.count_due_steps(), 1, kMaxConcurrentMergeCount);
+    log_.begin_step();
+    TaskGroup visitors;
+    for (uint64_t index = 0; index < visitor_count; ++index) visitors.spawn(visit_regions(*step));
+    co_await visitors.join();
+    co_await commit.join();
+    if (scope.is_stopped()) break;
+    const bool ends_discards = remaining_step_count != 0 && --remaining_step_count == 0;
+    commit.spawn(commit_step(std::move(step), ends_discards ? std::optional(discard_count) : std::nullopt));
+    if (ends_discards || geometry_.get_concurrent_step_count(layout_) == 1) co_await commit.join();
   }
+  co_await commit.join();
 }
 
-Task<bool> TableMerger::run_step() {
-  const ChecksumRecord& record = log_.get_record();
+Task<> TableMerger::visit_regions(Step& step) {
   const uint64_t step_record_count =
       geometry_.get_step_log_row_count(layout_) * layout_.data_count * kLogBlockRecordCount;
   const size_t max_relogged_count = std::min(step_record_count / geometry_.step_region_count - 1,
                                              kMergedChangesPerBlock * geometry_.get_region_block_count(layout_));
-  const uint64_t end = get_step_end();
-  PassStep step = end < geometry_.get_region_count(layout_)
-                      ? PassStep{.log_tail = record.log_tail, .pass_head = record.pass_head, .next_region = end}
-                      : PassStep{.log_tail = record.pass_head};
-  TableWrites writes(array_);
-  std::vector<std::pair<uint64_t, Stamp>> merged_regions;
-  for (uint64_t region = record.next_region; region < end; ++region) {
+  while (step.next_region < step.end_region && !array_.context.scope.is_stopped()) {
+    const uint64_t region = step.next_region++;
     Stamp stamp = table_.get_region_stamp(region);
     if (const auto locations = table_.list_or_freeze_changes(region, max_relogged_count)) {
-      std::ranges::copy(*locations, std::back_inserter(step.locations));
+      std::ranges::copy(*locations, std::back_inserter(step.records.locations));
     } else {
-      const std::optional<Stamp> merged_stamp = co_await merge_region(region, writes);
-      if (!merged_stamp) co_return false;
-      merged_regions.emplace_back(region, stamp = *merged_stamp);
+      RegionMerge& merge = step.merges.emplace_back(array_, region);
+      merge.stamp = stamp = {static_cast<uint32_t>(array_.context.term), 2 * ++merge_count_ + get_next_copy(stamp)};
+      Channels& channels = *channels_[merge_count_ % channels_.size()];
+      co_await run_on(channels.get_executor(), merge_region(channels, merge));
     }
-    if (!stamp.is_empty()) step.region_stamps.push_back(LogRecord::make_region_stamp(region, stamp));
+    if (!stamp.is_empty()) step.records.region_stamps.push_back(LogRecord::make_region_stamp(region, stamp));
   }
-  if (!co_await writes.wait_until_settled() || !co_await log_.commit_step(std::move(step))) co_return false;
-  for (const auto& [region, stamp] : merged_regions) table_.finish_merge(region, stamp);
-  array_.context.counters.merged_regions.add(merged_regions.size());
-  co_return true;
 }
 
-Task<std::optional<Stamp>> TableMerger::merge_region(uint64_t region, TableWrites& writes) {
+Task<> TableMerger::commit_step(std::unique_ptr<Step> step, std::optional<uint64_t> discard_count) {
+  for (RegionMerge& merge : step->merges) {
+    if (!co_await merge.writes.wait_until_settled()) co_return;
+  }
+  if (!co_await log_.commit_step(std::move(step->records))) co_return;
+  array_.context.counters.merged_regions.add(step->merges.size());
+  for (; !step->merges.empty(); step->merges.pop_front()) {
+    table_.finish_merge(step->merges.front().region, step->merges.front().stamp);
+    co_await yield_execution();
+  }
+  if (discard_count) table_.finish_discards(*discard_count);
+}
+
+Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
+  const uint64_t region = merge.region;
   const Context& context = array_.context;
   const uint64_t block_count = geometry_.get_region_block_count(layout_);
   const size_t block_entry_count = geometry_.block_row_count * layout_.data_count;
@@ -132,16 +148,14 @@ Task<std::optional<Stamp>> TableMerger::merge_region(uint64_t region, TableWrite
   while (!old_stamp.is_empty() && ids.size() < block_count)
     ids.push_back(table_.get_block_id(region * block_count + ids.size(), old_stamp));
   TableBlocks blocks;
-  co_await yield_execution();
-  while (!co_await read_table_blocks(array_, channels_, ids,
+  while (!co_await read_table_blocks(array_, channels, ids,
                                      {.deadline = context.get_io_deadline(), .waits_for_members = true}, blocks)) {
-    if (!co_await array_.context.scope.sleep_for(context.options.reconnect_grace)) co_return std::nullopt;
+    if (!co_await array_.context.scope.sleep_for(context.options.reconnect_grace)) co_return;
   }
-  // The blocks of a copy that was discarded meanwhile are not verified.
-  const bool is_discarded = table_.get_region_stamp(region) != old_stamp;
-  std::vector<uint32_t> entries(block_count * block_entry_count);
+
+  std::vector<uint32_t> entries(block_count * block_entry_count, old_stamp.is_empty() ? 0 : kLostEntry);
   for (size_t index = 0; index < ids.size(); ++index) {
-    if (const Block& block = blocks.at(ids[index].index).block; block && !is_discarded) {
+    if (const Block& block = blocks.at(ids[index].index).block; block) {
       std::ranges::copy(get_stamped_payload<uint32_t>(block).first(block_entry_count),
                         entries.begin() + index * block_entry_count);
     } else {
@@ -151,7 +165,7 @@ Task<std::optional<Stamp>> TableMerger::merge_region(uint64_t region, TableWrite
   }
   table_.apply_frozen_changes(region, entries);
 
-  const Stamp stamp{static_cast<uint32_t>(context.term), 2 * ++merge_count_ + get_next_copy(old_stamp)};
+  const Stamp stamp = merge.stamp;
   const size_t block_payload_size = block_entry_count * sizeof(uint32_t);
   const Bytes payload(reinterpret_cast<const uint8_t*>(entries.data()), entries.size() * sizeof(uint32_t));
   std::vector<RowUpdate> updates;
@@ -161,8 +175,7 @@ Task<std::optional<Stamp>> TableMerger::merge_region(uint64_t region, TableWrite
                                        block_payload_size));
   }
   mark_region_allocated(region);
-  co_await writes.publish_rows(std::move(updates));
-  co_return stamp;
+  co_await merge.writes.publish_rows(std::move(updates));
 }
 
 }  // namespace ecvol

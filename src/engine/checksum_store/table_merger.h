@@ -1,4 +1,4 @@
-// Frees the checksum log by passes over the table's regions.
+// Frees the checksum log by visiting the table's regions in a cycle, at the pace at which the log grows.
 #pragma once
 
 #include "engine/checksum_store/checksum_log.h"
@@ -6,33 +6,49 @@
 
 namespace ecvol {
 
-// Belongs to the executor of its channels and its log. A region with many changes is merged into its other copy. One
-// with few has them logged again, so that a light load does not rewrite the table.
+// Belongs to the executor of its log. A region with many changes is merged into its other copy. One with few has them
+// logged again, so that a light load does not rewrite the table.
 class TableMerger {
  public:
-  TableMerger(Array& array, Channels& channels, ChecksumLog& log);
+  // Regions are merged on the executors of `channels`.
+  TableMerger(Array& array, std::vector<Channels*> channels, ChecksumLog& log);
   // The table is loaded.
   Task<> run();
   // The rows that a controller that crashed may have left half written.
   std::vector<uint64_t> list_step_rows() const;
   // Lets the rebuild skip the extents of regions that have never been written.
   void mark_unwritten_extents_free();
-  // Lets run() return after the step that is in flight.
+  // Lets run() return after the steps that are in flight.
   void close();
 
  private:
-  uint64_t get_step_end() const;
+  struct RegionMerge {
+    RegionMerge(Array& array, uint64_t region_index) : region(region_index), writes(array) {}
+    const uint64_t region;
+    Stamp stamp;  // Of the new copy.
+    TableWrites writes;
+  };
+  struct Step {
+    uint64_t next_region = 0;
+    uint64_t end_region = 0;
+    MergeStep records;
+    std::deque<RegionMerge> merges;
+  };
+
+  uint64_t get_step_end(uint64_t first_region) const;
   std::vector<uint64_t> list_copy_rows(uint64_t region, uint32_t copy) const;
   void mark_region_allocated(uint64_t region);
-  Task<bool> run_step();
-  // Returns the new copy's stamp, or nothing if the scope stops.
-  Task<std::optional<Stamp>> merge_region(uint64_t region, TableWrites& writes);
+  // Takes the step's regions one by one. Several of these run together while the merge is behind.
+  Task<> visit_regions(Step& step);
+  Task<> merge_region(Channels& channels, RegionMerge& merge);
+  // `discard_count` is set if the step replaces the last of that many discarded rows.
+  Task<> commit_step(std::unique_ptr<Step> step, std::optional<uint64_t> discard_count);
 
   Array& array_;
   const Layout& layout_;
   ChecksumTable& table_;
   const ChecksumGeometry& geometry_;
-  Channels& channels_;
+  const std::vector<Channels*> channels_;
   ChecksumLog& log_;
   uint32_t merge_count_ = 0;
   bool is_closed_ = false;

@@ -51,7 +51,7 @@ ChecksumStatus describe_checksums(const Layout& layout, const ChecksumRecord& re
   return {.state = record.uncovered_rows.get_count() == 0 ? ChecksumState::kComplete
                    : record.was_damaged                   ? ChecksumState::kRecomputing
                                                           : ChecksumState::kComputing,
-          .uncovered_bytes = record.uncovered_rows.get_count() * kBlockSize,
+          .uncovered_bytes = record.count_uncovered_rows() * kBlockSize,
           .log_bytes = (record.log_head - record.log_tail) * layout.data_count * kBlockSize};
 }
 

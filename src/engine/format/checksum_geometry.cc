@@ -43,16 +43,55 @@ bool ChecksumRecord::is_valid(const Layout& layout) const {
     if (run.first < next_extent || run.count == 0) return false;
     next_extent = uint64_t{run.first} + run.count;
   }
+  uint64_t next_row = uncovered_rows.end;
+  for (const RowRange rows : later_uncovered_rows) {
+    if (uncovered_rows.get_count() == 0 || rows.begin < next_row || rows.end <= rows.begin) return false;
+    next_row = rows.end;
+  }
   const auto is_in_range = [](uint64_t value, uint64_t maximum) { return value >= 1 && value <= maximum; };
   return next_extent <= layout.extent_count && geometry.extents.size() <= kMaxChecksumRunCount &&
          is_in_range(geometry.block_row_count, kMaxTableBlockEntryCount / layout.data_count) &&
          is_in_range(geometry.region_row_count, 256) && is_in_range(geometry.step_region_count, kLogBlockRecordCount) &&
          geometry.log_row_count >= kMinLogRowCount && geometry.get_step_log_row_count(layout) != 0 &&
          geometry.count_extents() == geometry.get_required_extent_count(layout) && log_tail <= log_head &&
-         log_head - log_tail <= geometry.log_row_count - geometry.get_log_window() && pass_head <= log_head &&
-         (pass_head == 0 || pass_head >= log_tail) && next_region < geometry.get_region_count(layout) &&
-         uncovered_rows.begin <= uncovered_rows.end && uncovered_rows.end <= layout.get_row_count() &&
-         unconverted_row_count <= layout.get_row_count();
+         log_head - log_tail <= geometry.get_max_log_length() &&
+         is_in_range(pass_heads.size(), geometry.get_section_count(layout)) &&
+         std::ranges::max(pass_heads) <= log_head && next_region % geometry.step_region_count == 0 &&
+         next_region < geometry.get_region_count(layout) && uncovered_rows.begin <= uncovered_rows.end &&
+         next_row <= layout.get_row_count() && unconverted_row_count <= layout.get_row_count();
+}
+
+uint64_t ChecksumRecord::count_uncovered_rows() const {
+  uint64_t count = uncovered_rows.get_count();
+  for (const RowRange rows : later_uncovered_rows) count += rows.get_count();
+  return count;
+}
+
+void ChecksumRecord::advance_merge(const Layout& layout, uint64_t start_sequence) {
+  const uint64_t section_region_count = geometry.get_section_step_count(layout) * geometry.step_region_count;
+  pass_heads.resize(geometry.get_section_count(layout));
+  if (next_region % section_region_count == 0) pass_heads[next_region / section_region_count] = start_sequence;
+  next_region += geometry.step_region_count;
+  if (next_region >= geometry.get_region_count(layout)) next_region = 0;
+  if (next_region % section_region_count == 0)
+    log_tail = std::max(log_tail, pass_heads[next_region / section_region_count]);
+}
+
+uint64_t ChecksumRecord::predict_log_length(const Layout& layout, double step_row_count) const {
+  const uint64_t step_count = geometry.get_step_count(layout);
+  const uint64_t section_step_count = geometry.get_section_step_count(layout);
+  uint64_t step = next_region / geometry.step_region_count;
+  uint64_t tail = log_tail;
+  uint64_t max_length = 0;
+  for (uint64_t elapsed_count = 0; elapsed_count < step_count;) {
+    const uint64_t section_end = std::min(step_count, (step / section_step_count + 1) * section_step_count);
+    elapsed_count += section_end - std::exchange(step, section_end % step_count);
+    max_length = std::max(max_length,
+                          log_head + static_cast<uint64_t>(static_cast<double>(elapsed_count) * step_row_count) - tail);
+    if (const uint64_t section = step / section_step_count; section < pass_heads.size())
+      tail = std::max(tail, pass_heads[section]);
+  }
+  return max_length;
 }
 
 ChecksumGeometry compute_checksum_geometry(const Layout& layout, const ChecksumTableOptions& options) {

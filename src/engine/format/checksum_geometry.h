@@ -1,8 +1,8 @@
 // Where the checksum table and its log are, and how far both are written. docs/format.md specifies the bytes.
 //
 // The table has an entry for each data block of the array. It is divided into regions, and each region has two copies,
-// of which one is current. Changes are appended to a circular log. A pass merges them into the regions, a step at a
-// time, and then frees the log up to where the pass began.
+// of which one is current. Changes are appended to a circular log. The merge visits the regions in a cycle, a step at a
+// time. A pass begins at each section of that cycle, and one cycle later frees the log up to where it began.
 #pragma once
 
 #include <optional>
@@ -18,6 +18,11 @@ inline constexpr uint64_t kLogRecordSize = 12;
 inline constexpr uint64_t kLogBlockRecordCount = (kBlockSize - kChecksumHeaderSize) / kLogRecordSize;
 // Keeps the list within the superblock.
 inline constexpr size_t kMaxChecksumRunCount = 256;
+
+// Also keeps the list within the superblock. Beyond it, the nearest ranges are joined.
+inline constexpr size_t kMaxUncoveredRangeCount = 16;
+// The tail advances by about this fraction of the log at a time.
+inline constexpr uint64_t kMaxSectionCount = 16;
 
 // Fixed when the table is created. A *table row* is an index in the concatenated rows of `extents`: the log comes
 // first, then the first copy of every region, then the second.
@@ -46,6 +51,16 @@ struct ChecksumGeometry {
   uint64_t get_step_count(const Layout& layout) const {
     return divide_rounding_up(get_region_count(layout), step_region_count);
   }
+  uint64_t get_section_step_count(const Layout& layout) const {
+    return divide_rounding_up(get_step_count(layout), kMaxSectionCount);
+  }
+  uint64_t get_section_count(const Layout& layout) const {
+    return divide_rounding_up(get_step_count(layout), get_section_step_count(layout));
+  }
+  // The steps whose regions may be written before a checkpoint records the first of them.
+  uint64_t get_concurrent_step_count(const Layout& layout) const {
+    return std::min<uint64_t>(get_step_count(layout), 2);
+  }
   uint64_t get_copy_table_row(const Layout& layout, uint64_t region, uint32_t copy) const {
     return log_row_count + (copy * get_region_count(layout) + region) * region_row_count;
   }
@@ -59,8 +74,21 @@ struct ChecksumGeometry {
     return std::min(log_row_count / 4 / get_step_count(layout), get_log_window());
   }
 
+  uint64_t get_max_log_length() const { return log_row_count - get_log_window(); }
+  // The merge keeps the log at this length. The rest lasts a minute at 150,000 writes/s if the log has 1 GiB.
+  uint64_t get_target_log_length() const { return get_max_log_length() * 7 / 8; }
+  // The log rows from the start of one step to that of the next. A step itself appends fewer.
+  double get_step_interval(const Layout& layout) const {
+    return static_cast<double>(get_target_log_length()) /
+           static_cast<double>(get_step_count(layout) + get_section_step_count(layout));
+  }
+
   uint64_t get_array_row(const Layout& layout, uint64_t table_row) const;
   std::optional<uint64_t> find_table_row(const Layout& layout, uint64_t array_row) const;
+};
+
+struct StoredRowRange : RowRange {
+  static void visit_fields(auto& self, auto& archive) { archive(self.begin, self.end); }
 };
 
 // A part of the checkpoint.
@@ -68,19 +96,33 @@ struct ChecksumRecord {
   ChecksumGeometry geometry;
   uint64_t log_tail = 0;  // A log row's sequence. Its table row is the sequence modulo log_row_count.
   uint64_t log_head = 0;
-  uint64_t pass_head = 0;              // log_head when the running pass began, and otherwise 0.
-  uint64_t next_region = 0;            // Of the running pass.
-  RowRange uncovered_rows;             // Their entries are still to be computed.
-  bool was_damaged = false;            // The uncovered rows had entries, which were lost.
+  // By section: log_head when the merge last began that section. It is 0 or missing if that is unknown.
+  std::vector<uint64_t> pass_heads = {0};
+  uint64_t next_region = 0;                          // Of the merge.
+  RowRange uncovered_rows;                           // Their entries are still to be computed.
+  std::vector<StoredRowRange> later_uncovered_rows;  // Further such ranges, in ascending order.
+  bool was_damaged = false;                          // The uncovered rows had entries, which were lost.
   BitMask distrusted_members;          // While that is so: they have returned wrong bytes in several rows.
   uint64_t unconverted_row_count = 0;  // The array's last rows, which may have CRC entries of format version 2.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.geometry, self.log_tail, self.log_head, self.pass_head, self.next_region, self.uncovered_rows.begin,
-            self.uncovered_rows.end, self.was_damaged, self.distrusted_members);
-    if (archive.has_version(3)) archive(self.unconverted_row_count);
+    archive(self.geometry, self.log_tail, self.log_head);
+    if (archive.has_version(3)) {
+      archive(self.pass_heads);
+    } else {
+      archive(self.pass_heads.front());
+    }
+    archive(self.next_region, self.uncovered_rows.begin, self.uncovered_rows.end, self.was_damaged,
+            self.distrusted_members);
+    if (archive.has_version(3)) archive(self.unconverted_row_count, self.later_uncovered_rows);
   }
   bool is_valid(const Layout& layout) const;
+  uint64_t count_uncovered_rows() const;
+  // Records the next step, which began when log_head was `start_sequence`.
+  void advance_merge(const Layout& layout, uint64_t start_sequence);
+  // The greatest length that the log reaches until the running passes have ended, if it grows by `step_row_count`
+  // rows with each step.
+  uint64_t predict_log_length(const Layout& layout, double step_row_count) const;
 };
 
 // The result has no extents yet.

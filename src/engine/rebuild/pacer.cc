@@ -232,6 +232,7 @@ Pacer::Interval Pacer::end_interval() {
   if (monitor_.get_request_count() != 0)
     are_requests_overdue_ = monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal;
   is_destage_behind_ = inputs.is_destage_behind;
+  is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
   is_saturated_ = inputs.is_saturated;
   has_redundancy_ = inputs.has_redundancy;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
@@ -331,6 +332,10 @@ void Pacer::adapt_limit(const Interval& interval) {
     const bool is_reachable = required_factor <= std::min(safe_factor, kFastIncreaseFactor);
     limit = !is_reachable ? "disks" : floor_bytes > share_bytes ? "floor" : "share";
   }
+
+  // A full log would stop the tenants' writes.
+  if (is_checksum_log_nearly_full_ && factor > kDecreaseFactor)
+    std::tie(factor, limit) = std::pair(kDecreaseFactor, "checksum_log");
 
   if (factor < 1) is_slow_start_ = false;
   const double previous_limit = in_flight_limit_;

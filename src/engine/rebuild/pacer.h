@@ -3,7 +3,8 @@
 // A limit on bytes in flight needs no knowledge of the hardware: the rate follows from how fast the disks, their link
 // and the CPUs complete the windows, and falls at once when tenants take more of them. In order of priority:
 //   1. The windows' queueing delay stays far below the lease, so no checkpoint waits for long behind them (R4).
-//   2. The rate stays below the operator's cap.
+//   2. The rate stays below the operator's cap, and leaves the checksum table's merge enough to keep its log from
+//   filling.
 //   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5).
 //   4. The tenants' latency stays within its target, and the destage keeps up.
 // journal/pacer.md has the measurements.
@@ -41,6 +42,7 @@ class PacerSettings {
 struct PacerInputs {
   TenantLatencies latencies;
   uint64_t tenant_disk_bytes = 0;  // Read from and written to the disks by everything except windows.
+  bool is_checksum_log_nearly_full = false;
   bool is_destage_behind = false;
   bool is_saturated = false;  // The destage is so far behind that it sets the tenants' write rate.
   bool has_redundancy = true;
@@ -143,6 +145,7 @@ class Pacer {
   double recent_tenant_bytes_ = 0;
   bool has_redundancy_ = true;
   bool are_requests_overdue_ = false;
+  bool is_checksum_log_nearly_full_ = false;
   bool is_destage_behind_ = false;
   bool is_saturated_ = false;
   std::atomic<const char*> limit_ = "disks";

@@ -1,0 +1,96 @@
+// A loss in the checksum table costs only the entries that it holds (K7).
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// Two members are dead, and member 0 is about to have wrong blocks in the table or the log.
+class ChecksumSalvageTest : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.stripe_area_size = 2 * kMiB;
+    options.format.checksum_table = {.block_row_count = 2, .region_row_count = 8, .step_region_count = 4};
+    options.engine.checksum_cache_size = 0;
+    return options;
+  }
+  ChecksumSalvageTest() {
+    // Afterwards the log holds only the regions' stamps and the entry of one block.
+    for (const uint64_t head = read_record().log_head; read_record().log_tail < head;) {
+      set.require_ok(set.write_blocks(volume, 0));
+      set.run_for(5ms);
+    }
+    set.wait_until_destaged();
+    set.run_for(500ms);
+  }
+  ChecksumRecord read_record() { return read_superblock(set.get_disk(0))->checkpoint.checksums; }
+  void flip_bit(uint32_t member, uint64_t table_row) {
+    const uint64_t row = geometry.get_array_row(layout, table_row);
+    set.get_disk(member).get_media().flip_bits(layout.get_row_offset(row) / kBlockSize);
+  }
+  void damage_distant_regions(uint32_t member) {
+    for (const uint64_t region : {1, 6}) {
+      for (const uint32_t copy : {0, 1}) flip_bit(member, geometry.get_copy_table_row(layout, region, copy) + 3);
+    }
+  }
+  void rebuild_members() {
+    for (const uint32_t member : {1, 2}) set.replace_member(member);
+    set.wait_until([](const SetStatus& status) {
+      return status.state == SetState::kHealthy && status.checksums.state == ChecksumState::kComplete;
+    });
+    EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  }
+  uint64_t count_failed_reads() {
+    uint64_t count = 0;
+    for (uint64_t block = 0; block < volume.size / kBlockSize; ++block) count += !set.read_blocks(volume, block).ok();
+    return count;
+  }
+
+  TestSet set{make_options()};
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const ChecksumGeometry geometry = read_record().geometry;
+};
+
+TEST_F(ChecksumSalvageTest, LostTableRowsCostOnlyTheBlocksWhoseEntriesAreLost) {
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  damage_distant_regions(0);
+  // Each of two table rows loses at most 3 blocks. A row without entries then has 3 blocks that nothing can confirm.
+  const uint64_t max_lost_count = uint64_t{2} * 3 * geometry.block_row_count * 3;
+  EXPECT_LE(count_failed_reads(), max_lost_count);
+  rebuild_members();
+  set.restart_controller();
+  EXPECT_LE(set.get_status().bad_block_count, max_lost_count);
+  EXPECT_LE(count_failed_reads(), max_lost_count);
+}
+
+TEST_F(ChecksumSalvageTest, RowsBetweenLostTableRowsKeepTheirEntries) {
+  for (const uint32_t member : {0, 1, 2}) damage_distant_regions(member);
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  uint64_t max_uncovered_bytes = 0;
+  set.wait_until([&](const SetStatus& status) {
+    max_uncovered_bytes = std::max(max_uncovered_bytes, status.checksums.uncovered_bytes);
+    return status.scrub.completed_count == 1 && status.checksums.state == ChecksumState::kComplete;
+  });
+  EXPECT_GT(max_uncovered_bytes, 0);
+  EXPECT_LE(max_uncovered_bytes / kBlockSize, 2 * 3 * geometry.block_row_count);
+  set.restart_controller();
+  set.verify_set();
+}
+
+TEST_F(ChecksumSalvageTest, LostStampsCostNoEntry) {
+  set.crash_controller();
+  const ChecksumRecord record = read_record();
+  for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
+    flip_bit(0, sequence % geometry.log_row_count);
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
+  set.restart_controller();
+  rebuild_members();
+  // The log held the entry of one block.
+  EXPECT_LE(count_failed_reads(), 3);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

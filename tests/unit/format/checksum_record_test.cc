@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "engine/format/checksum_geometry.h"
+
+namespace ecvol {
+namespace {
+
+// The parameter is the disk size.
+class ChecksumRecordTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  const Layout layout = *compute_layout({}, GetParam());
+  ChecksumRecord record{.geometry = *place_checksum_table(layout, {})};
+  const ChecksumGeometry& geometry = record.geometry;
+  const uint64_t step_count = geometry.get_step_count(layout);
+  const uint64_t step_row_count = geometry.get_step_log_row_count(layout);
+};
+
+INSTANTIATE_TEST_SUITE_P(DiskSizes, ChecksumRecordTest,
+                         testing::Values(256 * kMiB, 20 * kGiB, 150 * kGiB, 7'680'000'000'000, 30'720'000'000'000));
+
+TEST_P(ChecksumRecordTest, FullLogLeavesEveryStepItsRowsAndFreesNoUnmergedChange) {
+  std::mt19937_64 random(GetParam());
+  std::vector<uint64_t> visit_sequences(step_count);
+  for (uint64_t step = 0; step < 4 * step_count; ++step) {
+    const uint64_t length = record.predict_log_length(layout, step_row_count);
+    ASSERT_LE(length, geometry.get_max_log_length());
+    if (random() % 2 == 0) record.log_head += geometry.get_max_log_length() - length;
+    visit_sequences[step % step_count] = std::exchange(record.log_head, record.log_head + step_row_count);
+    record.advance_merge(layout, visit_sequences[step % step_count]);
+    ASSERT_TRUE(record.is_valid(layout));
+    ASSERT_LE(record.log_tail, visit_sequences[(step + 1) % step_count]);
+  }
+}
+
+TEST_P(ChecksumRecordTest, MergeAloneMakesNoFurtherStepDue) {
+  EXPECT_LT(step_row_count, geometry.get_step_interval(layout));
+}
+
+}  // namespace
+}  // namespace ecvol
