@@ -21,6 +21,7 @@ std::string describe_pacer_limit(const SetStatus& status) {
       {"disks", "limited by the disks, their link or the CPUs"},
       {"latency", "limited by the tenants' latency"},
       {"backlog", "limited by the destage backlog"},
+      {"checksum_log", "limited by a nearly full checksum log"},
       {"floor", fmt::format("held at the floor of {}", format_rate(status.pacer.min_bytes_per_second))},
       {"share", "held at its guaranteed share beside the tenants"},
       {"cap",
