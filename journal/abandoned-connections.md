@@ -1,5 +1,7 @@
 # Writes of abandoned connections
 
+[one-connection-and-live-writers.md](one-connection-and-live-writers.md) has since replaced the rule for declared proxies.
+
 ## Problem
 
 A client closes a stalled socket, reconnects and writes the block again. The kernel still delivers the closed socket's data,

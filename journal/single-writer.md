@@ -1,5 +1,7 @@
 # One writer, and one volume for each export name
 
+[one-connection-and-live-writers.md](one-connection-and-live-writers.md) has since changed who may take a volume, and when the record of a name ends.
+
 ## Problem
 
 The first write on a connection to a single-writer volume closed the older connections. Two QEMU processes with `reconnect-delay`

@@ -101,7 +101,8 @@ std::string format_volume(const Json& volume) {
   }
   const auto indent_lines = [](const std::string& text) { return "  " + absl::StrReplaceAll(text, {{"\n", "\n  "}}); };
   return fmt::format(
-      "{}\n\nQEMU:\n{}\n\nlibvirt, inside <domain>:\n{}\n\nOr, with libvirt 9.2 or later, inside <devices>:\n{}",
+      "{}\n\nQEMU, on a host with haproxy.cfg or 60-ecvol-client.conf of /usr/share/ecvol:\n{}\n\nlibvirt, inside "
+      "<domain>:\n{}\n\nOr, with libvirt 9.2 or later, inside <devices>:\n{}",
       format_table(rows), indent_lines(volume.at("qemu_arguments")), indent_lines(volume.at("libvirt_commandline_xml")),
       indent_lines(volume.at("libvirt_xml")));
 }
@@ -111,9 +112,9 @@ Status run_volume_show(const CommandContext& context, const ShowOptions& options
   ECVOL_RETURN_IF_ERROR(volume.status());
   const Result<ExportLocation> location = locate_export(*volume, options);
   ECVOL_RETURN_IF_ERROR(location.status());
-  // A label allows one connection, and the URI of a shared volume may be given to many.
+  // A label allows one connection. Only a direct client of a shared volume may use several.
   ExportLocation uri_location = *location;
-  if (options.client_label.empty() && !volume->at("is_single_writer"))
+  if (options.client_label.empty() && options.address.empty() && !volume->at("is_single_writer"))
     uri_location.export_name = format_volume_address({.name = volume->at("name"), .identity = volume->at("identity")});
   volume->update({{"uri", format_export_uri(uri_location)},
                   {"qemu_arguments", format_qemu_arguments(*location)},

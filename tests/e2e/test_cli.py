@@ -89,8 +89,8 @@ def test_volume_life_cycle(cluster):
     assert [(volume["name"], volume["size_bytes"]) for volume in volumes] == [("db", 32 * MIB)]
     client = nbd.NBD()
     client.connect_uri(uri)
-    volume = run_json(cluster, "volume", "show", "db")
-    assert volume["uri"] == f"{uri}@{volume['identity']}" and len(volume["connections"]) == 1
+    volume = run_json(cluster, "volume", "show", "db", "--label", "vm1")
+    assert volume["uri"] == f"{uri}@{volume['identity']}+vm1" and len(volume["connections"]) == 1
     assert "db" in cluster.run_admin("volume", "delete", "db", expected_status=1).stderr
     client.shutdown()
     wait_until(lambda: run_json(cluster, "volume", "list")[0]["open_count"] == 0, "the volume to be closed")

@@ -8,7 +8,8 @@ namespace ecvol::simulator {
 // Its client acknowledges every byte at once, until it closes its socket.
 class ClientConnection final : private PeerTransport {
  public:
-  explicit ClientConnection(std::shared_ptr<RequestOrder> order) : connection_(std::move(order), *this) {}
+  explicit ClientConnection(std::shared_ptr<RequestOrder> order, OrderedClient client = {})
+      : connection_(std::move(order), *this, std::move(client)) {}
 
   // Returns false if the request must never start.
   Task<bool> wait_until_startable(RequestRange range) {
