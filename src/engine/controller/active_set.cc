@@ -262,6 +262,7 @@ Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
 }
 
 Task<> ActiveSet::start_walker() {
+  context_.scope.get_tasks().spawn(scrub_estimate_.sample_progress(membership_.get_scrub_record()));
   if (co_await checksum_store_.wait_until_loaded(kNoDeadline)) walker_.start();
 }
 

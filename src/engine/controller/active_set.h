@@ -7,6 +7,7 @@
 
 #include "engine/checksum_store/checksum_store.h"
 #include "engine/controller/controller.h"
+#include "engine/controller/scrub_estimate.h"
 #include "engine/journal/journal_maintenance.h"
 #include "engine/rebuild/walker.h"
 #include "engine/volume/catalog.h"
@@ -97,6 +98,7 @@ class ActiveSet {
   std::unique_ptr<Catalog> catalog_;
   Pacer pacer_;
   Walker walker_;
+  ScrubEstimate scrub_estimate_{array_, space_};
 
   bool is_state_log_valid_ = false;
   std::atomic<bool> is_serving_ = false;

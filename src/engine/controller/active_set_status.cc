@@ -82,6 +82,7 @@ SetStatus ActiveSet::get_status() const {
     status.spares.push_back(problem == view->spare_problems.end() ? SpareStatus{.address = address}
                                                                   : SpareStatus{address, false, problem->second});
   }
+  scrub_estimate_.add_to_status(status.scrub);
   status.destage_backlog_bytes = budget_.dirty_bytes + budget_.undestageable_bytes + budget_.unsettled_bytes;
   status.checksums.missing_bytes = missing_table_bytes_;
   if (array_.checksums.exists()) status.checksums.cached_bytes = array_.checksums.get_cached_bytes();

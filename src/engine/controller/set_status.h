@@ -82,6 +82,10 @@ struct ScrubStatus {
   uint64_t start_unix_seconds = 0;
   uint64_t repaired_block_count = 0;
   uint64_t corrupt_row_count = 0;
+  // Only the active controller reports these. The journals are read when cursor_bytes has reached total_bytes.
+  uint64_t remaining_journal_bytes = 0;  // Of all members.
+  uint64_t bytes_per_second = 0;         // Of cursor_bytes, and then of remaining_journal_bytes.
+  uint64_t eta_seconds = 0;
 };
 
 enum class ChecksumState : uint8_t { kComplete, kLoading, kComputing, kRecomputing, kNoTable };
