@@ -47,6 +47,11 @@ ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
                          .is_bound_to_parent = kind != SetKind::kPersistent};
   options.disk_arguments.push_back(setup.compact ? fmt::format("--store-size={}", setup.compact->store_size)
                                                  : "--preallocate");
+  if (setup.has_emulated_drives()) {
+    const size_t emulator_cpu_count = std::min<size_t>(setup.emulator_thread_count, options.cpus.size());
+    options.emulator_cpus.assign(options.cpus.end() - emulator_cpu_count, options.cpus.end());
+    options.cpus.resize(std::max<size_t>(1, options.cpus.size() - emulator_cpu_count));
+  }
   for (const std::string& option : setup.disk_options) options.disk_arguments.push_back("--" + option);
   for (const std::string& setting : setup.controller_settings) {
     options.controller_arguments.insert(options.controller_arguments.end(), {"--set", setting});
@@ -95,6 +100,8 @@ Result<std::unique_ptr<BenchmarkSet>> BenchmarkSet::create_set(const BenchmarkSe
   if (!cluster.ok()) return cluster.status();
   std::unique_ptr<BenchmarkSet> set(new BenchmarkSet(setup, *std::move(cluster)));
   ECVOL_RETURN_IF_ERROR(set->cluster_.kill_node(set->get_standby()));
+  if (setup.has_emulated_drives() && set->read_emulator_counts().command_count == 0)
+    return make_error(ErrorCode::kInternal, "the controller's requests bypass the NVMe emulator");
   ECVOL_RETURN_IF_ERROR(set->create_volumes());
   ECVOL_RETURN_IF_ERROR(set->attach_to_set(InitialContent::kZeros));
   ECVOL_RETURN_IF_ERROR(set->fill_volumes());
@@ -159,6 +166,17 @@ Result<PacketCounts> BenchmarkSet::read_packet_counts() const {
   return ecvol::read_packet_counts(parse_host_port(get_standby().listen_address)->host);
 }
 
+EmulatorCounts BenchmarkSet::read_emulator_counts() const {
+  EmulatorCounts counts;
+  if (!setup_.has_emulated_drives()) return counts;
+  for (const ClusterNode& disk : cluster_.get_disks()) {
+    const EmulatedDriveState& state = *cluster_.find_loop_disk(disk)->get_emulated_state();
+    counts.command_count += state.command_count;
+    counts.late_command_count += state.late_command_count;
+  }
+  return counts;
+}
+
 uint64_t BenchmarkSet::get_controller_peak_bytes() const {
   return get_peak_resident_bytes(cluster_.get_node_status(get_controller()).process_id);
 }
@@ -215,7 +233,10 @@ Result<uint32_t> BenchmarkSet::read_back_without_redundancy() const {
   const Result<SetStatus> status = wait_for_status(
       "an empty destage backlog", [](const SetStatus& current) { return current.destage_backlog_bytes == 0; });
   if (!status.ok()) return status.status();
-  const uint32_t offline_count = status->tolerated_failure_count;
+  const uint32_t offline_count =
+      std::max<uint32_t>(std::ranges::count(status->members, MemberState::kInSync, &MemberStatus::state),
+                         kDataDiskCount) -
+      kDataDiskCount;
   spdlog::info("reading everything back with the last {} of the members offline", offline_count);
   for (uint32_t index = kMemberCount - offline_count; index < kMemberCount; ++index)
     ECVOL_RETURN_IF_ERROR(
@@ -229,6 +250,7 @@ void BenchmarkSet::save_logs(const std::filesystem::path& output_directory) cons
   std::filesystem::create_directories(output_directory, error);
   for (const auto* nodes : {&cluster_.get_controllers(), &cluster_.get_disks()}) {
     for (const ClusterNode& node : *nodes) {
+      if (cluster_.find_loop_disk(node) != nullptr) continue;
       std::filesystem::copy_file(node.log_path, output_directory / (node.name + ".log"),
                                  std::filesystem::copy_options::overwrite_existing, error);
       if (error) spdlog::warn("cannot copy {}: {}", node.log_path.string(), error.message());

@@ -19,6 +19,12 @@ enum class SetKind : uint8_t {
   kPersistent,  // The processes keep running.
 };
 
+// Sums of EmulatedDriveState's counters.
+struct EmulatorCounts {
+  uint64_t command_count = 0;
+  uint64_t late_command_count = 0;
+};
+
 // A 10+2 set with one blank disk, a stopped standby controller, and a connected load generator.
 class BenchmarkSet {
  public:
@@ -52,6 +58,7 @@ class BenchmarkSet {
   CpuSnapshot take_cpu_snapshot() const;
   // Of the tenants' connections to the controllers, and of the controllers' connections to the disks.
   Result<PacketCounts> read_packet_counts() const;
+  EmulatorCounts read_emulator_counts() const;
   uint64_t get_controller_peak_bytes() const;
   // These two need BenchmarkSetup::compact.
   uint64_t get_checksum_log_capacity() const { return checksum_log_capacity_; }

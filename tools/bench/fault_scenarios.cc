@@ -9,29 +9,48 @@ namespace ecvol {
 namespace {
 
 constexpr Duration kOutageDuration = 2s;  // Twice the default absence timeout.
+constexpr uint64_t kSlowDiskBytesPerSecond = 1'000'000;
 constexpr double kCrashCursorFraction = 0.4;
 constexpr double kMaxStatusAgeSeconds = 0.02;
 constexpr const char* kCatchUpCounterName = "caught_up_rows";
 
-using NodeAction = Status (LocalCluster::*)(const ClusterNode&) const;
+using NodeAction = std::function<Status(const LocalCluster&, const ClusterNode&)>;
 
-Result<std::unique_ptr<LoadSession>> start_warm_load(const ScenarioContext& context) {
-  auto session = LoadSession::start(*context.set, {context.setup.make_main_load(context.pattern)});
+Result<std::unique_ptr<LoadSession>> start_warm_load(const ScenarioContext& context,
+                                                     FaultLoad load = FaultLoad::kMain) {
+  Workload workload = context.setup.make_main_load(context.pattern);
+  if (load == FaultLoad::kOnlyReads) workload.write_fraction = 0;
+  auto session = LoadSession::start(*context.set, {workload});
   if (session.ok()) ECVOL_RETURN_IF_ERROR(sleep_interruptibly(context.setup.scenario_duration / 5));
   return session;
 }
 
 // Phase::kFault lasts until the disk is in sync again.
-Status run_outage(BenchmarkSet& set, LoadSession& session, NodeAction begin_outage, NodeAction end_outage) {
+Status run_outage(BenchmarkSet& set, LoadSession& session, const NodeAction& begin_outage, const NodeAction& end_outage,
+                  Duration duration = kOutageDuration) {
   const ClusterNode& disk = set.get_member(set.choose_next_member());
   session.enter_phase(Phase::kFault);
-  ECVOL_RETURN_IF_ERROR((set.get_cluster().*begin_outage)(disk));
-  const Status sleep_status = sleep_interruptibly(kOutageDuration);
-  ECVOL_RETURN_IF_ERROR((set.get_cluster().*end_outage)(disk));
+  ECVOL_RETURN_IF_ERROR(begin_outage(set.get_cluster(), disk));
+  const Status sleep_status = sleep_interruptibly(duration);
+  ECVOL_RETURN_IF_ERROR(end_outage(set.get_cluster(), disk));
   ECVOL_RETURN_IF_ERROR(sleep_status);
   ECVOL_RETURN_IF_ERROR(set.wait_until_healthy());
   session.enter_phase(Phase::kUnmeasured);
   return {};
+}
+
+NodeAction make_throttle_action(uint64_t bytes_per_second) {
+  return [=](const LocalCluster& cluster, const ClusterNode& disk) {
+    return cluster.throttle_disk(disk, bytes_per_second);
+  };
+}
+
+Measurement finish_outage_measurement(LoadSession& session) {
+  Measurement measurement = session.finish_load();
+  measurement.add_latencies("", session.get_statistics(Phase::kFault));
+  measurement.promote_metric("max_ms", require_at_most(20));
+  measurement.promote_metric("failed_request_count", require_at_most(0));
+  return measurement;
 }
 
 // Returns the seconds from the kill to the first answered write.
@@ -67,18 +86,23 @@ double find_cursor_time(const std::vector<ProgressSample>& samples, double fract
 
 }  // namespace
 
-Result<Measurement> measure_disk_outage(const ScenarioContext& context) {
-  const Result<std::unique_ptr<LoadSession>> session = start_warm_load(context);
+Result<Measurement> measure_disk_outage(FaultLoad load, const ScenarioContext& context) {
+  const Result<std::unique_ptr<LoadSession>> session = start_warm_load(context, load);
   if (!session.ok()) return session.status();
   ECVOL_RETURN_IF_ERROR(run_outage(*context.set, **session, &LocalCluster::pause_node, &LocalCluster::resume_node));
   ECVOL_RETURN_IF_ERROR(sleep_interruptibly(context.setup.scenario_duration / 5));
   if (context.setup.disk_backend == DiskBackend::kNbd) {
     ECVOL_RETURN_IF_ERROR(run_outage(*context.set, **session, &LocalCluster::cut_node, &LocalCluster::heal_node));
   }
-  Measurement measurement = (*session)->finish_load();
-  measurement.add_latencies("", (*session)->get_statistics(Phase::kFault));
-  measurement.promote_metric("max_ms", require_at_most(20));
-  return measurement;
+  return finish_outage_measurement(**session);
+}
+
+Result<Measurement> measure_slow_disk(FaultLoad load, const ScenarioContext& context) {
+  const Result<std::unique_ptr<LoadSession>> session = start_warm_load(context, load);
+  if (!session.ok()) return session.status();
+  ECVOL_RETURN_IF_ERROR(run_outage(*context.set, **session, make_throttle_action(kSlowDiskBytesPerSecond),
+                                   make_throttle_action(0), 2 * context.setup.scenario_duration));
+  return finish_outage_measurement(**session);
 }
 
 Result<Measurement> measure_catch_up(const ScenarioContext& context) {

@@ -38,6 +38,7 @@ Result<std::unique_ptr<LoadSession>> LoadSession::start(BenchmarkSet& set, std::
   std::unique_ptr<LoadSession> session(new LoadSession(set));
   session->first_counters_ = status->counters;
   session->first_totals_ = generator.get_totals();
+  session->first_emulator_counts_ = set.read_emulator_counts();
   generator.take_interval_statistics();
   ECVOL_RETURN_IF_ERROR(generator.start_load(std::move(workloads), kPhaseCount));
   session->start_time_ = session->phase_start_time_ = get_steady_time();
@@ -88,6 +89,12 @@ Measurement LoadSession::finish_load() {
   stop_threads();
   Measurement measurement{.timeline = timeline_};
   measurement.add_request_errors(first_totals_, set_.get_generator().get_totals());
+  if (const EmulatorCounts counts = set_.read_emulator_counts();
+      counts.command_count > first_emulator_counts_.command_count) {
+    measurement.add_detail("emulator_late_percent",
+                           100.0 * (counts.late_command_count - first_emulator_counts_.late_command_count) /
+                               (counts.command_count - first_emulator_counts_.command_count));
+  }
   if (const Result<SetStatus> status = set_.get_admin().get_status(); status.ok()) {
     for (const auto& [name, value] : status->counters) {
       // A restarted controller counts from zero.

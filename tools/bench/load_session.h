@@ -63,6 +63,7 @@ class LoadSession {
   BenchmarkSet& set_;
   TimePoint start_time_;
   LoadTotals first_totals_;
+  EmulatorCounts first_emulator_counts_;
   std::map<std::string, uint64_t> first_counters_;
 
   mutable std::mutex mutex_;

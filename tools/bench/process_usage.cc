@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "tools/nvme_emulator/drive_state.h"
+
 namespace ecvol {
 
 void CpuSnapshot::add_process(int process_id, std::string_view group) {
@@ -16,7 +18,8 @@ void CpuSnapshot::add_process(int process_id, std::string_view group) {
     std::getline(std::ifstream(entry->path() / "comm"), name);
     if (!(std::ifstream(entry->path() / "schedstat") >> nanoseconds)) continue;
     name.erase(name.find_last_not_of("0123456789-_") + 1);
-    threads_[entry->path().filename()] = {fmt::format("{}/{}", group, name), Duration(nanoseconds)};
+    threads_[entry->path().filename()] = {fmt::format("{}/{}", name == kEmulatorThreadName ? "disks" : group, name),
+                                          Duration(nanoseconds)};
     // A controller's descendants are the helpers of its drives.
     std::ifstream children(entry->path() / "children");
     for (int child_id = 0; children >> child_id;) add_process(child_id, group);

@@ -96,7 +96,17 @@ void add_tenant_metrics(Measurement& measurement, const LoadSession& session, co
                                                     static_cast<double>(healthy.writes.byte_count));
   measurement.add_detail("healthy_packet_rate", healthy_interval.packet_count / to_seconds(healthy_interval.duration));
   double healthy_core_count = 0;
-  for (const auto& [name, count] : healthy_interval.cpu_usage.get_core_counts()) healthy_core_count += count;
+  double controller_core_count = 0;
+  for (const auto& [name, count] : healthy_interval.cpu_usage.get_core_counts()) {
+    healthy_core_count += count;
+    if (name.starts_with("controller/")) controller_core_count += count;
+  }
+  const double healthy_seconds = to_seconds(healthy_interval.duration);
+  measurement.add_detail("request_cpu_us", 1e6 * controller_core_count * healthy_seconds /
+                                               (healthy.reads.get_count() + healthy.writes.get_count()));
+  measurement.add_detail("healthy_read_gb_per_second", healthy.reads.byte_count / healthy_seconds / 1e9);
+  measurement.add_detail("read_gb_per_second",
+                         rebuilding.reads.byte_count / session.get_phase_seconds(Phase::kFault) / 1e9);
   measurement.add_detail("healthy_core_count", healthy_core_count);
   measurement.add_detail("between_cycles_max_ms", get_worse_quantile_ms(session.get_statistics(Phase::kUnmeasured), 1));
   measurement.promote_metric("write_p99_ms");
@@ -138,6 +148,7 @@ Result<Measurement> measure_loaded_rebuild(const ScenarioContext& context) {
                                                          : std::nullopt);
   measurement->promote_metric("healthy_packet_rate");
   measurement->promote_metric("healthy_core_count");
+  if (setup.has_emulated_drives()) measurement->promote_metric("request_cpu_us", require_at_most(50));
   return measurement;
 }
 
@@ -149,6 +160,10 @@ Result<Measurement> measure_idle_rebuild(const ScenarioContext& context) {
   Measurement measurement = (*session)->finish_load();
   add_rebuild_metrics(measurement, *cycles);
   measurement.promote_metric(kHeadlineMetricName, require_at_least(3.2));
+  measurement.add_detail("core_seconds_per_rebuilt_gb",
+                         measurement.count_cores("controller") / cycles->get_gb_per_second());
+  if (context.setup.has_emulated_drives())
+    measurement.promote_metric("core_seconds_per_rebuilt_gb", require_at_most(1.2));
   return measurement;
 }
 
@@ -160,6 +175,24 @@ Result<Measurement> measure_traffic_shape(std::vector<Workload> workloads, const
   measurement->promote_metric(kHeadlineMetricName, require_at_least(1.5));
   measurement->promote_metric("write_p99_ratio", require_at_most(2));
   measurement->promote_metric("read_p99_ratio", require_at_most(2));
+  return measurement;
+}
+
+Result<Measurement> measure_boot_storm(const ScenarioContext& context) {
+  const BenchmarkSetup& setup = context.setup;
+  // A closed loop exceeds the capacity of any set. Its queue depth is that of a guest's disk.
+  const Workload boot_reads{.queue_depth = 128,
+                            .write_fraction = 0,
+                            .sizes = {{4 * kKiB}, {8 * kKiB}, {16 * kKiB}, {32 * kKiB}, {64 * kKiB}, {128 * kKiB}},
+                            .volume_count = setup.volume_count * 3 / 5};
+  Result<Measurement> measurement =
+      measure_rebuild(*context.set, {setup.make_main_load(AccessPattern::kUniform), boot_reads},
+                      setup.scenario_duration / 2, setup.scenario_duration);
+  if (!measurement.ok()) return measurement;
+  measurement->promote_metric("write_p99_ms", require_at_most(10));
+  measurement->promote_metric("healthy_write_p99_ms", require_at_most(10));
+  measurement->promote_metric("read_gb_per_second");
+  measurement->promote_metric("healthy_read_gb_per_second");
   return measurement;
 }
 

@@ -62,11 +62,14 @@ Result<Measurement> measure_cpu_gaps(const ScenarioContext& context);
 Result<Measurement> measure_loaded_rebuild(const ScenarioContext& context);
 Result<Measurement> measure_idle_rebuild(const ScenarioContext& context);
 Result<Measurement> measure_cursor_writer(const ScenarioContext& context);
+Result<Measurement> measure_boot_storm(const ScenarioContext& context);
 // `workloads` have the rates of the reference set-up.
 Result<Measurement> measure_traffic_shape(std::vector<Workload> workloads, const ScenarioContext& context);
 
 // fault_scenarios.cc
-Result<Measurement> measure_disk_outage(const ScenarioContext& context);
+enum class FaultLoad : uint8_t { kMain, kOnlyReads };
+Result<Measurement> measure_disk_outage(FaultLoad load, const ScenarioContext& context);
+Result<Measurement> measure_slow_disk(FaultLoad load, const ScenarioContext& context);
 Result<Measurement> measure_catch_up(const ScenarioContext& context);
 Result<Measurement> measure_controller_loss(const ScenarioContext& context);
 Result<Measurement> measure_rebuild_crash(const ScenarioContext& context);
@@ -91,7 +94,6 @@ Result<Measurement> measure_uncached_rebuild(const ScenarioContext& context);
 Result<Measurement> measure_small_machine(const ScenarioContext& context);
 Result<Measurement> measure_sata_disks(const ScenarioContext& context);
 Result<Measurement> measure_slow_link(const ScenarioContext& context);
-Result<Measurement> measure_local_devices(const ScenarioContext& context);
 Result<Measurement> measure_local_disk_hang(const ScenarioContext& context);
 Result<Measurement> measure_tls(const ScenarioContext& context);
 

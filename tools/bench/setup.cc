@@ -15,6 +15,7 @@ constexpr size_t kReferenceCpuCount = 32;
 constexpr size_t kReferenceLoadCpuCount = 6;
 constexpr size_t kReferenceSetCpuCount = kReferenceCpuCount - kReferenceLoadCpuCount;
 constexpr size_t kDestageCpuCount = 6;
+constexpr size_t kReferenceEmulatorThreadCount = 6;
 constexpr double kReferenceWritesPerSecond = 150'000;
 constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
 constexpr uint64_t kDiskSizeStep = 256 * kMiB;
@@ -65,6 +66,9 @@ BenchmarkSetup fit_to_machine(BenchmarkSetup setup, const MachineResources& reso
     setup.disk_cpus.assign(first_disk_cpu, setup.set_cpus.end());
     setup.destage_cpus.assign(first_disk_cpu - kDestageCpuCount, first_disk_cpu);
   }
+  if (setup.emulator_thread_count == 0)
+    setup.emulator_thread_count =
+        std::max<size_t>(1, set_cpu_count * kReferenceEmulatorThreadCount / kReferenceSetCpuCount);
   if (setup.writes_per_second == 0) {
     setup.writes_per_second =
         std::round(kReferenceWritesPerSecond * std::min(set_cpu_count, kReferenceSetCpuCount) / kReferenceSetCpuCount);
@@ -93,6 +97,8 @@ std::vector<std::string> list_deviations(const BenchmarkSetup& setup) {
   compare_values("disk_size", format_size(setup.disk_size),
                  format_size(setup.compact ? kRealDiskSize : kReferenceDiskSize));
   if (setup.compact) compare_values("block_stride", setup.compact->block_stride, CompactSetup().block_stride);
+  if (setup.has_emulated_drives())
+    deviations.push_back(fmt::format("local_drives emulator_threads={}", setup.emulator_thread_count));
   compare_values("profile", setup.disk_profile, reference.disk_profile);
   compare_values("volumes", setup.volume_count, reference.volume_count);
   compare_values("skip_read_back", setup.skips_read_back, false);

@@ -40,6 +40,8 @@ struct BenchmarkSetup {
   // rebuild threads, which yield to them. On the six before them it has its destage threads.
   std::vector<int> disk_cpus;
   std::vector<int> destage_cpus;
+  uint32_t emulator_thread_count =
+      0;  // For DiskBackend::kEmulatedNvme. They take the last of set_cpus from the controller.
 
   Duration healthy_duration = 20s;
   Duration cycle_duration = 60s;
@@ -50,6 +52,7 @@ struct BenchmarkSetup {
   bool skips_read_back = false;
 
   double get_requests_per_second() const { return writes_per_second * 4 / 3; }
+  bool has_emulated_drives() const { return disk_backend == DiskBackend::kEmulatedNvme; }
   Workload make_main_load(AccessPattern pattern) const;
   // The rate as a fraction of the reference rate.
   double get_rate_scale() const;

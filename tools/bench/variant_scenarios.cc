@@ -57,31 +57,6 @@ Result<Measurement> measure_half_capacity(const ScenarioContext& context) {
   return measurement;
 }
 
-BenchmarkSetup make_local_setup(const ScenarioContext& context, DiskBackend backend) {
-  BenchmarkSetup setup = limit_disk_size(context.setup, kGiB);
-  setup.disk_backend = backend;
-  setup.disk_cpus.clear();
-  setup.writes_per_second = kLocalRequestsPerSecond * 3 / 4 * context.setup.get_rate_scale();
-  return setup;
-}
-
-Result<Measurement> measure_local_cpu(const ScenarioContext& context) {
-  const Workload load = context.setup.make_main_load(AccessPattern::kUniform);
-  const Result<Measurement> idle = measure_idle_rebuild(context);
-  if (!idle.ok()) return idle.status();
-  const Result<SteadyResult> steady = run_steady_load(*context.set, {load}, context.setup.scenario_duration);
-  if (!steady.ok()) return steady.status();
-  Measurement measurement = steady->measurement;
-  const double request_rate = static_cast<double>(steady->count_requests()) / to_seconds(steady->duration);
-  measurement.add_result("request_cpu_us", measurement.count_cores("controller") / request_rate * 1e6,
-                         require_at_most(30));
-  const double gb_per_second = idle->get_value(kHeadlineMetricName);
-  measurement.add_result("core_seconds_per_rebuilt_gb", idle->count_cores("controller") / gb_per_second,
-                         require_at_most(2));
-  measurement.add_detail("idle_gb_per_second", gb_per_second);
-  return measurement;
-}
-
 // Runs `action` while one client reads a volume, and returns that client's bytes per second.
 Result<double> read_during(const ScenarioContext& context, const std::filesystem::path& psk_path,
                            const std::function<Status()>& action) {
@@ -142,6 +117,7 @@ Result<Measurement> measure_small_machine(const ScenarioContext& context) {
 
 Result<Measurement> measure_sata_disks(const ScenarioContext& context) {
   BenchmarkSetup setup = limit_disk_size(context.setup, kGiB);
+  setup.disk_backend = DiskBackend::kNbd;
   setup.disk_profile = "sata";
   return measure_own_set(context, setup, measure_half_capacity);
 }
@@ -150,18 +126,17 @@ Result<Measurement> measure_slow_link(const ScenarioContext& context) {
   BenchmarkSetup setup = limit_disk_size(context.setup, 256 * kMiB);
   const std::filesystem::path link_path = get_side_path(context, ".link");
   const absl::Cleanup remove_link_file = [&] { remove_file(link_path).IgnoreError(); };
+  setup.disk_backend = DiskBackend::kNbd;
   setup.disk_options.push_back("link-file=" + link_path.string());
   return measure_own_set(context, setup, measure_half_capacity);
 }
 
-Result<Measurement> measure_local_devices(const ScenarioContext& context) {
-  BenchmarkSetup setup = make_local_setup(context, DiskBackend::kLoop);
-  setup.controller_settings.emplace_back("resources.foreground_poll_duration=0s");
-  return measure_own_set(context, setup, measure_local_cpu);
-}
-
 Result<Measurement> measure_local_disk_hang(const ScenarioContext& context) {
-  return measure_own_set(context, make_local_setup(context, DiskBackend::kFreezableLoop), measure_disk_outage);
+  BenchmarkSetup setup = limit_disk_size(context.setup, kGiB);
+  setup.disk_backend = DiskBackend::kFreezableLoop;
+  setup.disk_cpus.clear();
+  setup.writes_per_second = kLocalRequestsPerSecond * 3 / 4 * context.setup.get_rate_scale();
+  return measure_own_set(context, setup, std::bind_front(measure_disk_outage, FaultLoad::kMain));
 }
 
 Result<Measurement> measure_tls(const ScenarioContext& context) {

@@ -2,6 +2,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -13,7 +14,7 @@ namespace ecvol {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, data_count, parity_count, extra_disk_count, has_standby,
                                                 disk_size, disk_backend, disk_profile, has_volatile_cache,
                                                 listen_address, disk_arguments, format_arguments, controller_arguments,
-                                                cpus, disk_cpus, is_bound_to_parent, program_directory)
+                                                cpus, disk_cpus, emulator_cpus, is_bound_to_parent, program_directory)
 
 namespace {
 
@@ -137,14 +138,25 @@ Status LocalCluster::create_loop_disks() {
   if (!LoopDisk::is_supported()) {
     return make_error(ErrorCode::kPermissionDenied, "this process may not create loop devices and mount file systems");
   }
+  const bool is_emulated = options_.disk_backend == DiskBackend::kEmulatedNvme;
+  if (is_emulated && !fs::exists(get_emulator_path())) {
+    return make_error(ErrorCode::kNotFound, "emulated drives need '{}', which only a build directory has",
+                      get_emulator_path().string());
+  }
+  // In parallel, because preallocation takes seconds.
+  std::vector<std::future<Result<std::unique_ptr<LoopDisk>>>> results;
   for (ClusterNode& node : disks_) {
     node.device_path = get_node_path(node, ".device");
-    Result<std::unique_ptr<LoopDisk>> disk =
-        LoopDisk::create({.link_path = node.device_path,
-                          .image_path = node.file_path,
-                          .size = options_.disk_size,
-                          .sector_size = loop_disks_.size() % 2 == 0 ? 512U : 4096U,
-                          .has_file_system = options_.disk_backend == DiskBackend::kFreezableLoop});
+    const LoopDiskOptions options{.link_path = node.device_path,
+                                  .image_path = node.file_path,
+                                  .size = options_.disk_size,
+                                  .sector_size = results.size() % 2 == 0 ? 512U : 4096U,
+                                  .has_file_system = options_.disk_backend == DiskBackend::kFreezableLoop,
+                                  .is_emulated = is_emulated};
+    results.push_back(std::async(is_emulated ? std::launch::async : std::launch::deferred, LoopDisk::create, options));
+  }
+  for (ClusterNode& node : disks_) {
+    Result<std::unique_ptr<LoopDisk>> disk = results[loop_disks_.size()].get();
     if (!disk.ok()) return disk.status();
     node.file_path = (*disk)->get_file_path();
     loop_disks_[node.name] = *std::move(disk);
@@ -180,8 +192,8 @@ Status LocalCluster::destroy_cluster() const {
   for (const ClusterNode& node : list_nodes()) status.Update(kill_node(node));
   ECVOL_RETURN_IF_ERROR(status);
   for (const ClusterNode& node : list_nodes()) {
-    for (const char* extension :
-         {".img", ".img.reservation", ".sock", ".log", ".pid", ".cut", ".lock", ".members.json", ".members.json.new"}) {
+    for (const char* extension : {".img", ".img.reservation", ".img.state", ".sock", ".log", ".pid", ".cut", ".lock",
+                                  ".members.json", ".members.json.new"}) {
       ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
     }
   }

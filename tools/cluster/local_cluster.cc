@@ -106,6 +106,13 @@ Result<ClusterNode> LocalCluster::wait_for_active_controller(Duration timeout) c
   return controller->node;
 }
 
+std::vector<std::string> LocalCluster::build_command_prefix(const char* program_name) const {
+  if (options_.disk_backend != DiskBackend::kEmulatedNvme) return {get_program_path(program_name)};
+  return {"/usr/bin/env", "LD_PRELOAD=" + get_emulator_path().string(),
+          fmt::format("{}={}", kEmulatorCpusVariable, fmt::join(options_.emulator_cpus, ",")),
+          get_program_path(program_name)};
+}
+
 std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) const {
   std::vector<std::string> command;
   const auto append = [&](const std::vector<std::string>& arguments) {
@@ -119,7 +126,8 @@ std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) co
     append(options_.disk_arguments);
     return command;
   }
-  append({get_program_path("ecvold"), "--listen", node.listen_address, "--socket", node.socket_path});
+  append(build_command_prefix("ecvold"));
+  append({"--listen", node.listen_address, "--socket", node.socket_path});
   append({"--http-listen", node.http_address});
   // The disks, and maybe other sets, share the controller's CPUs in no fixed arrangement.
   if (options_.disk_cpus.empty())
@@ -249,6 +257,13 @@ Status LocalCluster::heal_node(const ClusterNode& node) const {
   return set_cut(node, false);
 }
 
+Status LocalCluster::throttle_disk(const ClusterNode& disk, uint64_t bytes_per_second) const {
+  if (options_.disk_backend != DiskBackend::kEmulatedNvme)
+    return send_disk_command(disk, fmt::format("throttle {}", bytes_per_second)).status();
+  loop_disks_.at(disk.name)->get_emulated_state()->throttle.set_rate(bytes_per_second);
+  return {};
+}
+
 Status LocalCluster::erase_disk(const ClusterNode& disk) const {
   if (disk.kind != NodeKind::kDisk) return make_error(ErrorCode::kInvalidArgument, "{} is not a disk", disk.name);
   ECVOL_RETURN_IF_ERROR(kill_node(disk));
@@ -292,7 +307,7 @@ Status LocalCluster::stop_cluster() const {
 }
 
 Result<std::string> LocalCluster::run_cli(const std::vector<std::string>& arguments) const {
-  std::vector<std::string> command = {get_program_path("ecvol")};
+  std::vector<std::string> command = build_command_prefix("ecvol");
   command.insert(command.end(), arguments.begin(), arguments.end());
   return run_command(command);
 }

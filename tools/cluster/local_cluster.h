@@ -24,8 +24,8 @@ namespace ecvol {
 // 512 bytes and 4 KiB.
 enum class DiskBackend : uint8_t {
   kNbd,
-  kLoop,           // Killing a disk unplugs it.
-  kFreezableLoop,  // Also, pausing a disk makes it hang.
+  kFreezableLoop,  // Killing a disk unplugs it, and pausing it makes it hang.
+  kEmulatedNvme,   // The same, and the controllers access the preallocated files through tools/nvme_emulator.
 };
 
 struct ClusterOptions {
@@ -44,6 +44,7 @@ struct ClusterOptions {
   std::vector<int> cpus;                          // Affinity of every node. Empty inherits the caller's.
   // If set, the disks run on these CPUs instead, each with one polling thread.
   std::vector<int> disk_cpus;
+  std::vector<int> emulator_cpus;           // For kEmulatedNvme: one for each emulator thread.
   bool is_bound_to_parent = false;          // A node is killed when the process that started it ends.
   std::filesystem::path program_directory;  // Empty selects the directory of the running executable.
 
@@ -115,6 +116,8 @@ class LocalCluster {
   // controller that is cut off.
   Status cut_node(const ClusterNode& node) const;
   Status heal_node(const ClusterNode& node) const;
+  // Limits an ecvol-disk process or an emulated drive to `bytes_per_second`. 0 removes the limit.
+  Status throttle_disk(const ClusterNode& disk, uint64_t bytes_per_second) const;
   // Kills a disk and deletes its backing file, so that it starts blank.
   Status erase_disk(const ClusterNode& disk) const;
   // Sends one command to a disk's control socket and returns the reply.
@@ -140,7 +143,9 @@ class LocalCluster {
   Status start_new_set(const FormatHandler& format_handler) const;
   std::filesystem::path get_node_path(const ClusterNode& node, const char* extension) const;
   std::filesystem::path get_program_path(const char* name) const;
+  std::filesystem::path get_emulator_path() const { return get_program_path("../lib/libecvol_nvme_emulator.so"); }
   std::optional<Process> find_process(const ClusterNode& node) const;
+  std::vector<std::string> build_command_prefix(const char* program_name) const;
   std::vector<std::string> build_command(const ClusterNode& node) const;
   Status launch_node(const ClusterNode& node) const;
   Status wait_until_ready(const ClusterNode& node) const;

@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 
 #include "base/buffer.h"
+#include "tools/disk_server/backing_file.h"
 
 namespace ecvol {
 namespace {
@@ -41,6 +42,12 @@ Result<std::unique_ptr<LoopDisk>> LoopDisk::create(LoopDiskOptions options) {
   std::unique_ptr<LoopDisk> disk(new LoopDisk(std::move(options)));
   if (disk->options_.has_file_system) ECVOL_RETURN_IF_ERROR(disk->mount_file_system());
   ECVOL_RETURN_IF_ERROR(disk->erase_content());
+  if (!disk->options_.is_emulated) return disk;
+  disk->emulated_state_ = map_drive_state(disk->file_path_, /*creates_file=*/true);
+  ECVOL_RETURN_IF_ERROR(check_result(disk->emulated_state_ ? 0 : -1, "map the emulator's state for", disk->file_path_));
+  const Result<std::unique_ptr<BackingFile>> file = BackingFile::open_file(disk->file_path_, std::nullopt);
+  if (!file.ok()) return file.status();
+  ECVOL_RETURN_IF_ERROR((*file)->preallocate());
   return disk;
 }
 
@@ -112,15 +119,22 @@ Status LoopDisk::unplug_device() {
   // A limit below one sector makes the capacity zero, as the removal of a drive does.
   const loop_info64 settings{.lo_sizelimit = 1, .lo_flags = LO_FLAGS_AUTOCLEAR};
   const FileDescriptor device = std::move(device_);
-  return check_result(ioctl(device.get(), LOOP_SET_STATUS64, &settings), "shrink", options_.link_path);
+  ECVOL_RETURN_IF_ERROR(check_result(ioctl(device.get(), LOOP_SET_STATUS64, &settings), "shrink", options_.link_path));
+  if (emulated_state_) ++emulated_state_->unplug_count;
+  return {};
 }
 
 Status LoopDisk::set_hung(bool is_hung) {
   const std::lock_guard lock(mutex_);
   if (is_hung == is_hung_) return {};
-  // Otherwise it would freeze a file system that others use.
-  ECVOL_CHECK(options_.has_file_system);
-  ECVOL_RETURN_IF_ERROR(check_result(ioctl(file_.get(), is_hung ? FIFREEZE : FITHAW, 0), "freeze or thaw", file_path_));
+  if (emulated_state_) {
+    emulated_state_->throttle.set_rate(is_hung ? 1 : 0);
+  } else {
+    // Otherwise it would freeze a file system that others use.
+    ECVOL_CHECK(options_.has_file_system);
+    ECVOL_RETURN_IF_ERROR(
+        check_result(ioctl(file_.get(), is_hung ? FIFREEZE : FITHAW, 0), "freeze or thaw", file_path_));
+  }
   is_hung_ = is_hung;
   return {};
 }

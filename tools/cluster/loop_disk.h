@@ -8,6 +8,7 @@
 
 #include "io/file_descriptor.h"
 #include "tools/cluster/process.h"
+#include "tools/nvme_emulator/drive_state.h"
 
 namespace ecvol {
 
@@ -18,6 +19,8 @@ struct LoopDiskOptions {
   uint32_t sector_size = 512;
   // The image is an ext4 file system that holds the device's file. set_hung() and set_failing() need it.
   bool has_file_system = true;
+  // In a process with the NVMe emulator, the device is an emulated drive. set_hung() then needs no file system.
+  bool is_emulated = false;
 };
 
 // The device and the file system are released when the disk is destroyed or this process ends, even while the disk
@@ -33,6 +36,8 @@ class LoopDisk {
   const std::filesystem::path& get_file_path() const { return file_path_; }
   bool is_plugged() const;
   bool is_hung() const;
+  // Null unless the disk is emulated.
+  EmulatedDriveState* get_emulated_state() const { return emulated_state_.get(); }
 
   // The device may get another number each time.
   Status plug_device();
@@ -54,6 +59,7 @@ class LoopDisk {
   FileDescriptor image_lock_;  // When it is released, `cleanup_process_` thaws and unmounts the file system.
   std::optional<Process> cleanup_process_;
   FileDescriptor file_;
+  std::shared_ptr<EmulatedDriveState> emulated_state_;
   mutable std::recursive_mutex mutex_;
   FileDescriptor device_;
   bool is_hung_ = false;

@@ -8,33 +8,16 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
-
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
 #include <limits>
 
+#include "tools/disk_server/copy_past_cache.h"
+
 namespace ecvol {
 namespace {
 constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1; glibc 2.36 lacks the name.
-
-// A drive's media is not in the processor's cache. Non-temporal stores also save reading the old content.
-void copy_past_cache(uint8_t* destination, Bytes source) {
-  size_t offset = 0;
-#ifdef __SSE2__
-  if (reinterpret_cast<uintptr_t>(destination) % sizeof(__m128i) == 0) {
-    for (; offset + sizeof(__m128i) <= source.size(); offset += sizeof(__m128i)) {
-      _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
-                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(source.data() + offset)));
-    }
-    _mm_sfence();
-  }
-#endif
-  std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
-}
 
 Status validate_size(uint64_t size) {
   if (size != 0 && size % kBlockSize == 0 && size <= std::numeric_limits<off_t>::max()) return {};

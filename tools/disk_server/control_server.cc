@@ -107,6 +107,10 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     set_cut(words[0] == "cut");
   } else if (!words.empty() && words[0] == "cut-processes") {
     ECVOL_RETURN_IF_ERROR(set_cut_processes(std::span(words).subspan(1)));
+  } else if (is_command("throttle", 1)) {
+    const Result<uint64_t> rate = parse_rate(words[1]);
+    if (!rate.ok()) return rate.status();
+    device_.faults.throttle.set_rate(*rate);
   } else if (is_command("latency", 1)) {
     ECVOL_RETURN_IF_ERROR(set_latency(words[1]));
   } else if ((words.size() >= 3 && kReadFailureCommands.contains(words[0])) || is_command("garbage", 2) ||
@@ -116,6 +120,7 @@ Result<std::string> DiskControlServer::execute_command(const std::vector<std::st
     device_.faults.is_full.store(words[1] == "on");
   } else if (is_command("clear", 0)) {
     device_.faults.extra_latency.store(0ns);
+    device_.faults.throttle.set_rate(0);
     device_.faults.is_full.store(false);
     device_.faults.unreadable_ranges.remove_ranges();
     device_.faults.write_faults.remove_faults();
@@ -196,12 +201,12 @@ std::string DiskControlServer::format_status() const {
   UnreadableRanges& ranges = device_.faults.unreadable_ranges;
   return fmt::format(
       "size={} reservation_key={} connections={} cut={} latency_us={} no_space={} media_error_bytes={} "
-      "io_error_bytes={} read_timeout_bytes={} lost_writes={} misdirected_writes={}",
+      "io_error_bytes={} read_timeout_bytes={} lost_writes={} misdirected_writes={} throttle_bytes_per_second={}",
       device_.file->get_size(), device_.reservation->get_key(), nbd_server_.list_connections().size(), is_cut_,
       device_.faults.extra_latency.load() / 1us, device_.faults.is_full.load(),
       ranges.count_bytes(ReadFailure::Kind::kMediaError), ranges.count_bytes(ReadFailure::Kind::kIoError),
       ranges.count_bytes(ReadFailure::Kind::kTimeout), device_.faults.write_faults.count_writes(WriteFault::kLost),
-      device_.faults.write_faults.count_writes(WriteFault::kMisdirected));
+      device_.faults.write_faults.count_writes(WriteFault::kMisdirected), device_.faults.throttle.get_rate());
 }
 
 }  // namespace ecvol

@@ -10,7 +10,7 @@
 namespace ecvol {
 
 inline constexpr const char* kDiskControlSyntax =
-    "status | store-usage | cut | heal | cut-processes [PID...] | latency DURATION | "
+    "status | store-usage | cut | heal | cut-processes [PID...] | latency DURATION | throttle RATE | "
     "media-error|io-error|read-timeout OFFSET LENGTH [delay=DURATION] [duration=DURATION] [persistent] | "
     "garbage OFFSET LENGTH | flip-bits OFFSET LENGTH | lose-writes OFFSET LENGTH COUNT | "
     "misdirect-writes OFFSET LENGTH COUNT | no-space on|off | clear";

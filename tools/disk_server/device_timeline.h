@@ -7,6 +7,7 @@
 
 #include "engine/disk/disk.h"
 #include "io/event_loop.h"
+#include "tools/disk_server/disk_profile.h"
 
 namespace ecvol {
 
@@ -15,10 +16,6 @@ enum class DiskProfile : uint8_t {
   kNvme,  // A 7.68 TB PCIe 4 drive.
   kSata,  // A SATA solid-state drive.
 };
-
-// Occupies the first-in, first-out timeline `busy_until` for `occupancy`, from `arrival_time` at the earliest. Returns
-// the end of that interval. Thread-safe.
-TimePoint occupy_timeline(std::atomic<TimePoint>& busy_until, TimePoint arrival_time, Duration occupancy);
 
 // Thread-safe. All requests occupy one first-in, first-out timeline, and complete a fixed latency after they leave it.
 class DeviceTimeline {

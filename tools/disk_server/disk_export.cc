@@ -15,6 +15,8 @@ constexpr uint64_t kChunkSize = 64 * kKiB;
 constexpr uint64_t kYieldInterval = kMiB;
 constexpr uint64_t kMinSendfileLength = 64 * kKiB;
 constexpr Duration kHeldReadPollInterval = 20ms;
+// A throttled request completes at most this long after the throttle is removed.
+constexpr Duration kThrottleCheckInterval = 100ms;
 
 // Chunks end at multiples of kChunkSize, so that an aborted write is never cut inside a sector.
 uint64_t get_chunk_length(uint64_t offset, uint64_t end) {
@@ -56,10 +58,16 @@ TimePoint DiskExport::start_request(DiskOperation operation, uint64_t length) {
   if (device_.link != nullptr && operation == DiskOperation::kRead) {
     time = device_.link->add_transfer(SharedLink::Direction::kFromDisk, length, time);
   }
+  const bool has_payload = operation == DiskOperation::kRead || operation == DiskOperation::kWrite;
+  time = std::max(time, device_.faults.throttle.add_request(has_payload ? length : kBlockSize, now));
   return time + device_.faults.extra_latency.load();
 }
 
 Task<Status> DiskExport::finish_request(Status status, TimePoint completion_time, bool needs_sync) {
+  while (device_.faults.throttle.get_rate() != 0 && completion_time > loop_.get_time() + kThrottleCheckInterval) {
+    co_await completions_.wait_until(loop_.get_time() + kThrottleCheckInterval);
+    if (is_closed_ || device_.faults.throttle.get_rate() == 0) completion_time = {};
+  }
   if (status.ok() && needs_sync) status = co_await device_.sync_worker.sync_file();
   if (completion_time > loop_.get_time()) co_await completions_.wait_until(completion_time);
   // A preemption also fails the requests that were outstanding.

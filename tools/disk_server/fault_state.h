@@ -10,6 +10,7 @@
 
 #include "base/executor.h"
 #include "base/status.h"
+#include "tools/disk_server/disk_profile.h"
 #include "tools/disk_server/silent_corruption.h"
 
 namespace ecvol {
@@ -55,6 +56,7 @@ class UnreadableRanges {
 
 struct FaultState {
   std::atomic<Duration> extra_latency{};
+  Throttle throttle;
   std::atomic<bool> is_full = false;  // Writes fail with ENOSPC.
   UnreadableRanges unreadable_ranges;
   WriteFaults write_faults;

@@ -337,6 +337,23 @@ TEST_F(DiskServerTest, InjectsAndClearsLatencyAndLackOfSpace) {
   }
 }
 
+TEST_F(DiskServerTest, ThrottleDelaysRequestsUntilItIsRemoved) {
+  start_server();
+  DiskConnection& connection = connect_disk(kReserve);
+  ASSERT_TRUE(control.send_command("throttle 400KiB/s").ok());
+  const TimePoint start = std::chrono::steady_clock::now();
+  EXPECT_EQ(write_bytes(connection, 0, block), ErrorCode::kOk);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 10ms);
+  // At this rate the read would take over an hour.
+  ASSERT_TRUE(control.send_command("throttle 1").ok());
+  const std::jthread remover([&] {
+    std::this_thread::sleep_for(50ms);
+    EXPECT_TRUE(control.send_command("throttle 0").ok());
+  });
+  EXPECT_EQ(read_bytes(connection, 0), block);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 60ms);
+}
+
 TEST(SharedLinkTest, DisksShareEachDirection) {
   const TemporaryDirectory directory;
   const auto first = SharedLink::open_file(directory.get_path("link"), 1'000'000).value();

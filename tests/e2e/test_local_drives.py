@@ -1,0 +1,29 @@
+"""ecvol-bench on emulated NVMe drives. Nothing here depends on speed."""
+
+import json
+
+import pytest
+
+from harness import check_logs, run_program
+from test_benchmark import BENCH, RUN_TIMEOUT, SHORT_RUN, SMALLEST_SET
+from test_campaign import needs_loop_devices
+
+
+@needs_loop_devices
+def test_rebuild_and_disk_faults_on_emulated_drives(memory_directory):
+    if b"__tsan_init" in BENCH.read_bytes():
+        pytest.skip("TSan does not see that an io_uring completion orders the emulator's copy before the driver's")
+    output_directory = memory_directory / "output"
+    result = run_program(BENCH, "run", "--local-drives", *SMALLEST_SET, *SHORT_RUN, "--json",
+                         "--scenarios", "rebuild,disk_outage,slow_disk_reads,catch_up",
+                         "--parent-directory", memory_directory, "--output-directory", output_directory,
+                         timeout=RUN_TIMEOUT)
+    report = json.loads(result.stdout)
+    scenarios = {scenario["name"]: scenario for scenario in report["scenarios"]}
+    assert scenarios["rebuild"]["metrics"]["request_cpu_us"]["median"] > 0
+    assert scenarios["rebuild"]["runs"][0]["core_counts"]["disks/nvme-emulator"] > 0
+    assert scenarios["disk_outage"]["runs"][0]["counters"]["absences"] > 0
+    assert report["read_back_count"] == 2
+    assert report["totals"]["wrong_block_count"] == report["totals"]["failed_request_count"] == 0
+    check_logs(output_directory.glob("logs/*.log"))
+    assert list(memory_directory.iterdir()) == [output_directory]

@@ -1,0 +1,40 @@
+// What the NVMe emulator shares with the process that sets up its drives. docs/benchmark.md describes the emulator.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <memory>
+#include <string>
+
+#include "tools/disk_server/disk_profile.h"
+
+namespace ecvol {
+
+// An environment variable with comma-separated CPUs, each of which gets one emulator thread.
+inline constexpr const char* kEmulatorCpusVariable = "ECVOL_EMULATOR_CPUS";
+inline constexpr const char* kEmulatorThreadName = "nvme-emulator";
+
+// Its initial value is all zeros.
+struct EmulatedDriveState {
+  std::atomic<uint64_t> unplug_count;  // Raised after the loop device has lost its capacity.
+  Throttle throttle;
+  alignas(64) std::atomic<TimePoint> busy_until;
+  std::atomic<uint64_t> command_count;
+  std::atomic<uint64_t> late_command_count;  // Completed over 100 microseconds after the time that the profile gives.
+};
+
+// A loop device is emulated if its backing file `image_path` has this file beside it. Returns null after an error.
+inline std::shared_ptr<EmulatedDriveState> map_drive_state(const std::string& image_path, bool creates_file) {
+  constexpr size_t kSize = sizeof(EmulatedDriveState);
+  const int file = open((image_path + ".state").c_str(), O_RDWR | O_CLOEXEC | (creates_file ? O_CREAT : 0), 0600);
+  if (file < 0) return nullptr;
+  void* const memory =
+      ftruncate(file, kSize) == 0 ? mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0) : MAP_FAILED;
+  close(file);
+  if (memory == MAP_FAILED) return nullptr;
+  return {static_cast<EmulatedDriveState*>(memory), [](void* address) { munmap(address, kSize); }};
+}
+
+}  // namespace ecvol

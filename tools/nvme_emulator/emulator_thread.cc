@@ -1,0 +1,221 @@
+#include "tools/nvme_emulator/emulator_thread.h"
+
+#include <liburing.h>
+
+#include <deque>
+#include <mutex>
+#include <queue>
+#include <sstream>
+#include <thread>
+
+#include "tools/disk_server/copy_past_cache.h"
+
+namespace ecvol {
+namespace {
+
+constexpr uint32_t kRingEntryCount = 1024;
+// A submission is divided among the threads in parts of this size, and a thread polls after transferring as much.
+constexpr uint64_t kBatchSize = 64 * kKiB;
+constexpr Duration kMaxLateness = 100us;
+constexpr Duration kPollDuration = 20ms;
+constexpr Duration kSleepDuration = 50us;
+constexpr Duration kThrottleCheckInterval = 1ms;
+
+TimePoint read_clock() {
+  return std::chrono::steady_clock::now();
+}
+
+std::vector<int> list_emulator_cpus() {
+  const char* const text = std::getenv(kEmulatorCpusVariable);
+  std::istringstream stream(text != nullptr ? text : "");
+  std::vector<int> cpus;
+  for (int cpu = 0; stream >> cpu; stream.ignore()) cpus.push_back(cpu);
+  errno = EINVAL;
+  check_system_call(!cpus.empty(), kEmulatorCpusVariable);
+  return cpus;
+}
+
+void configure_current_thread(const std::vector<int>& cpus) {
+  pthread_setname_np(pthread_self(), kEmulatorThreadName);
+  cpu_set_t mask{};
+  for (const int cpu : cpus) CPU_SET(cpu, &mask);
+  check_system_call(sched_setaffinity(0, sizeof(mask), &mask) == 0, "sched_setaffinity");
+}
+
+// A read leaves its buffer in no cache, as DMA does on a processor without direct cache access.
+void transfer_bytes(const EmulatedCommand& command) {
+  const iovec single_vector{command.buffer, command.length};
+  uint8_t* media = command.drive->content.data() + command.offset;
+  for (const iovec& vector : command.vectors.empty() ? std::span(&single_vector, 1) : std::span(command.vectors)) {
+    auto* const buffer = static_cast<uint8_t*>(vector.iov_base);
+    copy_past_cache(command.is_write ? media : buffer, {command.is_write ? buffer : media, vector.iov_len});
+    media += vector.iov_len;
+  }
+}
+
+// A futex would add system calls to the controller's threads.
+class SpinLock {
+ public:
+  void lock() {
+    for (uint32_t count = 1; flag_.test() || flag_.test_and_set(std::memory_order_acquire); ++count) {
+      if (count % 4096 == 0) sched_yield();
+    }
+  }
+  void unlock() { flag_.clear(std::memory_order_release); }
+
+ private:
+  std::atomic_flag flag_;
+};
+
+class EmulatorThread {
+ public:
+  void add_commands(std::span<EmulatedCommand> commands) {
+    const std::lock_guard lock(inbox_lock_);
+    std::ranges::move(commands, std::back_inserter(inbox_));
+    has_inbox_commands_.store(true, std::memory_order_relaxed);
+  }
+
+  [[noreturn]] void serve_commands(int cpu) {
+    configure_current_thread({cpu});
+    errno = -io_uring_queue_init(kRingEntryCount, &ring_, IORING_SETUP_SUBMIT_ALL);
+    check_system_call(errno == 0, "io_uring_queue_init");
+    for (TimePoint active_time;;) {
+      receive_commands();
+      release_throttled_commands();
+      const bool has_transferred = transfer_batch(small_commands_.empty() ? large_commands_ : small_commands_);
+      if (!completions_.empty()) active_time = read_clock();
+      post_completions();
+      if (has_transferred) continue;
+      read_clock() - active_time < kPollDuration ? std::this_thread::yield()
+                                                 : std::this_thread::sleep_for(kSleepDuration);
+    }
+  }
+
+ private:
+  struct Completion {
+    TimePoint time;
+    EmulatedDriveState* state;
+    int ring_descriptor;
+    uint32_t length;
+    uint64_t user_data;
+
+    bool operator>(const Completion& other) const { return time > other.time; }
+  };
+
+  void receive_commands() {
+    if (!has_inbox_commands_.load(std::memory_order_relaxed)) return;
+    {
+      const std::lock_guard lock(inbox_lock_);
+      received_commands_.swap(inbox_);
+      has_inbox_commands_.store(false, std::memory_order_relaxed);
+    }
+    for (EmulatedCommand& command : received_commands_) {
+      const TimePoint submission_time = command.time;
+      command.time = command.drive->state->throttle.add_request(command.length, submission_time);
+      command.time == submission_time ? schedule_command(command) : throttled_commands_.push_back(std::move(command));
+    }
+    received_commands_.clear();
+  }
+
+  void release_throttled_commands() {
+    if (throttled_commands_.empty() || read_clock() < throttle_check_time_ + kThrottleCheckInterval) return;
+    throttle_check_time_ = read_clock();
+    for (EmulatedCommand& command : std::exchange(throttled_commands_, {})) {
+      if (command.time > throttle_check_time_ && command.drive->state->throttle.get_rate() != 0) {
+        throttled_commands_.push_back(std::move(command));
+      } else {
+        command.time = throttle_check_time_;
+        schedule_command(command);
+      }
+    }
+  }
+
+  // Moves from `command`.
+  void schedule_command(EmulatedCommand& command) {
+    const OperationLimits& limits = command.is_write ? kNvmeWrite : kNvmeRead;
+    EmulatedDriveState& state = *command.drive->state;
+    command.time =
+        occupy_timeline(state.busy_until, command.time, limits.get_occupancy(command.length)) + limits.latency;
+    state.command_count.fetch_add(1, std::memory_order_relaxed);
+    (command.length < kBatchSize ? small_commands_ : large_commands_).push_back(std::move(command));
+  }
+
+  bool transfer_batch(std::deque<EmulatedCommand>& commands) {
+    uint64_t byte_count = 0;
+    for (; !commands.empty() && byte_count < kBatchSize; commands.pop_front()) {
+      const EmulatedCommand& command = commands.front();
+      transfer_bytes(command);
+      byte_count += command.length;
+      completions_.push(
+          {command.time, command.drive->state.get(), command.ring_descriptor, command.length, command.user_data});
+    }
+    return byte_count != 0;
+  }
+
+  void post_completions() {
+    const TimePoint now = read_clock();
+    for (; !completions_.empty() && completions_.top().time <= now && io_uring_sq_space_left(&ring_) != 0;
+         completions_.pop()) {
+      const Completion& completion = completions_.top();
+      if (now - completion.time > kMaxLateness)
+        completion.state->late_command_count.fetch_add(1, std::memory_order_relaxed);
+      io_uring_sqe* const entry = io_uring_get_sqe(&ring_);
+      io_uring_prep_msg_ring(entry, completion.ring_descriptor, completion.length, completion.user_data, 0);
+      entry->flags = IOSQE_CQE_SKIP_SUCCESS;
+    }
+    if (io_uring_sq_ready(&ring_) != 0) io_uring_submit(&ring_);
+    // A message fails only if its event loop has ended.
+    io_uring_cq_advance(&ring_, io_uring_cq_ready(&ring_));
+  }
+
+  SpinLock inbox_lock_;
+  std::atomic<bool> has_inbox_commands_ = false;
+  std::vector<EmulatedCommand> inbox_;
+
+  alignas(64) io_uring ring_{};
+  std::vector<EmulatedCommand> received_commands_;
+  std::vector<EmulatedCommand> throttled_commands_;
+  TimePoint throttle_check_time_;
+  // Small commands go first, because the timeline already holds their wait behind large ones of the same drive.
+  std::deque<EmulatedCommand> small_commands_;
+  std::deque<EmulatedCommand> large_commands_;
+  std::priority_queue<Completion, std::vector<Completion>, std::greater<>> completions_;
+};
+
+// The threads run until the process ends.
+std::vector<EmulatorThread*> start_threads() {
+  std::vector<EmulatorThread*> threads;
+  for (const int cpu : list_emulator_cpus())
+    std::thread(&EmulatorThread::serve_commands, threads.emplace_back(new EmulatorThread), cpu).detach();
+  return threads;
+}
+
+}  // namespace
+
+void start_emulated_commands(std::vector<EmulatedCommand>& commands) {
+  static const std::vector<EmulatorThread*> threads = start_threads();
+  thread_local size_t batch_count = gettid();
+  const TimePoint now = read_clock();
+  for (auto command = commands.begin(); command != commands.end();) {
+    const auto first = command;
+    for (uint64_t byte_count = 0; command != commands.end() && byte_count < kBatchSize; ++command) {
+      command->time = now;
+      byte_count += command->length;
+    }
+    threads[batch_count++ % threads.size()]->add_commands({first, command});
+  }
+  commands.clear();
+}
+
+void zero_emulated_range(const EmulatedDrive& drive, uint64_t offset, uint64_t length) {
+  configure_current_thread(list_emulator_cpus());
+  Throttle& throttle = drive.state->throttle;
+  const TimePoint release_time = throttle.add_request(kBlockSize, read_clock());
+  while (throttle.get_rate() != 0 && read_clock() < release_time) std::this_thread::sleep_for(kThrottleCheckInterval);
+  for (const uint64_t end = offset + length; offset < end; offset += kBatchSize) {
+    std::memset(drive.content.data() + offset, 0, std::min(kBatchSize, end - offset));
+    std::this_thread::yield();
+  }
+}
+
+}  // namespace ecvol
