@@ -14,7 +14,7 @@ def run_scale_model(directory, *arguments, expected_status=0):
                          "--threads", "1", "--writes-per-second", "1500", "--block-stride", "128",
                          "--parent-directory", directory, "--output-directory", directory / "output", *arguments,
                          timeout=1800, expected_status=expected_status)
-    assert list(directory.iterdir()) == [directory / "output"]
+    assert list(directory.glob("*/*.img")) == []
     return result
 
 
