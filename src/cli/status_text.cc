@@ -105,6 +105,18 @@ std::string format_checksum_status(const SetStatus& status) {
   return fmt::format("none: their table needs {} more of free space", format_size(checksums.missing_bytes));
 }
 
+std::string describe_scrub_progress(const ScrubStatus& scrub) {
+  const bool are_rows_complete = scrub.cursor_bytes >= scrub.total_bytes;
+  if (are_rows_complete && scrub.remaining_journal_bytes == 0) return "in the metadata and the last repairs";
+  std::string text = are_rows_complete
+                         ? fmt::format("in the journals, {} to read", format_size(scrub.remaining_journal_bytes))
+                         : format_progress(scrub.cursor_bytes, scrub.total_bytes);
+  if (scrub.bytes_per_second != 0) text += ", " + format_rate(scrub.bytes_per_second);
+  if (scrub.eta_seconds != 0)
+    text += fmt::format(", {} remaining", format_duration(std::chrono::seconds(scrub.eta_seconds)));
+  return text;
+}
+
 void append_resources(std::string& text, const SetStatus& status) {
   append_field(text, "redundancy",
                status.tolerated_failure_count == 0
@@ -174,8 +186,7 @@ std::string format_scrub_status(const ScrubStatus& scrub) {
   const std::string findings = fmt::format("{} repaired, {}", format_count(scrub.repaired_block_count, "block"),
                                            format_count(scrub.corrupt_row_count, "corrupt row"));
   if (scrub.state != ScrubState::kIdle) {
-    return fmt::format("{} {}, {}", get_name(scrub.state), format_progress(scrub.cursor_bytes, scrub.total_bytes),
-                       findings);
+    return fmt::format("{} {}, {}", get_name(scrub.state), describe_scrub_progress(scrub), findings);
   }
   const absl::Time start_time = absl::FromUnixSeconds(static_cast<int64_t>(scrub.start_unix_seconds));
   return fmt::format("finished, started {}: {}",

@@ -60,6 +60,18 @@ TEST(StatusTextTest, SetWithBadBlocksOrAWarningIsNotCalledHealthy) {
   EXPECT_THAT(format_status(status, "ecvol"), Not(HasSubstr("healthy")));
 }
 
+TEST(StatusTextTest, RunningScrubShowsItsRateAndNever100Percent) {
+  ScrubStatus scrub{.state = ScrubState::kRunning,
+                    .total_bytes = 4 * kGiB,
+                    .cursor_bytes = kGiB,
+                    .remaining_journal_bytes = 2 * kGiB,
+                    .bytes_per_second = 50'000'000,
+                    .eta_seconds = 70};
+  EXPECT_THAT(format_scrub_status(Json(scrub).get<ScrubStatus>()), HasSubstr("25.0%, 50.0 MB/s, 1m10s remaining"));
+  scrub.cursor_bytes = scrub.total_bytes;
+  EXPECT_THAT(format_scrub_status(scrub), HasSubstr("running in the journals, 2.00 GiB to read, 50.0 MB/s, 1m10s"));
+}
+
 TEST(StatusTextTest, StandbyClaimsNoRedundancyOrCapacity) {
   const std::string text = format_status({.reason = "another controller is active"}, "ecvol");
   EXPECT_THAT(text, HasSubstr("another controller is active"));
