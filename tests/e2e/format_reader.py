@@ -12,7 +12,7 @@ SLOT_SIZE = 16384
 BACKUP_OFFSET = 2**20
 ZERO_BLOCK = bytes(BLOCK_SIZE)
 DIRTY, REPAIRABLE, CONTRADICTED, LOST = range(4)
-ERASE, INSERT, INSERT_DATA = range(3)
+ERASE, INSERT, INSERT_DATA, OMISSION, INSERT_GROUPS = range(5)
 WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
 SECTOR_SIZE = 512
 WITNESS_FLAG, DATA_FLAG, BLOCK_WITNESS_COUNT = 16, 32, 204
@@ -111,6 +111,9 @@ def parse_superblock(body, version):
             terms=lambda: reader.read_list(lambda: reader.read_ints(3)),
             former_locations=lambda: reader.read_list(read_pair))
     superblock.hash_secret = reader.read_bytes() if version >= 3 else b""
+    superblock.alternates = reader.read_list(
+        lambda: reader.read_struct("member is_replacement disk", disk=read_member)) if version >= 3 else []
+    superblock.log_indexes = reader.read_bytes() if version >= 3 else b""
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     assert reader.read() == b""
     return superblock
@@ -144,7 +147,7 @@ def parse_bitmap(data):
         yield from (high_bits << 16 | value for value in values)
 
 
-def parse_state_log(log, slot_count, holds_data):
+def parse_state_log(log, slot_count, log_indexes, holds_data):
     """Returns the sets of rows by (slot, mark)."""
     reader = FieldReader(log)
     marks: dict[tuple[int, int], set[int]] = defaultdict(set)
@@ -153,8 +156,11 @@ def parse_state_log(log, slot_count, holds_data):
             marks[divmod(index, 4)].update(key << 24 | value for value in parse_bitmap(bitmap))
     while reader.tell() < len(log):
         slot, mark, kind, first_row, row_count = reader.read_ints(5)
-        rows = (row for row in range(first_row, first_row + row_count) if kind != INSERT_DATA or holds_data(slot, row))
+        groups = parse_bitmap(reader.read_bytes()) if kind == INSERT_GROUPS else [0]
+        rows = (first_row + group * row_count + index for group in groups for index in range(row_count))
+        rows = (row for row in rows if kind != INSERT_DATA or holds_data(slot, row))
         (marks[slot, mark].difference_update if kind == ERASE else marks[slot, mark].update)(rows)
+    marks.update({(slot, mark): marks[index, mark] for slot, index in enumerate(log_indexes) for mark in (0, 1)})
     return marks
 
 
@@ -264,6 +270,7 @@ class SetReader:
                 for superblock, image in self.members.values()]
         self.marks = parse_state_log(
             next(log for log in logs if compute_crc(log) == state.state_log_crc), self.member_count + 1,
+            state.log_indexes,
             lambda member, row: (member - row // state.strip_block_count) % self.member_count < state.data_count)
         self.journals = self.read_journals()
         self.versions = defaultdict(list)  # By address: (sequence, block) in commit order.

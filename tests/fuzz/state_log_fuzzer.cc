@@ -1,6 +1,5 @@
-// Feeds state logs to Validity, and checks that the marks of an accepted log behave as sets. CRoaring is not
-// instrumented, so these checks are what exposes a malformed bitmap. The first byte selects the valid log that the rest
-// modifies.
+// Feeds state logs to Validity, and checks that the marks of an accepted log behave as sets. The first byte
+// selects the valid log that the rest modifies.
 #include "engine/metadata/validity.h"
 #include "fuzz/fuzz_input.h"
 #include "unit/format/example_set.h"
@@ -10,7 +9,7 @@ namespace ecvol {
 namespace {
 
 constexpr size_t kMaxListedRowCount = 6000;
-// Its rows span two bitmaps of a RowSet.
+// Its rows span two parts of a RowSet.
 const Layout kLayout = make_layout(2, 1, 70 * kGiB);
 
 // A snapshot with `row_count` marks, `stride` rows apart, and then one change.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "base/archive.h"
 
@@ -34,6 +35,18 @@ bool are_addresses_valid(const Checkpoint& checkpoint) {
          std::ranges::all_of(checkpoint.spare_addresses, is_valid);
 }
 
+bool are_alternates_valid(const Checkpoint& checkpoint, const Layout& layout) {
+  std::vector<uint8_t> slots(checkpoint.log_indexes.empty() ? 0 : layout.get_tracked_slot_count());
+  std::iota(slots.begin(), slots.end(), 0);
+  return std::ranges::is_permutation(checkpoint.log_indexes, slots) &&
+         checkpoint.alternates.size() <= kMaxAlternateCount &&
+         std::ranges::all_of(checkpoint.alternates, [&](const AlternateRecord& alternate) {
+           return alternate.member < layout.get_member_count() &&
+                  checkpoint.find_alternate(alternate.member) == &alternate &&
+                  alternate.disk.address.size() <= kMaxAddressLength && alternate.disk.cursor <= layout.get_row_count();
+         });
+}
+
 bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
   if (checkpoint.id == CheckpointId{}) return encode_value(checkpoint) == encode_value(Checkpoint{});
   const size_t lane_count = checkpoint.journals.size() / 2;
@@ -43,13 +56,18 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          checkpoint.state_log_length <= layout.get_state_log_size() &&
          checkpoint.state_log_snapshot_length <= checkpoint.state_log_length &&
          checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
-         are_addresses_valid(checkpoint) && checkpoint.checksums.is_valid(layout) &&
+         are_addresses_valid(checkpoint) && are_alternates_valid(checkpoint, layout) &&
+         checkpoint.checksums.is_valid(layout) &&
          (checkpoint.hash_secret.empty() || checkpoint.hash_secret.size() == kHashSecretSize) &&
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
 
 Superblock remove_optional_fields(Superblock superblock) {
   for (MemberRecord& record : superblock.checkpoint.slots) record.model = record.serial_number = record.drive_slot = "";
+  for (AlternateRecord& alternate : superblock.checkpoint.alternates) {
+    MemberRecord& record = alternate.disk;
+    record.address = record.model = record.serial_number = record.drive_slot = "";
+  }
   Lineage& lineage = superblock.checkpoint.lineage;
   if (!lineage.terms.empty()) lineage.terms = {lineage.terms.back()};
   lineage.former_locations.clear();
@@ -103,6 +121,11 @@ Bytes Checkpoint::ensure_hash_secret() {
     Executor::get_current().fill_secret(hash_secret);
   }
   return hash_secret;
+}
+
+const AlternateRecord* Checkpoint::find_alternate(uint32_t member) const {
+  const auto found = std::ranges::find(alternates, member, &AlternateRecord::member);
+  return found != alternates.end() ? &*found : nullptr;
 }
 
 std::optional<uint32_t> Checkpoint::find_slot(const Uuid& disk_uuid) const {

@@ -19,6 +19,7 @@ namespace ecvol {
 inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
+inline constexpr size_t kMaxAlternateCount = kMaxParityCount;
 
 struct Uuid {
   uint64_t high = 0;
@@ -54,6 +55,15 @@ struct MemberRecord {
     if (archive.has_version(2))
       archive(self.media_error_count, self.checksum_error_count, self.model, self.serial_number, self.drive_slot);
   }
+};
+
+// A second disk that holds rows of a member, and gets no writes. The state log has the rows that it lacks (M13).
+struct AlternateRecord {
+  uint32_t member = 0;
+  bool is_replacement = false;  // It waits for the incoming slot. Otherwise it is the member's former disk.
+  MemberRecord disk;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.member, self.is_replacement, self.disk); }
 };
 
 // Identifies the records of one journal. Records from start_sequence on are of `term`. Earlier ones are found through
@@ -113,6 +123,9 @@ struct Checkpoint {
   std::vector<std::string> spare_addresses;
   ChecksumRecord checksums;
   Lineage lineage;
+  std::vector<AlternateRecord> alternates{};  // At most one for each member.
+  // By tracked slot, the index of its dirty and repairable marks in the state log. Empty if that is the slot.
+  std::vector<uint8_t> log_indexes{};
   std::vector<uint8_t> hash_secret;  // Empty until a controller of format version 3 takes the set over.
 
   static void visit_fields(auto& self, auto& archive) {
@@ -121,10 +134,11 @@ struct Checkpoint {
             self.scrub, self.spare_addresses);
     if (archive.has_version(2))
       archive(self.state_log_snapshot_length, self.journal_region, self.checksums, self.lineage);
-    if (archive.has_version(3)) archive(self.hash_secret);
+    if (archive.has_version(3)) archive(self.hash_secret, self.alternates, self.log_indexes);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();
+  const AlternateRecord* find_alternate(uint32_t member) const;
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
   // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
   void move_slot(uint32_t slot, const std::string& address);
@@ -152,7 +166,8 @@ struct Superblock {
 };
 
 // The result is padded to whole blocks. Without a checkpoint it fits one 512-byte sector. If many addresses near
-// kMaxAddressLength leave no space in the slot, the drives' descriptions and the earlier terms' lineage are omitted.
+// kMaxAddressLength leave no space in the slot, the drives' descriptions, the alternates' addresses and the earlier
+// terms' lineage are omitted.
 AlignedBuffer encode_superblock(const Superblock& superblock);
 // Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
 // kUnimplemented if either has an unknown format version or feature flag.

@@ -30,7 +30,7 @@ T get_nth_largest(std::vector<T> values, size_t count) {
 Checkpointer::Checkpointer(Context& context, Sessions& sessions, Validity& validity)
     : context_(context),
       sessions_(sessions),
-      log_keeper_(context, sessions, validity),
+      log_keeper_(context, validity),
       heartbeat_interval_(context.timeouts.heartbeat_interval),
       slots_(context.layout.get_slot_count()) {
   for (Notifier* notifier : {&requested_, &built_, &progressed_}) context.scope.watch(*notifier);

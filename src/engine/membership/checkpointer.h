@@ -7,6 +7,7 @@
 
 #include "engine/membership/metadata_writer.h"
 #include "engine/membership/state_log_keeper.h"
+#include "engine/session/sessions.h"
 
 namespace ecvol {
 

@@ -12,8 +12,8 @@ constexpr uint64_t kMaxChangesLength = 4 * kMiB;
 
 }  // namespace
 
-StateLogKeeper::StateLogKeeper(Context& context, Sessions& sessions, Validity& validity)
-    : context_(context), sessions_(sessions), validity_(validity), capacity_(get_state_log_capacity(context.layout)) {
+StateLogKeeper::StateLogKeeper(Context& context, Validity& validity)
+    : context_(context), validity_(validity), capacity_(get_state_log_capacity(context.layout)) {
   context.scope.watch(compacted_);
 }
 
@@ -25,11 +25,7 @@ void StateLogKeeper::continue_log(const Checkpoint& checkpoint, std::vector<uint
 std::shared_ptr<const StateLog> StateLogKeeper::extend_log(Checkpoint& checkpoint, bool is_next_log_staged) {
   has_checksums_ = checkpoint.checksums.geometry.exists() && checkpoint.checksums.uncovered_rows.get_count() == 0;
   collect_changes(checkpoint);
-  if (!compaction_changes_ && !next_log_ && should_compact()) {
-    context_.scope.get_tasks().spawn(compact_log());
-    // A short snapshot is complete by now, and may have reset a cursor.
-    collect_changes(checkpoint);
-  }
+  if (!compaction_changes_ && !next_log_ && should_compact()) context_.scope.get_tasks().spawn(compact_log());
   if (next_log_ && (is_next_log_staged || next_log_->snapshot_length <= kStateLogPartSize || !log_ ||
                     log_->bytes.size() > log_->snapshot_length + 4 * kMaxChangesLength)) {
     log_ = std::exchange(next_log_, nullptr);
@@ -58,20 +54,22 @@ void StateLogKeeper::collect_changes(Checkpoint& checkpoint) {
 
 bool StateLogKeeper::should_compact() const {
   if (!log_ || (grouped_mark_count_ && validity_.count_damage_marks() <= *grouped_mark_count_ / 2)) return true;
+  // A snapshot is repeated only after changes in proportion to its length, which bounds the bytes that a change costs.
   // Half of the remaining capacity is left for the changes during the compaction.
   return log_->bytes.size() - log_->snapshot_length >
-         std::min(kMaxChangesLength, (capacity_ - log_->snapshot_length) / 2);
+         std::min(std::max(kMaxChangesLength, log_->snapshot_length / 4), (capacity_ - log_->snapshot_length) / 2);
 }
 
 Task<> StateLogKeeper::compact_log() {
   compaction_changes_.emplace();
   SnapshotBuilder builder(context_.layout, validity_, capacity_ * 3 / 4, has_checksums_,
-                          std::bind_front(&StateLogKeeper::report_overflow, this));
+                          std::bind_front(&StateLogKeeper::report_damage_overflow, this));
   std::optional<StateLog> snapshot;
   while (!(snapshot = builder.encode_next_part())) {
     if (!co_await context_.scope.sleep_for(1us)) co_return;
   }
-  grouped_mark_count_ = builder.has_grouped_marks() ? std::optional(validity_.count_damage_marks()) : std::nullopt;
+  grouped_mark_count_ = builder.has_grouped_damage() ? std::optional(validity_.count_damage_marks()) : std::nullopt;
+  report_dirty_groups(builder.get_dirty_group_row_count());
   snapshot->append_bytes(*compaction_changes_);
   if (snapshot->bytes.size() <= capacity_) next_log_ = std::make_shared<StateLog>(*std::move(snapshot));
   compaction_changes_.reset();
@@ -83,18 +81,23 @@ Task<> StateLogKeeper::wait_for_compaction() {
   co_await context_.scope.wait_until(compacted_, [&] { return !compaction_changes_; });
 }
 
-void StateLogKeeper::report_overflow(uint32_t slot, RowMark mark) {
-  if (mark == RowMark::kDirty) {
-    context_.counters.state_log_overflows.add();
-    context_.emit_event(EventSeverity::kWarning, "state_log_overflow",
-                        "member {} missed more rows than the state log holds and will be rebuilt in full", slot);
-    sessions_.changed.notify_all();
-  } else if (!grouped_mark_count_) {
-    context_.emit_event(EventSeverity::kCritical, "state_log_overflow",
-                        "the {} damaged blocks of member {} exceed the state log of {} bytes; after a restart, {}",
-                        validity_.count_marks(slot, mark), slot, capacity_,
-                        has_checksums_ ? "a scrub finds them again" : "the blocks around them count as damaged too");
-  }
+void StateLogKeeper::report_damage_overflow(uint32_t slot, RowMark mark) {
+  if (grouped_mark_count_) return;
+  context_.emit_event(EventSeverity::kCritical, "state_log_overflow",
+                      "the {} damaged blocks of member {} exceed the state log of {} bytes; after a restart, {}",
+                      validity_.count_marks(slot, mark), slot, capacity_,
+                      has_checksums_ ? "a scrub finds them again" : "the blocks around them count as damaged too");
+}
+
+void StateLogKeeper::report_dirty_groups(uint64_t group_row_count) {
+  const bool had_widened_dirty_rows = std::exchange(has_widened_dirty_rows_, group_row_count > 1);
+  if (!has_widened_dirty_rows_) return;
+  context_.counters.state_log_overflows.add();
+  if (had_widened_dirty_rows) return;
+  context_.emit_event(EventSeverity::kInfo, "dirty_rows_grouped",
+                      "the state log of {} bytes records dirty rows in groups of up to {}; after a restart, a catch-up "
+                      "copies whole groups",
+                      capacity_, group_row_count);
 }
 
 }  // namespace ecvol

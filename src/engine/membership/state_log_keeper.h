@@ -4,14 +4,14 @@
 #include <functional>
 
 #include "engine/metadata/state_log.h"
-#include "engine/session/sessions.h"
+#include "engine/session/context.h"
 
 namespace ecvol {
 
 // Belongs to the control thread.
 class StateLogKeeper {
  public:
-  StateLogKeeper(Context& context, Sessions& sessions, Validity& validity);
+  StateLogKeeper(Context& context, Validity& validity);
 
   // Goes on with the log from which the marks were loaded, so that the disks that have it need no new one.
   void continue_log(const Checkpoint& checkpoint, std::vector<uint8_t> bytes);
@@ -27,10 +27,10 @@ class StateLogKeeper {
   void collect_changes(Checkpoint& checkpoint);
   bool should_compact() const;
   Task<> compact_log();
-  void report_overflow(uint32_t slot, RowMark mark);
+  void report_damage_overflow(uint32_t slot, RowMark mark);
+  void report_dirty_groups(uint64_t group_row_count);
 
   Context& context_;
-  Sessions& sessions_;
   Validity& validity_;
   const uint64_t capacity_;
   std::shared_ptr<StateLog> log_;       // Null if changes did not fit.
@@ -39,8 +39,9 @@ class StateLogKeeper {
   std::optional<std::vector<uint8_t>> compaction_changes_;
   // The number of damage marks at the last compaction, if it had to record them in groups.
   std::optional<uint64_t> grouped_mark_count_;
-  bool has_checksums_ = false;  // For every row, by the checkpoint that is being built.
-  bool has_compacted_ = false;  // The first snapshot of a term is not counted as a compaction.
+  bool has_checksums_ = false;           // For every row, by the checkpoint that is being built.
+  bool has_compacted_ = false;           // The first snapshot of a term is not counted as a compaction.
+  bool has_widened_dirty_rows_ = false;  // In the last snapshot.
   Notifier compacted_;
 };
 

@@ -2,69 +2,86 @@
 
 #include <algorithm>
 
-#include "engine/metadata/portable_bitmap.h"
-
 namespace ecvol {
 namespace {
 
-// Bitmaps are encoded at about 250 MB/s (journal/large-state-log.md).
+// A step encodes about one part of a RowSet (journal/large-state-log.md).
 constexpr uint64_t kPartCost = 256 * kKiB;
+constexpr uint64_t kContainerCost = kKiB;
 constexpr uint64_t kGroupCost = 64;
-constexpr uint64_t kMaxCountLength = 3;  // Of a set's bitmap count.
 constexpr MarkChange kOmission{.kind = MarkChange::Kind::kOmission};
+
+// A log starts with the row sets in which format versions 1 and 2 kept their snapshot. Each is an empty list.
+uint64_t get_header_length(const Layout& layout) {
+  return layout.get_slot_count() * kRowMarks.size();
+}
 
 }  // namespace
 
-SnapshotBuilder::SnapshotBuilder(const Layout& layout, Validity& validity, uint64_t max_length, bool has_checksums,
-                                 OverflowHandler overflow_handler)
+SnapshotBuilder::SnapshotBuilder(const Layout& layout, const Validity& validity, uint64_t max_length,
+                                 bool has_checksums, DamageOverflowHandler overflow_handler)
     : layout_(layout),
       validity_(validity),
       max_length_(max_length),
       has_checksums_(has_checksums),
-      overflow_handler_(std::move(overflow_handler)) {
-  for (uint32_t slot = 0; slot < layout.get_slot_count(); ++slot) {
-    for (const RowMark mark : kRowMarks) sets_.push_back({.slot = slot, .mark = mark});
+      overflow_handler_(std::move(overflow_handler)),
+      dirty_rows_(layout, validity) {
+  for (uint32_t log_index = 0; log_index < layout.get_tracked_slot_count(); ++log_index) {
+    for (const RowMark mark : kDamageMarks) sets_.push_back({.log_index = log_index, .mark = mark});
   }
 }
 
 std::optional<StateLog> SnapshotBuilder::encode_next_part() {
   uint64_t cost = 0;
-  while (true) {
+  const uint64_t reserved_length = std::max(
+      dirty_rows_.get_min_length(), has_checksums_ ? std::min(dirty_rows_.estimate_length(), max_length_ / 2) : 0);
+  while (!log_) {
     for (EncodedSet& set : sets_) {
       while (set.next_row != UINT64_MAX) {
         if (cost >= kPartCost) return std::nullopt;
         cost += set.group_row_count == 0 ? encode_next_bitmap(set) : encode_next_group(set);
       }
     }
-    if (get_max_length() <= max_length_) return concatenate_sets();
-    shrink_largest_set();
+    if (get_damage_length() + reserved_length <= max_length_ || !shrink_largest_set()) log_ = concatenate_sets();
   }
+  for (uint64_t container_count = 0; !dirty_rows_.is_finished();) {
+    if (cost + container_count * kContainerCost >= kPartCost) return std::nullopt;
+    log_->append_bytes(dirty_rows_.encode_next_change(max_length_ - log_->bytes.size(), container_count));
+  }
+  log_->snapshot_length = log_->bytes.size();
+  ECVOL_CHECK(log_->snapshot_length <= max_length_, log_->snapshot_length, max_length_);
+  return std::move(log_);
 }
 
-bool SnapshotBuilder::has_grouped_marks() const {
+bool SnapshotBuilder::has_grouped_damage() const {
   return std::ranges::any_of(sets_, [](const EncodedSet& set) { return set.group_row_count != 0; });
 }
 
 uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
-  std::optional<RowSet::Part> part = validity_.copy_next_part(set.slot, set.mark, set.next_row);
-  set.next_row = part ? part->get_end_row() : UINT64_MAX;
-  if (!part) return 0;
-  const std::vector<uint8_t> bytes = encode_bitmap(part->bitmap);
-  set.encoder(part->key, bytes);
-  ++set.bitmap_count;
-  return bytes.size();
+  const RowSet& rows = validity_.get_logged_rows(set.log_index, set.mark);
+  const std::vector<uint64_t> next_rows = rows.list_rows({std::exchange(set.next_row, UINT64_MAX), UINT64_MAX}, 1);
+  if (next_rows.empty()) return 0;
+  const uint64_t part_index = next_rows.front() / RowSet::kPartRowCount;
+  set.next_row = (part_index + 1) * RowSet::kPartRowCount;
+  const PortableBitmap bitmap = rows.copy_part(part_index);
+  if (bitmap.get_container_count() == 0) return 0;
+  set.encoder(MarkChange{static_cast<uint8_t>(set.log_index), set.mark, MarkChange::Kind::kInsertGroups,
+                         part_index * RowSet::kPartRowCount, 1},
+              bitmap.encode_bytes());
+  return bitmap.get_container_count() * kContainerCost;
 }
 
 uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
   const uint64_t row_count = layout_.get_row_count();
-  const std::vector<uint64_t> rows = validity_.list_marks(set.slot, set.mark, {set.next_row, row_count}, 1);
+  const uint32_t slot = validity_.find_slot(set.log_index, set.mark);
+  const std::vector<uint64_t> rows = validity_.list_marks(slot, set.mark, {set.next_row, row_count}, 1);
   if (rows.empty()) {
     encode_open_range(set);
     set.next_row = UINT64_MAX;
     return kGroupCost;
   }
-  // The catalog is loaded without the checksums, and nothing checks the incoming disk.
-  const uint64_t first_checked_row = has_checksums_ && set.slot != layout_.get_incoming_slot()
+  // The catalog is loaded without the checksums, and nothing checks a disk that is no member.
+  const uint64_t first_checked_row = has_checksums_ && slot < layout_.get_member_count()
                                          ? layout_.get_first_volume_extent() * layout_.get_extent_row_count()
                                          : row_count;
   const bool is_checked = rows.front() >= first_checked_row;
@@ -72,7 +89,7 @@ uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
   const RowRange group{std::max(begin, is_checked ? first_checked_row : 0),
                        std::min(begin + set.group_row_count, is_checked ? row_count : first_checked_row)};
   set.next_row = group.end;
-  if (is_checked && !validity_.is_fully_marked(set.slot, set.mark, group)) {
+  if (is_checked && !validity_.is_fully_marked(slot, set.mark, group)) {
     set.has_omitted_marks = true;
     return kGroupCost;
   }
@@ -89,50 +106,39 @@ void SnapshotBuilder::encode_open_range(EncodedSet& set) {
   // Only data blocks can be lost.
   const auto kind = set.mark == RowMark::kLost ? MarkChange::Kind::kInsertData : MarkChange::Kind::kInsert;
   if (range.get_count() != 0)
-    set.encoder(MarkChange{static_cast<uint8_t>(set.slot), set.mark, kind, range.begin, range.get_count()});
+    set.encoder(MarkChange{static_cast<uint8_t>(set.log_index), set.mark, kind, range.begin, range.get_count()});
 }
 
-uint64_t SnapshotBuilder::get_max_length() {
-  uint64_t length = encode_value(kOmission).size();
-  for (EncodedSet& set : sets_) length += kMaxCountLength + set.encoder.get_bytes().size();
+uint64_t SnapshotBuilder::get_damage_length() {
+  uint64_t length = get_header_length(layout_) + encode_value(kOmission).size();
+  for (EncodedSet& set : sets_) length += set.encoder.get_bytes().size();
   return length;
 }
 
-void SnapshotBuilder::shrink_largest_set() {
+bool SnapshotBuilder::shrink_largest_set() {
   EncodedSet* largest = nullptr;
-  const auto get_priority = [](EncodedSet& set) {
-    return std::pair(set.mark == RowMark::kDirty, set.encoder.get_bytes().size());
-  };
   for (EncodedSet& set : sets_) {
     if (set.encoder.get_bytes().empty() || set.group_row_count >= layout_.get_row_count()) continue;
-    if (largest == nullptr || get_priority(set) > get_priority(*largest)) largest = &set;
+    if (largest == nullptr || set.encoder.get_bytes().size() > largest->encoder.get_bytes().size()) largest = &set;
   }
-  // Otherwise every set is one change of at most 17 bytes.
-  ECVOL_CHECK(largest != nullptr);
-  uint64_t group_row_count = 0;
-  if (largest->mark == RowMark::kDirty) {
-    validity_.reset_slot(largest->slot, 0);
-  } else {
-    // An extent belongs to one volume, so the first step affects no other.
-    group_row_count = std::max(2 * largest->group_row_count, layout_.get_extent_row_count());
-  }
-  if (largest->group_row_count == 0) overflow_handler_(largest->slot, largest->mark);
-  *largest = {.slot = largest->slot, .mark = largest->mark, .group_row_count = group_row_count};
+  if (largest == nullptr) return false;
+  if (largest->group_row_count == 0)
+    overflow_handler_(validity_.find_slot(largest->log_index, largest->mark), largest->mark);
+  // An extent belongs to one volume, so the first step affects no other.
+  *largest = {.log_index = largest->log_index,
+              .mark = largest->mark,
+              .group_row_count = std::max(2 * largest->group_row_count, layout_.get_extent_row_count())};
+  return true;
 }
 
 StateLog SnapshotBuilder::concatenate_sets() {
   StateLog log;
-  log.bytes.reserve(2 * get_max_length());
-  for (EncodedSet& set : sets_) {
-    log.append_bytes(encode_value(set.bitmap_count));
-    if (set.group_row_count == 0) log.append_bytes(set.encoder.get_bytes());
-  }
-  for (EncodedSet& set : sets_) {
-    if (set.group_row_count != 0) log.append_bytes(set.encoder.get_bytes());
-  }
+  // A reallocation would copy the whole log in one step.
+  log.bytes.reserve(2 * std::min(max_length_, get_damage_length() + dirty_rows_.estimate_length()));
+  log.append_bytes(std::vector<uint8_t>(get_header_length(layout_)));
+  for (EncodedSet& set : sets_) log.append_bytes(set.encoder.get_bytes());
   log.has_omitted_marks = std::ranges::any_of(sets_, &EncodedSet::has_omitted_marks);
   if (log.has_omitted_marks) log.append_bytes(encode_value(kOmission));
-  log.snapshot_length = log.bytes.size();
   return log;
 }
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "engine/metadata/validity.h"
+#include "engine/metadata/dirty_row_encoder.h"
 
 namespace ecvol {
 
@@ -27,48 +27,52 @@ struct StateLog {
 // Encodes the marks in short steps, between which they may change. The result is exact once every change since the
 // builder's construction has been appended, because a change sets its rows regardless of their previous state.
 //
-// The result always fits `max_length`, if that is at least 3 KiB. For that, the builder first gives up dirty rows,
-// whose slot is then rebuilt in full. Then it records damage in whole groups of rows, in the log only (M8). With
-// `has_checksums` it omits a group that is only partly damaged, because the checksums find that damage again. Otherwise
-// it widens the marks to the group.
+// The result always fits `max_length`, if that is at least 3 KiB. For that, the builder widens the dirty rows (M12),
+// and records damage in whole groups of rows (M8), both in the log only. With `has_checksums` it omits a group that is
+// only partly damaged, because the checksums find that damage again, and it keeps up to half of the length for the
+// dirty rows. Otherwise it widens the damage marks to the group, and only if they alone exceed the length.
 class SnapshotBuilder {
  public:
-  using OverflowHandler = std::function<void(uint32_t slot, RowMark mark)>;
+  using DamageOverflowHandler = std::function<void(uint32_t slot, RowMark mark)>;
 
-  SnapshotBuilder(const Layout& layout, Validity& validity, uint64_t max_length, bool has_checksums,
-                  OverflowHandler overflow_handler);
+  SnapshotBuilder(const Layout& layout, const Validity& validity, uint64_t max_length, bool has_checksums,
+                  DamageOverflowHandler overflow_handler);
 
-  // Works for about a millisecond. Returns the snapshot when it is complete.
+  // Works for a few milliseconds. Returns the snapshot when it is complete.
   std::optional<StateLog> encode_next_part();
-  bool has_grouped_marks() const;
+  bool has_grouped_damage() const;
+  // Is 1 if the dirty rows are exact.
+  uint64_t get_dirty_group_row_count() const { return dirty_rows_.get_max_group_row_count(); }
 
  private:
-  // The rows of one slot that have one mark.
+  // The rows of one slot that have one damage mark.
   struct EncodedSet {
-    uint32_t slot = 0;
-    RowMark mark = RowMark::kDirty;
-    uint64_t group_row_count = 0;  // Zero selects bitmaps. Otherwise `encoder` holds changes.
+    uint32_t log_index = 0;
+    RowMark mark = RowMark::kRepairable;
+    uint64_t group_row_count = 0;  // Zero selects bitmaps, and any other value ranges.
     uint64_t next_row = 0;
-    uint64_t bitmap_count = 0;
     bool has_omitted_marks = false;
     RowRange open_range;  // The latest consecutive groups with a mark, which are not yet encoded.
     Encoder encoder;
   };
 
-  // These two return the cost of their step, in bytes of bitmap that take the same time.
+  // These two return the cost of their step.
   uint64_t encode_next_bitmap(EncodedSet& set);
   uint64_t encode_next_group(EncodedSet& set);
   void encode_open_range(EncodedSet& set);
-  uint64_t get_max_length();
-  void shrink_largest_set();
+  uint64_t get_damage_length();
+  // Returns false if every set is one change.
+  bool shrink_largest_set();
   StateLog concatenate_sets();
 
   const Layout& layout_;
-  Validity& validity_;
+  const Validity& validity_;
   const uint64_t max_length_;
   const bool has_checksums_;
-  const OverflowHandler overflow_handler_;
+  const DamageOverflowHandler overflow_handler_;
   std::vector<EncodedSet> sets_;
+  DirtyRowEncoder dirty_rows_;
+  std::optional<StateLog> log_;  // Exists once the damage is encoded.
 };
 
 }  // namespace ecvol

@@ -5,32 +5,13 @@
 namespace ecvol {
 namespace {
 constexpr std::array kInvalidMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted};
-constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
-// Applies single-row changes in row order. In log order each one would miss the processor's cache several times.
-class RowSetUpdater {
- public:
-  void add_change(RowSet& rows, RowRange range, bool is_insertion) {
-    if (range.get_count() == 1) {
-      changes_.emplace_back(range.begin, changes_.size(), is_insertion);
-      return;
-    }
-    apply_changes(rows);
-    apply_change(rows, range, is_insertion);
-  }
+// These marks describe a disk, and move with it between slots.
+constexpr std::array kDiskMarks = {RowMark::kDirty, RowMark::kRepairable};
 
-  void apply_changes(RowSet& rows) {
-    std::ranges::sort(changes_);
-    for (const auto& [row, index, is_insertion] : changes_) apply_change(rows, {row, row + 1}, is_insertion);
-    changes_.clear();
-  }
-
- private:
-  static void apply_change(RowSet& rows, RowRange range, bool is_insertion) {
-    is_insertion ? rows.insert_range(range) : rows.erase_range(range);
-  }
-
-  std::vector<std::tuple<uint64_t, uint32_t, bool>> changes_;  // The row, the index in log order, and is_insertion.
-};
+void assign_bit(std::atomic<uint64_t>& bits, uint32_t index, bool value) {
+  const uint64_t bit = BitMask::make_single(index).bits;
+  if (((bits.load() & bit) != 0) != value) bits ^= bit;
+}
 
 // Calls `visit` for each run of rows in `range` in which `member` holds data.
 void visit_data_rows(const Layout& layout, uint32_t member, RowRange range, const auto& visit) {
@@ -48,11 +29,16 @@ void visit_data_rows(const Layout& layout, uint32_t member, RowRange range, cons
 
 }  // namespace
 
-Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_slot_count()) {}
+Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_tracked_slot_count()) {
+  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
+    for (std::atomic<MarkSet*>& mark_set : slots_[slot].mark_sets)
+      mark_set = &mark_sets_.emplace_back(layout.get_row_count(), slot);
+  }
+}
 
 BitMask Validity::get_invalid_members(uint64_t row) const {
   BitMask invalid;
-  for (const uint32_t member : BitMask{partly_invalid_slots_.load()} & layout_.get_all_members()) {
+  for (const uint32_t member : BitMask{partly_invalid_members_.load()}) {
     if (!is_block_valid(member, row)) invalid.insert(member);
   }
   return invalid;
@@ -68,14 +54,16 @@ bool Validity::is_block_valid(uint32_t slot, uint64_t row) const {
 }
 
 bool Validity::has_mark(uint32_t slot, RowMark mark, uint64_t row) const {
-  if (count_marks(slot, mark) == 0) return false;
-  const std::lock_guard lock(slots_[slot].mutex);
-  return slots_[slot].marks[to_index(mark)].contains(row);
+  return get_mark_set(slot, mark).rows.contains(row);
 }
 
 uint64_t Validity::count_marks(uint32_t slot, RowMark mark, RowRange range) const {
-  const std::lock_guard lock(slots_[slot].mutex);
-  return slots_[slot].marks[to_index(mark)].count_range(range);
+  return get_mark_set(slot, mark).rows.count_range(range);
+}
+
+uint64_t Validity::count_current_rows(uint32_t slot) const {
+  const uint64_t cursor = get_cursor(slot);
+  return cursor - std::min(cursor, count_marks(slot, RowMark::kDirty));
 }
 
 uint64_t Validity::count_bad_blocks() const {
@@ -85,46 +73,64 @@ uint64_t Validity::count_bad_blocks() const {
 }
 
 std::vector<uint64_t> Validity::list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const {
-  const std::lock_guard lock(slots_[slot].mutex);
-  return slots_[slot].marks[to_index(mark)].list_rows(range, max_count);
+  return get_mark_set(slot, mark).rows.list_rows(range, max_count);
 }
 
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
-  const std::lock_guard lock(slots_[slot].mutex);
+  const std::lock_guard lock(mutex_);
   change_marks(slot, mark, {row, row + 1}, true);
+  // A damage mark may stand for a parity that a destage did not write, and a loss may change the row's codeword.
+  track_write(slot, {row, row + 1});
+  if (mark != RowMark::kLost) return;
+  for (const uint32_t member : layout_.get_all_members()) track_write(member, {row, row + 1});
+}
+
+void Validity::remove_mark(uint32_t slot, RowMark mark, uint64_t row) {
+  const std::lock_guard lock(mutex_);
+  change_marks(slot, mark, {row, row + 1}, false);
 }
 
 void Validity::clear_damage(uint32_t slot, RowRange range) {
   for (const RowMark mark : kDamageMarks) {
     if (count_marks(slot, mark) == 0) continue;
-    const std::lock_guard lock(slots_[slot].mutex);
+    const std::lock_guard lock(mutex_);
     change_marks(slot, mark, range, false);
   }
 }
 
 bool Validity::try_omit(uint32_t slot, RowRange range) {
   Slot& state = slots_[slot];
-  std::unique_lock lock(state.mutex, std::defer_lock);
-  if (state.is_omittable) lock.lock();
-  if (!lock.owns_lock() || !state.is_omittable) return false;
+  if (!state.is_omittable && state.tracking_slot == kNoSlot) return false;
+  const std::lock_guard lock(mutex_);
+  track_write(slot, range);
+  if (!state.is_omittable) return false;
   if ((state.is_connected || !state.is_invalidatable) && range.end <= state.cursor &&
-      state.marks[to_index(RowMark::kDirty)].count_range(range) == 0) {
+      count_marks(slot, RowMark::kDirty, range) == 0) {
     return false;
   }
-  change_marks(slot, RowMark::kDirty, {range.begin, std::min<uint64_t>(range.end, state.cursor)}, true);
+  mark_dirty(slot, range);
   return true;
 }
 
 void Validity::replay_omission(uint32_t slot, uint64_t row) {
-  Slot& state = slots_[slot];
-  const std::lock_guard lock(state.mutex);
-  if (state.is_omittable && row < state.cursor) change_marks(slot, RowMark::kDirty, {row, row + 1}, true);
+  const std::lock_guard lock(mutex_);
+  track_write(slot, {row, row + 1});
+  if (slots_[slot].is_omittable) mark_dirty(slot, {row, row + 1});
+}
+
+void Validity::mark_dirty(uint32_t slot, RowRange range) {
+  change_marks(slot, RowMark::kDirty, {range.begin, std::min(range.end, get_cursor(slot))}, true);
+}
+
+void Validity::track_write(uint32_t slot, RowRange range) {
+  if (const uint32_t tracking_slot = slots_[slot].tracking_slot; tracking_slot != kNoSlot)
+    mark_dirty(tracking_slot, range);
 }
 
 bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
                                        std::span<const uint64_t> skipped_rows) {
   Slot& state = slots_[slot];
-  const std::lock_guard lock(state.mutex);
+  const std::lock_guard lock(mutex_);
   if (state.generation != generation || state.cursor != range.begin) return false;
   change_marks(slot, RowMark::kDirty, range, false);
   change_marks(slot, RowMark::kRepairable, range, false);
@@ -135,7 +141,7 @@ bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRa
 }
 
 void Validity::complete_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows) {
-  const std::lock_guard lock(slots_[slot].mutex);
+  const std::lock_guard lock(mutex_);
   if (slots_[slot].generation != generation) return;
   for (const uint64_t row : rows) {
     change_marks(slot, RowMark::kDirty, {row, row + 1}, false);
@@ -144,37 +150,37 @@ void Validity::complete_repair(uint32_t slot, uint64_t generation, std::span<con
 }
 
 void Validity::complete_repair(uint32_t slot, uint64_t generation, RowRange range) {
-  const std::lock_guard lock(slots_[slot].mutex);
+  const std::lock_guard lock(mutex_);
   if (slots_[slot].generation != generation) return;
   change_marks(slot, RowMark::kDirty, range, false);
   change_marks(slot, RowMark::kRepairable, range, false);
 }
 
 void Validity::suspect_member(uint32_t member, uint64_t row) {
-  const std::lock_guard lock(slots_[member].mutex);
+  const std::lock_guard lock(mutex_);
   if (std::exchange(slots_[member].suspected_row, row).value_or(row) != row)
     distrusted_members_ |= BitMask::make_single(member).bits;
 }
 
 void Validity::set_connected(uint32_t slot, bool is_connected) {
-  const std::lock_guard lock(slots_[slot].mutex);
+  const std::lock_guard lock(mutex_);
   slots_[slot].is_connected = is_connected;
 }
 
 void Validity::set_omittable(uint32_t slot, bool is_omittable) {
-  const std::lock_guard lock(slots_[slot].mutex);
+  const std::lock_guard lock(mutex_);
   slots_[slot].is_omittable = is_omittable;
   slots_[slot].is_invalidatable &= is_omittable;
 }
 
 void Validity::set_invalidatable(uint32_t slot) {
-  const std::lock_guard lock(slots_[slot].mutex);
+  const std::lock_guard lock(mutex_);
   slots_[slot].is_invalidatable = true;
 }
 
 bool Validity::try_finish_sync(uint32_t slot) {
   Slot& state = slots_[slot];
-  const std::lock_guard lock(state.mutex);
+  const std::lock_guard lock(mutex_);
   if (state.cursor < layout_.get_row_count() || count_marks(slot, RowMark::kDirty) != 0) return false;
   state.is_omittable = false;
   state.is_invalidatable = false;
@@ -183,65 +189,107 @@ bool Validity::try_finish_sync(uint32_t slot) {
 
 void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   Slot& state = slots_[slot];
-  const std::lock_guard lock(state.mutex);
+  const std::lock_guard lock(mutex_);
   ++state.generation;
   state.suspected_row.reset();
-  distrusted_members_ &= ~BitMask::make_single(slot).bits;
+  state.was_distrusted = false;
+  if (slot < layout_.get_member_count()) {
+    distrusted_members_ &= ~BitMask::make_single(slot).bits;
+  }
   state.cursor = cursor;
   update_summary(slot);
   for (const RowMark mark : kInvalidMarks) change_marks(slot, mark, {0, layout_.get_row_count()}, false);
 }
 
+void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
+  const std::lock_guard lock(mutex_);
+  const RowRange all_rows{0, layout_.get_row_count()};
+  for (const uint32_t slot : {first_slot, second_slot}) {
+    ++slots_[slot].generation;
+    if (slot < layout_.get_member_count()) slots_[slot].was_distrusted = get_distrusted_members().contains(slot);
+    for (const uint64_t row : list_marks(slot, RowMark::kContradicted, all_rows, SIZE_MAX))
+      mark_dirty(slot, {row, row + 1});
+    change_marks(slot, RowMark::kContradicted, all_rows, false);
+  }
+  Slot& first = slots_[first_slot];
+  Slot& second = slots_[second_slot];
+  first.cursor = second.cursor.exchange(first.cursor);
+  for (const RowMark mark : kDiskMarks)
+    first.mark_sets[to_index(mark)] = second.mark_sets[to_index(mark)].exchange(first.mark_sets[to_index(mark)]);
+  for (Slot& tracked : slots_) {
+    if (tracked.tracking_slot == first_slot) tracked.tracking_slot = second_slot;
+  }
+  std::swap(first.was_distrusted, second.was_distrusted);
+  std::swap(first.suspected_row, second.suspected_row);
+  for (const uint32_t slot : {first_slot, second_slot}) {
+    if (slot < layout_.get_member_count()) assign_bit(distrusted_members_, slot, slots_[slot].was_distrusted);
+    update_summary(slot);
+  }
+}
+
+void Validity::set_tracking_slot(uint32_t member, std::optional<uint32_t> tracking_slot) {
+  const std::lock_guard lock(mutex_);
+  slots_[member].tracking_slot = tracking_slot.value_or(kNoSlot);
+}
+
 void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion) {
-  Slot& state = slots_[slot];
-  RowSet& rows = state.marks[to_index(mark)];
+  auto& [rows, log_index, changes] = get_mark_set(slot, mark);
+  const bool was_empty = rows.is_empty();
   if (!(is_insertion ? rows.insert_range(range) : rows.erase_range(range))) return;
   const auto kind = is_insertion ? MarkChange::Kind::kInsert : MarkChange::Kind::kErase;
-  std::vector<MarkChange>& changes = state.changes[to_index(mark)];
-  if (!changes.empty() && changes.back().kind == kind &&
-      changes.back().first_row + changes.back().row_count == range.begin) {
+  if (rows.is_empty()) {
+    // The log may hold widened marks, which must not outlast the exact ones (M12).
+    changes.assign(1, {log_index, mark, kind, 0, layout_.get_row_count()});
+  } else if (!changes.empty() && changes.back().kind == kind &&
+             changes.back().first_row + changes.back().row_count == range.begin) {
     changes.back().row_count += range.get_count();
   } else {
-    changes.push_back({static_cast<uint8_t>(slot), mark, kind, range.begin, range.get_count()});
+    changes.push_back({log_index, mark, kind, range.begin, range.get_count()});
   }
-  const uint64_t previous_count = state.mark_counts[to_index(mark)].exchange(rows.get_count());
-  if (previous_count == 0 || rows.is_empty()) update_summary(slot);
+  if (was_empty || rows.is_empty()) update_summary(slot);
 }
 
 void Validity::update_summary(uint32_t slot) {
-  const uint64_t bit = BitMask::make_single(slot).bits;
-  if (get_cursor(slot) < layout_.get_row_count() ||
-      std::ranges::any_of(kInvalidMarks, [&](RowMark mark) { return count_marks(slot, mark) != 0; })) {
-    partly_invalid_slots_ |= bit;
-  } else {
-    partly_invalid_slots_ &= ~bit;
-  }
+  if (slot >= layout_.get_member_count()) return;
+  assign_bit(partly_invalid_members_, slot,
+             get_cursor(slot) < layout_.get_row_count() ||
+                 std::ranges::any_of(kInvalidMarks, [&](RowMark mark) { return count_marks(slot, mark) != 0; }));
 }
 
 std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
+  std::vector<std::vector<MarkChange>> changes_by_set;
+  {
+    const std::lock_guard lock(mutex_);
+    const bool is_recomputing =
+        checkpoint.checksums.was_damaged && checkpoint.checksums.uncovered_rows.get_count() != 0;
+    checkpoint.checksums.distrusted_members = is_recomputing ? get_distrusted_members() : BitMask{};
+    checkpoint.has_bad_blocks = count_damage_marks() != 0;
+    for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) checkpoint.slots[slot].cursor = get_cursor(slot);
+    for (AlternateRecord& alternate : checkpoint.alternates)
+      alternate.disk.cursor = get_cursor(layout_.get_alternate_slot(alternate.member));
+    checkpoint.log_indexes.clear();
+    for (uint32_t slot = 0; slot < slots_.size(); ++slot)
+      checkpoint.log_indexes.push_back(get_mark_set(slot, RowMark::kDirty).log_index);
+    if (std::ranges::is_sorted(checkpoint.log_indexes)) checkpoint.log_indexes.clear();
+    for (MarkSet& mark_set : mark_sets_) {
+      if (!mark_set.changes.empty()) changes_by_set.push_back(std::exchange(mark_set.changes, {}));
+    }
+  }
   Encoder log;
-  checkpoint.has_bad_blocks = false;
-  const bool is_recomputing = checkpoint.checksums.was_damaged && checkpoint.checksums.uncovered_rows.get_count() != 0;
-  checkpoint.checksums.distrusted_members = is_recomputing ? get_distrusted_members() : BitMask{};
-  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
-    Slot& state = slots_[slot];
-    decltype(state.changes) changes;
-    {
-      const std::lock_guard lock(state.mutex);
-      if (slot < checkpoint.slots.size()) checkpoint.slots[slot].cursor = state.cursor;
-      for (const RowMark mark : kDamageMarks) checkpoint.has_bad_blocks |= count_marks(slot, mark) != 0;
-      changes.swap(state.changes);
-    }
-    for (const std::vector<MarkChange>& changes_of_mark : changes) {
-      for (const MarkChange& change : changes_of_mark) log(change);
-    }
+  for (const std::vector<MarkChange>& changes : changes_by_set) {
+    for (const MarkChange& change : changes) log(change);
   }
   return std::move(log.get_bytes());
 }
 
-std::optional<RowSet::Part> Validity::copy_next_part(uint32_t slot, RowMark mark, uint64_t row) const {
-  const std::lock_guard lock(slots_[slot].mutex);
-  return slots_[slot].marks[to_index(mark)].copy_next_part(row);
+const RowSet& Validity::get_logged_rows(uint32_t log_index, RowMark mark) const {
+  return mark_sets_[log_index * kRowMarks.size() + to_index(mark)].rows;
+}
+
+uint32_t Validity::find_slot(uint32_t log_index, RowMark mark) const {
+  uint32_t slot = 0;
+  while (get_mark_set(slot, mark).log_index != log_index) ++slot;
+  return slot;
 }
 
 bool Validity::is_fully_marked(uint32_t slot, RowMark mark, RowRange range) const {
@@ -253,54 +301,76 @@ bool Validity::is_fully_marked(uint32_t slot, RowMark mark, RowRange range) cons
 
 uint64_t Validity::count_damage_marks() const {
   uint64_t count = 0;
-  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
+  for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
     for (const RowMark mark : kDamageMarks) count += count_marks(slot, mark);
   }
   return count;
 }
 
+void Validity::assign_log_indexes(std::span<const uint8_t> log_indexes) {
+  for (uint32_t slot = 0; slot < log_indexes.size(); ++slot) {
+    for (const RowMark mark : kDiskMarks)
+      slots_[slot].mark_sets[to_index(mark)] = &mark_sets_[log_indexes[slot] * kRowMarks.size() + to_index(mark)];
+  }
+}
+
+bool Validity::decode_change(Decoder& decoder) {
+  MarkChange change;
+  decoder(change);
+  if (!decoder.is_ok() || change.log_index >= slots_.size() || to_index(change.mark) >= kRowMarks.size()) return false;
+  RowSet& rows = mark_sets_[change.log_index * kRowMarks.size() + to_index(change.mark)].rows;
+  if (change.kind == MarkChange::Kind::kInsertGroups) {
+    std::vector<uint8_t> bitmap;
+    decoder(bitmap);
+    return rows.insert_groups(change.first_row, change.row_count, bitmap);
+  }
+  if (change.first_row > layout_.get_row_count() || change.row_count > layout_.get_row_count() - change.first_row)
+    return false;
+  const RowRange range{change.first_row, change.first_row + change.row_count};
+  switch (change.kind) {
+    case MarkChange::Kind::kErase:
+      rows.erase_range(range);
+      return true;
+    case MarkChange::Kind::kInsert:
+      rows.insert_range(range);
+      return true;
+    case MarkChange::Kind::kInsertData:
+      visit_data_rows(layout_, change.log_index, range, [&](RowRange data_rows) { rows.insert_range(data_rows); });
+      return true;
+    case MarkChange::Kind::kOmission:
+      has_omitted_marks_ = true;
+      return true;
+    default:
+      return false;
+  }
+}
+
 bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
   Decoder decoder(log);
-  std::vector<std::array<RowSetUpdater, kRowMarks.size()>> updaters(slots_.size());
-  for (Slot& state : slots_) {
-    for (size_t index = 0; index < state.marks.size() && !log.empty(); ++index) {
-      RowSet& rows = state.marks[index];
-      if (!rows.decode(decoder) || rows.count_range({0, layout_.get_row_count()}) != rows.get_count()) return false;
+  for (size_t index = 0; index < layout_.get_slot_count() * kRowMarks.size() && !log.empty(); ++index) {
+    uint32_t bitmap_count = 0;
+    for (decoder(bitmap_count); bitmap_count > 0 && decoder.is_ok(); --bitmap_count) {
+      uint32_t part_index = 0;
+      std::vector<uint8_t> bitmap;
+      decoder(part_index, bitmap);
+      if (!mark_sets_[index].rows.insert_groups(part_index * RowSet::kPartRowCount, 1, bitmap)) return false;
     }
   }
-  while (!decoder.is_at_end()) {
-    MarkChange change;
-    decoder(change);
-    if (!decoder.is_ok() || change.slot >= slots_.size() || to_index(change.mark) >= kRowMarks.size() ||
-        change.kind > MarkChange::Kind::kOmission || change.first_row > layout_.get_row_count() ||
-        change.row_count > layout_.get_row_count() - change.first_row) {
-      return false;
-    }
-    const size_t index = to_index(change.mark);
-    const auto add_change = [&](RowRange range) {
-      updaters[change.slot][index].add_change(slots_[change.slot].marks[index], range,
-                                              change.kind != MarkChange::Kind::kErase);
-    };
-    const RowRange range{change.first_row, change.first_row + change.row_count};
-    if (change.kind == MarkChange::Kind::kOmission) {
-      has_omitted_marks_ = true;
-    } else if (change.kind == MarkChange::Kind::kInsertData) {
-      visit_data_rows(layout_, change.slot, range, add_change);
-    } else {
-      add_change(range);
-    }
+  while (decoder.is_ok() && !decoder.is_at_end()) {
+    if (!decode_change(decoder)) return false;
   }
-  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
-    Slot& state = slots_[slot];
-    state.cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
-    for (size_t index = 0; index < state.marks.size(); ++index) {
-      updaters[slot][index].apply_changes(state.marks[index]);
-      state.mark_counts[index] = state.marks[index].get_count();
-    }
+  assign_log_indexes(checkpoint.log_indexes);
+  for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
+    slots_[slot].cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
     update_summary(slot);
   }
+  for (const AlternateRecord& alternate : checkpoint.alternates) {
+    const uint32_t slot = layout_.get_alternate_slot(alternate.member);
+    slots_[slot].cursor = alternate.disk.cursor;
+    slots_[alternate.member].tracking_slot = slot;
+  }
   distrusted_members_ = checkpoint.checksums.distrusted_members.bits;
-  return true;
+  return decoder.is_ok();
 }
 
 }  // namespace ecvol

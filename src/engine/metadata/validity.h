@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <vector>
 
@@ -18,24 +19,31 @@ enum class RowMark : uint8_t {
   kLost,  // The data block's value is unknown, so tenants get an error. Its bytes may be a valid part of the codeword.
 };
 inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
+inline constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 
 // An entry of the state log.
 struct MarkChange {
   // kInsertData skips the rows in which the slot holds parity. kOmission says that the snapshot lacks some such marks.
-  enum class Kind : uint8_t { kErase, kInsert, kInsertData, kOmission };
+  // kInsertGroups is followed by a bitmap of groups, each of `row_count` rows.
+  enum class Kind : uint8_t { kErase, kInsert, kInsertData, kOmission, kInsertGroups };
+  static constexpr uint64_t kMaxEncodedSize = 17;
 
-  uint8_t slot = 0;
+  uint8_t log_index = 0;
   RowMark mark = RowMark::kDirty;
   Kind kind = Kind::kErase;
   uint64_t first_row = 0;
   uint64_t row_count = 0;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.slot, self.mark, self.kind, self.first_row, self.row_count);
+    archive(self.log_index, self.mark, self.kind, self.first_row, self.row_count);
   }
 };
 
-// Thread-safe. Changes take effect in memory at once, and become durable with the next checkpoint.
+// Thread-safe, and the const methods take no lock. Changes take effect in memory at once, and become durable with the
+// next checkpoint.
+//
+// The state log names a set of marks by its log index. That is the slot, except that dirty and repairable marks keep
+// their index when their disk moves to another slot.
 class Validity {
  public:
   explicit Validity(const Layout& layout);
@@ -44,21 +52,24 @@ class Validity {
   BitMask get_invalid_members(uint64_t row) const;
   bool is_block_valid(uint32_t slot, uint64_t row) const;
   bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const;
-  uint64_t count_marks(uint32_t slot, RowMark mark) const { return slots_[slot].mark_counts[to_index(mark)].load(); }
+  uint64_t count_marks(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows.get_count(); }
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
   uint64_t count_bad_blocks() const;
   std::vector<uint64_t> list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const;
   uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
+  // The rows behind the cursor that are not dirty.
+  uint64_t count_current_rows(uint32_t slot) const;
   // Changes when the slot's content is declared unknown, which voids repairs in progress.
   uint64_t get_generation(uint32_t slot) const { return slots_[slot].generation.load(); }
 
   void add_mark(uint32_t slot, RowMark mark, uint64_t row);
+  void remove_mark(uint32_t slot, RowMark mark, uint64_t row);
   // Removes every mark but kDirty, because the blocks are getting new content.
   void clear_damage(uint32_t slot, RowRange range);
 
   // Whether writes to `range` may be left out. If so, the rows are invalid afterwards. This needs a committed
   // checkpoint that records the slot as out of sync, and either an invalid row in the range, or a disconnected disk
-  // that is invalidatable.
+  // that is invalidatable. Every write to a slot is preceded by this call, also when it is repeated.
   bool try_omit(uint32_t slot, RowRange range);
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
@@ -83,11 +94,18 @@ class Validity {
   bool try_finish_sync(uint32_t slot);
   // Starts again from `cursor`, with no marks but kLost.
   void reset_slot(uint32_t slot, uint64_t cursor);
+  // Swaps the cursors, the invalid rows and the distrust of two slots without a session. kLost stays with each slot.
+  // If `first_slot` was a tracking slot, `second_slot` is one afterwards.
+  void exchange_disks(uint32_t first_slot, uint32_t second_slot);
+  // From now on, each write to `member` makes its rows dirty in `tracking_slot`, whose disk does not get it (M13).
+  void set_tracking_slot(uint32_t member, std::optional<uint32_t> tracking_slot);
 
   // For the state log.
-  // Stores the cursors and the distrusted members in `checkpoint`, and returns the encoded changes since the last call.
+  // Stores the cursors, the log indexes and the distrusted members in `checkpoint`, and returns the encoded changes
+  // since the last call.
   std::vector<uint8_t> take_changes(Checkpoint& checkpoint);
-  std::optional<RowSet::Part> copy_next_part(uint32_t slot, RowMark mark, uint64_t row) const;
+  const RowSet& get_logged_rows(uint32_t log_index, RowMark mark) const;
+  uint32_t find_slot(uint32_t log_index, RowMark mark) const;
   // Whether every row of `range` has the mark, as far as it can: only data blocks can be lost.
   bool is_fully_marked(uint32_t slot, RowMark mark, RowRange range) const;
   // Counts every mark but kDirty.
@@ -98,29 +116,43 @@ class Validity {
   bool has_omitted_marks() const { return has_omitted_marks_; }
 
  private:
+  struct alignas(64) MarkSet {
+    MarkSet(uint64_t row_count, uint8_t set_log_index) : rows(row_count), log_index(set_log_index) {}
+
+    RowSet rows;
+    const uint8_t log_index;
+    std::vector<MarkChange> changes;
+  };
   struct alignas(64) Slot {
     std::atomic<uint64_t> cursor = 0;
     std::atomic<uint64_t> generation = 0;
-    std::array<std::atomic<uint64_t>, kRowMarks.size()> mark_counts{};
-    mutable std::mutex mutex;
-    std::array<RowSet, kRowMarks.size()> marks;
-    std::array<std::vector<MarkChange>, kRowMarks.size()> changes;
+    std::array<std::atomic<MarkSet*>, kRowMarks.size()> mark_sets{};
+    std::atomic<bool> is_omittable = false;
+    std::atomic<uint32_t> tracking_slot = kNoSlot;
     bool is_connected = false;
-    std::atomic<bool> is_omittable = false;  // Written under the mutex.
     bool is_invalidatable = false;
+    bool was_distrusted = false;  // When the disk last was a member.
     std::optional<uint64_t> suspected_row;
   };
+  static constexpr uint32_t kNoSlot = UINT32_MAX;
 
   static size_t to_index(RowMark mark) { return static_cast<size_t>(mark); }
-  // The slot's mutex is held for these two.
+  MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
+  void assign_log_indexes(std::span<const uint8_t> log_indexes);
+  [[nodiscard]] bool decode_change(Decoder& decoder);
+  // The mutex is held for these four.
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
+  void mark_dirty(uint32_t slot, RowRange range);
+  void track_write(uint32_t slot, RowRange range);
   void update_summary(uint32_t slot);
 
   const Layout layout_;
+  std::deque<MarkSet> mark_sets_;  // By log index, then by mark.
   std::vector<Slot> slots_;
-  std::atomic<uint64_t> partly_invalid_slots_ = 0;
+  std::atomic<uint64_t> partly_invalid_members_ = 0;
   std::atomic<uint64_t> distrusted_members_ = 0;
   bool has_omitted_marks_ = false;
+  alignas(64) std::mutex mutex_;  // Serializes the changes.
 };
 
 }  // namespace ecvol

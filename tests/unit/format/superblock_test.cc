@@ -44,7 +44,14 @@ TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
       .state_log_crc = UINT32_MAX,
       .scrub = {true, true, cursor, kMax, kMax, kMax, kMax},
       .spare_addresses = std::vector(kMaxSpareCount, address)};
+  Checkpoint& checkpoint = superblock.checkpoint;
+  for (uint32_t slot = layout.get_tracked_slot_count(); slot-- > 0;) checkpoint.log_indexes.push_back(slot);
+  for (uint32_t member = 0; member < kMaxAlternateCount; ++member) {
+    checkpoint.alternates.push_back({member, true, checkpoint.slots[0]});
+    checkpoint.alternates.back().disk.address.clear();
+  }
   const Superblock without_optional_fields = superblock;
+  for (AlternateRecord& alternate : checkpoint.alternates) alternate.disk.address = address;
   superblock.checkpoint.slots[0].model.resize(kSuperblockSlotSize, 'm');
   const AlignedBuffer slot = encode_superblock(superblock);
   EXPECT_LE(slot.size(), kSuperblockSlotSize);

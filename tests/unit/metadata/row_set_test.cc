@@ -1,7 +1,9 @@
 #include "engine/metadata/row_set.h"
 
 #include <bitset>
+#include <roaring/roaring.hh>
 #include <set>
+#include <thread>
 
 #include "engine/metadata/portable_bitmap.h"
 #include "unit/base/generators.h"
@@ -10,31 +12,26 @@ namespace ecvol {
 namespace {
 
 constexpr RowRange kAllRows{0, uint64_t{1} << 48};
-constexpr uint64_t kBitmapSize = uint64_t{1} << 24;
+constexpr uint64_t kRowCount = uint64_t{9} << 30;
 
 std::vector<uint64_t> list_all_rows(const RowSet& rows) {
   return rows.list_rows(kAllRows, SIZE_MAX);
 }
 
-std::vector<uint8_t> encode_rows(const RowSet& rows) {
-  std::vector<uint8_t> bitmaps;
-  uint64_t bitmap_count = 0;
-  for (auto part = rows.copy_next_part(0); part; part = rows.copy_next_part(part->get_end_row()), ++bitmap_count) {
-    Encoder encoder;
-    encoder(part->key, encode_bitmap(part->bitmap));
-    std::ranges::copy(encoder.get_bytes(), std::back_inserter(bitmaps));
+// Also checks that CRoaring reads each bitmap, and that its own encoding is accepted.
+std::unique_ptr<RowSet> copy_through_encoding(const RowSet& rows) {
+  auto copy = std::make_unique<RowSet>(kRowCount);
+  for (const uint64_t part_index : rows.list_parts()) {
+    std::vector<uint8_t> bytes = rows.copy_part(part_index).encode_bytes();
+    const RowRange range{part_index * RowSet::kPartRowCount, (part_index + 1) * RowSet::kPartRowCount};
+    EXPECT_TRUE(copy->insert_groups(range.begin, 1, bytes));
+    const Roaring reference = Roaring::readSafe(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    EXPECT_EQ(reference.cardinality(), rows.count_range(range));
+    bytes.resize(reference.getSizeInBytes());
+    reference.write(reinterpret_cast<char*>(bytes.data()));
+    EXPECT_TRUE(copy->insert_groups(range.begin, 1, bytes));
   }
-  std::vector<uint8_t> bytes = encode_value(bitmap_count);
-  std::ranges::copy(bitmaps, std::back_inserter(bytes));
-  return bytes;
-}
-
-RowSet copy_through_encoding(const RowSet& rows) {
-  const std::vector<uint8_t> bytes = encode_rows(rows);
-  Decoder decoder(bytes);
-  RowSet copy;
-  EXPECT_TRUE(copy.decode(decoder) && decoder.is_at_end());
-  EXPECT_EQ(copy.get_count(), rows.get_count());
+  EXPECT_EQ(copy->get_count(), rows.get_count());
   return copy;
 }
 
@@ -49,10 +46,13 @@ RowRange generate_range(uint64_t base) {
 }
 
 RC_GTEST_PROP(RowSetTest, BehavesLikeStdSet, ()) {
-  const uint64_t base = *rc::gen::element<uint64_t>(0, 65536 - 3000, kBitmapSize - 9000, (uint64_t{1} << 33) - 3000);
-  RowSet rows;
+  const uint64_t base =
+      *rc::gen::element<uint64_t>(0, 65536 - 3000, RowSet::kPartRowCount - 9000, (uint64_t{1} << 33) - 3000);
+  auto current = std::make_unique<RowSet>(kRowCount);
   std::set<uint64_t> expected;
   for (uint64_t step_count = 1 + generate_below(25); step_count > 0; --step_count) {
+    RowSet& rows = *current;
+    std::unique_ptr<RowSet> copy;
     const RowRange range = generate_range(base);
     const size_t previous_count = expected.size();
     switch (generate_below(5)) {
@@ -75,7 +75,7 @@ RC_GTEST_PROP(RowSetTest, BehavesLikeStdSet, ()) {
         }
         break;
       default:
-        rows = copy_through_encoding(rows);
+        copy = copy_through_encoding(rows);
     }
     const RowRange query = generate_range(base);
     std::vector<uint64_t> listed(expected.lower_bound(query.begin), expected.lower_bound(query.end));
@@ -84,15 +84,16 @@ RC_GTEST_PROP(RowSetTest, BehavesLikeStdSet, ()) {
     RC_ASSERT(rows.count_range(query) == listed.size());
     listed.resize(std::min<size_t>(listed.size(), 100));
     RC_ASSERT(rows.list_rows(query, 100) == listed);
+    if (copy) current = std::move(copy);
   }
-  RC_ASSERT(std::ranges::equal(list_all_rows(copy_through_encoding(rows)), expected));
+  RC_ASSERT(std::ranges::equal(list_all_rows(*copy_through_encoding(*current)), expected));
 }
 
 // Ranges that touch must merge, and a full container must split, in a way that the encoding accepts.
 RC_GTEST_PROP(RowSetTest, EncodesAfterEveryChangeOfAdjacentRanges, ()) {
   constexpr uint64_t kUnitCount = 16;
   const uint64_t unit_size = *rc::gen::element<uint64_t>(1, 2, 4096, 8192);
-  RowSet rows;
+  RowSet rows(kRowCount);
   std::bitset<kUnitCount> expected;
   for (int step = 0; step < 30; ++step) {
     const uint64_t begin = generate_below(kUnitCount);
@@ -101,54 +102,95 @@ RC_GTEST_PROP(RowSetTest, EncodesAfterEveryChangeOfAdjacentRanges, ()) {
     const RowRange range{begin * unit_size, end * unit_size};
     is_insertion ? rows.insert_range(range) : rows.erase_range(range);
     for (uint64_t unit = begin; unit < end; ++unit) expected[unit] = is_insertion;
-    const RowSet copy = copy_through_encoding(rows);
+    const std::unique_ptr<RowSet> copy = copy_through_encoding(rows);
     for (uint64_t unit = 0; unit < kUnitCount; ++unit) {
-      RC_ASSERT(copy.count_range({unit * unit_size, (unit + 1) * unit_size}) == (expected[unit] ? unit_size : 0));
+      RC_ASSERT(copy->count_range({unit * unit_size, (unit + 1) * unit_size}) == (expected[unit] ? unit_size : 0));
     }
   }
 }
 
-TEST(RowSetTest, HoldsEveryRowOfTheLargestDiskCompactly) {
-  const RowRange range{0, 30'720'000'000'000 / kBlockSize};
-  RowSet rows;
-  ASSERT_TRUE(rows.insert_range(range));
-  ASSERT_TRUE(rows.erase_range({5, range.end - 5}));
-  EXPECT_EQ(copy_through_encoding(rows).count_range(range), 10);
-  ASSERT_TRUE(rows.insert_range(range));
-  EXPECT_LT(encode_rows(rows).size(), 2 * kMiB);
-  EXPECT_EQ(copy_through_encoding(rows).count_range(range), range.end);
+RC_GTEST_PROP(RowSetTest, GroupsCoverExactlyTheAlignedRangesOfTheirRows, ()) {
+  const uint64_t row_count = generate_between(1, 400'000);
+  const uint64_t shift = generate_below(20);
+  RowSet rows(row_count);
+  RowSet expected(row_count);
+  for (uint64_t count = generate_between(1, 200); count > 0; --count) {
+    const uint64_t row = generate_below(row_count);
+    rows.insert_range({row, row + 1});
+    expected.insert_range({row >> shift << shift, std::min(row_count, ((row >> shift) + 1) << shift)});
+  }
+  PortableBitmap bitmap = rows.copy_part(0);
+  for (uint64_t step = 0; step < shift; ++step) bitmap.halve_values();
+  RowSet widened(row_count);
+  RC_ASSERT(widened.insert_groups(0, uint64_t{1} << shift, bitmap.encode_bytes()));
+  RC_ASSERT(widened.get_count() == expected.get_count());
+  RC_ASSERT(widened.copy_part(0).encode_bytes() == expected.copy_part(0).encode_bytes());
 }
 
-// The next three leave CRoaring with a bitset container of at most 4096 values.
+TEST(RowSetTest, HoldsEveryRowOfTheLargestDiskCompactly) {
+  const RowRange range{0, 30'720'000'000'000 / kBlockSize};
+  RowSet rows(kRowCount);
+  ASSERT_TRUE(rows.insert_range(range));
+  ASSERT_TRUE(rows.erase_range({5, range.end - 5}));
+  EXPECT_EQ(copy_through_encoding(rows)->count_range(range), 10);
+  ASSERT_TRUE(rows.insert_range(range));
+  EXPECT_EQ(rows.count_range(range), range.end);
+  EXPECT_LT(rows.list_parts().size() * rows.copy_part(0).get_encoded_size(), 2 * kMiB);
+  ASSERT_TRUE(rows.erase_range({2 * RowSet::kPartRowCount, range.end - RowSet::kPartRowCount}));
+  EXPECT_EQ(copy_through_encoding(rows)->count_range(range), 3 * RowSet::kPartRowCount);
+}
+
+// The page passes through every representation, and the memory of the second part is released in each round.
+TEST(RowSetTest, ConcurrentReaderSeesTheRowsThatDoNotChange) {
+  constexpr uint64_t kPresentRow = 100;
+  constexpr uint64_t kAbsentRow = RowSet::kPartRowCount + 100;
+  RowSet rows(2 * RowSet::kPartRowCount);
+  rows.insert_range({kPresentRow, kPresentRow + 1});
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      ASSERT_TRUE(rows.contains(kPresentRow));
+      ASSERT_FALSE(rows.contains(kAbsentRow));
+    }
+  });
+  for (int round = 0; round < 500; ++round) {
+    for (const uint64_t row_count : {2, 50, 40'000}) rows.insert_range({0, row_count});
+    rows.erase_range({0, kPresentRow});
+    rows.insert_range({kAbsentRow + 1, kAbsentRow + 50});
+    rows.erase_range({kPresentRow + 1, kAllRows.end});
+  }
+}
+
+// The next three have containers near the cardinality of 4096, which separates arrays from bitsets.
 TEST(RowSetTest, EncodesABitsetThatARangeRemovalLeftWith4096Rows) {
-  RowSet rows;
+  RowSet rows(kRowCount);
   insert_every_third_row(rows, 4098);
   rows.erase_range({0, 4});
   const std::vector<uint64_t> expected = list_all_rows(rows);
   ASSERT_EQ(expected.size(), 4096);
-  EXPECT_TRUE(list_all_rows(copy_through_encoding(rows)) == expected);
+  EXPECT_TRUE(list_all_rows(*copy_through_encoding(rows)) == expected);
 }
 
 TEST(RowSetTest, EncodesManyRunsAfterARangeInsertion) {
-  RowSet rows;
+  RowSet rows(kRowCount);
   rows.insert_range({20'000, 20'010});
   insert_every_third_row(rows, 3000);
   rows.insert_range({30'000, 30'010});
   const std::vector<uint64_t> expected = list_all_rows(rows);
-  EXPECT_TRUE(list_all_rows(copy_through_encoding(rows)) == expected);
+  EXPECT_TRUE(list_all_rows(*copy_through_encoding(rows)) == expected);
 }
 
 TEST(RowSetTest, EncodesManyRunsAfterARangeRemoval) {
-  RowSet rows;
+  RowSet rows(kRowCount);
   rows.insert_range({20'000, 20'010});
   insert_every_third_row(rows, 3000);
   rows.erase_range({20'002, 20'005});
   const std::vector<uint64_t> expected = list_all_rows(rows);
-  EXPECT_TRUE(list_all_rows(copy_through_encoding(rows)) == expected);
+  EXPECT_TRUE(list_all_rows(*copy_through_encoding(rows)) == expected);
 }
 
 bool is_accepted(std::vector<uint16_t> words) {
-  return decode_bitmap({reinterpret_cast<const uint8_t*>(words.data()), 2 * words.size()}).has_value();
+  return decode_bitmap({reinterpret_cast<const uint8_t*>(words.data()), 2 * words.size()},
+                       [](auto&&...) { return true; });
 }
 
 TEST(PortableBitmapTest, RefusesMalformedArrays) {
@@ -166,12 +208,13 @@ TEST(PortableBitmapTest, RefusesMalformedArrays) {
 }
 
 TEST(PortableBitmapTest, RefusesARunBeyondItsContainer) {
-  Roaring bitmap;
-  bitmap.addRange(65'500, 65'536);
-  std::vector<uint8_t> bytes = encode_bitmap(bitmap);
-  ASSERT_TRUE(decode_bitmap(bytes) == bitmap);
+  RowSet rows(kRowCount);
+  rows.insert_range({65'500, 65'536});
+  std::vector<uint8_t> bytes = rows.copy_part(0).encode_bytes();
+  ASSERT_TRUE(rows.insert_groups(0, 1, bytes));
+  ASSERT_EQ(rows.get_count(), 36);
   ++bytes[bytes.size() - 4];
-  EXPECT_FALSE(decode_bitmap(bytes));
+  EXPECT_FALSE(rows.insert_groups(0, 1, bytes));
 }
 
 }  // namespace

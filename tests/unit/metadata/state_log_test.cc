@@ -31,6 +31,11 @@ class SnapshotBuilderTest : public testing::Test {
     ASSERT_TRUE(restored_.decode_state(checkpoint_, log.bytes));
   }
 
+  void expect_dirty_rows_restored(uint32_t slot) const {
+    for (const uint64_t row : list_marks(validity_, slot, RowMark::kDirty))
+      ASSERT_TRUE(restored_.has_mark(slot, RowMark::kDirty, row)) << row;
+  }
+
   const Layout layout_ = make_layout(10, 2, 512 * kGiB);
   Checkpoint checkpoint_ = make_superblock(layout_).checkpoint;
   Validity validity_{layout_};
@@ -54,12 +59,59 @@ TEST_F(SnapshotBuilderTest, MarksMayChangeBetweenTheParts) {
   EXPECT_EQ(list_marks(restored_, 3, RowMark::kRepairable), list_marks(validity_, 3, RowMark::kRepairable));
 }
 
-TEST_F(SnapshotBuilderTest, GivesUpDirtyRowsBeforeItWidensDamage) {
+TEST_F(SnapshotBuilderTest, WidensDirtyRowsBeforeItWidensDamage) {
   add_random_marks(0, RowMark::kDirty, 1000, 60'000);
   add_random_marks(1, RowMark::kLost, 2000, 60'000);
   restore_log(make_snapshot(layout_, validity_, 5 * kKiB));
-  EXPECT_EQ(restored_.get_cursor(0), 0);
+  EXPECT_EQ(restored_.get_cursor(0), layout_.get_row_count());
+  expect_dirty_rows_restored(0);
   EXPECT_EQ(list_marks(restored_, 1, RowMark::kLost), list_marks(validity_, 1, RowMark::kLost));
+}
+
+// An hour at 150,000 writes/s makes 7% of a 7.68 TB member's rows dirty, and a snapshot has one byte for 37 rows.
+TEST_F(SnapshotBuilderTest, AbsenceOfAnHourLeavesMostRowsValidAfterARestart) {
+  constexpr uint64_t kRowCount = 4'000'000;
+  add_random_marks(0, RowMark::kDirty, kRowCount * 72 / 1000, kRowCount);
+  const uint64_t dirty_count = validity_.count_marks(0, RowMark::kDirty);
+  restore_log(make_snapshot(layout_, validity_, kRowCount / 37));
+  EXPECT_EQ(validity_.count_marks(0, RowMark::kDirty), dirty_count);
+  EXPECT_EQ(restored_.get_cursor(0), layout_.get_row_count());
+  EXPECT_LT(restored_.count_marks(0, RowMark::kDirty), kRowCount * 45 / 100);
+  expect_dirty_rows_restored(0);
+}
+
+TEST_F(SnapshotBuilderTest, DirtyRowsOfEveryMemberFitAnyLength) {
+  for (const uint32_t member : layout_.get_all_members())
+    add_random_marks(member, RowMark::kDirty, 100, layout_.get_row_count());
+  for (const uint64_t max_length : {3 * kKiB, 8 * kKiB, 16 * kKiB, 20 * kKiB}) {
+    const StateLog log = make_snapshot(layout_, validity_, max_length);
+    EXPECT_LE(log.bytes.size(), max_length);
+    Validity restored(layout_);
+    ASSERT_TRUE(restored.decode_state(checkpoint_, log.bytes));
+    for (const uint32_t member : layout_.get_all_members()) {
+      ASSERT_EQ(validity_.count_marks(member, RowMark::kDirty), 100);
+      for (const uint64_t row : list_marks(validity_, member, RowMark::kDirty))
+        ASSERT_TRUE(restored.has_mark(member, RowMark::kDirty, row));
+    }
+  }
+}
+
+TEST_F(SnapshotBuilderTest, ShortAbsenceStaysExactBesideALongOne) {
+  add_random_marks(0, RowMark::kDirty, 100'000, 1'000'000);
+  add_random_marks(1, RowMark::kDirty, 5000, 1'000'000);
+  restore_log(make_snapshot(layout_, validity_, 48 * kKiB));
+  EXPECT_EQ(list_marks(restored_, 1, RowMark::kDirty), list_marks(validity_, 1, RowMark::kDirty));
+  // Groups of four rows need more than half of the length.
+  EXPECT_LT(restored_.count_marks(0, RowMark::kDirty), 400'000);
+  expect_dirty_rows_restored(0);
+}
+
+TEST_F(SnapshotBuilderTest, WidenedRowsEndWithTheCatchUp) {
+  add_random_marks(0, RowMark::kDirty, 10'000, 1'000'000);
+  const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
+  validity_.complete_repair(0, validity_.get_generation(0), list_marks(validity_, 0, RowMark::kDirty));
+  restore_log(log);
+  EXPECT_TRUE(restored_.try_finish_sync(0));
 }
 
 TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDroppedWithoutChecksums) {

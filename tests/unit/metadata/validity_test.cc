@@ -15,7 +15,7 @@ void apply_random_change(Validity& validity) {
   const uint64_t row = generate_below(200);
   const RowRange range{row, row + generate_between(1, 50)};
   const uint64_t cursor = validity.get_cursor(slot);
-  switch (generate_below(8)) {
+  switch (generate_below(9)) {
     case 0:
       return validity.reset_slot(slot, row);
     case 1:
@@ -31,6 +31,8 @@ void apply_random_change(Validity& validity) {
       validity.set_invalidatable(slot);
       RC_ASSERT(validity.try_omit(slot, range));
       return;
+    case 8:
+      return validity.exchange_disks(slot, generate_below(kLayout.get_slot_count()));
     default:
       return validity.add_mark(slot, *rc::gen::elementOf(kRowMarks), row);
   }
@@ -73,11 +75,13 @@ TEST(ValidityTest, ABlockIsInvalidIfItIsMarkedOrNotBehindTheCursor) {
 
 TEST(ValidityTest, RefusesAMarkBeyondTheLastRow) {
   for (const bool is_in_snapshot : {false, true}) {
-    Validity validity(kLayout);
+    Layout larger_layout = kLayout;
+    ++larger_layout.extent_count;
+    Validity validity(larger_layout);
     Checkpoint checkpoint;
-    StateLog log = make_snapshot(kLayout, validity);
+    StateLog log = make_snapshot(larger_layout, validity);
     validity.add_mark(0, RowMark::kRepairable, kAllRows.end);
-    if (is_in_snapshot) log = make_snapshot(kLayout, validity);
+    if (is_in_snapshot) log = make_snapshot(larger_layout, validity);
     log.append_bytes(validity.take_changes(checkpoint));
     EXPECT_FALSE(Validity(kLayout).decode_state(checkpoint, log.bytes));
   }
