@@ -1,7 +1,8 @@
 // Writes resume after any sequence of faults that fills the journal regions (J4, J14).
 #include <gtest/gtest.h>
 
-#include "simulator/test_set.h"
+#include "engine/journal/journal_floors.h"
+#include "simulator/journal_region.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -40,6 +41,17 @@ void cut_power(TestSet& set) {
   for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
     disk.power_off();
     disk.power_on();
+  }
+}
+
+void expect_free_floor(TestSet& set) {
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  std::map<uint32_t, std::set<uint64_t>> segment_nonces;  // By member.
+  for (const StoredFragment& fragment : list_data_fragments(set))
+    segment_nonces[fragment.member].insert(fragment.header.position.segment_nonce);
+  for (const auto& [member, nonces] : segment_nonces) {
+    EXPECT_LE(nonces.size() + JournalFloors(superblock.checkpoint.journals.size() / 2).placement,
+              SegmentMap(superblock.layout, /*has_table=*/true).get_segment_count()) << "member=" << member;
   }
 }
 
@@ -94,6 +106,7 @@ TEST_P(JournalSpaceTest, UndeterminedRowStopsNoWriteWhenTwoMembersAreFull) {
     if (count % 50 == 0) get_row_disk(2 + count / 50 % 2).reset_connections();
   }
   cut_power(set_);
+  expect_free_floor(set_);
   for (const uint32_t position : {0, 1}) get_row_disk(position).power_off();
   get_row_disk(2).get_media().set_media_error(home_.disk_block);
   set_.restart_controller();
