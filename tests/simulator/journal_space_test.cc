@@ -51,7 +51,8 @@ void expect_free_floor(TestSet& set) {
     segment_nonces[fragment.member].insert(fragment.header.position.segment_nonce);
   for (const auto& [member, nonces] : segment_nonces) {
     EXPECT_LE(nonces.size() + JournalFloors(superblock.checkpoint.journals.size() / 2).placement,
-              SegmentMap(superblock.layout, /*has_table=*/true).get_segment_count()) << "member=" << member;
+              SegmentMap(superblock.layout, /*has_table=*/true).get_segment_count())
+        << "member=" << member;
   }
 }
 

@@ -194,7 +194,7 @@ std::vector<GroupCommitter*> ActiveSet::start_committers(uint32_t lane_count) {
     if (members.get_count() < layout.parity_count + 4) members = layout.get_all_members();
     GroupCommitter& committer = committers_.emplace_back(
         context_, sessions_, space_, *commit_channels_[index], 2 * lane_count + index,
-        WriteOptions{.segment_floor = SegmentFloors(lane_count).data, .home_members = members});
+        WriteOptions{.segment_floor = JournalFloors(lane_count).placement, .home_members = members});
     context_.scope.get_tasks().spawn_on(commit_channels_[index]->get_executor(), committer.run());
     committers.push_back(&committer);
   }

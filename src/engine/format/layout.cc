@@ -16,11 +16,11 @@ bool is_in_range(uint64_t value, uint64_t minimum, uint64_t maximum) {
   return value >= minimum && value <= maximum;
 }
 
-// Twice the reserves, so that tenants can use at least half of the journal, plus the largest request.
+// The reserves of JournalFloors, a margin, and the largest request. Existing sets fix this formula.
 uint64_t get_required_segment_count(const Layout& layout, uint32_t lane_count) {
   const uint64_t part_count =
       divide_rounding_up(layout.max_request_block_count + 1, layout.get_request_part_block_count());
-  return 2 * SegmentFloors(lane_count).tenant_admission +
+  return 14 * lane_count + 4 +
          divide_rounding_up(part_count * layout.get_request_part_journal_block_count(), layout.segment_block_count);
 }
 

@@ -39,21 +39,6 @@ struct BlockLocation {
   uint32_t position = 0;
 };
 
-// Journal segments that each class of record must leave free on every member (J4).
-struct SegmentFloors {
-  explicit SegmentFloors(uint32_t lane_count)
-      : intent(2 * lane_count),
-        intent_admission(intent + lane_count),
-        data(intent_admission + 3 * lane_count),
-        catalog_admission(data + lane_count),
-        tenant_admission(catalog_admission + 2) {}
-  uint32_t intent;  // Recovery copies at most one segment for each journal.
-  uint32_t intent_admission;
-  uint32_t data;  // Leaves destage its space even after a recovery.
-  uint32_t catalog_admission;
-  uint32_t tenant_admission;
-};
-
 struct Layout {
   uint32_t data_count = 0;
   uint32_t parity_count = 0;

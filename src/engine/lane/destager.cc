@@ -187,6 +187,7 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
 }
 
 Task<std::optional<uint64_t>> Destager::commit_intent(RecordContent intent, bool is_compaction) {
+  if (is_compaction) context_.counters.compaction_records.add();
   return intent_journal_.commit_record(std::move(intent), {.segment_floor = is_compaction ? 0 : floors_.placement});
 }
 

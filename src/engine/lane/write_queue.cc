@@ -218,7 +218,7 @@ Task<size_t> WriteQueue::rejournal_blocks(std::span<const uint64_t> addresses) {
   for (DirtyAccount* account : accounts) cache_.charge_account(*account, 1);
   for (const BlockWrite& write : record.writes)
     rejournaled_rows_.push_back(context_.layout.locate_block(write.address).row);
-  context_.counters.carried_blocks.add(record.writes.size());
+  context_.counters.rejournaled_blocks.add(record.writes.size());
   const auto request = submitted_.emplace_back(std::make_shared<WriteRequest>());
   append_record(std::move(record), std::move(accounts), 1, is_compaction ? 0 : reserved_count, is_compaction);
   co_await request->finished.wait_until([&] { return request->is_finished(); });
@@ -342,6 +342,7 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
   if (is_shared) {
     journal_.append_shared_record(std::move(content), *committer_, std::move(on_commit));
   } else if (is_compaction) {
+    context_.counters.compaction_records.add();
     journal_.append_record(std::move(content), {.is_wide = true}, std::move(on_commit));
   } else {
     journal_.append_record(std::move(content),
