@@ -115,6 +115,8 @@ Measurement IntervalRecorder::end_phase() {
   measurement.add_latencies("", totals.requests);
   measurement.add_result("write_amplification", summary.write_amplification);
   measurement.add_result("max_log_percent", summary.log_percent);
+  measurement.add_result("checksum_log_waits", get_counter(totals.counters, "checksum_log_waits"), require_at_most(0));
+  measurement.add_detail("merged_regions_per_second", get_counter(totals.counters, "merged_regions") / seconds);
   measurement.add_detail("max_backlog_mib", summary.backlog_mib);
   measurement.add_result("max_memory_gib", summary.memory_gib, require_at_most(4));
   measurement.add_detail("max_cache_gib", summary.cache_gib);

@@ -138,7 +138,7 @@ void add_compact_options(CLI::App& command, CompactSetup& compact) {
   add_size_option(command, "--store-size", compact.store_size,
                   "Memory of each of the 13 disks [enough for a run of any length]");
   command.add_option("--log-fraction", compact.log_fraction, "The used part of the checksum log at the start")
-      ->check(CLI::Range(0.05, 0.7))
+      ->check(CLI::Range(0.05, 0.95))
       ->capture_default_str();
 }
 

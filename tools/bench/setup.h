@@ -19,7 +19,7 @@ inline constexpr uint64_t kRealDiskSize = 7'680'000'000'000;
 struct CompactSetup {
   uint32_t block_stride = 64;  // See LoadOptions.
   uint64_t store_size = 0;
-  double log_fraction = 0.45;
+  double log_fraction = 0.82;  // The steady state of the merge.
 };
 
 // The defaults are the reference set-up of docs/benchmark.md. A zero or empty value is chosen by fit_to_machine().

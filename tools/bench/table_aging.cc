@@ -65,7 +65,7 @@ Result<Superblock> set_log_head(const BackingFile& file, double log_fraction) {
   Result<Superblock> superblock = decode_superblock_slots(slots.get_bytes());
   if (!superblock.ok()) return superblock;
   ChecksumRecord& record = superblock->checkpoint.checksums;
-  record.log_head = static_cast<uint64_t>(std::ceil(record.geometry.log_row_count * log_fraction));
+  record.log_head = static_cast<uint64_t>(std::ceil(record.geometry.get_max_log_length() * log_fraction));
   do {
     const uint64_t region_count = record.geometry.get_region_count(superblock->layout);
     record.advance_merge(superblock->layout, record.log_head * record.next_region / region_count);
@@ -101,7 +101,7 @@ Result<uint64_t> age_checksum_table(const LocalCluster& cluster, double log_frac
                                 std::cref(files), index, results.size());
   }
   for (std::future<Status>& result : results) ECVOL_RETURN_IF_ERROR(result.get());
-  return record.geometry.log_row_count * kBlockSize * options.data_count;
+  return record.geometry.get_max_log_length() * kBlockSize * options.data_count;
 }
 
 }  // namespace ecvol

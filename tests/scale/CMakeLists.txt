@@ -1,3 +1,0 @@
-add_executable(fill_checksum_log fill_checksum_log.cc)
-set_target_properties(fill_checksum_log PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
-target_link_libraries(fill_checksum_log PRIVATE ecvol_checksum_store ecvol_system_disks CLI11::CLI11)
