@@ -207,7 +207,7 @@ HealthReport assess_health(const SetStatus& status) {
     report.severity = EventSeverity::kCritical;
     // Restoring redundancy is more urgent, because it prevents further loss.
     if (!is_degraded) {
-      report.action = "List the bad blocks, then overwrite or resolve them";
+      report.action = "List the bad blocks, and restore them from a backup unless their disks recover";
       report.command_arguments = "bad-block list";
     }
   }

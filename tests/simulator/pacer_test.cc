@@ -409,18 +409,22 @@ TEST(WorkerCostTest, DestageThreadGetsNoWindowWhileItIsSaturatedOrBehind) {
   EXPECT_GT(get_worker_cost(ThreadRole::kDestage, 0, 0, true), busy_rebuild);
 }
 
+// Rebuilds whose cursors are close share their windows instead.
 TEST(PacerTest, ConcurrentRebuildsTakeTurns) {
   TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 2s));
   set.create_full_volume();
-  for (const uint32_t index : {0, 1}) {
-    set.remove_member(index);
-    set.replace_member(index);
-  }
-  set.run_for(2s);
-  for (const uint32_t index : {0, 1}) {
+  const auto get_rebuilt_fraction = [&](uint32_t index) {
     const auto rebuild = set.get_status().members[index].rebuild.value();
-    EXPECT_NEAR(static_cast<double>(rebuild.cursor_bytes) / rebuild.total_bytes, 0.5, 0.15) << "index=" << index;
-  }
+    return static_cast<double>(rebuild.cursor_bytes) / rebuild.total_bytes;
+  };
+  for (const uint32_t index : {0, 1}) set.remove_member(index);
+  set.replace_member(0);
+  set.wait_until([&](const SetStatus&) { return get_rebuilt_fraction(0) > 0.3; });
+  set.replace_member(1);
+  const std::array initial_fractions = {get_rebuilt_fraction(0), get_rebuilt_fraction(1)};
+  set.run_for(2s);
+  for (const uint32_t index : {0, 1})
+    EXPECT_NEAR(get_rebuilt_fraction(index) - initial_fractions[index], 0.5, 0.15) << "index=" << index;
   set.verify_set();
 }
 

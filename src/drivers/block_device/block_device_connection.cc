@@ -13,7 +13,7 @@ using Slot = DeviceQueue::Slot;
 using SlotKind = DeviceQueue::SlotKind;
 
 // The block layer reports a medium error as ENODATA and a failed integrity check as EILSEQ. A removed or dead device
-// returns EIO, which therefore must not make blocks bad.
+// returns EIO, which is therefore a media error only if another block is readable.
 ErrorCode classify_error(int error_number, DiskOperation operation) {
   // After a failed flush it is unknown which writes were lost.
   if (operation == DiskOperation::kFlush) return ErrorCode::kUnavailable;
@@ -86,6 +86,7 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
     BufferCursor cursor;
     Slot* next_slot = nullptr;
     bool is_finished = false;
+    std::optional<ByteRange> failed_read;  // It has returned EIO, and the slot is reading another block.
   };
 
   Status validate_request(const DiskRequest& request) const;
@@ -232,12 +233,23 @@ void BlockDeviceConnection::finish_command(Slot& slot, int error_number) {
     zero_sizer_.add_sample(slot.command.length, executor_.get_time() - zeroing_start_time_);
   }
   // At the device's end, fallocate() truncates its range and succeeds, and a write fails with ENOSPC.
-  const bool needs_size_check = operation == DiskOperation::kWriteZeroes || error_number == ENOSPC;
+  const bool needs_size_check =
+      operation == DiskOperation::kWriteZeroes || error_number == ENOSPC || error_number == EIO;
   if (needs_size_check && queue_->get_device().has_shrunk()) error_number = ENXIO;
+  const ByteRange range =
+      command.failed_read.value_or(ByteRange{slot.command.offset, static_cast<uint32_t>(slot.command.length)});
+  if (operation == DiskOperation::kRead && (error_number == EIO || error_number == ETIMEDOUT) && !command.failed_read &&
+      queue_->try_add_command()) {
+    command.failed_read = range;
+    slot.command.offset = range.offset == 0 ? (size_ / kBlockSize - 1) * kBlockSize : 0;
+    slot.command.length = kBlockSize;
+    return queue_->start_command(slot);
+  }
+  if (command.failed_read && error_number == 0) error_number = ENODATA;
   if (error_number != 0) {
-    Status error = make_system_error(
-        classify_error(error_number, operation), error_number,
-        fmt::format("block device request at offset={} length={}", slot.command.offset, slot.command.length));
+    Status error =
+        make_system_error(classify_error(error_number, operation), error_number,
+                          fmt::format("block device request at offset={} length={}", range.offset, range.length));
     if (absl::IsUnavailable(error)) return fail_connection(std::move(error));
     job.status.Update(std::move(error));
   }

@@ -93,9 +93,14 @@ void DeviceQueue::delete_if_drained() {
   if (listener_ == nullptr && command_count_ == 0 && !is_handling_events_) delete this;
 }
 
-DeviceQueue::Slot* DeviceQueue::acquire_slot(SlotKind kind) {
-  if (!(command_count_ == 0 ? device_->begin_access(generation_) : device_->is_current(generation_))) return nullptr;
+bool DeviceQueue::try_add_command() {
+  if (!(command_count_ == 0 ? device_->begin_access(generation_) : device_->is_current(generation_))) return false;
   ++command_count_;
+  return true;
+}
+
+DeviceQueue::Slot* DeviceQueue::acquire_slot(SlotKind kind) {
+  if (!try_add_command()) return nullptr;
   std::vector<Slot*>& free_slots = free_slots_[static_cast<size_t>(kind)];
   Slot* const slot = free_slots.back();
   free_slots.pop_back();

@@ -59,6 +59,8 @@ class DeviceQueue final : private DescriptorWatcher {
   bool has_free_slot(SlotKind kind) const { return !free_slots_[static_cast<size_t>(kind)].empty(); }
   // Needs a free slot. Returns null if the reservation was replaced; otherwise the caller must call start_command().
   Slot* acquire_slot(SlotKind kind);
+  // Allows one more start_command() with a slot whose command has finished, unless the reservation is lost.
+  bool try_add_command();
   void start_command(Slot& slot);
   // The slot's command must have finished.
   void release_slot(Slot& slot) { free_slots_[static_cast<size_t>(slot.kind_)].push_back(&slot); }

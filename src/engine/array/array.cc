@@ -31,6 +31,7 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
   context.scope.watch(zeroed_);
   context.scope.watch(checksum_queue.changed);
   context.scope.watch(checksums_loaded);
+  context.scope.watch(damage_marked);
   // If the incoming disk has become the member, it needs these writes. Otherwise they are only repeated.
   const auto forward = [this](HomeWrites writes) {
     writes.copy = {};
@@ -213,7 +214,7 @@ void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, 
     context.emit_event(EventSeverity::kWarning, "media_error", "member {} cannot read the block at offset {}", member,
                        context.layout.get_row_offset(row));
   }
-  sessions.changed.notify_all();
+  damage_marked.notify_all();
 }
 
 bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published) {
@@ -233,8 +234,24 @@ bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uin
                        context.layout.get_row_offset(row), error_count);
   }
   checkpointer.request_checkpoint(Urgency::kNextInterval);
-  sessions.changed.notify_all();
+  damage_marked.notify_all();
   return true;
+}
+
+void Array::queue_row_verification(uint64_t row) {
+  const std::lock_guard lock(queued_rows_mutex_);
+  if (queued_rows_.size() < kMaxQueuedRowCount && queued_rows_.insert(row).second) damage_marked.notify_all();
+}
+
+bool Array::has_queued_rows() const {
+  const std::lock_guard lock(queued_rows_mutex_);
+  return !queued_rows_.empty();
+}
+
+std::vector<uint64_t> Array::take_queued_rows() {
+  const std::lock_guard lock(queued_rows_mutex_);
+  const std::set<uint64_t> rows = std::exchange(queued_rows_, {});
+  return {rows.begin(), rows.end()};
 }
 
 BitMask Array::get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const {

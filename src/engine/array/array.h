@@ -2,6 +2,8 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <set>
 #include <vector>
 
 #include "engine/array/checksum_queue.h"
@@ -44,6 +46,10 @@ class Array {
   // The same for a block that was read and is wrong. `is_published` says that it came from the overlay: a
   // read-modify-write carries an error of the old parity into the new one.
   bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published);
+  // Has a window verify a row whose blocks disagree, if the reader cannot tell which of them is wrong.
+  void queue_row_verification(uint64_t row);
+  bool has_queued_rows() const;
+  std::vector<uint64_t> take_queued_rows();
   // The positions among `positions` that have `mark`.
   BitMask get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const;
 
@@ -56,10 +62,12 @@ class Array {
   UndeterminedRows undetermined_rows;
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
+  Notifier damage_marked;  // A block needs a repair.
   Notifier checksums_loaded;
   std::atomic<size_t> early_row_count = 0;  // Rows of the reads that do not wait for that.
 
  private:
+  static constexpr size_t kMaxQueuedRowCount = 65536;  // The next reader queues a further row again.
   struct WriteBatch;
   using BatchPointer = std::shared_ptr<WriteBatch>;
 
@@ -76,6 +84,8 @@ class Array {
   std::vector<std::unique_ptr<HomeWriter>> writers_;
   std::atomic<uint64_t> last_batch_id_ = 0;
   Notifier zeroed_;
+  mutable std::mutex queued_rows_mutex_;
+  std::set<uint64_t> queued_rows_;
 };
 
 }  // namespace ecvol

@@ -4,15 +4,40 @@
 
 namespace ecvol {
 
+bool RowLocks::FenceEntry::contains(uint64_t row) const {
+  return range.overlaps({row, row + 1}) && (rows.empty() || std::ranges::binary_search(rows, row));
+}
+
+bool RowLocks::FenceEntry::contains_any(std::span<const uint64_t> sorted_rows) const {
+  return std::any_of(std::ranges::lower_bound(sorted_rows, range.begin),
+                     std::ranges::lower_bound(sorted_rows, range.end), [this](uint64_t row) { return contains(row); });
+}
+
+bool RowLocks::FenceEntry::overlaps(const FenceEntry& other) const {
+  if (!range.overlaps(other.range)) return false;
+  return other.rows.empty() ? rows.empty() || other.contains_any(rows) : contains_any(other.rows);
+}
+
 void RowLocks::remove_blocker(FenceEntry& fence) {
   if (--fence.blocker_count == 0) fence.unblocked.notify_all();
+}
+
+void RowLocks::erase_rows(const FenceEntry& fence, std::vector<uint64_t>& sorted_rows) {
+  const auto end = std::ranges::lower_bound(sorted_rows, fence.range.end);
+  sorted_rows.erase(std::remove_if(std::ranges::lower_bound(sorted_rows, fence.range.begin), end,
+                                   [&](uint64_t row) { return fence.contains(row); }),
+                    end);
+}
+
+void RowLocks::erase_fenced_rows(std::vector<uint64_t>& sorted_rows) {
+  const std::lock_guard lock(mutex_);
+  for (const FenceEntry& fence : fences_) erase_rows(fence, sorted_rows);
 }
 
 RowLocks::BatchLock::BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows) : locks_(locks) {
   const std::lock_guard lock(locks_.mutex_);
   for (const FenceEntry& fence : locks_.fences_) {
-    sorted_rows.erase(std::ranges::lower_bound(sorted_rows, fence.range.begin),
-                      std::ranges::lower_bound(sorted_rows, fence.range.end));
+    if (!fence.admits_destages) erase_rows(fence, sorted_rows);
   }
   entry_ = locks_.batches_.insert(locks_.batches_.end(), {.rows = sorted_rows});
 }
@@ -23,25 +48,30 @@ RowLocks::BatchLock::~BatchLock() {
   locks_.batches_.erase(entry_);
 }
 
-RowLocks::Fence::Fence(RowLocks& locks, RowRange range) : locks_(locks) {
+RowLocks::Fence::Fence(RowLocks& locks, RowRange range, std::vector<uint64_t> sorted_rows)
+    : locks_(locks), range_(range) {
   const std::lock_guard lock(locks_.mutex_);
-  const auto earlier_count =
-      std::ranges::count_if(locks_.fences_, [&](const FenceEntry& fence) { return fence.range.overlaps(range); });
   entry_ = locks_.fences_.emplace(locks_.fences_.end());
   entry_->range = range;
-  entry_->blocker_count = earlier_count;
+  entry_->rows = std::move(sorted_rows);
+  entry_->blocker_count = std::count_if(locks_.fences_.begin(), entry_,
+                                        [this](const FenceEntry& fence) { return fence.overlaps(*entry_); });
+  add_batch_blockers();
+}
+
+void RowLocks::Fence::add_batch_blockers() {
   for (BatchEntry& batch : locks_.batches_) {
-    const auto row = std::ranges::lower_bound(batch.rows, range.begin);
-    if (row == batch.rows.end() || *row >= range.end) continue;
+    if (!entry_->contains_any(batch.rows)) continue;
     ++entry_->blocker_count;
     batch.blocked_fences.push_back(&*entry_);
   }
 }
 
-RowLocks::Fence::~Fence() {
+void RowLocks::Fence::release() {
+  if (std::exchange(is_released_, true)) return;
   const std::lock_guard lock(locks_.mutex_);
   for (auto later = std::next(entry_); later != locks_.fences_.end(); ++later) {
-    if (later->range.overlaps(entry_->range)) remove_blocker(*later);
+    if (later->overlaps(*entry_)) remove_blocker(*later);
   }
   for (BatchEntry& batch : locks_.batches_) std::erase(batch.blocked_fences, &*entry_);
   locks_.fences_.erase(entry_);
@@ -52,6 +82,27 @@ Task<> RowLocks::Fence::wait_until_exclusive() {
     const std::lock_guard lock(locks_.mutex_);
     return entry_->blocker_count == 0;
   });
+}
+
+bool RowLocks::Fence::is_behind_fence() const {
+  const std::lock_guard lock(locks_.mutex_);
+  return std::any_of(locks_.fences_.begin(), entry_,
+                     [this](const FenceEntry& fence) { return fence.overlaps(*entry_); });
+}
+
+void RowLocks::Fence::admit_destages() {
+  const std::lock_guard lock(locks_.mutex_);
+  entry_->admits_destages = true;
+}
+
+Task<> RowLocks::Fence::exclude_destages() {
+  co_await wait_until_exclusive();
+  {
+    const std::lock_guard lock(locks_.mutex_);
+    entry_->admits_destages = false;
+    add_batch_blockers();
+  }
+  co_await wait_until_exclusive();
 }
 
 }  // namespace ecvol

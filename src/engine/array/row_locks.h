@@ -14,7 +14,13 @@ namespace ecvol {
 // destages and the earlier fences that it overlaps. Destages do not exclude each other, because a row has one lane.
 class RowLocks {
   struct FenceEntry {
+    bool contains(uint64_t row) const;
+    bool contains_any(std::span<const uint64_t> sorted_rows) const;
+    bool overlaps(const FenceEntry& other) const;
+
     RowRange range;
+    std::vector<uint64_t> rows;  // Empty if all of `range` is fenced.
+    bool admits_destages = false;
     uint32_t blocker_count = 0;
     Notifier unblocked;
   };
@@ -38,24 +44,40 @@ class RowLocks {
     std::list<BatchEntry>::iterator entry_;
   };
 
-  // From construction to destruction no destage starts in the range.
+  // From construction to release() no destage starts in its rows, unless it admits them.
   class Fence {
    public:
-    Fence(RowLocks& locks, RowRange range);
+    // If `sorted_rows` is not empty, only these rows of `range` are fenced.
+    Fence(RowLocks& locks, RowRange range, std::vector<uint64_t> sorted_rows = {});
     Fence(const Fence&) = delete;
     Fence& operator=(const Fence&) = delete;
-    ~Fence();
-    RowRange get_range() const { return entry_->range; }
+    ~Fence() { release(); }
+    // Only get_range() may be called afterwards.
+    void release();
+    RowRange get_range() const { return range_; }
     // Every holder lets go when the scope stops, so this always ends.
     Task<> wait_until_exclusive();
+    bool is_behind_fence() const;
+    // Lets destages change the rows during a long wait. Later fences still wait.
+    void admit_destages();
+    // Follows admit_destages(), and returns when the fence is exclusive.
+    Task<> exclude_destages();
 
    private:
+    // The mutex is held.
+    void add_batch_blockers();
+
     RowLocks& locks_;
+    const RowRange range_;
     std::list<FenceEntry>::iterator entry_;
+    bool is_released_ = false;
   };
+
+  void erase_fenced_rows(std::vector<uint64_t>& sorted_rows);
 
  private:
   static void remove_blocker(FenceEntry& fence);
+  static void erase_rows(const FenceEntry& fence, std::vector<uint64_t>& sorted_rows);
 
   std::mutex mutex_;
   std::list<FenceEntry> fences_;  // In the order of their creation.

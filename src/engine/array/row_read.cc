@@ -95,9 +95,40 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   return true;
 }
 
+// For the destage of a row that has fewer than k valid blocks, and whose other data blocks are all lost. Returns those
+// valid blocks if they are readable, and otherwise nothing.
+std::optional<BitMask> find_remaining_blocks(const Array& array, BitMask readable, const RowRead& row) {
+  const Layout& layout = array.context.layout;
+  const BitMask remaining = readable | row.published;
+  if (!row.second_choice || remaining.get_count() >= layout.data_count) return std::nullopt;
+  const BitMask missing = layout.get_all_members() - remaining;
+  const BitMask missing_data = missing & layout.get_data_positions();
+  // A block that is absent or not rebuilt yet may still be decoded from an unreadable parity.
+  const BitMask damaged = array.get_marked_positions(row.row, missing, RowMark::kRepairable) |
+                          array.get_marked_positions(row.row, missing, RowMark::kContradicted);
+  if (damaged != missing || array.get_marked_positions(row.row, missing_data, RowMark::kLost) != missing_data)
+    return std::nullopt;
+  return remaining;
+}
+
+// Any k blocks define a codeword. The placeholders are not written, so the lost blocks keep their content (A7).
+void add_placeholders(const Layout& layout, RowRead& row) {
+  const uint32_t count = layout.data_count - std::min(layout.data_count, row.present.get_count());
+  const BitMask positions = (layout.get_data_positions() - row.present).take_lowest(count);
+  for (const uint32_t position : positions) row.blocks[position] = Block::get_zero_block();
+  row.present = row.present | positions;
+  row.verified = row.verified | positions;
+  row.is_decoded = true;
+}
+
 }  // namespace
 
 bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
+  if (const std::optional<BitMask> remaining = find_remaining_blocks(array, readable, row)) {
+    row.needs_every_block = true;
+    if (!row.present.contains_all(*remaining)) return false;
+    add_placeholders(array.context.layout, row);
+  }
   if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, checksums, readable, row);
   row.needs_every_block = false;
   if (checksums.can_verify()) return try_complete_by_checksums(array, checksums, row);

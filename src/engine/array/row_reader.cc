@@ -108,6 +108,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
         plan = readable - row.present;
       }
+      // With its checksums, a row that has no plan may still be completed with placeholders.
+      if (!plan && row.second_choice && !requested_table_blocks_.empty()) plan = BitMask{};
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
       outcome = std::max(outcome, plan ? Outcome::kReading : Outcome::kBlocked);

@@ -10,8 +10,12 @@ namespace ecvol {
 struct RowEvidence {
   uint64_t row = 0;
   CodewordBuffers blocks;
-  BitMask available;  // Of `blocks`. It has no data block that failed its check.
+  BitMask available;  // Of `blocks`. For solve_row() it has no data block that failed its check.
   BitMask lost;       // Data blocks without a known value. They are a part of the codeword, and nothing checks them.
+  // Only verify_row() uses these.
+  BitMask published;     // From the overlay, whose data blocks are right.
+  BitMask suspect;       // Marked as repairable, so they may be stale.
+  BitMask contradicted;  // Lost blocks between whose values only the operator chooses. They are not available.
 };
 
 // The data blocks among `positions` that fail their check.

@@ -116,7 +116,8 @@ class RowChecker {
     const RowEvidence evidence{.row = row, .blocks = blocks, .available = layout_.get_all_members()};
     code_.compute_positions(kBlockSize, layout_.get_data_positions(), blocks, layout_.get_parity_positions(),
                             parities_);
-    bool is_right = find_differing_blocks(evidence, layout_.get_data_positions(), parities_).is_empty();
+    bool is_right = find_differing_blocks(evidence, layout_.get_data_positions(), parities_).is_empty() ||
+                    has_preserved_blocks(row);
     for (const uint32_t position :
          checksums.can_verify() ? find_corrupt_blocks(layout_, checksums, evidence, evidence.available) : BitMask{}) {
       const uint32_t member = layout_.get_member(row, position);
@@ -132,6 +133,14 @@ class RowChecker {
   const CheckReport& get_report() const { return report_; }
 
  private:
+  // The invalid blocks of a row with a bad block keep their content, and are no part of its codeword (A7).
+  bool has_preserved_blocks(uint64_t row) const {
+    for (const uint32_t member : layout_.get_all_members()) {
+      if (validity_.has_mark(member, RowMark::kLost, row)) return !validity_.get_invalid_members(row).is_empty();
+    }
+    return false;
+  }
+
   const Layout& layout_;
   const Validity& validity_;
   const ErasureCode code_;

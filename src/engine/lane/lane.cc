@@ -176,8 +176,15 @@ Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimeP
   if (cache_.find_block(address) != nullptr || !array_.validity.has_mark(member, RowMark::kLost, row)) {
     co_return make_error(ErrorCode::kNotFound, "the block at array address {} is not bad", address);
   }
-  // Only a contradicted block has two values. Any other is a part of its codeword.
-  if (is_stored && array_.validity.has_mark(member, RowMark::kContradicted, row)) {
+  // The bytes of any other bad block have failed their check, or are a placeholder (A8).
+  if (!array_.validity.has_mark(member, RowMark::kContradicted, row)) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the block has no candidate value to choose; it becomes readable by itself if member {} and the "
+        "others of its row can be read again, and otherwise a client has to overwrite it",
+        member);
+  }
+  if (is_stored) {
     const Block block = Block::allocate();
     MemberIo io{.offset = context_.layout.get_row_offset(row)};
     io.add_block(block);

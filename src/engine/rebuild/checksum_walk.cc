@@ -28,7 +28,7 @@ Task<bool> Walker::compute_checksums() {
   const RowRange uncovered = coverage.uncovered_rows;
   uint64_t computed_end = uncovered.begin;
   const auto unlogged_count = std::make_shared<std::atomic<uint64_t>>(0);
-  WindowPipeline pipeline(array_, pacer_, workers_, std::nullopt, [&](const WindowPipeline::Window& window) {
+  WindowPipeline pipeline(array_, pacer_, workers_, {}, [&](const WindowPipeline::Window& window) {
     if (!window.result.are_entries_complete || context_.scope.is_stopped()) return false;
     // Rows count as covered when their entries are in the log, so that a checkpoint may say so at any time (K4).
     const RowRange rows{std::exchange(computed_end, window.fence->get_range().end), window.fence->get_range().end};

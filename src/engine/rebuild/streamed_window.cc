@@ -8,28 +8,53 @@
 
 namespace ecvol {
 
+StreamedWindow::StreamedWindow(Array& array, Channels& channels, RowRange rows, std::vector<WindowTarget> targets,
+                               std::shared_ptr<SpareBuffers> spare_buffers)
+    : array_(array),
+      layout_(array.context.layout),
+      channels_(channels),
+      rows_(rows),
+      targets_(std::move(targets)),
+      spare_buffers_(std::move(spare_buffers)),
+      buffer_(spare_buffers_->take_buffer(0)),
+      is_row_wrong_(rows.get_count()) {}
+
+// `published` are the row's positions in the overlay.
+bool StreamedWindow::is_row_eligible(uint64_t row, BitMask published) const {
+  if (array_.get_extent_state(row / layout_.get_extent_row_count()) != ExtentState::kAllocated) return false;
+  if (array_.undetermined_rows.contains(row)) return false;
+  return std::ranges::none_of(targets_, [&](const WindowTarget& target) {
+    const uint32_t position = layout_.get_position(row, target.member);
+    if (array_.validity.is_block_valid(target.slot, row)) return true;
+    return published.contains(position) &&
+           (position >= layout_.data_count || array_.overlay.is_block_held(row, position) ||
+            array_.validity.has_mark(target.slot, RowMark::kRepairable, row));
+  });
+}
+
 bool StreamedWindow::prepare_sources() {
-  // Sessions, overlay and validity are read in this order, for the reason that Window::process() gives.
+  // Sessions, overlay and validity are read in this order, for the reasons that WindowReader gives.
   BitMask survivors;
   for (const uint32_t member : layout_.get_all_members()) {
     session_ids_[member] = array_.sessions.get_session_id(member);
     if (session_ids_[member] != kNoSession) survivors.insert(member);
+    if (array_.validity.count_marks(member, RowMark::kLost) != 0 &&
+        array_.validity.count_marks(member, RowMark::kLost, rows_) != 0) {
+      return false;
+    }
   }
   for (uint64_t row = rows_.begin; row < rows_.end; ++row) array_.overlay.prefetch_row(row);
   for (uint64_t row = rows_.begin; row < rows_.end; ++row) {
-    if (array_.get_extent_state(row / layout_.get_extent_row_count()) != ExtentState::kAllocated) return false;
-    if (array_.undetermined_rows.contains(row)) return false;
+    BitMask published;
     for (auto& [position, block] : array_.overlay.get_blocks(row)) {
-      const uint32_t member = layout_.get_member(row, position);
-      if (member == target_.member && (position >= layout_.data_count || array_.overlay.is_block_held(row, position) ||
-                                       array_.validity.has_mark(target_.slot, RowMark::kRepairable, row)))
-        return false;
-      patches_.push_back({(row - rows_.begin) * kBlockSize, member, std::move(block)});
+      published.insert(position);
+      patches_.push_back({(row - rows_.begin) * kBlockSize, layout_.get_member(row, position), std::move(block)});
     }
+    if (!is_row_eligible(row, published)) return false;
   }
   for (uint64_t row = rows_.begin; row < rows_.end; ++row)
     survivors = survivors - array_.validity.get_invalid_members(row);
-  survivors.erase(target_.member);
+  for (const WindowTarget& target : targets_) survivors.erase(target.member);
 
   // Late members are left out first, and the others in turn.
   const BitMask responsive = channels_.get_responsive_members(get_time(), channels_.get_hedge_delay());
@@ -39,64 +64,110 @@ bool StreamedWindow::prepare_sources() {
       if (candidates.contains(member)) sources_.insert(member);
     }
   }
-  return sources_.get_count() == layout_.data_count;
+  spare_count_ = (survivors - sources_).get_count();
+  // The general window admits destages while it waits for a very late source (R6).
+  return sources_.get_count() == layout_.data_count &&
+         channels_.get_responsive_members(get_time(), channels_.get_hedge_delay() + get_max_wait())
+             .contains_all(sources_);
 }
 
 Task<bool> StreamedWindow::load_checksums() {
   std::vector<uint64_t> rows(rows_.get_count());
   std::iota(rows.begin(), rows.end(), rows_.begin);
   checksums_ = co_await read_checksums(array_, channels_, rows);
-  co_return std::ranges::all_of(checksums_, [](const auto& checksums) { return checksums && checksums->can_verify(); });
+  co_return std::ranges::all_of(checksums_, [](const auto& checksums) {
+    return checksums && checksums->can_verify() && !checksums->is_unconverted;
+  });
 }
 
-Task<std::optional<WindowResult>> StreamedWindow::process() {
-  if (!prepare_sources() || !co_await load_checksums()) co_return std::nullopt;
+Task<bool> StreamedWindow::decode_rows() {
+  if (!prepare_sources() || !co_await load_checksums()) co_return false;
   bool is_streamed = true;
   for (const uint32_t member : sources_) is_streamed &= channels_.can_stream_reads(member);
   const uint64_t used_size = (layout_.parity_count + (is_streamed ? 0 : layout_.data_count)) * get_size();
   if (buffer_.size() < used_size) buffer_ = AlignedBuffer::allocate_huge(used_size);
-  if (!co_await read_sources(is_streamed)) co_return std::nullopt;
+  if (!co_await read_sources(is_streamed)) co_return false;
   finish_pieces(is_streamed);
-  if (has_wrong_block_) co_return std::nullopt;
+  co_return std::ranges::count(is_row_wrong_, false) != 0;
+}
 
-  MemberIo io{
-      .operation = DiskOperation::kWrite, .force_unit_access = true, .offset = layout_.get_row_offset(rows_.begin)};
-  io.add_buffer(buffer_.get_bytes().first(get_size()));
-  const Status status = co_await channels_.execute(target_.slot, target_.session_id, std::move(io));
-  co_return WindowResult{.is_successful = status.ok(), .decoded_row_count = rows_.get_count()};
+std::vector<uint64_t> StreamedWindow::list_rows(bool is_wrong) const {
+  std::vector<uint64_t> rows;
+  for (uint64_t row = rows_.begin; row < rows_.end; ++row) {
+    if (is_row_wrong_[row - rows_.begin] == is_wrong) rows.push_back(row);
+  }
+  return rows;
+}
+
+Task<WindowResult> StreamedWindow::write_targets() {
+  const std::vector<uint64_t> rows = list_rows(/*is_wrong=*/false);
+  std::vector<Task<bool>> writes;
+  for (size_t index = 0; index < targets_.size(); ++index) {
+    MemberIo io;
+    for (const uint64_t row : rows) io.add_range(layout_.get_row_offset(row), kBlockSize);
+    for (const ByteRange& range : io.ranges) {
+      const uint64_t offset = index * get_size() + (range.offset - layout_.get_row_offset(rows_.begin));
+      io.add_buffer(buffer_.get_bytes().subspan(offset, range.length));
+    }
+    writes.push_back(write_durably(channels_, targets_[index], std::move(io)));
+  }
+  WindowResult result{.decoded_row_count = rows.size()};
+  result.written_rows.assign(targets_.size(), rows);
+  result.is_successful = std::ranges::count(co_await run_all(std::move(writes)), false) == 0;
+  co_return result;
 }
 
 Task<bool> StreamedWindow::read_sources(bool is_streamed) {
-  size_t remaining_count = sources_.get_count();
-  bool is_complete = true;
-  Notifier answered;
+  const TimePoint start_time = get_time();
+  pending_sources_ = sources_;
   for (const uint32_t member : sources_) {
     MemberIo io{.offset = layout_.get_row_offset(rows_.begin)};
     if (is_streamed) {
       io.length = get_size();
-      io.consumer = [this, member](uint64_t offset, MutableBytes part) { add_part(member, offset, part); };
+      io.consumer = [this, member](uint64_t offset, MutableBytes part) {
+        if (!is_abandoned_) add_part(member, offset, part);
+      };
     } else {
       io.add_buffer({get_source_area(member), get_size()});
     }
-    channels_.submit(member, session_ids_[member], std::move(io), [&](const Status& status, MemberIo&) {
-      is_complete &= status.ok();
-      if (--remaining_count == 0) answered.notify_all();
-    });
+    channels_.submit(member, session_ids_[member], std::move(io),
+                     [self = shared_from_this(), member](const Status& status, MemberIo&) {
+                       self->is_abandoned_ |= !status.ok();
+                       if (!status.ok()) self->failed_sources_.insert(member);
+                       self->pending_sources_.erase(member);
+                       if (self->is_abandoned_ || self->pending_sources_.get_count() <= self->layout_.parity_count)
+                         self->answered_.notify_all();
+                     });
   }
-  co_await answered.wait(answered.get_ticket());
-  co_return is_complete;
+  const auto wait_for_sources = [this](uint32_t max_pending_count, TimePoint deadline) {
+    return answered_.wait_until(
+        [this, max_pending_count] { return is_abandoned_ || pending_sources_.get_count() <= max_pending_count; },
+        deadline);
+  };
+  // The general window replaces late sources with spare survivors. Without enough of those it reads them again while
+  // its fence admits destages, which pays only if they are very late (R6).
+  co_await wait_for_sources(layout_.parity_count, kNoDeadline);
+  const TimePoint late_time = get_late_time(channels_, start_time);
+  co_await wait_for_sources(spare_count_, late_time + get_max_wait());
+  if (!co_await wait_for_sources(0, late_time)) is_abandoned_ = true;
+  co_return !is_abandoned_;
 }
 
 StreamedWindow::Piece StreamedWindow::get_piece(uint64_t first_row, uint64_t end_row) const {
   Piece piece;
   piece.rows = {first_row, std::min(end_row, round_up(first_row + 1, layout_.strip_block_count))};
   piece.sources = layout_.get_positions(first_row, sources_);
-  const uint32_t target = layout_.get_position(first_row, target_.member);
-  piece.checked = target < layout_.data_count ? BitMask::make_single(target) : layout_.get_data_positions();
-  piece.sums = (piece.checked - piece.sources) | BitMask::make_single(target);
-  uint8_t* area = piece.buffers[target] = buffer_.data() + (first_row - rows_.begin) * kBlockSize;
-  for (const uint32_t position : piece.sums - BitMask::make_single(target))
-    piece.buffers[position] = area += get_size();
+  BitMask targets;
+  uint8_t* area = buffer_.data() + (first_row - rows_.begin) * kBlockSize;
+  for (size_t index = 0; index < targets_.size(); ++index) {
+    const uint32_t position = layout_.get_position(first_row, targets_[index].member);
+    targets.insert(position);
+    piece.buffers[position] = area + index * get_size();
+  }
+  piece.checked = layout_.get_data_positions().contains_all(targets) ? targets : layout_.get_data_positions();
+  piece.sums = (piece.checked - piece.sources) | targets;
+  size_t area_index = targets_.size();
+  for (const uint32_t position : piece.sums - targets) piece.buffers[position] = area + area_index++ * get_size();
   return piece;
 }
 
@@ -108,8 +179,9 @@ void StreamedWindow::apply_patches(uint32_t member, uint64_t offset, MutableByte
 }
 
 void StreamedWindow::check_blocks(RowRange rows, uint32_t position, const uint8_t* blocks) {
-  for (uint64_t row = rows.begin; row < rows.end; ++row, blocks += kBlockSize)
-    has_wrong_block_ |= !checksums_[row - rows_.begin]->verify_block({row, position}, blocks);
+  for (uint64_t row = rows.begin; row < rows.end; ++row, blocks += kBlockSize) {
+    if (!checksums_[row - rows_.begin]->verify_block({row, position}, blocks)) is_row_wrong_[row - rows_.begin] = true;
+  }
 }
 
 void StreamedWindow::add_part(uint32_t member, uint64_t offset, MutableBytes part) {

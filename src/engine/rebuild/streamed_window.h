@@ -11,19 +11,22 @@
 
 namespace ecvol {
 
-class StreamedWindow {
+// It is shared with its disk requests, which outlive a window that has abandoned a late member.
+class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
  public:
-  // `buffer` grows as needed.
-  StreamedWindow(Array& array, Channels& channels, RowRange rows, WindowTarget target, AlignedBuffer& buffer)
-      : array_(array),
-        layout_(array.context.layout),
-        channels_(channels),
-        rows_(rows),
-        target_(target),
-        buffer_(buffer) {}
+  StreamedWindow(Array& array, Channels& channels, RowRange rows, std::vector<WindowTarget> targets,
+                 std::shared_ptr<SpareBuffers> spare_buffers);
+  StreamedWindow(const StreamedWindow&) = delete;
+  StreamedWindow& operator=(const StreamedWindow&) = delete;
+  ~StreamedWindow() { spare_buffers_->put_buffer(std::move(buffer_)); }
 
-  // Returns nothing if the window needs the general path: rows differ, a read failed, or a block is wrong.
-  Task<std::optional<WindowResult>> process();
+  // Returns false if all rows need the general window: they differ, a source has failed or is late, or each row has a
+  // wrong block.
+  Task<bool> decode_rows();
+  // The rows with a wrong block, which write_targets() leaves out.
+  std::vector<uint64_t> list_wrong_rows() const { return list_rows(/*is_wrong=*/true); }
+  Task<WindowResult> write_targets();
+  BitMask get_failed_sources() const { return failed_sources_; }
 
  private:
   struct Patch {
@@ -40,6 +43,8 @@ class StreamedWindow {
     CodewordBuffers buffers;  // Of the sums.
   };
 
+  std::vector<uint64_t> list_rows(bool is_wrong) const;
+  bool is_row_eligible(uint64_t row, BitMask published) const;
   bool prepare_sources();
   Task<bool> load_checksums();
   Task<bool> read_sources(bool is_streamed);
@@ -48,6 +53,8 @@ class StreamedWindow {
   void add_part(uint32_t member, uint64_t offset, MutableBytes part);
   void check_blocks(RowRange rows, uint32_t position, const uint8_t* blocks);
   void finish_pieces(bool is_streamed);
+  // For a late source that no survivor can replace.
+  Duration get_max_wait() const { return 2 * array_.context.timeouts.redundant_read_timeout; }
   uint64_t get_size() const { return rows_.get_count() * kBlockSize; }
   uint8_t* get_source_area(uint32_t member) const {
     return buffer_.data() + (layout_.parity_count + (sources_ & BitMask::make_prefix(member)).get_count()) * get_size();
@@ -57,14 +64,20 @@ class StreamedWindow {
   const Layout& layout_;
   Channels& channels_;
   const RowRange rows_;
-  const WindowTarget target_;
-  AlignedBuffer& buffer_;  // The target's blocks, p - 1 other sums, and the sources if they cannot be streamed.
+  const std::vector<WindowTarget> targets_;
+  const std::shared_ptr<SpareBuffers> spare_buffers_;
+  AlignedBuffer buffer_;                   // p sums, the targets' first, and the sources if they cannot be streamed.
   uint64_t zeroed_end_row_ = rows_.begin;  // Of the sums.
   BitMask sources_;                        // Members.
+  BitMask pending_sources_;
+  BitMask failed_sources_;
+  uint32_t spare_count_ = 0;  // Survivors that are no sources.
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   std::vector<Patch> patches_;  // Overlay blocks that replace what the disks return, in offset order.
   std::vector<std::optional<RowChecksums>> checksums_;
-  bool has_wrong_block_ = false;
+  std::vector<bool> is_row_wrong_;
+  bool is_abandoned_ = false;
+  Notifier answered_;
 };
 
 }  // namespace ecvol

@@ -1,10 +1,12 @@
 // Chooses the windows of rebuild, catch-up, repair and scrub, and those that compute missing checksums.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "engine/membership/membership.h"
+#include "engine/rebuild/waiting_rows.h"
 #include "engine/rebuild/window_pipeline.h"
 #include "engine/rebuild/zero_range_sizer.h"
 
@@ -32,15 +34,37 @@ class Walker {
   Task<Status> cancel_scrub();
   Task<Status> set_scrub_paused(bool is_paused);
 
+  // Names the volume and the offsets of a row's data blocks.
+  std::function<std::string(uint64_t row)> describe_row = [](uint64_t) { return "blocks of the array"; };
+
  private:
   std::optional<WindowTarget> get_target(uint32_t slot) const;
   // Calls `run_pass` whenever `has_work`. A pass returns whether it made progress.
-  Task<> run_passes(std::function<bool()> has_work, std::function<Task<bool>()> run_pass);
-  Task<bool> advance_cursor(uint32_t slot);
-  Task<bool> zero_dirty_free_rows(uint32_t slot);
+  Task<> run_passes(Notifier& notifier, std::function<bool()> has_work, std::function<Task<bool>()> run_pass);
+  // Starts the repairs that a change of the membership makes possible.
+  Task<> follow_membership();
+  void handle_findings(const WindowResult& result);
+
+  // A group is a set of slots with the same cursor, which one read of the survivors rebuilds.
+  BitMask find_rebuild_group(uint32_t slot) const;
+  BitMask find_other_rebuilds(BitMask group) const;
+  // Whether another rebuild is so close behind `row` that `group` stops there to join it.
+  bool should_wait_for_rebuild(BitMask group, uint64_t row) const;
+  Task<bool> advance_cursors(BitMask group);
+  bool complete_rebuild_window(const WindowJob& job, const WindowPipeline::Window& window);
+
+  // repair_walk.cc
+  uint64_t count_marked_rows(uint32_t slot) const;
+  bool has_marked_rows(uint32_t slot) const;
+  std::vector<uint64_t> list_marked_rows(uint32_t slot, uint64_t first_row) const;
+  Task<bool> zero_dirty_free_rows(WindowTarget target);
   // The first run of unallocated extents from `first_row` on whose rows are all dirty, or an empty range.
-  RowRange find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const;
+  Task<RowRange> find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const;
   Task<bool> repair_marked_rows(uint32_t slot);
+  Task<bool> verify_queued_rows();
+
+  // scrub_walk.cc
+  bool can_scrub() const;
   Task<bool> advance_scrub();
   // Zeroes the free extents from `first_row` on again, and returns their end. A scrub does not read them, but damage in
   // one would stay there after its allocation.
@@ -51,9 +75,6 @@ class Walker {
   Task<bool> compute_checksums();
 
   bool can_advance_cursor(uint32_t slot) const;
-  bool has_marked_rows(uint32_t slot) const;
-  bool can_scrub() const;
-  std::vector<uint64_t> list_marked_rows(uint32_t slot, uint64_t first_row) const;
   // The end of the unallocated rows that start at `first_row`, at most `max_count` rows further.
   uint64_t find_allocated_row(uint64_t first_row, uint64_t max_count) const;
   RowRange get_window_range(uint64_t first_row) const;
@@ -66,7 +87,10 @@ class Walker {
   const RegionScrub scrub_regions_;
   std::vector<std::unique_ptr<WindowWorker>> workers_;
   std::vector<RebuildProgress> progress_;
-  std::vector<std::optional<uint64_t>> progress_generations_;
+  std::vector<uint64_t> progress_generations_;  // Of each slot, when its last pass of the rebuild began.
+  BitMask advancing_slots_;
+  std::deque<WaitingRows> waiting_rows_;  // By slot.
+  uint64_t parity_mismatch_count_ = 0;
   uint64_t cancelled_scrub_count_ = 0;
 };
 

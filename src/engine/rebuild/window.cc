@@ -1,303 +1,263 @@
 #include "engine/rebuild/window.h"
 
 #include <algorithm>
-#include <cstring>
-
-#include "engine/array/row_reader.h"
 
 namespace ecvol {
 
-Window::Window(Array& array, Channels& channels, std::span<const uint64_t> rows, std::optional<WindowTarget> target,
-               AlignedBuffer& buffer)
-    : array_(array), layout_(array.context.layout), channels_(channels), target_(target), buffer_(buffer) {
-  rows_.reserve(rows.size());
-  const bool reads_free_rows = !target && array.checksums.get_coverage().uncovered_rows.get_count() == 0;
-  for (const uint64_t row : rows) {
-    // A trim frees an extent without zeroing its parity, and may do so after the scrub has passed over the free ones.
-    const ExtentState state = array.get_extent_state(row / layout_.get_extent_row_count());
-    const bool is_allocated = state == ExtentState::kAllocated || (state == ExtentState::kFree && reads_free_rows);
-    if (is_allocated) {
-      if (!read_runs_.empty() && rows_.back().is_allocated && row <= read_runs_.back().first.end + kMaxReadGap &&
-          (row + 1 - read_runs_.back().first.begin) * kBlockSize <= kMaxDiskTransferSize) {
-        buffer_row_count_ += row - read_runs_.back().first.end;
-      } else {
-        read_runs_.emplace_back(RowRange{row, row}, buffer_row_count_);
-      }
-      read_runs_.back().first.end = row + 1;
-    }
-    rows_.push_back({.row = row, .buffer_index = buffer_row_count_++, .is_allocated = is_allocated});
-  }
-  const uint64_t size =
-      ((layout_.get_member_count() + 1) * buffer_row_count_ + layout_.get_member_count()) * kBlockSize;
-  if (buffer_.size() < size) buffer_ = AlignedBuffer::allocate_huge(size);
+Window::Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::span<const uint64_t> rows,
+               const WindowJob& job)
+    : array_(array),
+      layout_(array.context.layout),
+      channels_(channels),
+      fence_(fence),
+      job_(job),
+      reader_(std::make_shared<WindowReader>(array, channels, rows)),
+      rows_(rows.size()) {
+  for (size_t index = 0; index < rows.size(); ++index) rows_[index].row = rows[index];
+  result_.written_rows.resize(job.targets.size());
 }
 
-Task<WindowResult> Window::process() {
-  // The order matters: a replaced disk is invalid before its session starts, and a block is settled or marked dirty
-  // before it leaves the overlay.
-  std::vector<SessionId> session_ids;
-  for (const uint32_t member : layout_.get_all_members()) session_ids.push_back(array_.sessions.get_session_id(member));
-  BitMask sources;
-  for (Row& row : rows_) {
-    if (!row.is_allocated) continue;
-    row.overlay_blocks = array_.overlay.get_blocks(row.row);
-    BitMask valid = layout_.get_all_members() - array_.validity.get_invalid_members(row.row);
-    if (target_) valid.erase(target_->slot);
-    row.available = layout_.get_positions(row.row, valid);
-    sources = sources | valid;
-  }
-  TaskGroup reads;
-  for (const uint32_t member : sources) reads.spawn(read_member(member, session_ids[member]));
-  reads.spawn(read_row_checksums());
-  co_await reads.join();
+Task<WindowResult> Window::process_rows(BitMask failed_members) {
+  co_await read_rows(failed_members);
   if (array_.context.scope.is_stopped()) co_return result_;
+  result_.repaired_block_count = reader_->get_media_error_count();
   for (Row& row : rows_) {
-    decode_row(row);
-    if (row.is_skipped) result_.skipped_rows.push_back(row.row);
+    if (row.is_allocated) apply_verdict(row);
   }
-  if (!target_) set_entries();
+  if (job_.targets.empty() && !job_.is_scrub) set_entries();
 
-  if (!damages_.empty()) {
-    // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
-    if (!(co_await array_.checkpointer.commit_checkpoint(array_.context.get_io_deadline())).ok()) co_return result_;
-    for (const Damage& damage : damages_) {
-      for (const uint32_t position : damage.bad_positions) mark_invalid(damage.row, position, RowMark::kRepairable);
+  std::vector<Task<bool>> writes;
+  for (size_t index = 0; index < job_.targets.size(); ++index) {
+    MemberIo io;
+    for (const Row& row : rows_) {
+      uint8_t* const block = find_target_block(row, job_.targets[index]);
+      if (block == nullptr) continue;
+      io.add_range(layout_.get_row_offset(row.row), kBlockSize);
+      io.add_buffer({block, kBlockSize});
+      result_.written_rows[index].push_back(row.row);
+      if (index == 0 && row.is_allocated) ++result_.decoded_row_count;
     }
+    writes.push_back(write_durably(channels_, job_.targets[index], std::move(io)));
   }
-  result_.is_successful = result_.skipped_rows.size() < rows_.size() && (!target_ || co_await write_target());
+  // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
+  if (needs_checkpoint_ && !(co_await array_.checkpointer.commit_checkpoint(array_.context.get_io_deadline())).ok())
+    co_return result_;
+  for (const Row& row : rows_) {
+    if (row.has_deferred_marks) apply_deferred_marks(row);
+  }
+  result_.is_successful = std::ranges::count(co_await run_all(std::move(writes)), false) == 0;
   co_return std::move(result_);
 }
 
-Task<> Window::read_member(uint32_t member, SessionId session_id) {
-  const auto make_read = [&](uint64_t row, uint32_t buffer_index, uint64_t row_count) {
-    MemberIo io{.offset = layout_.get_row_offset(row)};
-    io.add_buffer({get_block(member, buffer_index), row_count * kBlockSize});
-    return io;
+void Window::apply_verdict(Row& row) {
+  if (!row.verdict) {
+    result_.has_unreachable_member = true;
+    return;
+  }
+  // The reader's report has no effect if a write to another row of the overlay's bucket has changed the version.
+  mark_invalid(row.row, row.unreadable, RowMark::kRepairable);
+  report_corruption(row, row.verdict->corrupt);
+  if (row.verdict->known == layout_.get_data_positions()) {
+    accept_row(row);
+  } else {
+    handle_unknown_blocks(row);
+  }
+  if (!job_.targets.empty()) return;
+  result_.has_unreachable_member |= !row.checksums || !row.unread.is_empty();
+  result_.decoded_row_count += row.verdict->placeholders.is_empty() ? 1 : 0;
+}
+
+void Window::accept_row(Row& row) {
+  const RowVerdict& verdict = row.verdict.value();
+  const BitMask parities = layout_.get_parity_positions();
+  // A parity that differs may be all that a data block can be decoded from, until that block is written.
+  const BitMask agreeing = row.evidence.available - verdict.corrupt - verdict.differing;
+  row.writable = agreeing.get_count() >= layout_.data_count ? layout_.get_all_members() : verdict.known;
+  if (!row.evidence.lost.is_empty()) {
+    // The blocks that differ are placeholders, so their members are not to blame.
+    row.has_deferred_marks = true;
+  } else if (parities.get_count() > 1 && (verdict.differing - row.evidence.suspect).contains_all(parities)) {
+    mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
+    result_.repaired_block_count += parities.get_count();
+    result_.parity_mismatch_rows.push_back(row.row);
+  } else {
+    report_corruption(row, verdict.differing);
+  }
+}
+
+void Window::handle_unknown_blocks(Row& row) {
+  const auto get_new_losses = [&] {
+    return layout_.get_data_positions() - row.verdict.value().known - row.evidence.lost;
   };
-  std::vector<MemberIo> ios;
-  ios.reserve(read_runs_.size());
-  for (const auto& [range, buffer_index] : read_runs_)
-    ios.push_back(make_read(range.begin, buffer_index, range.get_count()));
-  const std::vector<Status> results = co_await channels_.execute_all(member, session_id, std::move(ios));
-  for (size_t index = 0; index < results.size(); ++index) {
-    if (results[index].ok()) continue;
-    const RowRange range = read_runs_[index].first;
-    for (auto row = std::ranges::lower_bound(rows_, range.begin, {}, &Row::row);
-         row != rows_.end() && row->row < range.end; ++row) {
-      const uint32_t position = layout_.get_position(row->row, member);
-      if (!row->available.contains(position)) continue;
-      Status status = results[index];
-      if (absl::IsDataLoss(status))
-        status = co_await channels_.execute(member, session_id, make_read(row->row, row->buffer_index, 1));
-      if (status.ok()) continue;
-      row->available.erase(position);
-      if (!absl::IsDataLoss(status)) {
-        row->unreachable.insert(position);
-        result_.has_unreachable_member = true;
-        continue;
-      }
-      array_.report_media_error(row->row, member, array_.overlay.get_version(row->row, position), session_id);
-      ++result_.repaired_block_count;
-    }
-  }
-}
-
-CodewordBuffers Window::get_buffers(const Row& row) const {
-  CodewordBuffers buffers;
-  for (const uint32_t position : layout_.get_all_members()) {
-    buffers[position] = get_block(layout_.get_member(row.row, position), row.buffer_index);
-  }
-  return buffers;
-}
-
-// This follows the overlay's snapshot: a row of the table is in use before it leaves the overlay.
-Task<> Window::read_row_checksums() {
-  std::vector<uint64_t> rows;
-  for (const Row& row : rows_) {
-    if (row.is_allocated) rows.push_back(row.row);
-  }
-  const std::vector<std::optional<RowChecksums>> checksums = co_await read_checksums(array_, channels_, rows);
-  auto next = checksums.begin();
-  for (Row& row : rows_) {
-    if (!row.is_allocated) continue;
-    row.checksums = *next++;
-    result_.has_unreachable_member |= !row.checksums;
-  }
-}
-
-RowEvidence Window::make_evidence(const Row& row) const {
-  return {row.row, get_buffers(row), row.available,
-          array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost)};
-}
-
-CodewordBuffers Window::get_decoding_buffers(const Row& row) const {
-  CodewordBuffers buffers;
-  for (const uint32_t position : layout_.get_all_members())
-    buffers[position] = get_block(layout_.get_member_count() + 1, position);
-  if (target_) buffers[layout_.get_position(row.row, target_->member)] = get_output(row);
-  return buffers;
-}
-
-void Window::accept_sources(Row& row, BitMask sources) {
-  row.sources = sources;
-  if (!target_) return;
-  const uint32_t position = layout_.get_position(row.row, target_->member);
-  if (sources.contains(position)) std::memcpy(get_output(row), get_buffers(row)[position], kBlockSize);
-}
-
-void Window::decode_row(Row& row) {
-  if (!row.is_allocated) {
-    std::memset(get_output(row), 0, kBlockSize);
+  const RowVerdict& verdict = row.verdict.value();
+  const bool is_undecodable = !verdict.placeholders.is_empty();
+  row.is_waiting = true;
+  row.writable = verdict.known - row.evidence.lost;
+  if (is_undecodable) row.writable = row.writable | (row.evidence.available - row.evidence.suspect - verdict.corrupt);
+  // An unreachable member may have the block or the checksums that are needed (A5).
+  if ((is_undecodable || !get_new_losses().is_empty()) && (!row.unread.is_empty() || !row.checksums)) {
+    result_.has_unreachable_member = true;
     return;
   }
-  if (const BitMask unknown = array_.undetermined_rows.get_unknown_positions(row.row); !unknown.is_empty()) {
-    row.unreachable = row.unreachable | unknown;
-    row.is_skipped = result_.has_unreachable_member = true;
+  const RowCheck check = row.checksums ? row.checksums->check : RowCheck::kParity;
+  result_.corrupt_row_count += !get_new_losses().is_empty() && check != RowCheck::kUnused ? 1 : 0;
+  // So may an unreadable block. Meanwhile only what an entry can undo is done (A7).
+  const bool awaits_block = !row.unreadable.is_empty() && !job_.writes_placeholders && check != RowCheck::kUnused;
+  const bool is_loss_reversible = check == RowCheck::kEntries && can_restore_lost_blocks(row.checksums.value());
+  if (awaits_block && !is_loss_reversible && (!get_new_losses().is_empty() || check == RowCheck::kStamp)) {
+    result_.needs_placeholders = true;
     return;
   }
-  for (const auto& [position, block] : row.overlay_blocks) {
-    std::memcpy(get_block(layout_.get_member(row.row, position), row.buffer_index), block.data(), kBlockSize);
-    row.published.insert(position);
-  }
-  row.available = row.available | row.published;
-  if (!row.checksums || !row.checksums->can_verify() || !decode_by_checksums(row)) decode_by_parity(row);
-  row.is_skipped |= target_ && array_.overlay.is_block_held(row.row, layout_.get_position(row.row, target_->member));
-  result_.decoded_row_count += row.sources.is_empty() || row.is_skipped ? 0 : 1;
-}
 
-bool Window::decode_by_checksums(Row& row) {
-  RowEvidence evidence = make_evidence(row);
-  const BitMask corrupt = find_corrupt_blocks(layout_, *row.checksums, evidence, row.available - row.published);
-  report_corruption(row, corrupt);
-  evidence.available = row.available = row.available - corrupt;
-  const CodewordBuffers outputs = get_decoding_buffers(row);
-  const auto solve = [&] { return solve_row(layout_, array_.context.code, *row.checksums, evidence, outputs); };
-  std::optional<BitMask> sources = solve();
-  if (sources) {
-    report_corruption(row, find_differing_blocks(evidence, *sources, outputs));
-    accept_sources(row, *sources);
-    // The home writer is about to store the overlay's block, so a repair follows it (A4).
-    const BitMask target = target_ ? BitMask::make_single(layout_.get_position(row.row, target_->member)) : BitMask{};
-    row.is_skipped = !(target & row.published).is_empty() &&
-                     (array_.validity.has_mark(target_->slot, RowMark::kRepairable, row.row) ||
-                      !(find_differing_blocks(evidence, *sources, outputs) & target).is_empty());
-    return true;
+  // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
+  if (check == RowCheck::kStamp) discard_table_row(row);
+  if (check == RowCheck::kUnused && !is_undecodable) array_.checksums.record_damage();
+  if (!get_new_losses().is_empty())
+    (is_undecodable ? array_.context.counters.undecodable_rows : array_.context.counters.corrupt_rows).add();
+  row.has_deferred_marks = true;
+  if (check == RowCheck::kStamp || check == RowCheck::kUnused) {
+    invalidate_codeword(row);
+    needs_checkpoint_ = true;
+    row.writable = layout_.get_all_members();
+    return;
   }
-
-  // An unreachable member may have the block that is needed (A5).
-  const BitMask unreachable = row.unreachable - row.published;
-  const bool is_beyond_repair =
-      unreachable.is_empty() || (row.available | unreachable).get_count() < layout_.data_count;
-  result_.corrupt_row_count += is_beyond_repair ? 1 : 0;
-  if (is_beyond_repair && row.checksums->check == RowCheck::kStamp) {
-    discard_table_row(row);
-    return false;
-  }
-  if (!is_beyond_repair || row.available.get_count() < layout_.data_count) {
-    handle_undecodable_row(row);
-    return true;
-  }
-  // There are k blocks, and too many of them are wrong parities.
-  mark_lost(row, layout_.get_data_positions() - row.available);
-  evidence = make_evidence(row);
-  sources = solve();
-  damages_.push_back({row.row, find_differing_blocks(evidence, sources.value(), outputs)});
-  accept_sources(row, *sources);
-  array_.context.counters.corrupt_rows.add();
-  return true;
+  mark_lost(row, get_new_losses());
+  mark_invalid(row.row, verdict.contradicted, RowMark::kContradicted);
+  needs_checkpoint_ |= !(verdict.differing - row.evidence.suspect).is_empty();
+  row.writable = row.writable | verdict.known;
+  // A suspect block keeps its content until its value is known (A7).
+  if (!awaits_block || !is_undecodable)
+    row.writable = row.writable | (layout_.get_all_members() - row.evidence.suspect);
 }
 
 void Window::discard_table_row(Row& row) {
   array_.checksums.discard_table_row(row.row);
-  array_.checksum_queue.changed.notify_all();
   array_.context.emit_event(
       EventSeverity::kCritical, "checksums_lost",
       "the row at offset {} of the checksum table cannot be decoded; its checksums are recomputed",
       layout_.get_row_offset(row.row));
-  row.checksums->check = RowCheck::kUnused;
 }
 
 void Window::report_corruption(const Row& row, BitMask positions) {
   for (const uint32_t position : positions) {
-    const bool is_published = row.published.contains(position);
-    if (is_published && position < layout_.data_count) continue;
-    if (array_.report_corruption(row.row, position, std::nullopt, is_published)) ++result_.repaired_block_count;
+    if (array_.report_corruption(row.row, position, std::nullopt, row.evidence.published.contains(position)))
+      ++result_.repaired_block_count;
   }
-}
-
-void Window::handle_undecodable_row(Row& row) {
-  row.is_skipped = true;
-  if (!target_) return;
-  const uint32_t position = layout_.get_position(row.row, target_->member);
-  if (row.available.contains(position)) {
-    std::memcpy(get_output(row), get_buffers(row)[position], kBlockSize);
-    row.is_skipped = false;
-    return;
-  }
-  // An unreachable member may still have its block (A5). The incoming disk is no part of the codeword yet.
-  const BitMask known =
-      row.published |
-      layout_.get_positions(row.row, layout_.get_all_members() - array_.validity.get_invalid_members(row.row));
-  if (known.get_count() >= layout_.data_count || target_->slot != target_->member || known.contains(position)) return;
-  // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
-  if (row.checksums && row.checksums->check == RowCheck::kStamp) discard_table_row(row);
-  mark_lost(row, layout_.get_data_positions() - known);
-  // Any k blocks define a codeword, so zeros in place of a lost block make the row decodable again.
-  std::memset(get_output(row), 0, kBlockSize);
-  row.is_skipped = false;
-  damages_.push_back({row.row, {}});
-  array_.context.counters.undecodable_rows.add();
 }
 
 void Window::mark_lost(const Row& row, BitMask positions) {
-  // The row's codeword may change, so an incoming disk copies it again. Its block is bad and not dirty, because a home
-  // write of it may be outstanding (A4).
-  const uint32_t incoming = layout_.get_incoming_slot();
-  if (row.row < array_.validity.get_cursor(incoming)) array_.validity.add_mark(incoming, RowMark::kRepairable, row.row);
-  if (!row.checksums || row.checksums->check != RowCheck::kUnused) {
-    for (const uint32_t position : positions)
-      array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
-    if (!std::exchange(has_reported_loss_, true)) {
-      array_.context.emit_event(EventSeverity::kCritical, "data_lost",
-                                "{} data blocks of the row at offset {} cannot be determined, and read as errors",
-                                positions.get_count(), layout_.get_row_offset(row.row));
-    }
+  if (positions.is_empty()) return;
+  for (const uint32_t position : positions)
+    array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+  if (!std::exchange(has_reported_loss_, true)) {
+    array_.context.emit_event(EventSeverity::kCritical, "data_lost",
+                              "{} data blocks of the row at offset {} cannot be determined, and read as errors",
+                              positions.get_count(), layout_.get_row_offset(row.row));
   }
+  invalidate_codeword(row);
+}
+
+void Window::invalidate_codeword(const Row& row) {
+  // An incoming disk copies the row again. Its block is bad and not dirty, because a home write of it may be
+  // outstanding (A4).
+  const uint32_t incoming = layout_.get_incoming_slot();
+  if (array_.sessions.incoming_copy.load().serial != 0 && row.row < array_.validity.get_cursor(incoming))
+    array_.validity.add_mark(incoming, RowMark::kRepairable, row.row);
   array_.overlay.invalidate_reads(row.row);
   array_.checksum_queue.changed.notify_all();
   array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
 }
 
-void Window::mark_invalid(uint64_t row, uint32_t position, RowMark mark) {
-  // A block that is invalid already is decoded by its own walker.
-  if (array_.validity.get_invalid_members(row).contains(layout_.get_member(row, position))) return;
-  array_.overlay.try_mark_invalid(row, position, std::nullopt, mark,
-                                  /*marks_published=*/position >= layout_.data_count);
-  array_.sessions.changed.notify_all();
+void Window::mark_invalid(uint64_t row, BitMask positions, RowMark mark) {
+  for (const uint32_t position : positions) {
+    // A block that is invalid already is decoded by its own walker.
+    if (array_.validity.get_invalid_members(row).contains(layout_.get_member(row, position))) continue;
+    array_.overlay.try_mark_invalid(row, position, std::nullopt, mark,
+                                    /*marks_published=*/position >= layout_.data_count);
+    array_.damage_marked.notify_all();
+  }
 }
 
-Task<bool> Window::write_target() {
-  std::vector<MemberIo> ios;
-  for (size_t index = 0; index < rows_.size();) {
-    const Row& first = rows_[index];
-    size_t count = 1;
-    if (!first.is_skipped) {
-      while (index + count < rows_.size() && rows_[index + count].row == first.row + count &&
-             !rows_[index + count].is_skipped && count * kBlockSize < kMaxDiskTransferSize) {
-        ++count;
-      }
-      ios.push_back({.operation = DiskOperation::kWrite, .offset = layout_.get_row_offset(first.row)});
-      ios.back().add_buffer({get_output(first), count * kBlockSize});
-    }
-    index += count;
+// Leaves only blocks of the verdict's codeword valid, and then lets tenants read the lost blocks that are known again.
+void Window::apply_deferred_marks(const Row& row) {
+  const RowVerdict& verdict = row.verdict.value();
+  mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
+  // With placeholders, the other blocks no longer imply a second value of a contradicted block.
+  for (const uint32_t position :
+       verdict.placeholders.is_empty() || !needs_checkpoint_ ? BitMask{} : row.evidence.contradicted) {
+    array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kRepairable, row.row);
+    array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kContradicted, row.row);
   }
-  const bool needs_flush = ios.size() > 1;
-  ios.front().force_unit_access = !needs_flush;
-  const std::vector<Status> results =
-      co_await channels_.execute_all(target_->slot, target_->session_id, std::move(ios));
-  if (!std::ranges::all_of(results, &Status::ok)) co_return false;
-  co_return !needs_flush ||
-      (co_await channels_.execute(target_->slot, target_->session_id, {.operation = DiskOperation::kFlush})).ok();
+  const BitMask restored = verdict.known & row.evidence.lost;
+  if (restored.is_empty()) return;
+  // A reader that has exempted a placeholder from its check starts again before the mark is gone.
+  invalidate_codeword(row);
+  for (const uint32_t position : restored)
+    array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+  if (result_.restored_rows.empty()) {
+    array_.context.emit_event(EventSeverity::kInfo, "data_restored",
+                              "{} bad blocks of the row at offset {} match their checksums, and are readable again",
+                              restored.get_count(), layout_.get_row_offset(row.row));
+  }
+  result_.restored_rows.push_back(row.row);
+}
+
+void Window::set_entries() {
+  ChecksumTable& table = array_.checksums;
+  const RowRange uncovered = table.get_coverage().uncovered_rows;
+  const RowRange unconverted = table.get_unconverted_rows();
+  std::vector<LogRecord> records;
+  for (const Row& row : rows_) {
+    const RowRange range{row.row, row.row + 1};
+    if ((!uncovered.overlaps(range) && !unconverted.overlaps(range)) ||
+        table.get_geometry().find_table_row(layout_, row.row)) {
+      continue;
+    }
+    if (!row.is_allocated) {
+      table.clear_rows(range, records);
+      continue;
+    }
+    // A set that had checksums waits for the blocks that can check the row. One that had none loses nothing.
+    const bool is_checked = row.verdict && row.checksums &&
+                            (row.unread.is_empty() || row.checksums->check == RowCheck::kNone ||
+                             (!row.checksums->can_verify() && row.evidence.available.get_count() > layout_.data_count));
+    const BitMask lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
+    if (!is_checked || (row.verdict->known | lost) != layout_.get_data_positions()) {
+      result_.are_entries_complete = false;
+      continue;
+    }
+    for (const uint32_t position : layout_.get_data_positions()) {
+      const BlockLocation location{row.row, position};
+      const bool is_known = row.verdict->known.contains(position);
+      table.set_entry(location, is_known ? table.compute_entry(location, row.verdict->codeword[position]) : kLostEntry,
+                      records);
+    }
+  }
+  if (!records.empty()) array_.checksum_queue.append_records(std::move(records), nullptr);
+}
+
+uint8_t* Window::find_target_block(const Row& row, const WindowTarget& target) {
+  // A destage or a zeroing may have replaced a bad block while the fence waited for it. If that write is omitted, the
+  // row becomes dirty, and this window must not clear the mark.
+  if (array_.validity.is_block_valid(target.slot, row.row)) return nullptr;
+  const uint32_t position = layout_.get_position(row.row, target.member);
+  // The home writer may still be storing a bad block that is in the overlay, so its repair follows later (A4).
+  const bool is_bad = array_.validity.has_mark(target.slot, RowMark::kRepairable, row.row) ||
+                      (row.verdict && row.verdict->differing.contains(position));
+  if (is_bad && reader_->get_row(&row - rows_.data()).published.contains(position)) return nullptr;
+  if (!row.is_allocated) return Block::get_zero_block().data();
+  if (!row.verdict || array_.overlay.is_block_held(row.row, position)) return nullptr;
+  // The copied member's suspect block stays on its disk.
+  const bool is_suspect = row.evidence.suspect.contains(position);
+  const bool is_copy_of_suspect = is_suspect && target.slot != target.member && row.has_deferred_marks &&
+                                  (row.unreadable.is_empty() || job_.writes_placeholders);
+  if (!row.writable.contains(position) && !is_copy_of_suspect) {
+    if (row.is_waiting) result_.waiting_rows.push_back(row.row);
+    result_.needs_placeholders |= row.has_deferred_marks && (!is_suspect || target.slot != target.member);
+    return nullptr;
+  }
+  needs_checkpoint_ |= row.is_waiting && row.has_deferred_marks && !row.verdict->known.contains(position);
+  return row.verdict->codeword[position];
 }
 
 }  // namespace ecvol

@@ -1,7 +1,7 @@
-// Runs several fenced windows at once, and completes them in order.
+// Runs several fenced windows at once, and completes them in order unless they are repairs.
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 
 #include "engine/rebuild/pacer.h"
@@ -19,14 +19,14 @@ class WindowPipeline {
     bool is_last = false;
     WindowResult result;
     Duration duration{};
-    uint64_t settle_sequence = 0;
+    uint64_t settle_sequence = 0;  // Zero if nothing was written.
     bool is_processed = false;
   };
-  // Called in order, for failed windows too. Returning false ends the pipeline.
+  // Called for failed windows too. Returning false ends the pipeline.
   using CompletionHandler = std::function<bool(const Window&)>;
 
-  WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers,
-                 std::optional<WindowTarget> target, CompletionHandler completion_handler);
+  WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers, WindowJob job,
+                 CompletionHandler completion_handler);
 
   // Waits for the pacer. Unless it returns false, the caller may call add_window() without suspending.
   Task<bool> wait_for_turn(uint64_t byte_count);
@@ -37,16 +37,17 @@ class WindowPipeline {
  private:
   // For a turn that the caller has not used.
   void release_permit();
-  Task<> process_window(Window& window, Pacer::Permit permit);
+  Task<> process_window(std::list<Window>::iterator entry, Pacer::Permit permit);
+  Task<> complete_window(std::list<Window>::iterator entry);
   Task<> complete_windows();
 
   Array& array_;
   Pacer& pacer_;
   const std::span<const std::unique_ptr<WindowWorker>> workers_;
-  const std::optional<WindowTarget> target_;
+  const WindowJob job_;
   const CompletionHandler completion_handler_;
   std::optional<Pacer::Permit> permit_;  // From wait_for_turn() to add_window().
-  std::deque<Window> windows_;
+  std::list<Window> windows_;
   bool is_ended_ = false;
   bool is_closed_ = false;
   Notifier progressed_;

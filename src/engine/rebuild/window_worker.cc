@@ -6,64 +6,68 @@
 #include "engine/rebuild/window.h"
 
 namespace ecvol {
-namespace {
 
-// The home writer may still be storing a bad block that is in the overlay, so its repair follows later (A4).
-bool has_pending_home_write(const Array& array, const WindowTarget& target, uint64_t row) {
-  return array.validity.has_mark(target.slot, RowMark::kRepairable, row) &&
-         std::ranges::count(array.overlay.get_blocks(row), array.context.layout.get_position(row, target.member),
-                            &PositionBlock::position) != 0;
+Task<bool> write_durably(Channels& channels, WindowTarget target, MemberIo io) {
+  if (io.ranges.empty()) co_return true;
+  const bool needs_flush = io.ranges.size() > 1;
+  io.operation = DiskOperation::kWrite;
+  io.force_unit_access = !needs_flush;
+  if (io.ranges.size() == 1) io.offset = std::exchange(io.ranges, {}).front().offset;
+  Status status = co_await channels.execute(target.slot, target.session_id, std::move(io));
+  if (status.ok() && needs_flush)
+    status = co_await channels.execute(target.slot, target.session_id, {.operation = DiskOperation::kFlush});
+  co_return status.ok();
 }
-
-}  // namespace
 
 Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
-                                              std::optional<WindowTarget> target) {
+                                              const WindowJob& job) {
+  if (fence.is_behind_fence()) {
+    // That fence's window may be waiting for a slow member.
+    fence.admit_destages();
+    co_await fence.exclude_destages();
+  }
   co_await fence.wait_until_exclusive();
-  std::vector<uint64_t> valid_rows;
-  std::vector<uint64_t> skipped_rows;
-  if (target) {
-    // A destage or a zeroing may have replaced a bad block while the fence waited for it. If that write is omitted, the
-    // row becomes dirty, and this window must not clear the mark.
-    std::erase_if(rows, [&](uint64_t row) {
-      const bool is_valid = array_.validity.is_block_valid(target->slot, row);
-      if (is_valid) valid_rows.push_back(row);
-      return is_valid;
-    });
-    std::erase_if(rows, [&](uint64_t row) {
-      const bool is_pending = has_pending_home_write(array_, *target, row);
-      if (is_pending) skipped_rows.push_back(row);
-      return is_pending;
-    });
+  std::shared_ptr<StreamedWindow> streamed;
+  BitMask failed_members;
+  if (const RowRange range{rows.front(), rows.back() + 1}; !job.targets.empty() && range.get_count() == rows.size()) {
+    streamed = std::make_shared<StreamedWindow>(array_, channels_, range, job.targets, spare_buffers_);
+    if (co_await streamed->decode_rows()) {
+      rows = streamed->list_wrong_rows();
+    } else {
+      failed_members = std::exchange(streamed, nullptr)->get_failed_sources();
+    }
   }
-  std::ranges::copy(valid_rows, std::back_inserter(skipped_rows));
-  std::ranges::sort(skipped_rows);
-  if (rows.empty())
-    co_return WindowResult{.is_successful = !valid_rows.empty(), .skipped_rows = std::move(skipped_rows)};
-  AlignedBuffer buffer = spare_buffers_.take_buffer(0);
-  std::optional<WindowResult> result;
-  if (const RowRange range{rows.front(), rows.back() + 1}; target && range.get_count() == rows.size()) {
-    StreamedWindow window(array_, channels_, range, *target, buffer);
-    result = co_await window.process();
+  if (rows.empty()) co_return co_await streamed->write_targets();
+  // A destage would outdate the rows that are decoded already.
+  Window window(array_, channels_, streamed ? nullptr : &fence, rows, job);
+  if (!streamed) co_return co_await window.process_rows(failed_members);
+
+  std::vector<Task<WindowResult>> parts;
+  parts.push_back(window.process_rows({}));
+  parts.push_back(streamed->write_targets());
+  std::vector<WindowResult> results = co_await run_all(std::move(parts));
+  WindowResult& result = results.front();
+  result.is_successful &= results.back().is_successful;
+  result.decoded_row_count += results.back().decoded_row_count;
+  for (size_t index = 0; index < job.targets.size(); ++index) {
+    std::ranges::copy(results.back().written_rows[index], std::back_inserter(result.written_rows[index]));
+    std::ranges::sort(result.written_rows[index]);
   }
-  if (!result) {
-    Window window(array_, channels_, rows, target, buffer);
-    result = co_await window.process();
-  }
-  spare_buffers_.put_buffer(std::move(buffer));
-  result->skipped_rows.insert(result->skipped_rows.end(), skipped_rows.begin(), skipped_rows.end());
-  std::ranges::sort(result->skipped_rows);
-  co_return *std::move(result);
+  co_return std::move(result);
 }
 
-Task<WindowResult> WindowWorker::zero_range(RowLocks::Fence& fence, WindowTarget target) {
+Task<WindowResult> WindowWorker::zero_range(RowLocks::Fence& fence, std::vector<WindowTarget> targets) {
   co_await fence.wait_until_exclusive();
-  const Status status =
-      co_await channels_.execute(target.slot, target.session_id,
-                                 {.operation = DiskOperation::kWriteZeroes,
-                                  .force_unit_access = true,
-                                  .offset = array_.context.layout.get_row_offset(fence.get_range().begin),
-                                  .length = fence.get_range().get_count() * kBlockSize});
+  std::vector<Task<Status>> writes;
+  writes.reserve(targets.size());
+  for (const WindowTarget& target : targets) {
+    writes.push_back(channels_.execute(target.slot, target.session_id,
+                                       {.operation = DiskOperation::kWriteZeroes,
+                                        .force_unit_access = true,
+                                        .offset = array_.context.layout.get_row_offset(fence.get_range().begin),
+                                        .length = fence.get_range().get_count() * kBlockSize}));
+  }
+  const Status status = co_await run_all_checked(std::move(writes));
   co_return WindowResult{.is_successful = status.ok()};
 }
 

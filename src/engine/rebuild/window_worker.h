@@ -1,6 +1,7 @@
-// Reads a fenced window from the members, verifies it, and writes one member's blocks.
+// Reads a fenced window from the members, verifies it, and writes the blocks of its targets.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -14,15 +15,39 @@ struct WindowTarget {
   SessionId session_id = kNoSession;
 };
 
+// What the windows of one pass do.
+struct WindowJob {
+  // Without a target, every valid block is verified, and the rows without current checksum entries get them.
+  std::vector<WindowTarget> targets;
+  // The windows complete in any order, so one may take as long as a failing member needs to locate its media errors.
+  bool is_repair = false;
+  // Unreadable blocks have had their time to return, so a row that needs them is completed with placeholders.
+  bool writes_placeholders = false;
+  bool is_scrub = false;  // Sets no entries.
+};
+
 struct WindowResult {
-  bool is_successful = false;
-  bool has_unreachable_member = false;  // One of its valid blocks was not read.
-  bool are_entries_complete = true;     // Without a target: every uncovered row has got its entries.
-  std::vector<uint64_t> skipped_rows;   // Not written: valid already, or not decodable until a member returns.
+  bool is_successful = false;           // Every write is durable.
+  bool has_unreachable_member = false;  // One of its valid blocks was needed and not read.
+  bool are_entries_complete = true;     // Without a target: every row that needed entries has got them.
+  bool needs_placeholders = false;      // A row waits for an unreadable block, or for `writes_placeholders`.
+  std::vector<std::vector<uint64_t>> written_rows;  // For each target, in ascending order.
+  std::vector<uint64_t> waiting_rows;               // Not decodable until a member or an unreadable block returns.
+  std::vector<uint64_t> restored_rows;              // Some of their lost blocks are known again.
+  std::vector<uint64_t> parity_mismatch_rows;       // All of their parities contradicted verified data.
   uint64_t decoded_row_count = 0;
-  uint64_t repaired_block_count = 0;  // On members other than the target; marked for their own repair.
+  uint64_t repaired_block_count = 0;  // On members other than the targets; marked for their own repair.
   uint64_t corrupt_row_count = 0;
 };
+
+// Makes the ranges of `io` durable on the target. Returns whether that has succeeded.
+Task<bool> write_durably(Channels& channels, WindowTarget target, MemberIo io);
+
+// A member is late if it has not answered by this time, once the other members of a round have.
+inline TimePoint get_late_time(const Channels& channels, TimePoint round_start_time) {
+  const TimePoint now = get_time();
+  return now + (now - round_start_time) + 2 * channels.get_hedge_delay();
+}
 
 // What else a worker's thread does.
 enum class ThreadRole : uint8_t { kRebuild, kDestage, kForeground };
@@ -34,11 +59,9 @@ class WindowWorker {
       : role(thread_role), array_(array), channels_(channels) {}
   Executor& get_executor() const { return channels_.get_executor(); }
 
-  // `rows` ascend and lie in the fence. Without a target, the rows are verified, and those without checksum entries get
-  // them. The writes are durable on success.
-  Task<WindowResult> process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
-                                  std::optional<WindowTarget> target);
-  Task<WindowResult> zero_range(RowLocks::Fence& fence, WindowTarget target);
+  // `rows` ascend and lie in the fence.
+  Task<WindowResult> process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows, const WindowJob& job);
+  Task<WindowResult> zero_range(RowLocks::Fence& fence, std::vector<WindowTarget> targets);
 
   const ThreadRole role;
   size_t window_count = 0;  // Kept by the control thread, which gives the next window to the least busy worker.
@@ -46,7 +69,8 @@ class WindowWorker {
  private:
   Array& array_;
   Channels& channels_;
-  SpareBuffers spare_buffers_;
+  // Shared with the reads that a window has abandoned.
+  const std::shared_ptr<SpareBuffers> spare_buffers_ = std::make_shared<SpareBuffers>();
 };
 
 }  // namespace ecvol

@@ -41,7 +41,7 @@ Task<> Channels::run() {
       if (channels_[slot].session_id == kNoSession) continue;
       report_activity(slot, now);
       if (const std::optional<std::string> failure = find_failure(slot, now))
-        sessions_.end_session(slot, channels_[slot].session_id, *failure);
+        end_session(slot, channels_[slot].session_id, *failure);
     }
     co_await sessions_.session_changed.wait(ticket, now + context_.timeouts.silence_check_interval);
   }
@@ -70,8 +70,10 @@ void Channels::follow_session(uint32_t slot) {
   channel.progress_time = get_time();
   channel.penalty_end_time = {};
   channel.latencies = {};
-  if (session.id != kNoSession)
-    context_.scope.get_tasks().spawn_on(executor_, connect_channel(slot, std::move(session)));
+  channel.isolated_read = nullptr;
+  if (session.id == kNoSession) return;
+  sessions_.get_activity(slot).failed_reads.set_disk(session.disk_uuid);
+  context_.scope.get_tasks().spawn_on(executor_, connect_channel(slot, std::move(session)));
 }
 
 Task<> Channels::connect_channel(uint32_t slot, Session session) {
@@ -110,7 +112,7 @@ void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completi
   request.owner = this;
   request.slot = slot;
   request.session_id = session_id;
-  request.is_sent = false;
+  request.is_sent = request.is_refused = false;
   request.io = std::move(io);
   request.completion = std::move(completion);
   if (session_id == kNoSession || session_id != channel.session_id) {
@@ -138,7 +140,53 @@ void Channels::submit_through(Channels& sender, uint32_t slot, SessionId session
   });
 }
 
+absl::InlinedVector<ByteRange, 1> Channels::Request::list_ranges() const {
+  if (!io.ranges.empty()) return io.ranges;
+  return {ByteRange{io.offset, static_cast<uint32_t>(io.length)}};
+}
+
+bool Channels::try_admit_read(Request& request) {
+  const FailedReads& failed_reads = sessions_.get_activity(request.slot).failed_reads;
+  if (failed_reads.is_empty()) return true;
+  FailedReads::State state = FailedReads::State::kNormal;
+  for (const ByteRange& range : request.list_ranges())
+    state = std::max(state, failed_reads.get_state(range, executor_.get_time()));
+  if (state == FailedReads::State::kNormal) return true;
+  // Every reader splits a request that has had a media error.
+  if (state == FailedReads::State::kUnreadable || request.io.length > kBlockSize) {
+    request.is_sent = request.is_refused = true;
+    executor_.post([&request] { request.complete(absl::DataLossError("reads of this range end the disk's session")); });
+    return false;
+  }
+  const Request*& isolated_read = channels_[request.slot].isolated_read;
+  if (isolated_read == nullptr) isolated_read = &request;
+  return isolated_read == &request;
+}
+
+void Channels::end_session(uint32_t slot, SessionId session_id, const std::string& reason) {
+  if (session_id == kNoSession || sessions_.get_session_id(slot) != session_id) return;
+  std::vector<ByteRange> ranges;
+  for (const Request& request : channels_[slot].requests) {
+    if (request.io.operation != DiskOperation::kRead || request.session_id != session_id || !request.is_sent ||
+        request.is_refused) {
+      continue;
+    }
+    std::ranges::copy_if(request.list_ranges(), std::back_inserter(ranges),
+                         [this](ByteRange range) { return range.offset >= context_.layout.get_row_offset(0); });
+  }
+  sessions_.get_activity(slot).failed_reads.record_failure(ranges, get_time(),
+                                                           context_.timeouts.failed_read_retry_interval);
+  sessions_.end_session(slot, session_id, reason);
+}
+
+void Channels::add_penalty(Channel& channel, Duration latency, TimePoint now) const {
+  if (latency <= get_hedge_delay() || (now < channel.penalty_end_time && latency < channel.penalty_latency)) return;
+  channel.penalty_latency = latency;
+  channel.penalty_end_time = now + std::min(kPenaltyFactor * latency, context_.options.absence_timeout);
+}
+
 void Channels::send_request(Request& request) {
+  if (request.io.operation == DiskOperation::kRead && !try_admit_read(request)) return;
   request.is_sent = true;
   request.operation = request.io.operation;
   request.force_unit_access = request.io.force_unit_access;
@@ -169,30 +217,40 @@ void Channels::finish_request(Request& request, const Status& status) {
   SlotStatistics& statistics = sessions_.get_statistics(request.slot);
   const DiskOperation operation = request.io.operation;
   const TimePoint now = executor_.get_time();
-  channel.progress_time = now;
-  if (status.ok() || absl::IsDataLoss(status)) {
+  if (!request.is_refused) channel.progress_time = now;
+  if (status.ok() || (absl::IsDataLoss(status) && !request.is_refused)) {
+    add_penalty(channel, now - request.start_time, now);
     channel.answer_time = now;
     channel.answered_start_time = std::max(channel.answered_start_time, request.start_time);
   }
   if (status.ok()) {
     const Duration latency = now - request.start_time;
     if (traffic_class_ == TrafficClass::kForeground) channel.latencies.add_sample(request.io.length, latency);
-    const Duration hedge_delay = get_hedge_delay();
-    if (latency > hedge_delay && (now >= channel.penalty_end_time || latency >= channel.penalty_latency)) {
-      channel.penalty_latency = latency;
-      channel.penalty_end_time = now + std::min(kPenaltyFactor * latency, context_.options.absence_timeout);
+    mean_latency_ += (std::min(latency, get_hedge_delay()) - mean_latency_) / 64;
+    if (FailedReads& failed_reads = sessions_.get_activity(request.slot).failed_reads; !failed_reads.is_empty()) {
+      for (const ByteRange& range : request.list_ranges()) failed_reads.record_success(range);
     }
-    mean_latency_ += (std::min(latency, hedge_delay) - mean_latency_) / 64;
     if (operation == DiskOperation::kRead) channel.read_bytes += request.io.length;
     if (operation == DiskOperation::kWrite) channel.written_bytes += request.io.length;
     if (operation == DiskOperation::kRead || operation == DiskOperation::kWrite)
       transferred_bytes_.store(get_transferred_bytes() + request.io.length, std::memory_order_relaxed);
     if (channel.read_bytes + channel.written_bytes >= kMaxUnreportedBytes) report_bytes(request.slot);
   } else if (operation == DiskOperation::kRead && absl::IsDataLoss(status)) {
-    ++statistics.media_error_count;
-    context_.counters.media_errors.add();
+    if (request.io.counts_media_error && (!request.is_refused || request.io.length == kBlockSize)) {
+      ++statistics.media_error_count;
+      context_.counters.media_errors.add();
+    }
+    // Media errors come in runs, which the next windows would meet too.
+    if (traffic_class_ == TrafficClass::kBulk && request.io.counts_media_error)
+      add_penalty(channel, context_.options.absence_timeout, now);
   } else {
-    sessions_.end_session(request.slot, request.session_id, get_message(status));
+    end_session(request.slot, request.session_id, get_message(status));
+  }
+  if (channel.isolated_read == &request) {
+    channel.isolated_read = nullptr;
+    for (Request& next : channel.requests) {
+      if (!next.is_sent && sessions_.get_session_id(next.slot) == next.session_id) send_request(next);
+    }
   }
   if (request.consumer_buffer.data() != nullptr) {
     if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));

@@ -33,6 +33,7 @@ struct MemberIo {
 
   DiskOperation operation = DiskOperation::kRead;
   bool force_unit_access = false;
+  bool counts_media_error = true;  // False if the blocks are known to be damaged.
   uint64_t offset = 0;
   uint64_t length = 0;
   absl::InlinedVector<iovec, 2> buffers;
@@ -84,10 +85,12 @@ class Channels {
   struct Request final : DiskRequest {
     void complete(Status status) override { owner->finish_request(*this, status); }
     void record_progress() override { has_progress = owner->channels_[slot].has_partial_progress = true; }
+    absl::InlinedVector<ByteRange, 1> list_ranges() const;
     Channels* owner = nullptr;
     uint32_t slot = 0;
     SessionId session_id = kNoSession;
     bool is_sent = false;
+    bool is_refused = false;    // It fails with a media error without reaching the disk (S5).
     bool has_progress = false;  // A part was answered since `progress_time`.
     TimePoint start_time;
     TimePoint progress_time;
@@ -99,7 +102,8 @@ class Channels {
   struct Channel {
     SessionId session_id = kNoSession;
     std::unique_ptr<DiskConnection> connection;
-    std::list<Request> requests;  // In submission order.
+    std::list<Request> requests;             // In submission order.
+    const Request* isolated_read = nullptr;  // The outstanding one. Others stay unsent meanwhile.
     TimePoint progress_time;
     bool has_partial_progress = false;  // A part of a request was answered since the last check for silence.
     TimePoint answer_time = TimePoint::min();
@@ -115,6 +119,10 @@ class Channels {
   void follow_session(uint32_t slot);
   Task<> connect_channel(uint32_t slot, Session session);
   void send_request(Request& request);
+  // Returns false if the read is refused, or waits for another isolated one.
+  bool try_admit_read(Request& request);
+  void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
+  void add_penalty(Channel& channel, Duration latency, TimePoint now) const;
   void fail_request(Request& request);
   void finish_request(Request& request, const Status& status);
   void report_activity(uint32_t slot, TimePoint now);

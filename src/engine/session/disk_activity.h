@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/executor.h"
+#include "engine/session/failed_reads.h"
 
 namespace ecvol {
 
@@ -46,6 +47,8 @@ class DiskActivity {
     const std::lock_guard lock(mutex_);
     return std::exchange(latencies_, {});
   }
+
+  FailedReads failed_reads;
 
  private:
   static void raise_time(std::atomic<TimePoint>& time, TimePoint minimum) {

@@ -11,6 +11,7 @@ struct Timeouts {
   explicit Timeouts(const EngineOptions& options)
       : silence_check_interval(options.absence_timeout / 4),
         stuck_request_timeout(4 * options.absence_timeout),
+        failed_read_retry_interval(64 * options.absence_timeout),
         outage_margin(options.io_timeout / 4),
         supervision_interval(options.absence_timeout / 4),
         min_reconnect_delay(options.lease_duration / 64),
@@ -42,11 +43,14 @@ struct Timeouts {
         late_request_duration(options.io_timeout / 10),
         zero_admission_timeout(options.io_timeout / 4),
         max_zeroing_step_duration(options.absence_timeout / 8),
+        placeholder_delay(2 * options.io_timeout),
+        max_repair_retry_interval(16 * options.absence_timeout),
         min_repair_pass_interval(options.absence_timeout / 2) {}
 
   Duration silence_check_interval;
   // For a request or a connection that a disk passes over while it answers later requests.
   Duration stuck_request_timeout;
+  Duration failed_read_retry_interval;  // Until a block whose reads end the session is read again.
   // In an outage a request fails this much early, because the client's bound (P4) includes the payload's transfer.
   Duration outage_margin;
   Duration supervision_interval;  // While every member is in sync.
@@ -89,6 +93,8 @@ struct Timeouts {
   Duration late_request_duration;   // A large request that is older runs more of its parts at once.
   Duration zero_admission_timeout;  // Without a commit for this time, zeros no longer wait for their budget.
   Duration max_zeroing_step_duration;
+  Duration placeholder_delay;          // An undecodable row waits this long for its unreadable blocks.
+  Duration max_repair_retry_interval;  // They are still read again this often.
   Duration min_repair_pass_interval;
 };
 

@@ -1,0 +1,199 @@
+#include "engine/checksum/row_verifier.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace ecvol {
+namespace {
+
+bool are_blocks_equal(const uint8_t* first, const uint8_t* second) {
+  return first == second || std::memcmp(first, second, kBlockSize) == 0;
+}
+
+// Calls `visit` with each subset of `count` positions, the lowest first, until it returns false.
+void visit_subsets(BitMask positions, uint32_t count, const auto& visit) {
+  if (positions.get_count() < count) return;
+  std::array<bool, kMaxMemberCount> choices{};
+  const auto is_chosen = std::span(choices).first(positions.get_count());
+  std::ranges::fill(is_chosen.first(count), true);
+  BitMask subset;
+  do {
+    subset = {};
+    auto choice = is_chosen.begin();
+    for (const uint32_t position : positions) {
+      if (*choice++) subset.insert(position);
+    }
+  } while (visit(subset) && std::ranges::prev_permutation(is_chosen).found);
+}
+
+class RowVerifier {
+ public:
+  RowVerifier(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums, const RowEvidence& evidence)
+      : layout_(layout), code_(code), checksums_(checksums), evidence_(evidence), data_(layout.get_data_positions()) {}
+
+  RowVerdict compute_verdict() {
+    check_stored_blocks();
+    std::optional<Codeword> first;
+    visit_subsets(usable_, layout_.data_count, [&](BitMask sources) {
+      Codeword codeword = decode_codeword(evidence_.blocks, sources, usable_);
+      const bool is_conclusive = add_candidates(codeword) || codeword.agreeing == usable_;
+      if (!first) first = std::move(codeword);
+      return !is_conclusive;
+    });
+    if (!checksums_.can_verify()) add_unchecked_stored_candidates();
+    verdict_.known = with_candidate_ - ambiguous_;
+    if (ambiguous_.get_count() == 1 && usable_.contains_all(ambiguous_)) verdict_.contradicted = ambiguous_;
+
+    const bool is_first_right = first && verdict_.known == data_ && has_values(*first);
+    Codeword codeword = is_first_right ? *std::move(first) : complete_codeword();
+    verdict_.codeword = codeword.blocks;
+    std::ranges::move(codeword.decoded_blocks, std::back_inserter(verdict_.decoded_blocks));
+    for (const uint32_t position : evidence_.available - verdict_.corrupt - codeword.agreeing) {
+      if (!are_blocks_equal(codeword.blocks[position], evidence_.blocks[position])) verdict_.differing.insert(position);
+    }
+    return std::move(verdict_);
+  }
+
+ private:
+  struct Codeword {
+    CodewordBuffers blocks;
+    std::vector<Block> decoded_blocks;
+    BitMask agreeing;  // The compared positions whose stored block is the same.
+  };
+
+  bool matches_entry(uint32_t position, const uint8_t* block) const {
+    return checksums_.verify_block({evidence_.row, position}, block);
+  }
+
+  // The data blocks that can get candidates from the disks.
+  BitMask get_open_positions() const {
+    return data_ - evidence_.published -
+           (can_restore_lost_blocks(checksums_) ? evidence_.contradicted : evidence_.lost);
+  }
+
+  void check_stored_blocks() {
+    for (const uint32_t position : evidence_.published& data_) add_candidate(position, evidence_.blocks[position]);
+    usable_ = evidence_.available;
+    if (!checksums_.can_verify()) {
+      // A suspect block may be stale, and could then confirm another stale block or a placeholder.
+      if ((usable_ - evidence_.suspect).get_count() >= layout_.data_count || !evidence_.lost.is_empty())
+        usable_ = usable_ - evidence_.suspect;
+      return;
+    }
+    for (const uint32_t position : evidence_.available& get_open_positions()) {
+      if (matches_entry(position, evidence_.blocks[position])) add_candidate(position, evidence_.blocks[position]);
+    }
+    const BitMask rejected = (evidence_.available & data_) - with_candidate_;
+    verdict_.corrupt = rejected - evidence_.lost;
+    usable_ = usable_ - verdict_.corrupt - (rejected & evidence_.suspect);
+  }
+
+  Codeword decode_codeword(const CodewordBuffers& inputs, BitMask sources, BitMask compared) const {
+    Codeword codeword{.blocks = inputs};
+    const BitMask targets = layout_.get_all_members() - sources;
+    codeword.decoded_blocks.reserve(targets.get_count());
+    for (const uint32_t position : targets)
+      codeword.blocks[position] = codeword.decoded_blocks.emplace_back(Block::allocate()).data();
+    code_.compute_positions(kBlockSize, sources, inputs, targets, codeword.blocks);
+    for (const uint32_t position : compared) {
+      if (are_blocks_equal(codeword.blocks[position], evidence_.blocks[position])) codeword.agreeing.insert(position);
+    }
+    return codeword;
+  }
+
+  // Returns whether no other codeword can add a candidate.
+  bool add_candidates(const Codeword& codeword) {
+    const uint32_t agreeing_count = codeword.agreeing.get_count();
+    const BitMask decoded = get_open_positions() - codeword.agreeing;
+    if (!checksums_.can_verify()) {
+      // In a row that never had entries, a data block is suspect only for a media error.
+      const BitMask doubtful =
+          (usable_ & evidence_.suspect) - (checksums_.check == RowCheck::kNone ? data_ : BitMask{});
+      if (agreeing_count == layout_.data_count && (codeword.agreeing != usable_ || !doubtful.is_empty())) return false;
+      has_passing_codeword_ = true;
+      add_candidates(codeword, get_open_positions());
+      // Two codewords share fewer than k blocks.
+      return agreeing_count + 1 >= usable_.get_count();
+    }
+    BitMask matching;
+    for (const uint32_t position : decoded) {
+      if (matches_entry(position, codeword.blocks[position])) matching.insert(position);
+    }
+    // A keyed hash confirms a block by itself. That recovers a lost block after a write to another one of its row.
+    if (matching == decoded || !checksums_.is_unconverted) add_candidates(codeword, matching);
+    return !checksums_.is_unconverted && matching == decoded && agreeing_count > layout_.data_count &&
+           with_candidate_.contains_all(get_open_positions());
+  }
+
+  void add_candidates(const Codeword& codeword, BitMask positions) {
+    bool is_referenced = false;
+    for (const uint32_t position : positions) is_referenced |= add_candidate(position, codeword.blocks[position]);
+    if (is_referenced) std::ranges::copy(codeword.decoded_blocks, std::back_inserter(verdict_.decoded_blocks));
+  }
+
+  // Returns whether `values_` refers to `block` afterwards.
+  bool add_candidate(uint32_t position, uint8_t* block) {
+    if (with_candidate_.contains(position)) {
+      if (are_blocks_equal(values_[position], block)) return false;
+      ambiguous_.insert(position);
+      if (!usable_.contains(position) || !are_blocks_equal(values_[position], evidence_.blocks[position])) return false;
+    }
+    with_candidate_.insert(position);
+    values_[position] = block;
+    return true;
+  }
+
+  // Without an entry, a wrong data block cannot be told from parities that have all missed its last write.
+  void add_unchecked_stored_candidates() {
+    const BitMask valid = usable_ - evidence_.suspect;
+    if (has_passing_codeword_ ? checksums_.check == RowCheck::kUnused : valid.get_count() >= layout_.data_count) return;
+    for (const uint32_t position : valid& get_open_positions()) add_candidate(position, evidence_.blocks[position]);
+  }
+
+  bool has_values(const Codeword& codeword) const {
+    for (const uint32_t position : with_candidate_) {
+      if (!are_blocks_equal(codeword.blocks[position], values_[position])) return false;
+    }
+    return true;
+  }
+
+  // Any k blocks define a codeword, which protects the known blocks and later writes whatever the other blocks are.
+  Codeword complete_codeword() {
+    const BitMask fixed = verdict_.known | verdict_.contradicted;
+    const BitMask valid = usable_ - evidence_.suspect - fixed;
+    const uint32_t missing_count = layout_.data_count - fixed.get_count();
+    const uint32_t chosen_count = std::min(missing_count, valid.get_count());
+    verdict_.placeholders = (data_ - fixed - valid).take_lowest(missing_count - chosen_count);
+    CodewordBuffers inputs = evidence_.blocks;
+    for (const uint32_t position : fixed) inputs[position] = values_[position];
+    for (const uint32_t position : verdict_.placeholders) inputs[position] = Block::get_zero_block().data();
+    std::optional<Codeword> best;
+    visit_subsets(valid, chosen_count, [&](BitMask chosen) {
+      Codeword codeword = decode_codeword(inputs, fixed | verdict_.placeholders | chosen, valid);
+      if (!best || codeword.agreeing.get_count() > best->agreeing.get_count()) best = std::move(codeword);
+      return best->agreeing != valid;
+    });
+    return std::move(best).value();
+  }
+
+  const Layout& layout_;
+  const ErasureCode& code_;
+  const RowChecksums& checksums_;
+  const RowEvidence& evidence_;
+  const BitMask data_;
+  BitMask usable_;  // The available blocks that may be sources.
+  BitMask with_candidate_;
+  BitMask ambiguous_;
+  CodewordBuffers values_{};  // One candidate of each block. That of an ambiguous block is not its stored value.
+  bool has_passing_codeword_ = false;
+  RowVerdict verdict_;
+};
+
+}  // namespace
+
+RowVerdict verify_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
+                      const RowEvidence& evidence) {
+  return RowVerifier(layout, code, checksums, evidence).compute_verdict();
+}
+
+}  // namespace ecvol

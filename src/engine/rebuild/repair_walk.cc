@@ -1,0 +1,152 @@
+// Catch-up and repair: the walk over the dirty and the repairable rows behind a slot's cursor.
+#include <algorithm>
+
+#include "engine/rebuild/walker.h"
+
+namespace ecvol {
+namespace {
+// The control thread must keep renewing the lease, so a search yields after this many extents.
+constexpr uint64_t kMaxSearchedExtentCount = 256;
+}  // namespace
+
+uint64_t Walker::count_marked_rows(uint32_t slot) const {
+  return validity_.count_marks(slot, RowMark::kRepairable) +
+         (membership_.is_rebuild_paused() ? 0 : validity_.count_marks(slot, RowMark::kDirty));
+}
+
+bool Walker::has_marked_rows(uint32_t slot) const {
+  return count_marked_rows(slot) != waiting_rows_[slot].get_count() || waiting_rows_[slot].is_retry_due();
+}
+
+std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row) const {
+  const RowRange range{first_row, validity_.get_cursor(slot)};
+  if (range.begin >= range.end) return {};
+  const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(), 2);
+  std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kRepairable, range, max_count);
+  if (!membership_.is_rebuild_paused()) {
+    std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));
+  }
+  std::ranges::sort(rows);
+  rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
+  rows.resize(std::min(rows.size(), max_count));
+  return rows;
+}
+
+Task<RowRange> Walker::find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const {
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
+  const uint64_t cursor = validity_.get_cursor(slot);
+  const auto is_dirty_and_free = [&](uint64_t row) {
+    return row + extent_row_count <= cursor &&
+           array_.get_extent_state(row / extent_row_count) != ExtentState::kAllocated &&
+           validity_.count_marks(slot, RowMark::kDirty, {row, row + extent_row_count}) == extent_row_count;
+  };
+  RowRange range{first_row, first_row};
+  for (uint64_t count = 1; range.begin < cursor && !is_dirty_and_free(range.begin); ++count) {
+    range.begin += extent_row_count;
+    if (count % kMaxSearchedExtentCount == 0) co_await yield_execution();
+  }
+  range.end = range.begin;
+  while (range.get_count() < max_count && is_dirty_and_free(range.end)) range.end += extent_row_count;
+  co_return range;
+}
+
+// A member that was absent while extents were freed has all of their rows dirty. They need no read and no payload.
+Task<bool> Walker::zero_dirty_free_rows(WindowTarget target) {
+  const uint32_t slot = target.slot;
+  const uint64_t generation = validity_.get_generation(slot);
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
+  if (validity_.count_marks(slot, RowMark::kDirty) < extent_row_count) co_return false;
+  ZeroRangeSizer zero_sizer(context_.options, ZeroRangeSizer::Mode::kPipelined);
+  bool has_progressed = false;
+  const WindowJob job{.targets = std::vector(1, target)};
+  WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
+    if (!window.result.is_successful) return false;
+    const RowRange range = window.fence->get_range();
+    validity_.complete_repair(slot, generation, range);
+    array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
+    context_.counters.zeroed_rows.add(range.get_count());
+    zero_sizer.add_sample(range.get_count(), window.duration);
+    return has_progressed = true;
+  });
+  for (RowRange run; !membership_.is_rebuild_paused();) {
+    if (run.get_count() == 0) run = co_await find_dirty_free_rows(slot, run.end, zero_sizer.get_row_count());
+    if (run.get_count() == 0 || !co_await pipeline.wait_for_turn(0)) break;
+    const RowRange range{run.begin, std::min(run.end, run.begin + zero_sizer.get_row_count())};
+    auto fence = std::make_unique<RowLocks::Fence>(array_.locks, range);
+    // The test follows the fence, because the checksum table's merger allocates and writes extents on another thread.
+    const bool is_free = find_allocated_row(range.begin, range.get_count()) == range.end;
+    if (is_free) pipeline.add_window(std::move(fence), {}, false);
+    run.begin = is_free ? range.end : run.end;
+  }
+  co_await pipeline.finish();
+  co_return has_progressed;
+}
+
+Task<bool> Walker::repair_marked_rows(uint32_t slot) {
+  const std::optional<WindowTarget> target = get_target(slot);
+  if (!target) co_return false;
+  const uint64_t generation = validity_.get_generation(slot);
+  bool has_progressed = co_await zero_dirty_free_rows(*target);
+  uint64_t postponed_count = 0;  // Rows that are neither written nor waiting.
+  WaitingRows& waiting = waiting_rows_[slot];
+  // Tenants have overwritten some of the waiting rows.
+  if (count_marked_rows(slot) < waiting.get_count()) waiting.request_retry();
+  const WindowJob job{
+      .targets = std::vector(1, *target), .is_repair = true, .writes_placeholders = waiting.start_pass()};
+  WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
+    const WindowResult& result = window.result;
+    handle_findings(result);
+    postponed_count -= result.waiting_rows.size();
+    waiting.add_rows(result.waiting_rows, result.needs_placeholders);
+    if (const std::vector<uint64_t>& rows = result.written_rows.front(); result.is_successful && !rows.empty()) {
+      validity_.complete_repair(slot, generation, rows);
+      for (WaitingRows& other : waiting_rows_) other.remove_rows(rows);
+      array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
+      context_.counters.caught_up_rows.add(rows.size());
+      postponed_count -= rows.size();
+      has_progressed = true;
+    }
+    // Catch-up goes on with the rows that it can decode (A5).
+    return array_.sessions.get_session_id(slot) == target->session_id;
+  });
+  for (std::vector<uint64_t> next_rows = list_marked_rows(slot, 0); !next_rows.empty();) {
+    std::vector<uint64_t> rows = std::exchange(next_rows, list_marked_rows(slot, next_rows.back() + 1));
+    std::erase_if(rows, [&](uint64_t row) { return waiting.contains(row); });
+    postponed_count += rows.size();
+    // The next pass takes these. A window that waited for another fence would use up the pacer's limit meanwhile.
+    array_.locks.erase_fenced_rows(rows);
+    if (rows.empty()) {
+      co_await yield_execution();
+      if (context_.scope.is_stopped()) break;
+      continue;
+    }
+    if (!co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) break;
+    auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
+    const bool ends_catch_up =
+        next_rows.empty() && validity_.count_marks(slot, RowMark::kDirty) != 0 && !advancing_slots_.contains(slot);
+    pipeline.add_window(std::move(fence), std::move(rows), ends_catch_up);
+  }
+  co_await pipeline.finish();
+  waiting.finish_pass(postponed_count == 0);
+  co_return has_progressed;
+}
+
+Task<bool> Walker::verify_queued_rows() {
+  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [this](const WindowPipeline::Window& window) {
+    handle_findings(window.result);
+    return true;
+  });
+  const size_t max_count = pacer_.get_window_row_count();
+  const std::vector<uint64_t> rows = array_.take_queued_rows();
+  for (std::span<const uint64_t> rest = rows; !rest.empty(); rest = rest.subspan(std::min(rest.size(), max_count))) {
+    const std::vector<uint64_t> part(rest.begin(), rest.begin() + std::min(rest.size(), max_count));
+    if (!co_await pipeline.wait_for_turn(part.size() * kBlockSize)) break;
+    pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, RowRange{part.front(), part.back() + 1}, part),
+                        part, false);
+  }
+  co_await pipeline.finish();
+  // A reader queues an undecided row again at once, so a delay follows each pass.
+  co_return false;
+}
+
+}  // namespace ecvol

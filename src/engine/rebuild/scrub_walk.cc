@@ -1,0 +1,141 @@
+// The scrub: its walk over the rows, and the operator's commands.
+#include <algorithm>
+
+#include "engine/rebuild/walker.h"
+
+namespace ecvol {
+
+bool Walker::can_scrub() const {
+  const ScrubRecord& scrub = membership_.get_scrub_record();
+  return scrub.is_started && !scrub.is_paused && membership_.get_lost_members().is_empty();
+}
+
+Task<std::optional<uint64_t>> Walker::zero_free_rows(uint64_t first_row, ZeroRangeSizer& sizer) {
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
+  const auto find_end = [&](uint64_t limit) {
+    uint64_t row = first_row;
+    while (row < limit && array_.get_extent_state(row / extent_row_count) == ExtentState::kFree)
+      row = std::min(limit, round_up(row + 1, extent_row_count));
+    return row;
+  };
+  const uint64_t end = find_end(std::min(context_.layout.get_row_count(), first_row + sizer.get_row_count()));
+  if (end == first_row) co_return end;
+  RowLocks::Fence fence(array_.locks, {first_row, end});
+  // Nothing writes to an extent that is still free now until the fence is lifted.
+  if (find_end(end) != end) co_return std::nullopt;
+  co_await fence.wait_until_exclusive();
+  WindowWorker& worker = *workers_.front();
+  std::vector<Task<WindowResult>> writes;
+  for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
+    if (const std::optional<WindowTarget> target = get_target(slot)) {
+      writes.push_back(run_on(worker.get_executor(), worker.zero_range(fence, std::vector(1, *target))));
+    } else if (slot != context_.layout.get_incoming_slot()) {
+      co_return std::nullopt;
+    }
+  }
+  const TimePoint start_time = get_time();
+  if (!std::ranges::all_of(co_await run_all(std::move(writes)), &WindowResult::is_successful)) co_return std::nullopt;
+  sizer.add_sample(end - first_row, get_time() - start_time);
+  co_return end;
+}
+
+Task<bool> Walker::advance_scrub() {
+  const uint64_t row_count = context_.layout.get_row_count();
+  ScrubRecord& scrub = membership_.get_scrub_record();
+  const uint64_t first_row = scrub.cursor;
+  const auto is_cancelled = [this, count = cancelled_scrub_count_] { return cancelled_scrub_count_ != count; };
+  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
+    handle_findings(window.result);
+    if (is_cancelled()) return false;
+    scrub.repaired_block_count += window.result.repaired_block_count;
+    scrub.corrupt_row_count += window.result.corrupt_row_count;
+    // A member that was missing has not been verified.
+    if (window.result.has_unreachable_member || !membership_.get_lost_members().is_empty() ||
+        context_.scope.is_stopped()) {
+      return false;
+    }
+    scrub.cursor = window.fence->get_range().end;
+    context_.counters.scrubbed_rows.add(window.result.decoded_row_count);
+    array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
+    return true;
+  });
+  ZeroRangeSizer zero_sizer(context_.options, ZeroRangeSizer::Mode::kSequential);
+  const uint64_t extent_row_count = context_.layout.get_extent_row_count();
+  for (uint64_t row = first_row; row < row_count && can_scrub() && !is_cancelled();) {
+    const std::optional<uint64_t> free_end = co_await zero_free_rows(row, zero_sizer);
+    if (!free_end) break;
+    // A window ends at the next free extent. One of a single zeroed row only moves the cursor.
+    RowRange range = get_window_range(row);
+    uint64_t end = round_up(row + 1, extent_row_count);
+    while (end < range.end && array_.get_extent_state(end / extent_row_count) != ExtentState::kFree)
+      end += extent_row_count;
+    range.end = std::min(range.end, end);
+    if (*free_end != row) range = {*free_end - 1, *free_end};
+    if (!co_await add_reading_window(pipeline, range)) break;
+    row = range.end;
+  }
+  co_await pipeline.finish();
+  if (is_cancelled()) co_return true;
+  if (scrub.cursor < row_count) co_return scrub.cursor != first_row;
+  const std::optional<uint64_t> repaired_count = co_await scrub_regions_([this] { return can_scrub(); });
+  if (!repaired_count) co_return false;
+  scrub.repaired_block_count += *repaired_count;
+
+  const uint64_t repaired_metadata_count = co_await array_.checkpointer.scrub_metadata();
+  scrub.repaired_block_count += repaired_metadata_count;
+  // The scrub ends when its repairs have, and the blocks that cannot be repaired are listed as bad.
+  const auto has_pending_repairs = [this] {
+    for (const uint32_t member : context_.layout.get_all_members()) {
+      const WaitingRows& waiting = waiting_rows_[member];
+      const uint64_t settled_count = waiting.needs_placeholders() ? 0 : waiting.get_count();
+      if (get_target(member) && validity_.count_marks(member, RowMark::kRepairable) > settled_count) return true;
+    }
+    return false;
+  };
+  const TimePoint deadline = context_.get_io_deadline() + context_.timeouts.placeholder_delay;
+  while (has_pending_repairs() && get_time() < deadline) {
+    if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) co_return false;
+  }
+  if (is_cancelled()) co_return true;
+  scrub.is_started = false;
+  scrub.is_paused = false;
+  ++scrub.completed_count;
+  array_.checkpointer.request_checkpoint(Urgency::kNow);
+  context_.emit_event(scrub.corrupt_row_count != 0 ? EventSeverity::kCritical : EventSeverity::kInfo, "scrub_finished",
+                      "the scrub repaired {} blocks and found {} corrupt rows", scrub.repaired_block_count,
+                      scrub.corrupt_row_count);
+  co_return true;
+}
+
+Task<Status> Walker::start_scrub(uint64_t unix_seconds) {
+  ScrubRecord& scrub = membership_.get_scrub_record();
+  if (const BitMask lost = membership_.get_lost_members(); !lost.is_empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "member {} is not in sync; a scrub needs every member",
+                         *lost.begin());
+  }
+  if (!scrub.is_started)
+    scrub = {.is_started = true, .completed_count = scrub.completed_count, .start_unix_seconds = unix_seconds};
+  co_return co_await set_scrub_paused(false);
+}
+
+Task<Status> Walker::cancel_scrub() {
+  ScrubRecord& scrub = membership_.get_scrub_record();
+  if (!scrub.is_started) co_return make_error(ErrorCode::kFailedPrecondition, "no scrub is running or paused");
+  // An idle scrub whose cursor is short of the end was cancelled.
+  scrub.cursor = std::min(scrub.cursor, context_.layout.get_row_count() - 1);
+  scrub.is_started = scrub.is_paused = false;
+  ++cancelled_scrub_count_;
+  context_.emit_event(EventSeverity::kInfo, "scrub_cancelled", "the scrub is cancelled at row {} of {}", scrub.cursor,
+                      context_.layout.get_row_count());
+  co_return co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline());
+}
+
+Task<Status> Walker::set_scrub_paused(bool is_paused) {
+  ScrubRecord& scrub = membership_.get_scrub_record();
+  if (!scrub.is_started) co_return make_error(ErrorCode::kFailedPrecondition, "no scrub is running or paused");
+  scrub.is_paused = is_paused;
+  array_.sessions.changed.notify_all();
+  co_return co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline());
+}
+
+}  // namespace ecvol

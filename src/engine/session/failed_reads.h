@@ -1,0 +1,59 @@
+// Finds the blocks whose reads always end a disk's session, by a timeout or by the loss of the connection (S5).
+//
+// The end of a session does not tell which read has caused it, if any. A block that was being read at two recent ends
+// is *isolated*: it is read alone, and a connection has one such read at a time. If two of those fail as well, it has a
+// media error.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/byte_range.h"
+#include "base/executor.h"
+#include "engine/format/superblock.h"
+
+namespace ecvol {
+
+// Thread-safe. It takes no lock for a request outside the range of the isolated blocks.
+class FailedReads {
+ public:
+  enum class State : uint8_t { kNormal, kIsolated, kUnreadable };
+
+  // Forgets the blocks of another disk.
+  void set_disk(const Uuid& disk_uuid);
+  // The highest state of a block in `range`.
+  State get_state(ByteRange range, TimePoint now) const;
+  // `ranges` were being read when the session ended. An unreadable block is isolated again after `retry_interval`,
+  // which doubles each time.
+  void record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval);
+  // `range` has been read or written.
+  void record_success(ByteRange range);
+  bool is_empty() const { return end_offset_.load(std::memory_order_relaxed) == 0; }
+
+ private:
+  struct IsolatedBlock {
+    uint32_t failure_count = 0;
+    TimePoint retry_time = TimePoint::min();
+  };
+  struct Failure {
+    TimePoint time;
+    std::vector<uint64_t> offsets;  // Ascending.
+  };
+
+  bool may_contain(ByteRange range) const {
+    return range.offset < end_offset_.load() && range.offset + range.length > first_offset_.load();
+  }
+  void update_bounds();
+
+  mutable std::mutex mutex_;
+  Uuid disk_uuid_;
+  std::deque<Failure> recent_failures_;
+  std::map<uint64_t, IsolatedBlock> blocks_;  // By offset.
+  std::atomic<uint64_t> first_offset_ = 0;
+  std::atomic<uint64_t> end_offset_ = 0;
+};
+
+}  // namespace ecvol

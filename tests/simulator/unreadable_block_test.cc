@@ -1,0 +1,169 @@
+// Blocks that a drive cannot read for a while, or whose reads end its session.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+class UnreadableBlockTest : public testing::Test {
+ protected:
+  explicit UnreadableBlockTest(ClusterOptions options = make_cluster_options(4, 2)) : set(options) {}
+  uint64_t get_disk_block(uint64_t row) const { return layout.get_row_offset(row) / kBlockSize; }
+  // In these rows each member holds every position.
+  void add_read_faults(uint32_t member, const ReadFault& fault = {}) {
+    set.get_disk(member).add_read_fault(get_disk_block(first_row), kRowCount, fault);
+  }
+  void clear_read_faults() {
+    for (const uint32_t member : layout.get_all_members()) set.get_disk(member).clear_read_faults();
+  }
+  uint64_t count_failed_reads() {
+    uint64_t count = 0;
+    for (uint64_t block = 0; block < kRowCount * layout.data_count; ++block)
+      count += !set.read_blocks(volume, block).ok();
+    return count;
+  }
+  std::vector<BadBlock> list_bad_blocks() { return *set.call(set.get_controller().list_bad_blocks(1000)); }
+  void expect_no_loss() {
+    set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
+    set.run_for(2s);
+    set.verify_set();
+  }
+
+  static constexpr uint64_t kRowCount = 12;
+  TestSet set;
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const uint64_t first_row = set.find_home(volume, 0).disk_block - get_disk_block(0);
+};
+
+class UnreadableBlockWithoutChecksumsTest : public UnreadableBlockTest {
+ protected:
+  UnreadableBlockWithoutChecksumsTest() : UnreadableBlockTest(remove_checksums(make_cluster_options(4, 2))) {}
+};
+
+TEST_F(UnreadableBlockTest, BlocksOfThreeMembersReturnAfterARestart) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  set.run_for(3s);
+  EXPECT_EQ(set.get_status().bad_block_count, 2 * kRowCount);
+  set.restart_controller();
+  set.run_for(3s);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+TEST_F(UnreadableBlockTest, RebuiltDiskGetsItsBlocksWhenTheSurvivorsReturn) {
+  for (const uint32_t member : {0, 1}) add_read_faults(member);
+  set.remove_member(2);
+  set.replace_member(2);
+  set.wait_for_member_state(2, MemberState::kInSync);
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+TEST_F(UnreadableBlockTest, TwoRebuiltDisksGetTheirBlocksWhenTheSurvivorReturns) {
+  add_read_faults(0);
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+// A destage that used a placeholder would replace the unreadable parities, which the rebuilt blocks need.
+TEST_F(UnreadableBlockTest, WritesDuringAShortFaultCostNoOtherBlock) {
+  for (const uint32_t member : {0, 1}) add_read_faults(member, {.duration = 300ms});
+  set.remove_member(2);
+  set.replace_member(2);
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 2 * kRowCount; });
+  for (uint64_t block = 3; block < kRowCount * layout.data_count; block += 4)
+    set.start_request(volume, {RequestType::kWrite, block * kBlockSize, kBlockSize});
+  expect_no_loss();
+}
+
+TEST_F(UnreadableBlockTest, OverwriteOfOneBadBlockKeepsTheOthersOfItsRow) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
+  set.complete_scrub();
+  const std::vector<BadBlock> blocks = list_bad_blocks();
+  ASSERT_EQ(blocks.size(), 2 * kRowCount);
+  for (size_t index = 0; index < blocks.size(); index += 3) {
+    set.require_ok(set.write_blocks(volume, blocks[index].offset / kBlockSize));
+    set.wait_until_destaged();
+  }
+  set.restart_controller();
+  EXPECT_EQ(count_failed_reads(), blocks.size() * 2 / 3);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+TEST_F(UnreadableBlockTest, CopyOfAMemberWithUndecodableBlocksEnds) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
+  const std::string address = set.get_cluster().get_address(set.replace_member(0));
+  set.wait_until([&](const SetStatus& status) { return status.members[0].address == address; });
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+TEST_F(UnreadableBlockTest, BlockWithoutACandidateValueCannotBeResolved) {
+  add_read_faults(0);
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_for_state(SetState::kHealthy);
+  for (const BadBlock& block : list_bad_blocks()) {
+    for (const BadBlockChoice choice : {BadBlockChoice::kStored, BadBlockChoice::kDecoded}) {
+      EXPECT_EQ(set.call(set.get_controller().resolve_bad_block(block.volume_name, block.offset, choice)).code(),
+                ErrorCode::kFailedPrecondition);
+    }
+  }
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+}
+
+TEST_F(UnreadableBlockWithoutChecksumsTest, ShortFaultOfThreeMembersCostsNoBlock) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member, {.duration = 200ms});
+  EXPECT_EQ(count_failed_reads(), 0);
+  expect_no_loss();
+}
+
+TEST_F(UnreadableBlockWithoutChecksumsTest, ShortFaultDuringARebuildCostsNoBlock) {
+  set.remove_member(2);
+  for (const uint32_t member : {0, 1}) add_read_faults(member, {.duration = 200ms});
+  set.replace_member(2);
+  set.wait_for_state(SetState::kHealthy);
+  expect_no_loss();
+}
+
+class FailedReadTest : public UnreadableBlockTest, public testing::WithParamInterface<ReadFault::Kind> {
+ protected:
+  FailedReadTest() { set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.kind = GetParam()}); }
+  MemberStatus get_member_status() { return set.get_status().members[home.member_index]; }
+
+  const Home home = set.find_home(volume, 201);
+};
+
+TEST_P(FailedReadTest, ScrubRepairsTheBlock) {
+  set.complete_scrub();
+  EXPECT_FALSE(set.get_disk(home.member_index).has_read_fault(home.disk_block));
+  EXPECT_EQ(get_member_status().media_error_count, 1);
+  EXPECT_LE(get_member_status().disconnect_count, 4);
+  set.verify_set();
+}
+
+TEST_P(FailedReadTest, DoubleRebuildLosesOnlyItsRow) {
+  for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
+  for (const uint32_t distance : {1, 2}) set.replace_member((home.member_index + distance) % 6);
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_LE(get_member_status().disconnect_count, 4);
+  EXPECT_GE(set.get_status().bad_block_count, 1);
+  EXPECT_LE(set.get_status().bad_block_count, 3);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, FailedReadTest, testing::Values(ReadFault::Kind::kIoError, ReadFault::Kind::kTimeout));
+
+}  // namespace
+}  // namespace ecvol::simulator

@@ -1,0 +1,141 @@
+// The reads and the simulated time that a rebuild or a scrub needs beside slow, failing and corrupt members.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+class WindowCostTest : public testing::Test {
+ protected:
+  struct Cost {
+    double seconds = 0;
+    double reads_per_row = 0;  // In blocks.
+  };
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.stripe_area_size = kRowCount * kBlockSize;
+    options.engine.rebuild_window_size = 256 * kKiB;
+    options.engine.min_hedge_delay = 400us;
+    return options;
+  }
+  WindowCostTest() {
+    set.get_cluster().add_observer([this](SimulatedDisk&, const OperationInfo& operation) {
+      if (is_window_read(operation)) read_block_count += operation.block_count;
+    });
+  }
+  ~WindowCostTest() override { set.get_cluster().remove_last_observer(); }
+
+  bool is_window_read(const OperationInfo& operation) const {
+    return operation.traffic_class == TrafficClass::kBulk && operation.operation == DiskOperation::kRead &&
+           operation.first_block - get_disk_block(0) < kRowCount;
+  }
+  uint64_t get_disk_block(uint64_t row) const { return layout.get_row_offset(row) / kBlockSize; }
+  uint64_t get_counter(const std::string& name) { return set.get_status().counters.at(name); }
+  Cost rebuild_members(std::initializer_list<uint32_t> members) {
+    for (const uint32_t member : members) set.remove_member(member);
+    read_block_count = 0;
+    const TimePoint start_time = set.get_scheduler().get_time();
+    for (const uint32_t member : members) set.replace_member(member);
+    for (const uint32_t member : members) set.wait_for_member_state(member, MemberState::kInSync);
+    const Cost cost{to_seconds(set.get_scheduler().get_time() - start_time),
+                    static_cast<double>(read_block_count) / kRowCount};
+    fmt::print("rebuild: {:.3f} s, {:.2f} reads per row\n", cost.seconds, cost.reads_per_row);
+    return cost;
+  }
+  // Member 0 answers every read late, and cannot read a quarter of its rows.
+  void make_member_fail() {
+    set.get_disk(0).set_delay_function([](const OperationInfo& operation) {
+      return operation.operation == DiskOperation::kRead ? kSlowLatency : Duration();
+    });
+    set.get_disk(0).add_read_fault(get_disk_block(kRowCount / 4), kRowCount / 4, {});
+  }
+
+  static constexpr uint64_t kRowCount = 4096;
+  static constexpr Duration kSlowLatency = 40ms;
+  TestSet set{make_options()};
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  uint64_t read_block_count = 0;
+};
+
+TEST_F(WindowCostTest, RebuildKeepsItsRateBesideAFailingSurvivor) {
+  set.start_load();
+  const Cost baseline = rebuild_members({1});
+  make_member_fail();
+  EXPECT_LT(rebuild_members({1}).seconds, 1.5 * baseline.seconds);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.set_delay_function(nullptr);
+  set.get_disk(0).clear_read_faults();
+  set.run_for(200ms);
+  set.verify_set();
+}
+
+TEST_F(WindowCostTest, RebuildThatNeedsASlowSurvivorMissesNoWrite) {
+  set.get_disk(0).set_delay_function(
+      [this](const OperationInfo& operation) { return is_window_read(operation) ? kSlowLatency : Duration(); });
+  set.start_load();
+  rebuild_members({1, 3});
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.verify_volumes();
+  for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
+  set.verify_set();
+}
+
+TEST_F(WindowCostTest, ScrubOfAFailingMemberDelaysNoDestage) {
+  make_member_fail();
+  set.start_load();
+  set.complete_scrub();
+  const TestSet::LoadReport report = set.stop_load();
+  EXPECT_EQ(report.error_count, 0);
+  fmt::print("{} fenced rows, {} requests\n", get_counter("fenced_rows"), report.success_count);
+  EXPECT_LT(get_counter("fenced_rows"), report.success_count / 100);
+  set.set_delay_function(nullptr);
+  set.run_for(200ms);
+  for (uint64_t row = 0; row < kRowCount; ++row) ASSERT_FALSE(set.get_disk(0).has_read_fault(get_disk_block(row)));
+  for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
+  set.verify_set();
+}
+
+TEST_F(WindowCostTest, CursorPassesRowsThatNeedAnAbsentMember) {
+  constexpr RowRange kCorruptRows{1000, 1256};
+  for (uint64_t row = kCorruptRows.begin; row < kCorruptRows.end; ++row)
+    set.get_disk(0).get_media().corrupt_block(get_disk_block(row));
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  set.replace_member(1);
+  set.run_for(3s);
+  const MemberStatus member = set.get_status().members[1];
+  ASSERT_TRUE(member.rebuild);
+  EXPECT_EQ(member.rebuild.value().cursor_bytes, layout.get_row_count() * kBlockSize);
+  EXPECT_EQ(member.dirty_bytes, kCorruptRows.get_count() * kBlockSize);
+  read_block_count = 0;
+  set.run_for(3s);
+  EXPECT_LE(read_block_count, 3 * kCorruptRows.get_count() * 2 * layout.data_count);
+  set.get_disk(2).power_on();
+  set.run_for(300ms);
+  EXPECT_EQ(set.get_status().state, SetState::kHealthy);
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  set.complete_scrub();
+  set.verify_set();
+}
+
+TEST_F(WindowCostTest, OneReadRebuildsTwoReplacements) {
+  set.start_load();
+  EXPECT_LT(rebuild_members({1, 3}).reads_per_row, 1.25 * layout.data_count);
+  set.verify_set();
+}
+
+TEST_F(WindowCostTest, ScatteredCorruptBlocksCostOnlyTheirRows) {
+  const Cost baseline = rebuild_members({5});
+  for (uint64_t row = 50; row < kRowCount; row += 51)
+    set.get_disk(row % 5).get_media().corrupt_block(get_disk_block(row));
+  const Cost cost = rebuild_members({5});
+  EXPECT_LT(cost.reads_per_row, 1.1 * baseline.reads_per_row);
+  EXPECT_LT(cost.seconds, 1.75 * baseline.seconds);
+  set.complete_scrub();
+  set.verify_set();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
