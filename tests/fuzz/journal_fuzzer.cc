@@ -79,7 +79,7 @@ void use_records(FuzzedDataProvider& input, const Layout& layout) {
   }
   ECVOL_CHECK(cache.get_head() == data.state.complete_sequence);
   for (WitnessedRow& row : replay->witnessed_rows) {
-    ParitySolver solver(layout, context.code, row);
+    ParitySolver solver(layout, context.code, context.hash, row);
     for (const uint32_t position : layout.get_all_members() - BitMask{input.ConsumeIntegral<uint32_t>()})
       solver.add_stored_block(position, Block::get_zero_block());
     solver.solve_parities();
