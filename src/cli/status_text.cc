@@ -89,15 +89,21 @@ std::string format_checksum_status(const SetStatus& status) {
   const ChecksumStatus& checksums = status.checksums;
   const uint64_t total_bytes = status.scrub.total_bytes;
   const std::string progress = format_progress(total_bytes - checksums.uncovered_bytes, total_bytes);
+  const bool is_in_sync = std::ranges::all_of(
+      status.members, [](const MemberStatus& member) { return member.state == MemberState::kInSync; });
+  const char* const wait_reason = is_in_sync ? "" : "; waits until every member is in sync";
   switch (checksums.state) {
     case ChecksumState::kComplete:
       return fmt::format("every block has one; {} cached", format_size(checksums.cached_bytes));
     case ChecksumState::kLoading:
       return "loading; reads are verified by parity";
     case ChecksumState::kComputing:
-      return "being added, " + progress;
+      return "being added, " + progress + wait_reason;
     case ChecksumState::kRecomputing:
       return "being recomputed after damage, " + progress;
+    case ChecksumState::kConverting:
+      return "being converted from CRCs, " + format_progress(total_bytes - checksums.unconverted_bytes, total_bytes) +
+             wait_reason;
     case ChecksumState::kNoTable:
       break;
   }

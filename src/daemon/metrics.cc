@@ -140,9 +140,11 @@ void add_background_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   metrics.add_family("checksum_state", "1 for the current state of the checksums.");
   metrics.add_state_samples(status.checksums.state,
                             {ChecksumState::kComplete, ChecksumState::kLoading, ChecksumState::kComputing,
-                             ChecksumState::kRecomputing, ChecksumState::kNoTable});
+                             ChecksumState::kRecomputing, ChecksumState::kConverting, ChecksumState::kNoTable});
   metrics.add_scalar("checksum_uncovered_bytes", "Bytes of each member that have no checksums yet.",
                      status.checksums.uncovered_bytes);
+  metrics.add_scalar("checksum_unconverted_bytes", "Bytes of each member that may still have CRCs of format version 2.",
+                     status.checksums.unconverted_bytes);
   metrics.add_scalar("checksum_cached_bytes", "Memory of the checksum cache.", status.checksums.cached_bytes);
   const ScrubStatus& scrub = status.scrub;
   metrics.add_family("scrub_state", "1 for the scrub's current state.");

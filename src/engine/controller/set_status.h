@@ -88,7 +88,7 @@ struct ScrubStatus {
   uint64_t eta_seconds = 0;
 };
 
-enum class ChecksumState : uint8_t { kComplete, kLoading, kComputing, kRecomputing, kNoTable };
+enum class ChecksumState : uint8_t { kComplete, kLoading, kComputing, kRecomputing, kConverting, kNoTable };
 
 struct ChecksumStatus {
   ChecksumState state = ChecksumState::kComplete;
@@ -96,6 +96,7 @@ struct ChecksumStatus {
   uint64_t missing_bytes = 0;    // What free_bytes lacks for the table of a set that has none.
   uint64_t log_bytes = 0;        // What a takeover loads.
   uint64_t cached_bytes = 0;
+  uint64_t unconverted_bytes = 0;  // Of one member's stripe area, which may have CRCs of format version 2.
 };
 
 struct SetStatus {
