@@ -221,3 +221,12 @@ def test_client_that_haproxy_has_dropped_never_reaches_a_new_volume_by_the_plain
     result = run_program("qemu-img", "info", cluster.create_volume("db", "4MiB"), expected_status=1)
     assert "may still be using an earlier volume named db" in result.stderr
     idle_client.close()
+
+
+def test_history_through_haproxy_has_no_violation_in_either_mode(cluster, proxy, work_directory):
+    cluster.run_admin("volume", "create", "shared", "--size", "16MiB", "--shared")
+    bench, path = BIN_DIRECTORY / "ecvol-bench", work_directory / "history"
+    run_program(bench, "history", "record", path, "--address", urlsplit(proxy[1]).netloc, "--volume",
+                "db+recorder,shared+recorder", "--duration", "5s", "--max-request-size", "1MiB", "--stall-interval",
+                "200ms", "--read-back")
+    run_program(bench, "history", "check", path, "--proxy", "--within-parity")

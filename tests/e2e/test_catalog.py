@@ -77,6 +77,23 @@ def test_volume_of_a_lost_table_block_is_restored_by_a_command(start_cluster):
     assert not cluster.get_status()["is_catalog_damaged"]
 
 
+def test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume(start_cluster):
+    cluster = start_cluster(data=2, parity=1)
+    cluster.create_volume("lost", "8MiB")
+    uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 7)
+    wait_until(lambda: run_json(cluster, "volume", "show", "db")["writer"] is None, "the release of the writer")
+    cluster.run_verb("stop", "controller0")
+    for copy in (0, 1):
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 17, copy, lambda block: b"\xee" * BLOCK_SIZE)
+    start_controller(cluster)
+    assert cluster.get_status()["is_catalog_damaged"]
+    for value in (8, 9):
+        write_pattern(f"{uri}+client{value}", value)
+        verify_pattern(uri, value)
+
+
 def test_rename_and_protection_survive_a_restart(cluster):
     write_pattern(cluster.create_volume("old", "8MiB"), 3)
     cluster.run_admin("volume", "protect", "old")

@@ -153,3 +153,16 @@ def test_only_shared_and_read_only_exports_allow_several_connections(start_clust
                                    ("--read-only", [True, True])):
         cluster.run_admin("volume", "set", "db", option)
         assert [allows_several_connections(uri + label) for label in ("", "+vm1")] == expected_flags
+
+
+def test_first_write_fails_during_an_outage_and_succeeds_afterwards(cluster, uri):
+    client = RawClient(f"{uri}+vm1")
+    paused_disks = cluster.disks[:4]  # Three disks could still take the p + 1 copies of a small record.
+    for disk in paused_disks:
+        cluster.run_verb("pause", disk["name"])
+    assert write_value(client, 1) == errno.EIO
+    for disk in paused_disks:
+        cluster.run_verb("resume", disk["name"])
+    cluster.wait_for_state("healthy")
+    assert write_value(client, 2) == 0
+    assert show_volume(cluster)["writer"] == "127.0.0.1+vm1"
