@@ -108,10 +108,10 @@ TEST(CarriedRowTest, TrimmedExtentIsReleasedWhileAnotherRowCannotBeDestaged) {
   set.verify_set();
 }
 
-// The volume ends within a row, so its zeros are no full row there, and their destage needs the row's other blocks.
-TEST(CarriedRowTest, ExtentIsNotReleasedWhileItsZerosCannotBeDestaged) {
+// The trims are no full row, so their destage needs the row's other blocks. A late destage would zero the next owner's.
+TEST(CarriedRowTest, ZerosThatCannotBeDestagedNeverReachTheExtentsNextOwner) {
   TestSet set(4, 2);
-  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  VolumeModel& volume = set.create_volume("volume", 2 * kBlockSize);
   set.fill_volume(volume);
   set.wait_until_destaged();
   const Home home = set.find_home(volume, 0);
@@ -119,12 +119,13 @@ TEST(CarriedRowTest, ExtentIsNotReleasedWhileItsZerosCannotBeDestaged) {
   const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
   set.get_disk(home.member_index).get_media().set_media_error(home.disk_block);
   for (const uint32_t position : {1, 2}) set.remove_member(layout.get_member(row, position));
-  set.start_request(volume, {RequestType::kWriteZeroes, 0, kBlockSize});
-  set.run_for(300ms);
-  ASSERT_NE(set.get_status().destage_backlog_bytes, 0);
-  EXPECT_EQ(set.get_status().counters.at("freed_extents"), 0);
-  for (const uint32_t position : {1, 2}) set.get_disk(layout.get_member(row, position)).power_on();
+  for (const uint64_t block : {0, 1})
+    set.start_request(volume, {RequestType::kWriteZeroes, block * kBlockSize, kBlockSize});
   set.wait_until([](const SetStatus& status) { return status.counters.at("freed_extents") == 1; });
+  set.wait_until([](const SetStatus& status) { return status.destage_backlog_bytes == 0; });
+  set.fill_volume(set.create_volume("next", set.get_status().extent_bytes));
+  for (const uint32_t position : {1, 2}) set.get_disk(layout.get_member(row, position)).power_on();
+  set.restart_controller();
   set.verify_set();
 }
 

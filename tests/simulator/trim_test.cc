@@ -61,12 +61,16 @@ TEST_F(TrimTest, WriteAtAnyMomentOfTheReleaseIsKept) {
   set.set_delay_function(
       [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(1500us) : 0ns; });
   for (Duration delay = 0us; delay < 40ms; delay += 250us) {
-    Results results{set.start_request(volume, {RequestType::kWriteZeroes, 0, extent_size})};
-    set.run_for(delay);
-    results.push_back(set.start_request(volume, {RequestType::kWrite, kBlockSize, kBlockSize}));
-    require_success(set, results);
-    set.run_for(40ms);
-    set.require_ok(set.read_blocks(volume, 0, 2));
+    for (const uint64_t length : {extent_size, extent_size / 2}) {
+      Results results;
+      for (uint64_t offset = 0; offset < extent_size; offset += length)
+        results.push_back(set.start_request(volume, {RequestType::kWriteZeroes, offset, length}));
+      set.run_for(delay);
+      results.push_back(set.start_request(volume, {RequestType::kWrite, kBlockSize, kBlockSize}));
+      require_success(set, results);
+      set.run_for(40ms);
+      set.require_ok(set.read_blocks(volume, 0, 2));
+    }
   }
   EXPECT_GT(set.get_status().counters.at("freed_extents"), 0);
   set.set_delay_function(nullptr);
@@ -105,7 +109,7 @@ TEST_F(TrimTest, ReleasedExtentsAreNotRebuilt) {
 
 TEST(TrimReadTest, SlowReadNeverSeesTheExtentsNextOwner) {
   ClusterOptions options = make_cluster_options(3, 2);
-  // A hedge would find the zeros in the overlay.
+  // A hedge would end the read early.
   options.engine.min_hedge_delay = 1s;
   TestSet set(options);
   const uint64_t extent_size = set.get_status().extent_bytes;
@@ -119,9 +123,11 @@ TEST(TrimReadTest, SlowReadNeverSeesTheExtentsNextOwner) {
   const Results results{set.start_request(volume, {RequestType::kRead, 0, extent_size})};
   set.run_for(1ms);
   write_zeroes(set, volume, 0, extent_size);
+  set.run_for(60ms);
+  ASSERT_FALSE(results.front()->has_value());
+  EXPECT_EQ(set.get_status().counters.at("freed_extents"), 0);
   set.wait_until([](const SetStatus& status) { return status.counters.at("freed_extents") != 0; });
   set.fill_volume(other);
-  ASSERT_FALSE(results.front()->has_value());
   require_success(set, results);
   set.set_delay_function(nullptr);
   set.verify_set();
@@ -145,7 +151,7 @@ TEST(TrimCrashTest, NextOwnerOfAReleasedExtentSurvivesACrash) {
                              !set.is_in_stripe_area(operation);
       return is_intent && set.get_scheduler().get_time() < end_time ? Duration(70ms) : 0ns;
     });
-    write_zeroes(set, volume, 0, size);
+    for (uint64_t offset = 0; offset < size; offset += size / 4) write_zeroes(set, volume, offset, size / 4);
     set.run_for(15ms + seed * 3ms);
     set.require_ok(set.write_blocks(other, 1, size / kBlockSize - 2));
     set.run_for(seed % 4 * 40ms);
@@ -161,6 +167,8 @@ TEST(TrimOverloadTest, ManyVolumesTrimAtOnceWithoutErrorsAndWritesPassThem) {
   ClusterOptions options = make_cluster_options(3, 2);
   options.stripe_area_size = 8 * kMiB;
   options.format.max_volume_count = 64;
+  // No trim covers an extent, as on large disks, so all zeros pass through the journal.
+  options.format.extent_stripe_count = 22;
   options.engine.max_dirty_bytes = 4 * kTrimSize;
   TestSet set(options);
   std::vector<VolumeModel*> volumes;

@@ -102,13 +102,19 @@ Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, 
       zeroing_queues_(volume_lanes_.size()),
       identity_prefix_(set_uuid.to_string() + ":"),
       store_(array, catalog_lane),
-      services_{context_, array.sessions, array.checkpointer,
+      services_{context_,
+                array.sessions,
+                array.checkpointer,
                 [this](uint32_t volume_id, uint32_t volume_extent) {
                   return run_on(catalog_lane_.get_executor(), allocate_extent(volume_id, volume_extent));
                 },
                 [this](uint32_t volume_id, std::vector<uint32_t> extents) {
                   return run_on(catalog_lane_.get_executor(), release_extents(volume_id, std::move(extents)));
+                },
+                [this](uint32_t volume_id, RowRange blocks) {
+                  return run_on(catalog_lane_.get_executor(), store_.store_trim(volume_id, blocks));
                 }} {
+  for (const VolumeLane& lane : volume_lanes_) drainers_.emplace_back(array_, *lane.lane);
   context_.scope.watch(changed_);
 }
 
@@ -137,9 +143,9 @@ Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
 
 void Catalog::update_totals() {
   const uint64_t unreserved_count = totals_.is_damaged ? 0 : count_unreserved_extents();
-  totals_.free_bytes =
-      (unreserved_count - std::min(unreserved_count, freeing_extent_count_)) * layout_.get_extent_size();
-  totals_.freeing_bytes = freeing_extent_count_ * layout_.get_extent_size();
+  const uint64_t deleted_count = freeing_extent_count_ - trimmed_extents_.size();
+  totals_.free_bytes = (unreserved_count - std::min(unreserved_count, deleted_count)) * layout_.get_extent_size();
+  totals_.freeing_bytes = deleted_count * layout_.get_extent_size();
   totals_.volume_count = volume_ids_.size();
   changed_.notify_all();
 }
@@ -448,7 +454,7 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const bool was_zeroing = freeing_extent_count_ != 0;
   if (!co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
   if (freeing_extent_count_ != 0) {
-    co_return make_error(ErrorCode::kUnavailable, "{} of deleted volumes are not zeroed yet",
+    co_return make_error(ErrorCode::kUnavailable, "{} of deleted or trimmed data are not zeroed yet",
                          format_size(freeing_extent_count_ * layout_.get_extent_size()));
   }
   // Zeroing that ended during the first wait has added catalog records, which that wait did not cover.

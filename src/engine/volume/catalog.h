@@ -3,10 +3,12 @@
 
 #include <absl/container/btree_set.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 
 #include "engine/volume/catalog_store.h"
+#include "engine/volume/extent_drainer.h"
 #include "engine/volume/volume_state.h"
 
 namespace ecvol {
@@ -115,8 +117,11 @@ class Catalog {
   Task<> store_outdated_rows();
   Task<> repair_bad_blocks();
   Task<bool> repair_extent(uint32_t extent);
-  Task<bool> wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited = nullptr);
+  Task<bool> wait_until_trimmed(TimePoint deadline);
+  // ExtentDrainer::drain_extents() in the lane of `volume`, or in every volume lane if that is null.
+  Task<std::vector<uint32_t>> drain_extents(const std::vector<uint32_t>& extents, const VolumeState* volume);
   Task<> free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume);
+  Task<bool> start_zeroing(std::vector<uint32_t> extents);
   Task<> zero_extents();
   Task<bool> commit_free_extents(std::vector<uint32_t> extents);
 
@@ -127,6 +132,7 @@ class Catalog {
   Lane& catalog_lane_;
   const std::vector<VolumeLane> volume_lanes_;
   std::vector<ZeroingQueue> zeroing_queues_;  // Each belongs to its volume lane.
+  std::deque<ExtentDrainer> drainers_;        // Each belongs to its volume lane.
   const std::string identity_prefix_;
   CatalogStore store_;
   VolumeServices services_;
@@ -138,8 +144,10 @@ class Catalog {
   std::vector<ExtentRun> system_extents_;
   uint64_t reserved_extent_count_ = 0;  // By volumes and system extents.
   uint64_t freeing_extent_count_ = 0;
-  std::vector<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.
-  size_t rewrite_count_ = 0;                                   // Of rewrite_rows() in progress.
+  absl::btree_set<uint32_t> trimmed_extents_;                // The freeing extents whose space a volume still reserves.
+  uint64_t blocked_extent_count_ = 0;                        // The freeing extents that wait for a member.
+  std::list<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.
+  size_t rewrite_count_ = 0;                                 // Of rewrite_rows() in progress.
   std::vector<std::shared_ptr<AttributeUpdate>> queued_updates_;
   bool is_changing_ = false;
   Notifier changed_;

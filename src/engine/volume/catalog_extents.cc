@@ -27,9 +27,9 @@ void append_zero_ranges(std::vector<RowRange>& ranges, RowRange rows) {
 Task<Status> Catalog::load(TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await store_.load_blocks(deadline));
   for (const ExtentRun run : system_extents_) reserved_extent_count_ += run.count;
-  load_volumes();
   totals_.is_damaged = !store_.get_damage().empty();
   services_.is_map_complete = !totals_.is_damaged;
+  load_volumes();
   if (totals_.is_damaged) {
     context_.emit_event(EventSeverity::kCritical, "catalog_damaged",
                         "the catalog is damaged: {}; unmapped ranges return errors, and volumes cannot be changed",
@@ -59,6 +59,10 @@ void Catalog::load_volumes() {
     entry.state->load_mapping(owner.volume_extent, extent);
     ++entry.allocated_extent_count;
   }
+  for (const auto& [id, entry] : entries_) {
+    if (added_ids.contains(id) && entry.volume.trimmed_blocks.get_count() != 0)
+      entry.state->resume_trim(entry.volume.trimmed_blocks);
+  }
 }
 
 bool Catalog::is_system_extent(uint32_t extent) const {
@@ -83,9 +87,9 @@ void Catalog::load_unowned_extents() {
 
 Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t volume_extent) {
   // The volume's reservation guarantees an extent, which is free or being zeroed.
-  while (free_extents_.empty() && freeing_extent_count_ != 0) {
+  const auto is_zeroed = [this] { return !free_extents_.empty() || freeing_extent_count_ == blocked_extent_count_; };
+  while (!is_zeroed()) {
     services_.is_waiting_for_zeroing = true;
-    const auto is_zeroed = [this] { return !free_extents_.empty() || freeing_extent_count_ == 0; };
     if (!co_await context_.scope.wait_until(changed_, is_zeroed)) co_return context_.make_wait_error("a free extent");
   }
   if (free_extents_.empty()) co_return absl::ResourceExhaustedError("no extent is free");
@@ -102,9 +106,11 @@ Task<> Catalog::release_extents(uint32_t volume_id, std::vector<uint32_t> extent
   std::ranges::sort(extents);
   for (const uint32_t extent : extents)
     ECVOL_CHECK(store_.get_extent_owner(extent).volume_id == volume_id, extent, volume_id);
-  if (!co_await commit_free_extents(extents)) co_return;
-  entries_.at(volume_id).allocated_extent_count -= extents.size();
-  changed_.notify_all();
+  if (!co_await store_.store_extent_owners(extents, {ExtentOwner::kUnknown, 0})) co_return;
+  Entry& entry = entries_.at(volume_id);
+  entry.allocated_extent_count -= extents.size();
+  trimmed_extents_.insert(extents.begin(), extents.end());
+  context_.scope.get_tasks().spawn(free_extents(std::move(extents), entry.state));
 }
 
 Result<std::vector<ExtentRun>> Catalog::take_system_extents(uint64_t extent_count, size_t max_run_count) {
@@ -146,30 +152,57 @@ Result<std::vector<ExtentRun>> Catalog::take_system_extents(uint64_t extent_coun
   return runs;
 }
 
-Task<bool> Catalog::wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited) {
+Task<bool> Catalog::wait_until_trimmed(TimePoint deadline) {
   std::vector<Task<bool>> waits;
-  waits.push_back(catalog_lane_.wait_until_trimmed(deadline, is_row_awaited));
+  waits.push_back(catalog_lane_.wait_until_trimmed(deadline));
   for (const VolumeLane& lane : volume_lanes_)
-    waits.push_back(run_on(lane.lane->get_executor(), lane.lane->wait_until_trimmed(deadline, is_row_awaited)));
+    waits.push_back(run_on(lane.lane->get_executor(), lane.lane->wait_until_trimmed(deadline)));
   co_return std::ranges::count(co_await run_all(std::move(waits)), false) == 0;
 }
 
-// `extents` are sorted, and the deletion of their volume is committed (V2).
+Task<std::vector<uint32_t>> Catalog::drain_extents(const std::vector<uint32_t>& extents, const VolumeState* volume) {
+  std::vector<Task<std::vector<uint32_t>>> drains;
+  for (size_t index = 0; index < volume_lanes_.size(); ++index) {
+    if (volume == nullptr || &volume->get_lane() == volume_lanes_[index].lane)
+      drains.push_back(run_on(drainers_[index].get_executor(), drainers_[index].drain_extents(extents)));
+  }
+  absl::btree_set<uint32_t> remaining_extents;
+  for (const std::vector<uint32_t>& lane_extents : co_await run_all(std::move(drains)))
+    remaining_extents.insert(lane_extents.begin(), lane_extents.end());
+  co_return std::vector(remaining_extents.begin(), remaining_extents.end());
+}
+
+// `extents` are sorted, and it is committed that no volume has them (V2). `volume` had them, and is null if unknown.
 Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume) {
   freeing_extent_count_ += extents.size();
-  if (volume) retired_volumes_.push_back(volume);
-  const auto is_freed = [&](uint64_t row) {
-    return std::ranges::binary_search(extents, row / layout_.get_extent_row_count());
-  };
-  // A record that names an extent must not be replayed after the extent is zeroed.
-  if (!co_await wait_until_trimmed(kNoDeadline, is_freed)) co_return;
-  journal_space_.request_erasure();
-  if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
-  std::erase(retired_volumes_, volume);
+  const auto reference = retired_volumes_.insert(retired_volumes_.end(), volume);
+  if (volume) co_await run_on(volume->get_executor(), volume->wait_for_earlier_reads());
+  size_t blocked_count = 0;
+  while (!extents.empty()) {
+    // A record that names an extent must not be replayed after the extent is zeroed.
+    std::vector<uint32_t> remaining_extents = co_await drain_extents(extents, volume.get());
+    std::vector<uint32_t> drained_extents;
+    std::ranges::set_difference(extents, remaining_extents, std::back_inserter(drained_extents));
+    extents = std::move(remaining_extents);
+    // What remains waits for a member, and no allocation waits for it.
+    blocked_extent_count_ += extents.size() - std::exchange(blocked_count, extents.size());
+    changed_.notify_all();
+    if (context_.scope.is_stopped() || !co_await start_zeroing(std::move(drained_extents))) co_return;
+    if (blocked_count != 0) co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval);
+  }
+  retired_volumes_.erase(reference);
+}
+
+Task<bool> Catalog::start_zeroing(std::vector<uint32_t> extents) {
+  if (extents.empty()) co_return true;
+  // The journal is erased for a deleted volume, and not for each trim (J10).
+  if (!trimmed_extents_.contains(extents.front())) journal_space_.request_erasure();
+  if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok()) co_return false;
   for (const uint32_t extent : extents) array_.set_extent_state(extent, ExtentState::kFreeing);
   const bool is_zeroing = !unzeroed_extents_.empty();
   unzeroed_extents_.insert(extents.begin(), extents.end());
-  if (!is_zeroing) co_await zero_extents();
+  if (!is_zeroing) context_.scope.get_tasks().spawn(zero_extents());
+  co_return true;
 }
 
 // Zeroing shares each member's queue with the destage, and a device may need as long as for data. So one step is in
@@ -195,9 +228,12 @@ Task<> Catalog::zero_extents() {
     // This makes the dirty rows of absent members durable (J3).
     if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok() || !co_await commit_free_extents(extents))
       co_return;
-    for (const uint32_t extent : extents) unzeroed_extents_.erase(extent);
+    for (const uint32_t extent : extents) {
+      unzeroed_extents_.erase(extent);
+      trimmed_extents_.erase(extent);
+    }
     freeing_extent_count_ -= extents.size();
-    if (freeing_extent_count_ == 0) services_.is_waiting_for_zeroing = false;
+    if (freeing_extent_count_ == blocked_extent_count_) services_.is_waiting_for_zeroing = false;
     update_totals();
   }
 }

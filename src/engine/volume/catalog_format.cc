@@ -1,5 +1,8 @@
 #include "engine/volume/catalog_format.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -16,6 +19,8 @@ static_assert(sizeof(ExtentOwner) == sizeof(uint64_t));
 static_assert(kSealedOwnerSize * kExtentEntriesPerBlock <= kCatalogBodySize);
 // The longest encoding of a table block's entry count.
 constexpr size_t kMaxEntryCountSize = 2;
+// Holds VolumeEntry::trimmed_blocks on disk.
+constexpr char kTrimAttribute[] = "trim";
 
 struct [[gnu::packed]] Seal {
   std::array<char, 8> magic;
@@ -55,7 +60,19 @@ std::vector<StoredAttribute> to_stored(const VolumeAttributes& attributes) {
 }
 
 StoredEntry to_stored(const VolumeEntry& entry) {
-  return {entry.id, entry.size, entry.name, to_stored(entry.attributes)};
+  StoredEntry stored{entry.id, entry.size, entry.name, to_stored(entry.attributes)};
+  if (const RowRange blocks = entry.trimmed_blocks; blocks.get_count() != 0)
+    stored.attributes.push_back({kTrimAttribute, fmt::format("{} {}", blocks.begin, blocks.end)});
+  return stored;
+}
+
+bool extract_trimmed_blocks(VolumeEntry& entry) {
+  const auto attribute = entry.attributes.extract(kTrimAttribute);
+  if (attribute.empty()) return true;
+  const std::pair<std::string, std::string> numbers = absl::StrSplit(attribute.mapped(), ' ');
+  RowRange& blocks = entry.trimmed_blocks;
+  return absl::SimpleAtoi(numbers.first, &blocks.begin) && absl::SimpleAtoi(numbers.second, &blocks.end) &&
+         blocks.begin < blocks.end && blocks.end <= entry.size / kBlockSize;
 }
 
 std::vector<uint8_t> encode_body(const CatalogHeader& header) {
@@ -106,6 +123,7 @@ std::optional<CatalogBlock> decode_volume_table(Bytes body, bool is_sealed, cons
     entries.push_back({entry.id, entry.size, std::move(entry.name), {}});
     for (StoredAttribute& attribute : entry.attributes)
       entries.back().attributes[std::move(attribute.key)] = std::move(attribute.value);
+    if (!extract_trimmed_blocks(entries.back())) return std::nullopt;
   }
   return entries;
 }

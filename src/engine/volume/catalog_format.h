@@ -33,12 +33,14 @@ struct VolumeEntry {
   uint64_t size = 0;
   std::string name;
   VolumeAttributes attributes;
+  RowRange trimmed_blocks{};  // Of a trim in progress. They read as zeros whatever their extents hold (V8).
 };
 
 // An extent whose volume does not exist is being freed (V2).
 struct ExtentOwner {
   static constexpr uint32_t kFree = 0;
-  static constexpr uint32_t kUnknown = UINT32_MAX;  // The owner was lost. No volume gets this id.
+  static constexpr uint32_t kUnknown =
+      UINT32_MAX;  // The extent was trimmed, or its owner was lost. No volume gets this id.
   uint32_t volume_id = kFree;
   uint32_t volume_extent = 0;
 };

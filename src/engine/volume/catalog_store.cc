@@ -17,6 +17,17 @@ std::vector<VolumeEntry> CatalogStore::list_volumes() const {
   return volumes;
 }
 
+const VolumeEntry* CatalogStore::find_volume(uint32_t volume_id) const {
+  const auto table_index = table_indexes_.find(volume_id);
+  if (table_index == table_indexes_.end()) return nullptr;
+  return &*std::ranges::find(table_[table_index->second], volume_id, &VolumeEntry::id);
+}
+
+VolumeEntry CatalogStore::copy_trim_into(VolumeEntry entry) const {
+  if (const VolumeEntry* const current = find_volume(entry.id)) entry.trimmed_blocks = current->trimmed_blocks;
+  return entry;
+}
+
 // An entry stays in its block while it fits. Otherwise it goes to the emptiest one, where it can grow the most.
 std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry) const {
   const size_t size = get_encoded_size(entry);
@@ -44,6 +55,17 @@ void CatalogStore::set_former_name_holders(std::vector<FormerNameHolder> holders
 }
 
 Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
+  co_return co_await store_entry(copy_trim_into(std::move(entry)));
+}
+
+Task<bool> CatalogStore::store_trim(uint32_t volume_id, RowRange trimmed_blocks) {
+  VolumeEntry entry = *find_volume(volume_id);
+  entry.trimmed_blocks = trimmed_blocks;
+  if (!choose_table_block(entry)) co_return false;
+  co_return co_await store_entry(std::move(entry));
+}
+
+Task<bool> CatalogStore::store_entry(VolumeEntry entry) {
   const std::optional<size_t> table_index = choose_table_block(entry);
   ECVOL_CHECK(table_index.has_value());
   std::vector<uint64_t> indexes = remove_from_table(entry.id);

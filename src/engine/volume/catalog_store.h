@@ -35,13 +35,17 @@ class CatalogStore {
     return extent_map_[extent / kExtentEntriesPerBlock][extent % kExtentEntriesPerBlock];
   }
   // Whether the table can hold `entry`, in place of the one with the same id.
-  bool can_store_volume(const VolumeEntry& entry) const { return choose_table_block(entry).has_value(); }
+  bool can_store_volume(const VolumeEntry& entry) const {
+    return choose_table_block(copy_trim_into(entry)).has_value();
+  }
 
   // They are committed with the next change of a volume.
   void set_former_name_holders(std::vector<FormerNameHolder> holders);
 
   // These commit in the order in which they start, and return false if the scope stops. A volume changes atomically.
+  // store_volume() keeps the volume's trimmed_blocks. store_trim() also returns false if the table has no space.
   Task<bool> store_volume(VolumeEntry entry);
+  Task<bool> store_trim(uint32_t volume_id, RowRange trimmed_blocks);
   Task<bool> erase_volume(uint32_t volume_id);
   // `extents` are sorted.
   Task<bool> store_extent_owners(std::vector<uint32_t> extents, ExtentOwner owner);
@@ -63,6 +67,9 @@ class CatalogStore {
   void check_volume_table();
   void check_extent_map();
 
+  const VolumeEntry* find_volume(uint32_t volume_id) const;
+  VolumeEntry copy_trim_into(VolumeEntry entry) const;
+  Task<bool> store_entry(VolumeEntry entry);
   std::optional<size_t> choose_table_block(const VolumeEntry& entry) const;
   // Returns the block indexes that have changed.
   std::vector<uint64_t> remove_from_table(uint32_t volume_id);

@@ -33,23 +33,12 @@ void ExtentMap::map_extent(uint64_t volume_extent, uint32_t extent) {
 uint32_t ExtentMap::start_release(uint64_t volume_extent) {
   ECVOL_CHECK(get_state(volume_extent) == State::kMapped, volume_extent);
   entries_[volume_extent].state = State::kReleasing;
-  if (release_numbers_.size() <= volume_extent) release_numbers_.resize(volume_extent + 1);
-  release_numbers_[volume_extent] = ++release_count_;
   return entries_[volume_extent].extent;
 }
 
 void ExtentMap::unmap_extent(uint64_t volume_extent) {
   ECVOL_CHECK(get_state(volume_extent) != State::kMapped, volume_extent);
   entries_[volume_extent] = {};
-}
-
-bool ExtentMap::is_released_since(RowRange blocks, uint64_t release_count) const {
-  if (release_count == release_count_) return false;
-  const RowRange extents = get_extents(blocks);
-  for (uint64_t index = extents.begin; index < std::min<uint64_t>(extents.end, release_numbers_.size()); ++index) {
-    if (release_numbers_[index] > release_count) return true;
-  }
-  return false;
 }
 
 }  // namespace ecvol

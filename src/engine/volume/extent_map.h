@@ -38,11 +38,6 @@ class ExtentMap {
   // Ends a release, or an allocation that has failed.
   void unmap_extent(uint64_t volume_extent);
 
-  // A read takes the count before it looks up its addresses. If one of its extents is released meanwhile, the addresses
-  // may belong to another volume (V5).
-  uint64_t get_release_count() const { return release_count_; }
-  bool is_released_since(RowRange blocks, uint64_t release_count) const;
-
  private:
   struct Entry {
     uint32_t extent = 0;
@@ -51,8 +46,6 @@ class ExtentMap {
 
   const uint64_t extent_block_count_;
   std::vector<Entry> entries_;
-  uint64_t release_count_ = 0;
-  std::vector<uint64_t> release_numbers_;  // By volume extent, up to the last one that was released.
 };
 
 }  // namespace ecvol

@@ -45,7 +45,7 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
   }
   if (services_.is_map_complete) return {};
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
-  if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count()) return {};
+  if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count() && !trimmed_blocks_.overlaps(blocks)) return {};
   return make_error(ErrorCode::kDataLoss,
                     "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset,
                     length);
@@ -109,11 +109,15 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
     std::memcpy(buffer.data() + (begin - offset), content.data() + begin % kBlockSize,
                 std::min(end, (block + 1) * kBlockSize) - begin);
   };
-  const uint64_t release_count = extent_map_.get_release_count();
+  size_t& read_count = read_counts_.back();
+  ++read_count;
+  const absl::Cleanup read_end = [&] {
+    if (--read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
+  };
   absl::InlinedVector<uint64_t, 4> blocks;
   absl::InlinedVector<uint64_t, 4> addresses;
   for (uint64_t block = offset / kBlockSize; !buffer.empty() && block * kBlockSize < end; ++block) {
-    if (extent_map_.is_mapped(block)) {
+    if (extent_map_.is_mapped(block) && !trimmed_blocks_.overlaps({block, block + 1})) {
       blocks.push_back(block);
       addresses.push_back(extent_map_.get_address(block));
     } else {
@@ -121,11 +125,18 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
     }
   }
   const BlockReads reads = co_await lane_.read_blocks(addresses, deadline);
-  if (!blocks.empty() && extent_map_.is_released_since({blocks.front(), blocks.back() + 1}, release_count))
-    co_return co_await read_part(offset, buffer, deadline);
   ECVOL_CO_RETURN_IF_ERROR(reads.status);
   for (size_t index = 0; index < blocks.size(); ++index) copy_block(blocks[index], reads.blocks[index]);
   co_return Status{};
+}
+
+Task<> VolumeState::wait_for_earlier_reads() {
+  const uint64_t epoch = first_read_epoch_ + read_counts_.size();
+  read_counts_.push_back(0);
+  co_await changed_.wait_until([&] {
+    for (; first_read_epoch_ < epoch && read_counts_.front() == 0; ++first_read_epoch_) read_counts_.pop_front();
+    return first_read_epoch_ >= epoch;
+  });
 }
 
 Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t offset, uint64_t length) {

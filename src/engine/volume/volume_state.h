@@ -28,13 +28,16 @@ struct VolumeServices {
   Checkpointer& checkpointer;
   // Commits the mapping of one of a volume's extents (V1).
   std::function<Task<Result<uint32_t>>(uint32_t volume_id, uint32_t volume_extent)> allocate_extent;
-  // Commits that a volume's extents are free. They are zero on every member, and no record names them (V5).
+  // Commits that a volume no longer has these extents, and starts to free them (V5).
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
+  // Commits the blocks of the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
+  std::function<Task<bool>(uint32_t volume_id, RowRange blocks)> store_trim;
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
   std::atomic<bool> is_waiting_for_zeroing = false;        // Allocations are limited by the zeroing of deleted volumes.
   alignas(64) std::atomic<uint64_t> dirty_zero_bytes = 0;  // Of the requests that have passed a zeroing queue.
+  std::atomic<TimePoint> next_scan_time{};                 // Limits the rate of all volumes' scan_extent() together.
 };
 
 // Belongs to the lane's executor, except for the methods that say otherwise.
@@ -44,12 +47,15 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
               uint32_t id, uint64_t size);
   // Any thread.
   Executor& get_executor() const { return lane_.get_executor(); }
+  const Lane& get_lane() const { return lane_; }
   uint64_t get_size() const { return size_.load(); }
 
   SharedEntry& get_scope_entry() const { return lane_.get_scope_entry(); }
   void set_size(uint64_t size);
   // Before the first request.
   void load_mapping(uint32_t volume_extent, uint32_t extent) { extent_map_.map_extent(volume_extent, extent); }
+  // After load_mapping() and before the first request. Finishes a trim that an earlier controller has committed.
+  void resume_trim(RowRange blocks);
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);
   Task<Status> write_bytes(uint64_t offset, Bytes data);
@@ -61,9 +67,12 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Starts no further release of extents. Returns when no write or change of the map is in progress, failed writes
   // included.
   Task<> retire_volume();
+  // Returns when the reads have ended that may hold the address of an extent that was released before the call.
+  Task<> wait_for_earlier_reads();
 
  private:
-  enum class WriteKind : uint8_t { kData, kZeros, kRemainder };
+  enum class WriteKind : uint8_t { kData, kZeros, kRemainder, kTrim };
+  enum class TrimState : uint8_t { kSubmitted, kRefused, kCommitted, kFinished };
   struct WriteSource {
     const uint8_t* data = nullptr;        // Null for zeros.
     std::optional<bool> is_stored_value;  // Set if the block is bad and gets one of its own values.
@@ -100,12 +109,28 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<> resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request);
   void remove_entry(WriteEntries::iterator entry);
 
+  // The part of the extent that lies inside the volume.
+  RowRange get_extent_blocks(uint64_t volume_extent) const;
+  // The part of `blocks` that consists of whole extents.
+  RowRange get_whole_extent_blocks(RowRange blocks) const;
+  // Zeroes the range atomically. It consists of whole extents, or has at most the maximum request size.
+  Task<Status> zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position);
+  Task<Status> journal_zeros(RowRange blocks, WriteEntries::iterator position);
+  Task<Status> trim_blocks(RowRange blocks, WriteEntries::iterator position);
+  Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<TrimState> state);
+  // Returns false if the controller stops, or the volume is deleted, before the trim has left the catalog.
+  Task<bool> apply_trim(WriteEntries::iterator entry);
+  Task<> release_extents(std::vector<uint64_t> volume_extents);
+  bool is_ending() const { return is_retired_ || services_.is_closed || context_.scope.is_stopped(); }
+
   Task<Status> wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint& deadline);
   // Counts the request in `dirty_zero_bytes` until it is destaged.
   Task<> charge_dirty_zeros(std::shared_ptr<VolumeState> self, std::shared_ptr<WriteRequest> request);
   // Takes each write when it ends.
   void track_zeroed_extents(const WriteEntry& entry);
   Task<> release_zeroed_extents(std::shared_ptr<VolumeState> self);
+  // Reads the blocks that are not known to be zero, until one is not or until `end_time`.
+  Task<> scan_extent(uint64_t volume_extent, TimePoint end_time);
 
   VolumeServices& services_;
   Context& context_;
@@ -116,6 +141,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::atomic<uint64_t> size_ = 0;
   ExtentMap extent_map_;
   ZeroedExtents zeroed_extents_;
+  RowRange trimmed_blocks_;  // As committed in the catalog.
+  // The reads in progress, by epoch. Each wait_for_earlier_reads() starts an epoch.
+  std::list<size_t> read_counts_{0};
+  uint64_t first_read_epoch_ = 0;
   WriteStream stream_;
   WriteEntries entries_;                      // In arrival order.
   TimePoint commit_time_ = TimePoint::min();  // Of this volume's latest write.
@@ -124,6 +153,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   size_t failed_count_ = 0;
   size_t zero_write_count_ = 0;
   size_t map_change_count_ = 0;
+  bool is_trimming_ = false;
   bool is_releasing_ = false;
   bool is_retired_ = false;
   Notifier changed_;

@@ -1,18 +1,18 @@
-// Zero writes, and the release of the extents that they cover (V5).
+// Zero writes. Whole extents are released in the catalog, and other blocks pass through the journal.
 #include <algorithm>
-#include <set>
 
 #include "engine/volume/volume_state.h"
 
 namespace ecvol {
 namespace {
 constexpr Duration kBudgetPollInterval = 1ms;
+constexpr Duration kTrimRetryDelay = 10ms;
 }  // namespace
 
 Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
   if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
   const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
-  if (length <= max_length) co_return co_await write_range(offset, length, {}, entries_.end());
+  if (length <= max_length) co_return co_await zero_part(offset, length, entries_.end());
   // Later writes wait for this entry, so that no part overwrites them. The parts are listed before it.
   const auto remainder =
       entries_.insert(entries_.end(), {.blocks = {offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)},
@@ -20,8 +20,14 @@ Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
   ++unqueued_count_;
   const absl::Cleanup removal = [&] { remove_entry(remainder); };
   while (length != 0) {
-    const uint64_t part_length = length <= max_length ? length : max_length - offset % kBlockSize;
-    ECVOL_CO_RETURN_IF_ERROR(co_await write_range(offset, part_length, {}, remainder));
+    uint64_t part_length = length <= max_length ? length : max_length - offset % kBlockSize;
+    const RowRange whole =
+        get_whole_extent_blocks({divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize});
+    if (whole.get_count() != 0) {
+      const uint64_t head_length = whole.begin * kBlockSize - offset;
+      part_length = head_length != 0 ? std::min(part_length, head_length) : whole.get_count() * kBlockSize;
+    }
+    ECVOL_CO_RETURN_IF_ERROR(co_await zero_part(offset, part_length, remainder));
     offset += part_length;
     length -= part_length;
     remainder->blocks.begin = offset / kBlockSize;
@@ -29,6 +35,111 @@ Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
     co_await yield_execution();
   }
   co_return Status{};
+}
+
+RowRange VolumeState::get_extent_blocks(uint64_t volume_extent) const {
+  const RowRange blocks = extent_map_.get_blocks(volume_extent);
+  return {blocks.begin, std::min(blocks.end, get_size() / kBlockSize)};
+}
+
+RowRange VolumeState::get_whole_extent_blocks(RowRange blocks) const {
+  const uint64_t extent_block_count = context_.layout.get_extent_block_count();
+  const uint64_t begin = round_up(blocks.begin, extent_block_count);
+  const uint64_t end =
+      blocks.end * kBlockSize == get_size() ? blocks.end : blocks.end - blocks.end % extent_block_count;
+  return begin < end ? RowRange{begin, end} : RowRange{};
+}
+
+Task<Status> VolumeState::zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position) {
+  const RowRange blocks{offset / kBlockSize, (offset + length) / kBlockSize};
+  // A partial block has to be read, which may fail after the trim has committed.
+  const bool is_aligned = offset % kBlockSize == 0 && length % kBlockSize == 0;
+  if (is_aligned && get_whole_extent_blocks(blocks).get_count() != 0) return trim_blocks(blocks, position);
+  return write_range(offset, length, {}, position);
+}
+
+Task<Status> VolumeState::journal_zeros(RowRange blocks, WriteEntries::iterator position) {
+  while (blocks.get_count() != 0) {
+    const uint64_t block_count = std::min<uint64_t>(blocks.get_count(), context_.layout.max_request_block_count);
+    ECVOL_CO_RETURN_IF_ERROR(co_await write_range(blocks.begin * kBlockSize, block_count * kBlockSize, {}, position));
+    blocks.begin += block_count;
+  }
+  co_return Status{};
+}
+
+// The extents and the blocks at the ends change in different journals. So one change of the catalog commits the trim,
+// and its blocks read as zeros until both are done. The entry is never queued, so later writes wait until then (V8).
+Task<Status> VolumeState::trim_blocks(RowRange blocks, WriteEntries::iterator position) {
+  TimePoint deadline = context_.get_io_deadline();
+  const auto entry = entries_.insert(position, {.blocks = blocks, .kind = WriteKind::kTrim});
+  ++unqueued_count_;
+  absl::Cleanup removal = [&] { remove_entry(entry); };
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
+  if (!services_.is_map_complete || extent_map_.count_mapped_blocks(get_whole_extent_blocks(blocks)) == 0)
+    co_return co_await journal_zeros(blocks, entry);
+  while (!co_await services_.sessions.wait_for_request(changed_, [this] { return !is_trimming_; }, deadline)) {
+    if (!try_extend_deadline(deadline)) co_return context_.make_wait_error("an earlier trim");
+  }
+  ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
+  if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
+
+  const auto state = std::make_shared<TrimState>(TrimState::kSubmitted);
+  is_trimming_ = true;
+  // The trim may outlast this request, so it gets an entry of its own.
+  const auto trim_entry = entries_.insert(entry, *entry);
+  ++unqueued_count_;
+  context_.scope.get_tasks().spawn(run_trim(shared_from_this(), trim_entry, state));
+  const auto has_ended = [&] { return *state == TrimState::kRefused || *state == TrimState::kFinished; };
+  while (!co_await services_.sessions.wait_for_request(changed_, has_ended, deadline) &&
+         try_extend_deadline(deadline)) {
+  }
+  if (*state == TrimState::kRefused) co_return co_await journal_zeros(blocks, entry);
+  if (*state != TrimState::kSubmitted) co_return Status{};
+  trim_entry->is_failed = true;
+  ++failed_count_;
+  co_return context_.make_wait_error("the journal");
+}
+
+void VolumeState::resume_trim(RowRange blocks) {
+  trimmed_blocks_ = blocks;
+  is_trimming_ = true;
+  const auto entry = entries_.insert(entries_.end(), {.blocks = blocks, .kind = WriteKind::kTrim});
+  ++unqueued_count_;
+  context_.scope.get_tasks().spawn_on(
+      get_executor(), run_trim(shared_from_this(), entry, std::make_shared<TrimState>(TrimState::kCommitted)));
+}
+
+Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self, WriteEntries::iterator entry,
+                             std::shared_ptr<TrimState> state) {
+  if (*state == TrimState::kSubmitted) {
+    *state = co_await services_.store_trim(id_, entry->blocks) ? TrimState::kCommitted : TrimState::kRefused;
+    if (std::exchange(entry->is_failed, false)) --failed_count_;
+  }
+  if (*state == TrimState::kCommitted) {
+    trimmed_blocks_ = entry->blocks;
+    context_.commit_time = commit_time_ = get_time();
+    changed_.notify_all();
+    if (co_await apply_trim(entry)) trimmed_blocks_ = {};
+    *state = TrimState::kFinished;
+  }
+  is_trimming_ = false;
+  remove_entry(entry);
+}
+
+Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
+  // Such a write overlaps no trim, and has the address of a block in the last extent.
+  const auto is_padding = [&](const WriteEntry& other) { return other.blocks.end * kBlockSize > get_size(); };
+  for (; !is_ending(); co_await context_.scope.sleep_for(kTrimRetryDelay)) {
+    if (!services_.is_map_complete || std::ranges::any_of(entries_, is_padding)) continue;
+    const RowRange whole_extents = extent_map_.get_extents(get_whole_extent_blocks(entry->blocks));
+    std::vector<uint64_t> mapped_extents;
+    for (uint64_t index = whole_extents.begin; index < whole_extents.end; ++index) {
+      if (extent_map_.get_state(index) == ExtentMap::State::kMapped) mapped_extents.push_back(index);
+    }
+    co_await release_extents(std::move(mapped_extents));
+    if ((co_await journal_zeros(entry->blocks, entry)).ok()) co_return co_await services_.store_trim(id_, {});
+  }
+  co_return false;
 }
 
 Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint& deadline) {
@@ -61,72 +172,6 @@ Task<> VolumeState::charge_dirty_zeros([[maybe_unused]] std::shared_ptr<VolumeSt
   while (is_dirty() && get_time() < deadline && co_await context_.scope.sleep_for(kBudgetPollInterval)) {
   }
   services_.dirty_zero_bytes -= byte_count;
-}
-
-void VolumeState::track_zeroed_extents(const WriteEntry& entry) {
-  if (entry.kind == WriteKind::kRemainder) return;
-  if (entry.kind == WriteKind::kZeros) --zero_write_count_;
-  if (entry.kind == WriteKind::kData && zero_write_count_ != 0) {
-    for (WriteEntry& other : entries_) other.is_overwritten |= other.blocks.overlaps(entry.blocks);
-  }
-  if (!entry.zeroed_blocks || entry.is_overwritten) {
-    if (!zeroed_extents_.is_empty()) zeroed_extents_.forget_extents(extent_map_.get_extents(entry.blocks));
-    return;
-  }
-  const RowRange extents = extent_map_.get_extents(entry.blocks);
-  for (uint64_t index = extents.begin; index < extents.end; ++index) {
-    if (extent_map_.get_state(index) != ExtentMap::State::kMapped) continue;
-    const RowRange extent_blocks{extent_map_.get_blocks(index).begin,
-                                 std::min(extent_map_.get_blocks(index).end, get_size() / kBlockSize)};
-    const uint64_t begin = std::max(extent_blocks.begin, entry.zeroed_blocks->begin);
-    zeroed_extents_.add_range(index, extent_blocks,
-                              {begin, std::max(begin, std::min(extent_blocks.end, entry.zeroed_blocks->end))});
-  }
-  if (zeroed_extents_.has_whole_extent() && !std::exchange(is_releasing_, true))
-    context_.scope.get_tasks().spawn(release_zeroed_extents(shared_from_this()));
-}
-
-// The zeros went through the journal like any write. Once they are at home, an extent is zero on every member, so it
-// becomes free with one change of the catalog. A crash before that leaves it allocated.
-Task<> VolumeState::release_zeroed_extents([[maybe_unused]] std::shared_ptr<VolumeState> self) {
-  // The delay lets the destage finish by itself, and merges the releases of a sequence of trims.
-  while (zeroed_extents_.has_whole_extent() && co_await context_.scope.sleep_for(2 * context_.options.destage_delay)) {
-    const uint64_t change_count = zeroed_extents_.get_change_count();
-    // A row that cannot be destaged stays in the journal. It keeps its own extent, and delays no other (P7).
-    std::set<uint64_t> journaled_extents;
-    const auto record_carried_row = [&](uint64_t row) {
-      journaled_extents.insert(row / context_.layout.get_extent_row_count());
-      return false;
-    };
-    // A record that names an extent must not be replayed after another volume has written to it.
-    if (!co_await lane_.wait_until_trimmed(kNoDeadline, record_carried_row) ||
-        !(co_await services_.checkpointer.commit_checkpoint(kNoDeadline)).ok() || is_retired_ || services_.is_closed ||
-        !services_.is_map_complete) {
-      break;
-    }
-    std::vector<uint64_t> volume_extents = zeroed_extents_.take_whole_extents(change_count);
-    std::erase_if(volume_extents, [&](uint64_t volume_extent) {
-      const RowRange blocks = extent_map_.get_blocks(volume_extent);
-      const bool is_in_use = journaled_extents.contains(extent_map_.get_address(blocks.begin) /
-                                                        context_.layout.get_extent_block_count()) ||
-                             std::ranges::any_of(entries_, [&](const WriteEntry& entry) {
-                               return entry.kind != WriteKind::kRemainder && entry.blocks.overlaps(blocks);
-                             });
-      // A write in progress decides, when it ends, whether the extent is still zero.
-      if (is_in_use) zeroed_extents_.add_range(volume_extent, blocks, blocks);
-      return is_in_use;
-    });
-    if (volume_extents.empty()) continue;
-    std::vector<uint32_t> extents;
-    extents.reserve(volume_extents.size());
-    for (const uint64_t volume_extent : volume_extents) extents.push_back(extent_map_.start_release(volume_extent));
-    ++map_change_count_;
-    co_await services_.release_extents(id_, std::move(extents));
-    for (const uint64_t volume_extent : volume_extents) extent_map_.unmap_extent(volume_extent);
-    --map_change_count_;
-    changed_.notify_all();
-  }
-  is_releasing_ = false;
 }
 
 }  // namespace ecvol

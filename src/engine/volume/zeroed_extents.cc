@@ -5,48 +5,64 @@
 namespace ecvol {
 namespace {
 
-// A file system trims in ascending order, so only the ranges near its requests in flight can still complete an extent.
-constexpr size_t kMaxPartialExtentCount = 256;
+constexpr size_t kMaxDataExtentCount = 256;
 constexpr size_t kMaxRangeCount = 16;
 
 }  // namespace
 
-void ZeroedExtents::add_range(uint64_t volume_extent, RowRange extent_blocks, RowRange blocks) {
-  ++change_count_;
-  if (!whole_extents_.contains(volume_extent)) {
-    std::vector<RowRange>& ranges = partial_extents_[volume_extent];
-    std::erase_if(ranges, [&](RowRange range) {
-      if (range.end < blocks.begin || blocks.end < range.begin) return false;
-      blocks = {std::min(blocks.begin, range.begin), std::max(blocks.end, range.end)};
-      return true;
-    });
-    if (blocks.get_count() < extent_blocks.get_count()) {
-      if (ranges.size() < kMaxRangeCount) ranges.push_back(blocks);
-      if (partial_extents_.size() > kMaxPartialExtentCount) {
-        const auto first = partial_extents_.begin();
-        partial_extents_.erase(first->first != volume_extent ? first : std::prev(partial_extents_.end()));
-      }
-      return;
-    }
-    partial_extents_.erase(volume_extent);
-  }
-  whole_extents_[volume_extent] = change_count_;
-}
-
-void ZeroedExtents::forget_extents(RowRange volume_extents) {
-  partial_extents_.erase(partial_extents_.lower_bound(volume_extents.begin),
-                         partial_extents_.lower_bound(volume_extents.end));
-  whole_extents_.erase(whole_extents_.lower_bound(volume_extents.begin),
-                       whole_extents_.lower_bound(volume_extents.end));
-}
-
-std::vector<uint64_t> ZeroedExtents::take_whole_extents(uint64_t change_count) {
-  std::vector<uint64_t> volume_extents;
-  std::erase_if(whole_extents_, [&](const auto& entry) {
-    if (entry.second <= change_count) volume_extents.push_back(entry.first);
-    return entry.second <= change_count;
+void ZeroedExtents::add_zero_blocks(uint64_t volume_extent, RowRange blocks) {
+  Extent& extent = extents_.try_emplace(volume_extent, Extent{++last_version_}).first->second;
+  ++extent.change_count;
+  // An unaligned write has zeroed a part of each adjacent block too.
+  if (extent.data_block && blocks.begin <= *extent.data_block + 1 && *extent.data_block <= blocks.end)
+    extent.data_block.reset();
+  std::vector<RowRange>& ranges = extent.zero_ranges;
+  std::erase_if(ranges, [&](RowRange range) {
+    if (range.end < blocks.begin || blocks.end < range.begin) return false;
+    blocks = {std::min(blocks.begin, range.begin), std::max(blocks.end, range.end)};
+    return true;
   });
-  return volume_extents;
+  ranges.insert(std::ranges::lower_bound(ranges, blocks.begin, {}, &RowRange::begin), blocks);
+  if (ranges.size() > kMaxRangeCount) ranges.pop_back();
+}
+
+void ZeroedExtents::add_data_block(uint64_t volume_extent, uint64_t block, uint64_t change_count) {
+  if (get_change_count(volume_extent) == change_count) extents_.at(volume_extent).data_block = block;
+}
+
+void ZeroedExtents::forget_zero_blocks(RowRange volume_extents) {
+  for (auto entry = extents_.lower_bound(volume_extents.begin);
+       entry != extents_.end() && entry->first < volume_extents.end;) {
+    entry->second = {.version = ++last_version_, .data_block = entry->second.data_block};
+    entry = entry->second.data_block ? std::next(entry) : extents_.erase(entry);
+  }
+}
+
+std::vector<uint64_t> ZeroedExtents::collect_candidates() {
+  std::vector<uint64_t> candidates;
+  std::map<uint64_t, uint64_t> others_by_version;
+  for (const auto& [volume_extent, extent] : extents_) {
+    if (extent.data_block) {
+      others_by_version[extent.version] = volume_extent;
+    } else {
+      candidates.push_back(volume_extent);
+    }
+  }
+  while (others_by_version.size() > kMaxDataExtentCount)
+    extents_.erase(others_by_version.extract(others_by_version.begin()).mapped());
+  return candidates;
+}
+
+uint64_t ZeroedExtents::get_version(uint64_t volume_extent) const {
+  const auto entry = extents_.find(volume_extent);
+  return entry == extents_.end() || entry->second.data_block ? 0 : entry->second.version;
+}
+
+// A file system trims in ascending order, so data is most likely right after a zeroed range.
+RowRange ZeroedExtents::find_unknown_blocks(uint64_t volume_extent, RowRange extent_blocks) const {
+  const std::vector<RowRange>& ranges = extents_.at(volume_extent).zero_ranges;
+  const RowRange following{ranges.front().end, ranges.size() > 1 ? ranges[1].begin : extent_blocks.end};
+  return following.get_count() != 0 ? following : RowRange{extent_blocks.begin, ranges.front().begin};
 }
 
 }  // namespace ecvol

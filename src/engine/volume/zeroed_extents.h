@@ -1,31 +1,45 @@
-// Finds the extents of a volume that have been zeroed whole, by one request or by several.
+// What is known about the zeros in those extents of a volume that zero writes have touched.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "engine/format/layout.h"
 
 namespace ecvol {
 
-// The state is in memory only, and forgetting a part of it only leaves an extent allocated.
+// An extent is a candidate for release from a zero write until one of its blocks is found to hold data. The state is in
+// memory only, and forgetting a part of it costs reads or leaves an extent allocated.
 class ZeroedExtents {
  public:
-  // `blocks` lie within `extent_blocks`, the part of the extent that is inside the volume.
-  void add_range(uint64_t volume_extent, RowRange extent_blocks, RowRange blocks);
-  void forget_extents(RowRange volume_extents);
-  bool is_empty() const { return partial_extents_.empty() && whole_extents_.empty(); }
-  bool has_whole_extent() const { return !whole_extents_.empty(); }
+  // `blocks` lie within the extent, and may be empty.
+  void add_zero_blocks(uint64_t volume_extent, RowRange blocks);
+  // Does nothing if get_change_count() is no longer `change_count`, because the block may have been zeroed since.
+  void add_data_block(uint64_t volume_extent, uint64_t block, uint64_t change_count);
+  uint64_t get_change_count(uint64_t volume_extent) const { return extents_.at(volume_extent).change_count; }
+  // A write may have stored data anywhere in `volume_extents`.
+  void forget_zero_blocks(RowRange volume_extents);
+  void erase_extent(uint64_t volume_extent) { extents_.erase(volume_extent); }
+  bool is_empty() const { return extents_.empty(); }
 
-  // Rises with every add_range().
-  uint64_t get_change_count() const { return change_count_; }
-  // Removes the whole extents that have not changed since get_change_count() returned `change_count`.
-  std::vector<uint64_t> take_whole_extents(uint64_t change_count);
+  // Also bounds the memory of the other extents.
+  std::vector<uint64_t> collect_candidates();
+  // Changes when the extent's zero blocks are forgotten. It is zero unless the extent is a candidate.
+  uint64_t get_version(uint64_t volume_extent) const;
+  // The next of a candidate's `extent_blocks` that are not known to be zero. Empty if there is none.
+  RowRange find_unknown_blocks(uint64_t volume_extent, RowRange extent_blocks) const;
 
  private:
-  std::map<uint64_t, std::vector<RowRange>> partial_extents_;  // The ranges neither overlap nor touch.
-  std::map<uint64_t, uint64_t> whole_extents_;                 // The number of each one's last change.
-  uint64_t change_count_ = 0;
+  struct Extent {
+    uint64_t version = 0;
+    uint64_t change_count = 0;            // Of add_zero_blocks().
+    std::vector<RowRange> zero_ranges{};  // Sorted. They neither overlap nor touch.
+    std::optional<uint64_t> data_block{};
+  };
+
+  std::map<uint64_t, Extent> extents_;
+  uint64_t last_version_ = 0;
 };
 
 }  // namespace ecvol
