@@ -40,9 +40,16 @@ move records the addresses or the serial numbers that it has left. A disk there 
 | Keep the former addresses for ever | Two controllers that reach the same disks over different networks move the set at each failover, and would lose a member that was absent. A takeover that finds its members at former addresses therefore forgets that move. |
 | Fall back to the originals if the copy has too few disks | That would silently serve old data. |
 
-**What no controller can decide.** An original that has not run since the copy, has no serial number, and is attached at an address of the copy
-has exactly the bytes and the location of that member after a rollback. It is treated as one: it catches up, or is rebuilt. The copy's data
-stays right. Two sets that diverged more than 64 terms ago, and whose term numbers are that far apart, are compared by their checkpoint ids only.
+**An original at the address of its copy.** Without a serial number it has exactly the bytes and the location of that member after a
+rollback, so release 2.0.0 rebuilt it, and this file called the case undecidable. That was the wrong question: refusing a disk that was rolled
+back to before a move costs one command, and overwriting an original destroys a backup. A disk is now refused if a move lies between its
+term and the term that its member has confirmed. Refusing every outdated disk was rejected, because an ordinary rollback would then need an operator.
+
+If all disks are originals, nothing on them shows the copy. So the daemon's file of addresses also holds the last committed term and its nonce, and
+a standby takes over no disks whose lineage lacks them. A standby that sees a controller running adopts that controller's term.
+
+**What no controller can decide.** A controller without that file serves the originals. One original is still rebuilt if its copy ran at the
+same addresses without serial numbers, since no move was visible. Two sets that diverged more than 64 terms ago, and whose term numbers are that far apart, are compared by their checkpoint ids only.
 
 ## Serial numbers
 

@@ -5,7 +5,7 @@
 A trim never lowered the allocation, so a rebuild read extents that held only zeros. Trims also have no payload, so they passed the
 memory budget: each one listed 8,192 blocks at once, and a write timed out unless its own volume had committed recently.
 
-## Freeing
+## Freeing in release 2.0.0
 
 | Option | Assessment |
 |---|---|
@@ -17,6 +17,32 @@ Coverage is accumulated over requests, because ext4 trims each 128 MiB block gro
 
 A read can hold an address while its extent is freed and given to another volume. Waiting for such reads would block the volume's writes
 behind a slow disk, so the read checks afterwards and repeats itself.
+
+## Freeing in release 3.0.0
+
+That choice had three faults. The destage wrote the zeros in runs of at most a strip, which the local driver writes as data, so the drives deallocated
+almost nothing. Every block passed through the cache. And small trims were forgotten beyond 16 ranges in an extent, beyond 256 extents, and at a restart.
+
+Extents are now unmapped in the catalog and freed as after a deletion. The first table rejected that for two reasons. The wait on a full set remains, and lasts
+until the lane's tail has moved and one zeroing has ended. For atomicity the options were:
+
+| Option | Assessment |
+|---|---|
+| Let trims be atomic per block | It weakens P2, which the checkers hold trims to. |
+| Unmap only if the request has no partial extent, or exceeds 32 MiB | With k = 10 an extent is no power of two, so hardly any trim of 32 MiB qualifies. |
+| A range of zeros as one entry of the cache | It changes the cache, the intents and the replay, which every write uses. |
+| **Commit the trim's range in the catalog first** | Three catalog commits for each trim, and no change in the lanes. The range is stored as an attribute, and trimmed extents get the owner that already meant "being freed". |
+
+The zeroing changes no block versions, so a read that overlapped it would report a checksum error against a healthy disk. It therefore waits for
+the volume's earlier reads, which replaces their repetition.
+
+To find an extent that small trims have emptied, a bitmap takes 2.5 KiB for each extent of 80 MiB and knows nothing after a restart. The checksum table has
+the entry 0 for zero blocks, but only after their destage and only in converted rows. So the volume reads the blocks that it does not know to be zero. It stops at the first
+data, and reads again only after a trim has touched that block.
+
+A deleted volume's extents used to wait together for a row that could not be destaged. Freeing them one by one is not enough, because a volume
+can reserve the last one. That row is overwritten whole with zeros instead, whose destage needs no old block. Only an undetermined row then keeps its
+extent, and a first write that finds no other extent fails.
 
 ## Admission
 

@@ -81,6 +81,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Member {{ $labels.index }} on {{ $labels.instance }} is far slower than the others"
+      - alert: EcvolMemberFailing
+        expr: ecvol_member_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.index }} on {{ $labels.instance }} is failing"
       - alert: EcvolChecksumErrors
         expr: increase(ecvol_member_checksum_errors_total[1h]) > 0
         labels: {severity: warning}

@@ -95,6 +95,7 @@ tests:
       - {series: 'ecvol_member_disconnects_total{index="1"}', values: 0x9 1+1x10}
       - {series: 'ecvol_member_slow{index="2"}', values: 0x12 1 0x6}
       - {series: 'ecvol_member_slow{index="3"}', values: 0x9 1x10}
+      - {series: 'ecvol_member_failing{index="3"}', values: 0x9 1x10}
       - {series: 'ecvol_member_checksum_errors_total{index="4"}', values: 5x20}
       - {series: 'ecvol_member_checksum_errors_total{index="5"}', values: 5x9 6x10}
     promql_expr_test:
@@ -105,6 +106,7 @@ tests:
           - {labels: '{alertname="EcvolRequestsFailing", volume="db"}', value: 1}
           - {labels: '{alertname="EcvolMemberDisconnects", index="1"}', value: 1}
           - {labels: '{alertname="EcvolMemberSlow", index="3"}', value: 1}
+          - {labels: '{alertname="EcvolMemberFailing", index="3"}', value: 1}
           - {labels: '{alertname="EcvolChecksumErrors", index="5"}', value: 1}
 
   - name: a backlog that is large but also shrinks is in order

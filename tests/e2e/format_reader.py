@@ -415,9 +415,10 @@ class SetReader:
         reader = FieldReader(body)
         for slot in range(reader.read_int() if is_sealed else 16):
             reader = reader if is_sealed else FieldReader(body[256 * slot:])
-            yield reader.read_int(), reader.read_int(), reader.read_bytes()
-            for _ in range(2 * reader.read_int() if is_sealed else 0):
-                reader.read_bytes()
+            fields = reader.read_int(), reader.read_int(), reader.read_bytes()
+            attribute_count = reader.read_int() if is_sealed else 0
+            attributes = {reader.read_bytes(): reader.read_bytes() for _ in range(attribute_count)}
+            yield *fields, range(*map(int, attributes.get(b"trim", b"0 0").split()))
 
     def read_extent_owners(self, index):
         is_sealed, body = self.read_catalog_block(index)
@@ -434,10 +435,11 @@ class SetReader:
         extents = {owner: extent for extent, owner in enumerate(owners)}
         volumes = {}
         for table_index in range(1, map_index):
-            for volume_id, size, name in self.read_volume_entries(table_index):
+            for volume_id, size, name, trimmed_blocks in self.read_volume_entries(table_index):
                 if volume_id != 0:
                     locations = (divmod(block, extent_block_count) for block in range(size // BLOCK_SIZE))
                     volumes[name.decode()] = b"".join(
                         self.read_block(extents[volume_id, index] * extent_block_count + block)
-                        if (volume_id, index) in extents else ZERO_BLOCK for index, block in locations)
+                        if (volume_id, index) in extents and index * extent_block_count + block not in trimmed_blocks
+                        else ZERO_BLOCK for index, block in locations)
         return volumes
