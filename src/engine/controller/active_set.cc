@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/volume/catalog_recheck.h"
+
 namespace ecvol {
 namespace {
 
@@ -257,6 +259,8 @@ Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
     set_recovery_problem("the catalog is unreadable: " + get_message(status));
     status = co_await catalog_->load(context_.get_io_deadline());
   }
+  context_.scope.get_tasks().spawn(end_term_if_catalog_recovers(
+      array_, lanes_.front(), [this]() -> bool { return catalog_->get_totals().is_damaged; }));
   set_recovery_problem("");
   co_return status;
 }

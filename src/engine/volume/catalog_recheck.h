@@ -1,0 +1,14 @@
+// Recovers from a catalog that was unreadable at the takeover because of transient media errors (V9).
+#pragma once
+
+#include <functional>
+
+#include "engine/lane/lane.h"
+
+namespace ecvol {
+
+// While `is_damaged`, loads the catalog again whenever some of its blocks have been repaired. If it is intact then, the
+// term ends, and the next one serves every volume. `lane` is the catalog's, and the task runs on its executor.
+Task<> end_term_if_catalog_recovers(Array& array, Lane& lane, std::function<bool()> is_damaged);
+
+}  // namespace ecvol
