@@ -174,6 +174,25 @@ def load_images(format_version):
         return [file.read() for entry in archive if (file := archive.extractfile(entry))]
 
 
+def read_volumes(cluster):
+    handles = {name: connect_volume(cluster, name) for name in get_expected_volumes()}
+    return {name: handle.pread(handle.get_size(), 0) for name, handle in handles.items()}
+
+
+def read_images(cluster):
+    return [Path(disk["file"]).read_bytes() for disk in cluster.disks]
+
+
+def start_on_images(start_cluster, images, *arguments):
+    """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
+    cluster = start_cluster("--extra-disks", 0, *arguments, **GEOMETRY)
+    cluster.run_verb("down")
+    for disk, image in zip(cluster.disks, images, strict=True):
+        Path(disk["file"]).write_bytes(image)
+        cluster.run_verb("restart", disk["name"])
+    return cluster
+
+
 def create_archive():
     with tempfile.TemporaryDirectory(prefix="ecvol-") as directory:
         cluster = Cluster(Path(directory, "cluster"))

@@ -11,7 +11,7 @@ from format_reader import BLOCK_SIZE, SetReader
 from harness import run_ecvol, wait_until
 from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, STORED_MAX_IOPS,
                         check_crash_state, connect_volume, crash_during_rebuild, create_volumes, edit_slots,
-                        get_expected_volumes, load_images)
+                        get_expected_volumes, load_images, read_images, read_volumes, start_on_images)
 
 FROZEN_VERSIONS = [1, 2]
 UNKNOWN_FORMATS = [(4, 0, "format version 4"), (1, 0x40, "feature flags 0x40")]
@@ -23,25 +23,6 @@ def list_different_blocks(volumes):
     return [(name, offset) for name, expected in expected_volumes.items()
             for offset in range(0, len(expected), BLOCK_SIZE)
             if volumes[name][offset:offset + BLOCK_SIZE] != expected[offset:offset + BLOCK_SIZE]]
-
-
-def read_volumes(cluster):
-    handles = {name: connect_volume(cluster, name) for name in get_expected_volumes()}
-    return {name: handle.pread(handle.get_size(), 0) for name, handle in handles.items()}
-
-
-def read_images(cluster):
-    return [Path(disk["file"]).read_bytes() for disk in cluster.disks]
-
-
-def start_on_images(start_cluster, images):
-    """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
-    cluster = start_cluster("--extra-disks", 0, **GEOMETRY)
-    cluster.run_verb("down")
-    for disk, image in zip(cluster.disks, images, strict=True):
-        Path(disk["file"]).write_bytes(image)
-        cluster.run_verb("restart", disk["name"])
-    return cluster
 
 
 def set_format(image, version, flags):
@@ -74,24 +55,6 @@ def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, version):
     assert reader.list_wrong_entries(range(0, reader.rows[0], 5)) == []
 
 
-def test_stored_set_gains_checksums_while_degraded_and_across_crashes(start_cluster):
-    cluster = start_on_images(start_cluster, load_images(1))
-    for _ in range(3):
-        cluster.run_verb("restart", "controller0")
-        cluster.wait_for_state("rebuilding")
-        cluster.run_verb("kill", "controller0")
-    cluster.run_verb("restart", "controller0")
-    cluster.wait_for_state("rebuilding")
-    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
-    assert cluster.get_status()["state"] == "rebuilding"
-    assert list_different_blocks(read_volumes(cluster)) == []
-    cluster.run_admin("rebuild", "resume")
-    cluster.finish_rebuild()
-    cluster.run_admin("scrub", "start", "--wait")
-    assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == [0] * MEMBER_COUNT
-    assert list_different_blocks(read_volumes(cluster)) == []
-
-
 def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_cluster):
     images = load_images(2)
     expected_counts = [slot.checksum_error_count for slot in SetReader(images).state.slots]
@@ -105,10 +68,12 @@ def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_c
     assert cluster.get_status()["scrub"]["completed_count"] == 1
     cluster.run_admin("rebuild", "resume")
     cluster.finish_rebuild()
+    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
     # The scrub compares every block with its stored checksum.
     cluster.run_admin("scrub", "start", "--wait")
     assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == expected_counts
-    assert [event_type for event_type in list_event_types(cluster) if event_type.startswith("checksum")] == []
+    event_types = [event_type for event_type in list_event_types(cluster) if event_type.startswith("checksum")]
+    assert event_types == ["checksums_complete"]
 
 
 @pytest.mark.parametrize("version", FROZEN_VERSIONS)

@@ -1,7 +1,7 @@
-"""Upgrades sets that release 1.0.0 has left crashed with a full journal: healthy, degraded and during a rebuild.
+"""Upgrades sets that release 1.0.0 or 2.0.0 has left crashed with a full journal: healthy, degraded and during a rebuild.
 
 Usage, after `scripts/build release all`:
-PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py BIN_DIRECTORY_OF_1.0.0 [SCENARIO...]
+PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py OLD_BIN_DIRECTORY [SCENARIO...]
 It prints one line for each set, and fails at the first wrong block.
 """
 
@@ -114,17 +114,17 @@ def upgrade_set(cluster, scenario, contents, blocked_writes):
     first_status = restart_controller(cluster)
     crash_count = 0
     while cluster.get_status()["checksums"]["state"] != "complete" and crash_count < 4:
-        crash_count += cluster.get_status()["checksums"]["state"] == "computing"
+        crash_count += cluster.get_status()["checksums"]["state"] in ("computing", "converting")
         restart_controller(cluster)
         verify_volumes(cluster, contents, blocked_writes)
     assert crash_count > 0
     cluster.run_admin("rebuild", "set", "--cap", 0)
-    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
-    verify_volumes(cluster, contents, blocked_writes)
     for index, disk in zip(dead_indexes if scenario == "degraded" else [], cluster.disks[MEMBER_COUNT:]):
         cluster.run_admin("disk", "replace", index, disk["uri"])
     cluster.run_admin("rebuild", "resume")
     cluster.wait_for_state("healthy")
+    wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
+    verify_volumes(cluster, contents, blocked_writes)
     return first_status, crash_count
 
 

@@ -466,12 +466,14 @@ TEST_F(MigrationTest, ContinuesAcrossCrashesUnderLoad) {
   expect_checksums(0);
 }
 
-TEST_F(MigrationTest, CompletesWhileDegraded) {
+TEST_F(MigrationTest, ServesWhileDegradedAndCompletesAfterTheRebuild) {
   set.fill_volume(volume);
   for (const uint32_t index : {1, 2}) set.remove_member(index);
   set.start_load();
   upgrade_controller();
-  wait_for_checksums(set);
+  set.run_for(1s);
+  EXPECT_EQ(set.get_status().checksums.uncovered_bytes, set.get_status().scrub.total_bytes);
+  set.verify_volumes();
   for (const uint32_t index : {1, 2}) set.replace_member(index);
   expect_checksums(1);
 }

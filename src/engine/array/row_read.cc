@@ -1,6 +1,6 @@
 #include "engine/array/row_read.h"
 
-#include "engine/checksum/row_solver.h"
+#include "engine/checksum/row_verifier.h"
 
 namespace ecvol {
 namespace {
@@ -58,21 +58,31 @@ bool try_complete_by_parity(Array& array, const RowChecksums& checksums, BitMask
   return try_decode_without_checksums(array, row, /*compares_spares=*/true);
 }
 
-bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowRead& row) {
-  const Layout& layout = array.context.layout;
-  RowEvidence evidence = make_evidence(row);
-  BitMask corrupt = find_corrupt_blocks(layout, checksums, evidence, row.present - row.published - row.verified);
+// The lost blocks, which are a part of the codeword although they fail their check.
+BitMask find_unchecked_blocks(const Array& array, const RowChecksums& checksums, const RowRead& row) {
   // Lost marks that the state log has widened may cover rows of the checksum table, whose stamps still decide.
-  const BitMask unchecked =
-      checksums.check == RowCheck::kStamp ? BitMask{} : layout.get_data_positions() - row.answered;
-  if (!corrupt.is_empty()) corrupt = corrupt - array.get_marked_positions(row.row, corrupt & unchecked, RowMark::kLost);
+  if (checksums.check == RowCheck::kStamp) return {};
+  return array.get_marked_positions(row.row, array.context.layout.get_data_positions() - row.answered, RowMark::kLost);
+}
+
+void drop_corrupt_blocks(Array& array, const RowChecksums& checksums, RowRead& row) {
+  const Layout& layout = array.context.layout;
+  BitMask corrupt =
+      find_corrupt_blocks(layout, checksums, make_evidence(row), row.present - row.published - row.verified);
+  if (!corrupt.is_empty()) corrupt = corrupt - find_unchecked_blocks(array, checksums, row);
   for (const uint32_t position : corrupt)
     array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false);
-  evidence.available = row.verified = row.present = row.present - corrupt;
+  row.verified = row.present = row.present - corrupt;
+}
+
+bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowRead& row) {
+  const Layout& layout = array.context.layout;
+  drop_corrupt_blocks(array, checksums, row);
   if (row.has_choice(row.present - row.distrusted)) return true;
   if (row.present.get_count() < layout.data_count) return false;
 
-  evidence.lost = array.get_marked_positions(row.row, unchecked, RowMark::kLost);
+  RowEvidence evidence = make_evidence(row);
+  evidence.lost = find_unchecked_blocks(array, checksums, row);
   DecodedBlocks decoded(layout.get_all_members() - ((row.present & layout.get_data_positions()) - evidence.lost));
   const std::optional<BitMask> sources = solve_row(layout, array.context.code, checksums, evidence, decoded.buffers);
   row.needs_every_block = !sources;
@@ -121,6 +131,45 @@ void add_placeholders(const Layout& layout, RowRead& row) {
   row.is_decoded = true;
 }
 
+// Replaces the blocks of `row` by the codeword that they determine, if that has a choice. A window marks the wrong
+// ones.
+bool try_complete_by_verdict(Array& array, const RowChecksums& checksums, RowRead& row) {
+  const Layout& layout = array.context.layout;
+  RowEvidence evidence = make_evidence(row);
+  evidence.lost = find_unchecked_blocks(array, checksums, row) - row.published;
+  evidence.published = row.published & row.present;
+  const RowVerdict verdict = verify_row(layout, array.context.code, checksums, evidence);
+  const BitMask usable = verdict.known | evidence.lost;
+  if (!verdict.differing.is_empty() || usable != layout.get_data_positions()) array.queue_row_verification(row.row);
+  if (!row.has_choice(usable)) return false;
+  const BitMask decoded = (layout.get_all_members() - row.present) | verdict.differing;
+  for (const uint32_t position : decoded) row.blocks[position] = Block::copy_from(verdict.codeword[position]);
+  row.present = layout.get_all_members();
+  row.is_decoded = !decoded.is_empty();
+  if (!(decoded & layout.get_data_positions()).is_empty()) array.context.counters.decoded_reads.add();
+  return true;
+}
+
+// For a row with CRC entries or none, in which a stale block can pass its check. Only the parities reveal that block,
+// so they are compared before it gets a new entry or is encoded into them (K9).
+bool try_complete_unconverted_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
+  const Layout& layout = array.context.layout;
+  if (checksums.can_verify()) drop_corrupt_blocks(array, checksums, row);
+  const bool has_first_choice = (row.present - row.distrusted).contains_all(row.first_choice);
+  const bool has_second_choice = row.second_choice && row.present.contains_all(*row.second_choice);
+  if (has_first_choice && !has_second_choice && !row.is_rewritten) return true;
+  const uint32_t block_count = row.present.get_count();
+  row.needs_every_block = row.is_rewritten || has_second_choice || block_count >= layout.data_count;
+  const bool is_for_write = row.is_rewritten || row.second_choice;
+  if (is_for_write && !row.present.contains_all(readable)) return false;
+  if (block_count < layout.data_count) return row.has_choice(row.present - row.distrusted);
+  if (try_complete_by_verdict(array, checksums, row)) return true;
+  // A read-modify-write keeps the difference between the parities and the data.
+  if (!has_first_choice || row.is_rewritten) return false;
+  row.present = row.first_choice;
+  return true;
+}
+
 }  // namespace
 
 bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
@@ -131,8 +180,14 @@ bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask reada
   }
   if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, checksums, readable, row);
   row.needs_every_block = false;
+  if (!checksums.can_verify()) row.distrusted = {};
+  // The parity of a row that is being freed may be wrong.
+  const bool is_unconverted =
+      checksums.check != RowCheck::kNone
+          ? checksums.is_unconverted
+          : array.get_extent_state(row.row / array.context.layout.get_extent_row_count()) != ExtentState::kFreeing;
+  if (is_unconverted) return try_complete_unconverted_row(array, checksums, readable, row);
   if (checksums.can_verify()) return try_complete_by_checksums(array, checksums, row);
-  row.distrusted = {};
   return row.has_choice(row.present) || (row.present.get_count() >= array.context.layout.data_count &&
                                          try_decode_without_checksums(array, row, /*compares_spares=*/false));
 }

@@ -95,7 +95,7 @@ Channels& Lane::choose_read_channels(size_t block_count) {
   return *foreground_channels_[read_balancer_->choose_thread(thread_index_, scope_entry_.get_user_count())];
 }
 
-Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoint deadline) {
+Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoint deadline, bool is_rewritten) {
   const Layout& layout = context_.layout;
   BlockReads result{.blocks = std::vector<Block>(addresses.size())};
   absl::InlinedVector<std::pair<BlockLocation, size_t>, 1> misses;
@@ -113,6 +113,7 @@ Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoin
   for (const auto& [location, index] : misses) {
     if (rows.empty() || rows.back().row != location.row) rows.emplace_back().row = location.row;
     rows.back().first_choice.insert(location.position);
+    rows.back().is_rewritten = is_rewritten;
   }
   const RowReadOptions options{.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true};
   if (GroupCommitter* const committer = misses.size() == 1 ? choose_read_committer(misses[0].first) : nullptr) {

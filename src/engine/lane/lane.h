@@ -39,7 +39,8 @@ class Lane {
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
 
-  Task<BlockReads> read_blocks(std::span<const uint64_t> addresses, TimePoint deadline);
+  // `is_rewritten` says that a partial write stores the blocks' bytes again.
+  Task<BlockReads> read_blocks(std::span<const uint64_t> addresses, TimePoint deadline, bool is_rewritten = false);
   // Whether a write of this account has to pass check_destage() before it is queued. That bounds the undestageable
   // blocks, and costs no read in a set without them.
   bool needs_destage_check(const DirtyAccount& account) const;

@@ -164,7 +164,7 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
       writes.push_back({address, source.data != nullptr ? Block::copy_from(data) : Block::get_zero_block()});
     } else {
       context_.counters.partial_block_writes.add();
-      const BlockReads old = co_await lane_.read_blocks({&address, 1}, deadline);
+      const BlockReads old = co_await lane_.read_blocks({&address, 1}, deadline, /*is_rewritten=*/true);
       ECVOL_CO_RETURN_IF_ERROR(old.status);
       writes.push_back({address, Block::copy_from(old.blocks.front().data())});
       std::memcpy(writes.back().block.data() + begin % kBlockSize, data, byte_count);
