@@ -53,6 +53,16 @@ TEST_F(UnreadableBlockTest, BlocksOfThreeMembersReturnAfterARestart) {
   expect_no_loss();
 }
 
+TEST_F(UnreadableBlockTest, ReadOfABadBlockDoesNotWaitForTheNextRetry) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  set.run_for(4s);
+  clear_read_faults();
+  count_failed_reads();
+  set.run_for(150ms);
+  EXPECT_EQ(count_failed_reads(), 0);
+}
+
 TEST_F(UnreadableBlockTest, RebuiltDiskGetsItsBlocksWhenTheSurvivorsReturn) {
   for (const uint32_t member : {0, 1}) add_read_faults(member);
   set.remove_member(2);
@@ -133,6 +143,48 @@ TEST_F(UnreadableBlockWithoutChecksumsTest, ShortFaultDuringARebuildCostsNoBlock
   for (const uint32_t member : {0, 1}) add_read_faults(member, {.duration = 200ms});
   set.replace_member(2);
   set.wait_for_state(SetState::kHealthy);
+  expect_no_loss();
+}
+
+// Every check reads the table, and the load causes merges.
+class UnreadableTableTest : public UnreadableBlockTest {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 2};
+    options.engine.checksum_cache_size = 0;
+    options.engine.spare_timeout = 6s;
+    return options;
+  }
+  UnreadableTableTest() : UnreadableBlockTest(make_options()) {
+    while (set.get_status().counters.at("merged_regions") < 2 * geometry.get_region_count(layout))
+      set.fill_volume(volume);
+    set.wait_until_destaged();
+  }
+
+  const ChecksumGeometry geometry = read_superblock(set.get_disk(0))->checkpoint.checksums.geometry;
+};
+
+TEST_F(UnreadableTableTest, SurvivorsThatFailEveryReadDuringARebuildCostNoBlock) {
+  set.remove_member(2);
+  for (const uint32_t member : {0, 1})
+    set.get_disk(member).add_read_fault(get_disk_block(0), layout.get_row_count(), {.duration = 3s});
+  set.replace_member(2);
+  set.run_for(3s);
+  expect_no_loss();
+}
+
+TEST_F(UnreadableTableTest, BadBlocksReturnAlthoughTheirEntriesAreLostMeanwhile) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  for (uint64_t row = geometry.get_array_row(layout, 0); row < layout.get_row_count(); ++row) {
+    for (const uint32_t member : layout.get_all_members())
+      set.get_disk(member).get_media().corrupt_block(get_disk_block(row));
+  }
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  set.run_for(3s);
+  EXPECT_EQ(set.get_status().checksums.state, ChecksumState::kRecomputing);
+  clear_read_faults();
   expect_no_loss();
 }
 

@@ -8,6 +8,7 @@
 
 #include "engine/array/checksum_queue.h"
 #include "engine/array/home_writer.h"
+#include "engine/array/provisional_losses.h"
 #include "engine/array/row_locks.h"
 #include "engine/array/undetermined_rows.h"
 #include "engine/checksum/checksum_table.h"
@@ -60,6 +61,7 @@ class Array {
   Overlay overlay;
   RowLocks locks;
   UndeterminedRows undetermined_rows;
+  ProvisionalLosses provisional_losses{context.layout.get_row_count()};
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.

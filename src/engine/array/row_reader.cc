@@ -111,6 +111,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       // With its checksums, a row that has no plan may still be completed with placeholders.
       if (!plan && row.second_choice && !requested_table_blocks_.empty()) plan = BitMask{};
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
+      if (row.is_damaged && options_.waits_for_members) array_.queue_row_verification(row.row);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
       outcome = std::max(outcome, plan ? Outcome::kReading : Outcome::kBlocked);
       if (!plan || (*plan - row.pending).is_empty()) continue;
@@ -130,6 +131,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     // Before the refresh: a write that clears the mark has then changed the version, too.
     if (options_.skips_lost_blocks)
       row.lost = row.lost | array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost);
+    // A window reads the row's unreadable blocks again, which may have returned since its last retry.
+    if (!(row.first_choice & row.lost).is_empty()) array_.queue_row_verification(row.row);
     row.first_choice = row.first_choice - row.lost;
     if (options_.skips_lost_blocks) row.answered = row.first_choice;
     array_.overlay.refresh_snapshot(row);
@@ -158,7 +161,15 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       return Outcome::kReading;
     }
     if (checksums.check == RowCheck::kParity && checksums.is_loading && !try_read_early()) return Outcome::kBlocked;
-    return try_complete_row(array_, checksums, readable, row) ? Outcome::kComplete : Outcome::kReading;
+    // Only entries can undo the placeholders of a destage (A7).
+    const bool may_use_placeholders = row.second_choice && (readable | row.published).get_count() < layout_.data_count;
+    if (may_use_placeholders && !checksums.can_verify() && array_.provisional_losses.contains(row.row)) {
+      row.needs_every_block = true;
+      return Outcome::kReading;
+    }
+    if (!try_complete_row(array_, checksums, readable, row)) return Outcome::kReading;
+    if (may_use_placeholders && row.is_decoded) array_.provisional_losses.set_row(row.row, false);
+    return Outcome::kComplete;
   }
 
   // A few reads of tenants need not wait for the checksum log.

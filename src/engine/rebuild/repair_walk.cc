@@ -91,13 +91,12 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
   WaitingRows& waiting = waiting_rows_[slot];
   // Tenants have overwritten some of the waiting rows.
   if (count_marked_rows(slot) < waiting.get_count()) waiting.request_retry();
-  const WindowJob job{
-      .targets = std::vector(1, *target), .is_repair = true, .writes_placeholders = waiting.start_pass()};
+  const WindowJob job{.targets = std::vector(1, *target), .is_repair = true, .allowed_step = waiting.start_pass()};
   WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
     const WindowResult& result = window.result;
     handle_findings(result);
     postponed_count -= result.waiting_rows.size();
-    waiting.add_rows(result.waiting_rows, result.needs_placeholders);
+    waiting.add_rows(result.waiting_rows, result.awaited_steps);
     if (const std::vector<uint64_t>& rows = result.written_rows.front(); result.is_successful && !rows.empty()) {
       validity_.complete_repair(slot, generation, rows);
       for (WaitingRows& other : waiting_rows_) other.remove_rows(rows);

@@ -87,13 +87,13 @@ Task<bool> Walker::advance_scrub() {
   const auto has_pending_repairs = [this] {
     for (const uint32_t member : context_.layout.get_all_members()) {
       const WaitingRows& waiting = waiting_rows_[member];
-      const uint64_t settled_count = waiting.needs_placeholders() ? 0 : waiting.get_count();
+      const uint64_t settled_count = waiting.has_pending_step() ? 0 : waiting.get_count();
       if (get_target(member) && validity_.count_marks(member, RowMark::kRepairable) > settled_count) return true;
     }
     return false;
   };
-  const TimePoint deadline = context_.get_io_deadline() + context_.timeouts.placeholder_delay;
-  while (has_pending_repairs() && get_time() < deadline) {
+  const TimePoint deadline = context_.get_io_deadline() + context_.timeouts.irreversible_loss_delay;
+  while (has_pending_repairs() && !is_cancelled() && get_time() < deadline) {
     if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) co_return false;
   }
   if (is_cancelled()) co_return true;

@@ -2,9 +2,12 @@
 
 namespace ecvol {
 
-void WaitingRows::add_rows(std::span<const uint64_t> rows, bool needs_placeholders) {
+void WaitingRows::add_rows(std::span<const uint64_t> rows, BitMask awaited_steps) {
   for (const uint64_t row : rows) rows_.insert_range({row, row + 1});
-  if (needs_placeholders) placeholder_time_ = std::min(placeholder_time_, get_time() + timeouts_.placeholder_delay);
+  if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kIrreversible)))
+    irreversible_loss_time_ = std::min(irreversible_loss_time_, get_time() + timeouts_.irreversible_loss_delay);
+  if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kPlaceholders)))
+    placeholder_time_ = std::min(placeholder_time_, get_time() + timeouts_.placeholder_delay);
 }
 
 void WaitingRows::remove_rows(std::span<const uint64_t> rows) {
@@ -16,24 +19,28 @@ void WaitingRows::request_retry() {
   if (is_pass_running_ || !rows_.is_empty()) retry_time_ = get_time();
 }
 
-bool WaitingRows::start_pass() {
+LossStep WaitingRows::start_pass() {
   is_pass_running_ = true;
-  if (!is_retry_due()) return writes_placeholders_;
+  if (!is_retry_due()) return allowed_step_;
   rows_.erase_range({0, row_count_});
   retry_time_ = kNoDeadline;
   if (get_time() >= placeholder_time_) {
     placeholder_time_ = kNoDeadline;
-    writes_placeholders_ = true;
+    allowed_step_ = std::max(allowed_step_, LossStep::kPlaceholders);
   }
-  return writes_placeholders_;
+  if (get_time() >= irreversible_loss_time_) {
+    irreversible_loss_time_ = kNoDeadline;
+    allowed_step_ = LossStep::kIrreversible;
+  }
+  return allowed_step_;
 }
 
 void WaitingRows::finish_pass(bool is_complete) {
   is_pass_running_ = false;
-  writes_placeholders_ &= !is_complete;
+  if (is_complete) allowed_step_ = LossStep::kNone;
   if (rows_.is_empty()) {
     retry_time_ = kNoDeadline;
-    if (is_complete) placeholder_time_ = kNoDeadline;
+    if (is_complete) placeholder_time_ = irreversible_loss_time_ = kNoDeadline;
     if (is_complete) retry_interval_ = {};
   } else if (retry_time_ == kNoDeadline) {
     retry_interval_ =

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "engine/metadata/row_set.h"
-#include "engine/session/context.h"
+#include "engine/rebuild/window_worker.h"
 
 namespace ecvol {
 
@@ -14,18 +14,20 @@ class WaitingRows {
 
   bool contains(uint64_t row) const { return rows_.contains(row); }
   uint64_t get_count() const { return rows_.get_count(); }
-  bool needs_placeholders() const { return writes_placeholders_ || placeholder_time_ != kNoDeadline; }
-  bool is_retry_due() const { return get_time() >= std::min(retry_time_, placeholder_time_); }
+  bool has_pending_step() const { return allowed_step_ != LossStep::kNone || get_step_time() != kNoDeadline; }
+  bool is_retry_due() const { return get_time() >= std::min(retry_time_, get_step_time()); }
 
-  void add_rows(std::span<const uint64_t> rows, bool needs_placeholders);
+  void add_rows(std::span<const uint64_t> rows, BitMask awaited_steps);
   void remove_rows(std::span<const uint64_t> rows);
   void request_retry();
-  // Empties the set if a retry is due. Returns whether the pass writes placeholders.
-  bool start_pass();
+  // Empties the set if a retry is due. Returns the step that the pass may take.
+  LossStep start_pass();
   // `is_complete` says that every marked row was written or added.
   void finish_pass(bool is_complete);
 
  private:
+  TimePoint get_step_time() const { return std::min(placeholder_time_, irreversible_loss_time_); }
+
   const Timeouts& timeouts_;
   const uint64_t row_count_;
   RowSet rows_;
@@ -33,7 +35,8 @@ class WaitingRows {
   TimePoint retry_time_ = kNoDeadline;
   Duration retry_interval_{};  // Doubles with each retry.
   TimePoint placeholder_time_ = kNoDeadline;
-  bool writes_placeholders_ = false;  // From that time until a pass is complete.
+  TimePoint irreversible_loss_time_ = kNoDeadline;
+  LossStep allowed_step_ = LossStep::kNone;  // From its time until a pass is complete.
 };
 
 }  // namespace ecvol

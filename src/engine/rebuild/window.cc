@@ -73,7 +73,8 @@ void Window::accept_row(Row& row) {
   // A parity that differs may be all that a data block can be decoded from, until that block is written.
   const BitMask agreeing = row.evidence.available - verdict.corrupt - verdict.differing;
   row.writable = agreeing.get_count() >= layout_.data_count ? layout_.get_all_members() : verdict.known;
-  if (!row.evidence.lost.is_empty()) {
+  if (!(row.evidence.suspect & row.evidence.available).is_empty()) result_.restored_rows.push_back(row.row);
+  if (!row.marked_lost.is_empty()) {
     // The blocks that differ are placeholders, so their members are not to blame.
     row.has_deferred_marks = true;
   } else if (parities.get_count() > 1 && (verdict.differing - row.evidence.suspect).contains_all(parities)) {
@@ -102,12 +103,17 @@ void Window::handle_unknown_blocks(Row& row) {
   const RowCheck check = row.checksums ? row.checksums->check : RowCheck::kParity;
   result_.corrupt_row_count += !get_new_losses().is_empty() && check != RowCheck::kUnused ? 1 : 0;
   // So may an unreadable block. Meanwhile only what an entry can undo is done (A7).
-  const bool awaits_block = !row.unreadable.is_empty() && !job_.writes_placeholders && check != RowCheck::kUnused;
   const bool is_loss_reversible = check == RowCheck::kEntries && can_restore_lost_blocks(row.checksums.value());
-  if (awaits_block && !is_loss_reversible && (!get_new_losses().is_empty() || check == RowCheck::kStamp)) {
-    result_.needs_placeholders = true;
+  const bool needs_irreversible_step =
+      !is_loss_reversible && (!get_new_losses().is_empty() || check == RowCheck::kStamp);
+  const bool has_unreadable_block = !row.unreadable.is_empty() && check != RowCheck::kUnused;
+  if (has_unreadable_block && needs_irreversible_step && job_.allowed_step < LossStep::kIrreversible) {
+    result_.awaited_steps.insert(static_cast<uint32_t>(LossStep::kIrreversible));
     return;
   }
+  const bool is_provisional = row.marked_lost.is_empty() || array_.provisional_losses.contains(row.row);
+  array_.provisional_losses.set_row(row.row,
+                                    is_provisional && has_unreadable_block && is_undecodable && is_loss_reversible);
 
   // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
   if (check == RowCheck::kStamp) discard_table_row(row);
@@ -126,7 +132,7 @@ void Window::handle_unknown_blocks(Row& row) {
   needs_checkpoint_ |= !(verdict.differing - row.evidence.suspect).is_empty();
   row.writable = row.writable | verdict.known;
   // A suspect block keeps its content until its value is known (A7).
-  if (!awaits_block || !is_undecodable)
+  if (!has_unreadable_block || !is_undecodable || job_.allowed_step != LossStep::kNone)
     row.writable = row.writable | (layout_.get_all_members() - row.evidence.suspect);
 }
 
@@ -188,13 +194,13 @@ void Window::apply_deferred_marks(const Row& row) {
     array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kRepairable, row.row);
     array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kContradicted, row.row);
   }
-  const BitMask restored = verdict.known & row.evidence.lost;
+  const BitMask restored = verdict.known & row.marked_lost;
   if (restored.is_empty()) return;
   // A reader that has exempted a placeholder from its check starts again before the mark is gone.
   invalidate_codeword(row);
   for (const uint32_t position : restored)
     array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
-  if (result_.restored_rows.empty()) {
+  if (!std::exchange(has_reported_restoration_, true)) {
     array_.context.emit_event(EventSeverity::kInfo, "data_restored",
                               "{} bad blocks of the row at offset {} match their checksums, and are readable again",
                               restored.get_count(), layout_.get_row_offset(row.row));
@@ -221,7 +227,9 @@ void Window::set_entries() {
     const bool is_checked = row.verdict && row.checksums &&
                             (row.unread.is_empty() || row.checksums->check == RowCheck::kNone ||
                              (!row.checksums->can_verify() && row.evidence.available.get_count() > layout_.data_count));
-    const BitMask lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
+    const BitMask lost = array_.provisional_losses.contains(row.row)
+                             ? BitMask{}
+                             : array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
     if (!is_checked || (row.verdict->known | lost) != layout_.get_data_positions()) {
       result_.are_entries_complete = false;
       continue;
@@ -250,13 +258,17 @@ uint8_t* Window::find_target_block(const Row& row, const WindowTarget& target) {
   // The copied member's suspect block stays on its disk.
   const bool is_suspect = row.evidence.suspect.contains(position);
   const bool is_copy_of_suspect = is_suspect && target.slot != target.member && row.has_deferred_marks &&
-                                  (row.unreadable.is_empty() || job_.writes_placeholders);
+                                  (row.unreadable.is_empty() || job_.allowed_step != LossStep::kNone);
   if (!row.writable.contains(position) && !is_copy_of_suspect) {
     if (row.is_waiting) result_.waiting_rows.push_back(row.row);
-    result_.needs_placeholders |= row.has_deferred_marks && (!is_suspect || target.slot != target.member);
+    if (row.has_deferred_marks && (!is_suspect || target.slot != target.member))
+      result_.awaited_steps.insert(static_cast<uint32_t>(LossStep::kPlaceholders));
     return nullptr;
   }
-  needs_checkpoint_ |= row.is_waiting && row.has_deferred_marks && !row.verdict->known.contains(position);
+  if (row.is_waiting && row.has_deferred_marks && !row.verdict->known.contains(position)) {
+    needs_checkpoint_ = true;
+    array_.provisional_losses.set_row(row.row, false);
+  }
   return row.verdict->codeword[position];
 }
 

@@ -25,10 +25,11 @@ class Window {
     bool is_allocated = false;
     std::optional<RowChecksums> checksums;  // Nothing while their table block is unreachable.
     std::optional<RowVerdict> verdict;      // Nothing while the row needs more blocks.
-    RowEvidence evidence;                   // These three describe what the verdict is based on.
+    RowEvidence evidence;                   // These four describe what the verdict is based on.
     BitMask unreadable;
-    BitMask unread;    // Valid blocks.
-    BitMask writable;  // The blocks of the verdict's codeword that a target may get.
+    BitMask marked_lost;  // Includes the provisional marks, which `evidence` may omit.
+    BitMask unread;       // Valid blocks.
+    BitMask writable;     // The blocks of the verdict's codeword that a target may get.
     bool is_waiting = false;
     // The marks that follow from the verdict wait until the row's lost marks are durable.
     bool has_deferred_marks = false;
@@ -68,6 +69,7 @@ class Window {
   std::vector<Row> rows_;
   bool needs_checkpoint_ = false;
   bool has_reported_loss_ = false;
+  bool has_reported_restoration_ = false;
   WindowResult result_;
 };
 

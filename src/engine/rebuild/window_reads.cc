@@ -93,6 +93,8 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
               .lost = get_marked_data(RowMark::kLost),
               .published = blocks.published,
               .suspect = blocks.suspect};
+  row.marked_lost = evidence.lost;
+  if (row.checksums && !row.checksums->can_verify() && array_.provisional_losses.contains(row.row)) evidence.lost = {};
   const BitMask unread = blocks.get_unread_positions();
   if (needs_every_block(row) && !(unread & blocks.valid).is_empty()) return unread & blocks.valid;
   if (!evidence.lost.is_empty()) evidence.contradicted = get_marked_data(RowMark::kContradicted);

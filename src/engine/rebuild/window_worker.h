@@ -15,25 +15,31 @@ struct WindowTarget {
   SessionId session_id = kNoSession;
 };
 
+// The steps by which a row stops waiting for its unreadable blocks (A7). Each has a delay of its own.
+enum class LossStep : uint8_t {
+  kNone,
+  kPlaceholders,  // The targets get a codeword with placeholders, which the row's entries can undo.
+  kIrreversible,  // A row without such entries gets lost marks, or a row of the checksum table is discarded.
+};
+
 // What the windows of one pass do.
 struct WindowJob {
   // Without a target, every valid block is verified, and the rows without current checksum entries get them.
   std::vector<WindowTarget> targets;
   // The windows complete in any order, so one may take as long as a failing member needs to locate its media errors.
   bool is_repair = false;
-  // Unreadable blocks have had their time to return, so a row that needs them is completed with placeholders.
-  bool writes_placeholders = false;
+  LossStep allowed_step = LossStep::kNone;
   bool is_scrub = false;  // Sets no entries.
 };
 
 struct WindowResult {
-  bool is_successful = false;           // Every write is durable.
-  bool has_unreachable_member = false;  // One of its valid blocks was needed and not read.
-  bool are_entries_complete = true;     // Without a target: every row that needed entries has got them.
-  bool needs_placeholders = false;      // A row waits for an unreadable block, or for `writes_placeholders`.
+  bool is_successful = false;                       // Every write is durable.
+  bool has_unreachable_member = false;              // One of its valid blocks was needed and not read.
+  bool are_entries_complete = true;                 // Without a target: every row that needed entries has got them.
+  BitMask awaited_steps;                            // The values of LossStep for which rows wait.
   std::vector<std::vector<uint64_t>> written_rows;  // For each target, in ascending order.
   std::vector<uint64_t> waiting_rows;               // Not decodable until a member or an unreadable block returns.
-  std::vector<uint64_t> restored_rows;              // Some of their lost blocks are known again.
+  std::vector<uint64_t> restored_rows;              // Lost or suspect blocks of theirs are known again.
   std::vector<uint64_t> parity_mismatch_rows;       // All of their parities contradicted verified data.
   uint64_t decoded_row_count = 0;
   uint64_t repaired_block_count = 0;  // On members other than the targets; marked for their own repair.

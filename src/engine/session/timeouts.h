@@ -44,6 +44,7 @@ struct Timeouts {
         zero_admission_timeout(options.io_timeout / 4),
         max_zeroing_step_duration(options.absence_timeout / 8),
         placeholder_delay(2 * options.io_timeout),
+        irreversible_loss_delay(std::max(placeholder_delay, 5 * options.spare_timeout)),
         max_repair_retry_interval(16 * options.absence_timeout),
         min_repair_pass_interval(options.absence_timeout / 2) {}
 
@@ -94,6 +95,7 @@ struct Timeouts {
   Duration zero_admission_timeout;  // Without a commit for this time, zeros no longer wait for their budget.
   Duration max_zeroing_step_duration;
   Duration placeholder_delay;          // An undecodable row waits this long for its unreadable blocks.
+  Duration irreversible_loss_delay;    // It waits this long if no checksum entry can undo the loss.
   Duration max_repair_retry_interval;  // They are still read again this often.
   Duration min_repair_pass_interval;
 };
