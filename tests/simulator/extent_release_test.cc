@@ -146,6 +146,7 @@ TEST(AtomicTrimTest, CrashAfterAnyRecordLeavesTheRangeOldOrZero) {
     set.get_cluster().add_observer(
         [&](SimulatedDisk&, const OperationInfo& operation) { write_count += set.is_data_record_write(operation); });
     set.start_request(volume, {RequestType::kWriteZeroes, extent_size / 2, 3 * extent_size});
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return write_count != 0; }, 1s));
     const auto later_write = set.start_request(volume, {RequestType::kWrite, extent_size - kBlockSize, kBlockSize});
     set.get_scheduler().run_until([&] { return write_count >= write_limit || later_write->has_value(); }, 1s);
     const bool is_last_round = later_write->has_value();
@@ -165,13 +166,13 @@ TEST(AtomicTrimTest, CrashAfterAnyRecordLeavesTheRangeOldOrZero) {
 }
 
 TEST(AtomicTrimTest, ChangeOfTheVolumeDuringATrimKeepsIt) {
+  for (Duration delay = 0us; delay < 4ms; delay += 500us) {
   TestSet set(3, 2);
   const uint64_t extent_size = set.get_status().extent_bytes;
   VolumeModel& volume = set.create_volume("volume", 4 * extent_size);
   set.fill_volume(volume);
   set.set_delay_function(
       [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(1500us) : 0ns; });
-  for (Duration delay = 0us; delay < 4ms; delay += 500us) {
     set.start_request(volume, {RequestType::kWriteZeroes, extent_size / 2, 3 * extent_size});
     set.run_for(delay);
     set.require_ok(set.call(set.get_controller().update_volume_attributes(volume.name, [&](VolumeInfo& info) {
@@ -179,9 +180,14 @@ TEST(AtomicTrimTest, ChangeOfTheVolumeDuringATrimKeepsIt) {
       info.attributes["delay"] = std::to_string(delay.count());
       return Status();
     })));
+    set.crash_controller();
+    // The delayed record with the trim's ends must not execute after the crash.
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+      disk.power_off();
+      disk.power_on();
+    }
     set.restart_controller();
     set.verify_volumes();
-    set.fill_volume(volume);
   }
 }
 
