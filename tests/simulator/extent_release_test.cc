@@ -167,12 +167,12 @@ TEST(AtomicTrimTest, CrashAfterAnyRecordLeavesTheRangeOldOrZero) {
 
 TEST(AtomicTrimTest, ChangeOfTheVolumeDuringATrimKeepsIt) {
   for (Duration delay = 0us; delay < 4ms; delay += 500us) {
-  TestSet set(3, 2);
-  const uint64_t extent_size = set.get_status().extent_bytes;
-  VolumeModel& volume = set.create_volume("volume", 4 * extent_size);
-  set.fill_volume(volume);
-  set.set_delay_function(
-      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(1500us) : 0ns; });
+    TestSet set(3, 2);
+    const uint64_t extent_size = set.get_status().extent_bytes;
+    VolumeModel& volume = set.create_volume("volume", 4 * extent_size);
+    set.fill_volume(volume);
+    set.set_delay_function(
+        [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(1500us) : 0ns; });
     set.start_request(volume, {RequestType::kWriteZeroes, extent_size / 2, 3 * extent_size});
     set.run_for(delay);
     set.require_ok(set.call(set.get_controller().update_volume_attributes(volume.name, [&](VolumeInfo& info) {
