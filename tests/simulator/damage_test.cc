@@ -177,6 +177,17 @@ TEST_F(DamageTest, ScrubRepairsParityAndMediaErrors) {
   set.verify_set();
 }
 
+TEST_F(DamageTest, ScrubBlamesNoMemberIfEveryParityContradictsVerifiedData) {
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+  for (const uint32_t position : layout.get_parity_positions())
+    set.get_disk(layout.get_member(row, position)).get_media().corrupt_block(home.disk_block);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.parity_mismatch"], 1);
+  for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
+  set.verify_set();
+}
+
 TEST_F(DamageWithoutChecksumsTest, ScrubReportsCorruptDataAndOperatorPicksTheDecodedValue) {
   get_media().corrupt_block(home.disk_block);
   set.complete_scrub();

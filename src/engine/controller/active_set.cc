@@ -68,9 +68,11 @@ ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, E
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
           [this] { return read_pacer_inputs(); }, [this] { return count_requests(); }),
-      walker_(array_, membership_, pacer_, make_window_workers(), [this](std::function<bool()> can_continue) {
-        return journal_maintenance_.scrub_regions(std::move(can_continue));
-      }) {}
+      walker_(
+          array_, membership_, pacer_, make_window_workers(), [this](uint64_t row) { return describe_row(row); },
+          [this](std::function<bool()> can_continue) {
+            return journal_maintenance_.scrub_regions(std::move(can_continue));
+          }) {}
 
 std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
   const ControllerExecutors& executors = resources_.executors;

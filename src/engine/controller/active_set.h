@@ -58,6 +58,7 @@ class ActiveSet {
  private:
   std::vector<Channels*> add_channels(const std::vector<Executor*>& executors, TrafficClass traffic_class);
   std::vector<std::unique_ptr<WindowWorker>> make_window_workers();
+  std::string describe_row(uint64_t row) const;
   Task<Status> recover(TakeoverResult takeover);
   bool is_ready_to_scan(BitMask slow_members) const;
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);

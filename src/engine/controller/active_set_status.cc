@@ -21,6 +21,18 @@ std::vector<BadBlock> ActiveSet::list_bad_blocks(size_t max_count) const {
   return blocks;
 }
 
+std::string ActiveSet::describe_row(uint64_t row) const {
+  std::string description;
+  for (const uint32_t position : context_.layout.get_data_positions()) {
+    const std::optional<VolumeLocation> location =
+        catalog_->locate_address(context_.layout.get_address({row, position}));
+    if (!location) continue;
+    description += description.empty() ? fmt::format("the blocks of volume '{}' at offsets ", location->name) : ", ";
+    description += std::to_string(location->offset);
+  }
+  return description.empty() ? "no block of a volume" : description;
+}
+
 SetStatus ActiveSet::get_status() const {
   const Layout& layout = context_.layout;
   const std::shared_ptr<const MembershipView> view = membership_.get_view();

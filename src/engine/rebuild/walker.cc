@@ -25,12 +25,13 @@ std::vector<uint64_t> list_rows(RowRange range) {
 }  // namespace
 
 Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
-               RegionScrub scrub_regions)
+               RowDescriber describe_row, RegionScrub scrub_regions)
     : array_(array),
       context_(array.context),
       validity_(array.validity),
       membership_(membership),
       pacer_(pacer),
+      describe_row_(std::move(describe_row)),
       scrub_regions_(std::move(scrub_regions)),
       progress_(context_.layout.get_slot_count()),
       progress_generations_(progress_.size(), UINT64_MAX) {
@@ -232,7 +233,7 @@ void Walker::handle_findings(const WindowResult& result) {
     context_.emit_event(EventSeverity::kWarning, "parity_mismatch",
                         "every parity of the row at offset {} contradicts data that matches its checksums, and is "
                         "written again; the row holds {}; {} such rows in all",
-                        context_.layout.get_row_offset(row), describe_row(row), parity_mismatch_count_);
+                        context_.layout.get_row_offset(row), describe_row_(row), parity_mismatch_count_);
   }
 }
 

@@ -24,18 +24,17 @@ class Walker {
  public:
   // Scrubs what is outside the stripe area. Returns the number of repaired blocks, or nothing if it was interrupted.
   using RegionScrub = std::function<Task<std::optional<uint64_t>>(std::function<bool()> can_continue)>;
+  // Names the volume and the offsets of a row's data blocks.
+  using RowDescriber = std::function<std::string(uint64_t row)>;
 
   Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
-         RegionScrub scrub_regions);
+         RowDescriber describe_row, RegionScrub scrub_regions);
   void start();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 
   Task<Status> start_scrub(uint64_t unix_seconds);
   Task<Status> cancel_scrub();
   Task<Status> set_scrub_paused(bool is_paused);
-
-  // Names the volume and the offsets of a row's data blocks.
-  std::function<std::string(uint64_t row)> describe_row = [](uint64_t) { return "blocks of the array"; };
 
  private:
   std::optional<WindowTarget> get_target(uint32_t slot) const;
@@ -84,6 +83,7 @@ class Walker {
   Validity& validity_;
   Membership& membership_;
   Pacer& pacer_;
+  const RowDescriber describe_row_;
   const RegionScrub scrub_regions_;
   std::vector<std::unique_ptr<WindowWorker>> workers_;
   std::vector<RebuildProgress> progress_;

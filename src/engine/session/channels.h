@@ -90,7 +90,7 @@ class Channels {
     uint32_t slot = 0;
     SessionId session_id = kNoSession;
     bool is_sent = false;
-    bool is_refused = false;    // It fails with a media error without reaching the disk (S5).
+    bool is_refused = false;    // It fails with a media error without reaching the disk (S6).
     bool has_progress = false;  // A part was answered since `progress_time`.
     TimePoint start_time;
     TimePoint progress_time;

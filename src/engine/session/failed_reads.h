@@ -1,4 +1,4 @@
-// Finds the blocks whose reads always end a disk's session, by a timeout or by the loss of the connection (S5).
+// Finds the blocks whose reads always end a disk's session, by a timeout or by the loss of the connection (S6).
 //
 // The end of a session does not tell which read has caused it, if any. A block that was being read at two recent ends
 // is *isolated*: it is read alone, and a connection has one such read at a time. If two of those fail as well, it has a
