@@ -139,6 +139,8 @@ class Cluster {
   // The default I/O timeout is 4.5 s, and the bound of promise P4 is 5 s.
   Duration get_reply_bound() const { return options_.engine.io_timeout * 10 / 9; }
   void check_duration(const Node& node, Duration duration, uint32_t timeout_count);
+  // P4 does not bound the wait for a slow disk that the set cannot leave out. The bound starts no earlier than `time`.
+  void suspend_reply_bound_until(TimePoint time) { reply_bound_start_time_ = time; }
 
  private:
   void check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation);
@@ -160,6 +162,7 @@ class Cluster {
   TaskGroup ending_processes_;
   std::vector<uint8_t> superblock_slots_;
   uint64_t superblock_write_count_ = 0;
+  TimePoint reply_bound_start_time_;
 };
 
 // Whether the controller answers requests.

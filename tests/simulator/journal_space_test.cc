@@ -232,6 +232,8 @@ TEST_P(JournalSpaceTest, NewTermFreesTheSegmentsOfFailedAttempts) {
   set_.start_request(damaged_volume_, {RequestType::kWrite, 0, kBlockSize});
   while (set_.get_scheduler().run_until([&] { return !attempted_members.empty(); }, 2s)) {
     for (const uint32_t member : std::exchange(attempted_members, {})) set_.get_disk(member).reset_connections();
+    // The request ends with the term, one I/O timeout after its last attempt.
+    set_.get_cluster().suspend_reply_bound_until(set_.get_scheduler().get_time());
   }
   set_.set_delay_function(nullptr);
   set_.wait_until([&](const SetStatus& status) { return is_serving(status) && status.term > term; });
@@ -244,7 +246,7 @@ class DamagedRowsTest : public testing::Test {
  protected:
   static constexpr uint64_t kVolumeBlockCount = 96;
 
-  DamagedRowsTest() {
+  explicit DamagedRowsTest(uint64_t max_journal_bytes = kGiB) : set_(make_options(max_journal_bytes)) {
     for (int index = 0; index < 12; ++index) {
       damaged_volumes_.push_back(
           &create_unloaded_volume(set_, fmt::format("damaged{}", index), kVolumeBlockCount * kBlockSize));
@@ -255,11 +257,12 @@ class DamagedRowsTest : public testing::Test {
     for (uint64_t row = 0; row < damaged_volumes_.size() * kVolumeBlockCount / 4; ++row)
       set_.get_disk(2).get_media().set_media_error(first_block + row);
   }
-  static ClusterOptions make_options() {
+  static ClusterOptions make_options(uint64_t max_journal_bytes) {
     ClusterOptions options = make_cluster_options(4, 2);
     options.stripe_area_size = 2 * kMiB;
     options.format.segment_count = 512;
     options.engine.max_dirty_bytes = 64 * kBlockSize;
+    options.engine.max_journal_bytes = max_journal_bytes;
     return options;
   }
   // Writes the block at `position` of each row.
@@ -274,7 +277,7 @@ class DamagedRowsTest : public testing::Test {
     set_.verify_set();
   }
 
-  TestSet set_{make_options()};
+  TestSet set_;
   std::vector<VolumeModel*> damaged_volumes_;
   VolumeModel* intact_volume_ = nullptr;
 };
@@ -299,6 +302,20 @@ TEST_F(DamagedRowsTest, TakeNoFurtherBlocksOnceTheDestageHasFailed) {
   EXPECT_EQ(set_.get_status().destage_backlog_bytes, backlog_bytes);
   // A write of whole rows needs no old block.
   EXPECT_EQ(set_.write_blocks(*damaged_volumes_.front(), 0, kStripeBlockCount), Status());
+  restore_and_verify();
+}
+
+class ExhaustedBudgetTest : public DamagedRowsTest {
+ protected:
+  ExhaustedBudgetTest() : DamagedRowsTest(/*max_journal_bytes=*/4 * kBlockSize) {}
+};
+
+TEST_F(ExhaustedBudgetTest, UndestageableBlocksFailWritesInTimeUntilAMemberReturns) {
+  for (VolumeModel* volume : damaged_volumes_) write_rows(*volume, 0);
+  set_.run_for(1s);
+  const auto result = set_.start_request(*intact_volume_, {RequestType::kWrite, 0, kBlockSize});
+  set_.run_for(set_.get_cluster().get_reply_bound());
+  EXPECT_TRUE(absl::IsUnavailable(result->value_or(Status())));
   restore_and_verify();
 }
 

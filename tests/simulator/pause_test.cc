@@ -75,20 +75,18 @@ TEST(StarvedThreadTest, FailsNoRequest) {
   set.verify_set();
 }
 
-TEST(PauseDuringOutageTest, PostponesTheErrorByNoMoreThanItsDuration) {
+TEST(PauseDuringOutageTest, DoesNotPostponeTheError) {
   TestSet set(4, 2);
   VolumeModel& volume = set.create_full_volume();
   for (const uint32_t index : {0, 1, 2}) set.get_disk(index).set_paused(true);
   set.run_for(200ms);
   const auto result = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
   set.run_for(100ms);
+  EXPECT_FALSE(result->has_value());
   set.get_cluster().set_controller_paused(set.get_node(), true);
   set.run_for(2s);
   set.get_cluster().set_controller_paused(set.get_node(), false);
-  // An outage fails a request after 337.5 ms of running time.
-  set.run_for(200ms);
-  EXPECT_FALSE(result->has_value());
-  set.run_for(50ms);
+  set.run_for(5ms);
   ASSERT_TRUE(result->has_value());
   EXPECT_TRUE(absl::IsUnavailable(**result));
   for (const uint32_t index : {0, 1, 2}) set.get_disk(index).set_paused(false);

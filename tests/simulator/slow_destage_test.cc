@@ -88,23 +88,30 @@ TEST_F(SlowJournalTest, WritesWaitBehindOtherVolumesWithoutErrors) {
   set_.verify_set();
 }
 
-TEST_F(SlowJournalTest, OtherVolumesExtendNoTimeoutOfAWriteThatWaitedDuringAnOutage) {
-  const TimePoint deadline = set_.get_scheduler().get_time() + io_timeout_ * 10 / 9;
-  // The first round then ends after the deadline.
+TEST_F(SlowJournalTest, OutageThatHasEndedFailsNoWrite) {
+  // The first round then outlasts the I/O timeout.
   record_delay_ = 60ms;
   set_.run_for(10ms);
   for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_off();
   set_.wait_for_state(SetState::kUnavailable);
   for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_on();
-  set_.run_for(deadline - set_.get_scheduler().get_time());
-  EXPECT_NE(set_.get_status().state, SetState::kUnavailable);
-  // By P4's bound, each volume has either a commit or an error.
-  for (uint64_t index = 0; index < kVolumeCount; ++index) {
-    EXPECT_TRUE(std::ranges::any_of(std::span(results_).subspan(index * kWriteCount, kWriteCount), is_finished))
-        << "volume" << index;
-  }
+  set_.run_for(io_timeout_ * 10 / 9);
+  EXPECT_FALSE(std::ranges::all_of(results_, is_finished));
   set_.set_delay_function(nullptr);
   ASSERT_TRUE(wait_for_writes());
+  EXPECT_EQ(std::ranges::count_if(results_, [](const auto& result) { return !(*result)->ok(); }), 0);
+  set_.verify_set();
+}
+
+TEST_F(SlowJournalTest, OutageEndsOverdueWritesAsSoonAsItIsNoticed) {
+  set_.run_for(io_timeout_);
+  EXPECT_FALSE(std::ranges::all_of(results_, is_finished));
+  for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_off();
+  set_.wait_for_state(SetState::kUnavailable);
+  set_.run_for(2ms);
+  EXPECT_TRUE(std::ranges::all_of(results_, is_finished));
+  for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_on();
+  set_.set_delay_function(nullptr);
   set_.verify_set();
 }
 

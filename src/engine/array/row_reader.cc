@@ -33,15 +33,14 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       const uint64_t load_ticket = array_.checksums_loaded.get_ticket();
       const Outcome outcome = advance_rows(now);
       const bool waits_for_members = options_.waits_for_members && !array_.sessions.is_failing_fast();
-      if (outcome == Outcome::kBlocked && waits_for_members && array_.checksums.exists() &&
-          array_.checksums.is_loading() && !array_.sessions.has_excess_loss() &&
-          now < array_.context.commit_time.load() + array_.context.options.io_timeout / 2) {
-        options_.deadline = std::max(options_.deadline, now + array_.context.options.io_timeout / 2);
+      if (outcome == Outcome::kBlocked && waits_for_members && is_waiting_for_checksums()) {
         co_await array_.checksums_loaded.wait(load_ticket, now + kLoadPollInterval);
         continue;
       }
+      // A reader that does not wait for members holds rows or a takeover up, so slow disks also end it at its deadline.
+      const bool is_blocked = options_.waits_for_members ? has_blocked_row_ : now >= options_.deadline;
       if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !waits_for_members) ||
-          array_.sessions.try_expire_request(options_.deadline, now)) {
+          array_.sessions.try_expire_request(options_.deadline, now, is_blocked)) {
         break;
       }
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
@@ -75,6 +74,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
   Duration get_hedge_delay() const { return kHedgeDelayFactor * channels_.get_hedge_delay(); }
 
+  bool is_waiting_for_checksums() const {
+    return array_.checksums.exists() && array_.checksums.is_loading() && !array_.sessions.has_excess_loss();
+  }
+
   Outcome advance_rows(TimePoint now) {
     // The sessions are read before the validity: a disk that is replaced is invalid before its session starts.
     BitMask connected;
@@ -84,6 +87,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     }
     std::optional<BitMask> responsive;
     Outcome outcome = Outcome::kComplete;
+    has_blocked_row_ = false;
     runs_.clear();
     if (rows_.size() > 1) runs_.reserve(layout_.get_member_count());
     for (const RowRead& row : rows_) array_.overlay.prefetch_row(row.row);
@@ -113,6 +117,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
       if (row.is_damaged && options_.waits_for_members) array_.queue_row_verification(row.row);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
+      has_blocked_row_ |= !plan && !is_waiting_for_checksums();
       outcome = std::max(outcome, plan ? Outcome::kReading : Outcome::kBlocked);
       if (!plan || (*plan - row.pending).is_empty()) continue;
       if (!row.pending.is_empty()) array_.context.counters.hedged_reads.add();
@@ -315,6 +320,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   size_t hedged_block_count_ = 0;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
+  bool has_blocked_row_ = false;  // The connected members cannot supply a row of this round.
   bool is_early_ = false;
   bool is_finished_ = false;
   Notifier answered_;

@@ -41,8 +41,6 @@ class LogLoader {
       for (size_t thread = 0; thread < channels_.size(); ++thread)
         applications.spawn_on(channels_[thread]->get_executor(), apply_chunks(chunks, thread));
       co_await applications.join();
-      // The destage waits for the load, and writes that wait for the destage must not fail meanwhile (J4).
-      array_.context.commit_time.store(get_time(), std::memory_order_relaxed);
     }
     if (!is_complete_) co_await find_lost_stamps();
     co_return is_complete_.load();

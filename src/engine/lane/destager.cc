@@ -228,8 +228,6 @@ void Destager::trim_journals() {
     batches.push_back(batch);
     std::ranges::copy(batch->solved_batches, std::back_inserter(batches));
   }
-  // A full journal may drain for longer than the timeout before it admits a write (J4).
-  if (!batches.empty()) context_.commit_time.store(get_time(), std::memory_order_relaxed);
   const uint64_t previous_data_tail = cache_.get_tail();
   if (cache_.advance_tail() == previous_data_tail && intent_tail_ == previous_intent_tail) return;
   space_.set_tails(lane_, cache_.get_tail(), intent_tail_);

@@ -89,6 +89,7 @@ Task<> WriteQueue::run() {
     const size_t max_part_count =
         now < whole_record_time_ + kSharingTime && !is_late ? kMaxSharedPartCount : kMaxPartCount;
     has_appended |= part_count_ < max_part_count && append_request_part();
+    update_stall_time(has_appended, now);
     if (has_appended && (!streams_.empty() || large_request_)) {
       co_await yield_execution();
       continue;
@@ -99,6 +100,19 @@ Task<> WriteQueue::run() {
     co_await wake_.wait(ticket, deadline);
   }
   abort_requests();
+}
+
+void WriteQueue::update_stall_time(bool has_appended, TimePoint now) {
+  const bool is_stalled = !has_appended && !streams_.empty() && budget_.undestageable_bytes != 0 &&
+                          budget_.dirty_bytes == 0 && budget_.unsettled_bytes == 0;
+  stall_time_ = is_stalled ? std::optional(stall_time_.value_or(now)) : std::nullopt;
+}
+
+// Within an absence timeout, the rejournaling and the checkpoints have freed all the space that they can.
+bool WriteQueue::is_blocked_by_damage() const {
+  return budget_.blocked_lane_count != 0 ||
+         (is_compaction_too_large_ && journal_.is_at_term_limit() && cache_.get_undestageable_block_count() != 0) ||
+         (stall_time_ && get_time() > *stall_time_ + context_.options.absence_timeout);
 }
 
 bool WriteQueue::is_sharing() const {
@@ -215,15 +229,14 @@ Task<size_t> WriteQueue::rejournal_blocks(std::span<const uint64_t> addresses) {
     space_.release_reservation(reserved_count);
     co_return addresses.size();
   }
-  for (DirtyAccount* account : accounts) cache_.charge_account(*account, 1);
   for (const BlockWrite& write : record.writes)
     rejournaled_rows_.push_back(context_.layout.locate_block(write.address).row);
   context_.counters.rejournaled_blocks.add(record.writes.size());
   const auto request = submitted_.emplace_back(std::make_shared<WriteRequest>());
-  append_record(std::move(record), std::move(accounts), 1, is_compaction ? 0 : reserved_count, is_compaction);
+  append_record(std::move(record), std::move(accounts), 1, is_compaction ? 0 : reserved_count,
+                is_compaction ? RecordPurpose::kCompaction : RecordPurpose::kRejournal);
   co_await request->finished.wait_until([&] { return request->is_finished(); });
   rejournaled_rows_.clear();
-  cache_.update_budget();
   co_return request->state == WriteRequest::State::kCommitted ? addresses.size() : 0;
 }
 
@@ -314,7 +327,8 @@ Channels* WriteQueue::choose_helper() {
 }
 
 void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
-                               uint64_t reserved_count, bool is_compaction) {
+                               uint64_t reserved_count, RecordPurpose purpose) {
+  const bool is_compaction = purpose == RecordPurpose::kCompaction;
   const bool is_part = record.kind != RecordKind::kWhole;
   ++(is_part ? part_count_ : whole_record_count_);
   cache_.update_budget();
@@ -326,10 +340,11 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
     shared_read_credit_ = std::min(shared_read_credit_ + request_count, kMaxSharedReadCredit);
   }
   Callback on_commit = [this, record = std::move(record), accounts = std::move(accounts), request_count, reserved_count,
-                        is_part]() mutable {
+                        is_part, purpose]() mutable {
     --(is_part ? part_count_ : whole_record_count_);
-    // On slow disks one large write may take longer than the timeout, and hold up the others (J4).
-    if (is_part) context_.commit_time.store(get_time(), std::memory_order_relaxed);
+    if (purpose != RecordPurpose::kRequests) {
+      for (DirtyAccount* account : accounts) cache_.charge_account(*account, 1);
+    }
     space_.release_reservation(reserved_count);
     cache_.apply_record(std::move(record), accounts, get_time());
     for (; request_count > 0; --request_count, submitted_.pop_front()) {

@@ -54,8 +54,11 @@ class WriteQueue {
   // Succeeds once for each recent request that the committer wrote, so that reads never outnumber its writes.
   bool try_share_read();
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
+  // Whether rows that wait for a lost member or a repair hold the space that the queued requests need.
+  bool is_blocked_by_damage() const;
 
  private:
+  enum class RecordPurpose : uint8_t { kRequests, kRejournal, kCompaction };
   struct LargeRequest {
     WriteStream* stream = nullptr;
     std::vector<size_t> part_ends;
@@ -83,7 +86,8 @@ class WriteQueue {
   WriteStream* find_oldest_large_stream() const;
   void start_large_request();
   void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
-                     uint64_t reserved_count, bool is_compaction = false);
+                     uint64_t reserved_count, RecordPurpose purpose = RecordPurpose::kRequests);
+  void update_stall_time(bool has_appended, TimePoint now);
   void abort_requests();
 
   Context& context_;
@@ -112,6 +116,8 @@ class WriteQueue {
   size_t shared_read_credit_ = 0;
   TimePoint whole_record_time_ = TimePoint::min();
   std::optional<TimePoint> large_refusal_time_;  // Since when a large request has found no journal space.
+  std::optional<TimePoint>
+      stall_time_;  // Since when requests are refused, and the set holds only undestageable blocks.
   bool is_starved_ = false;
   bool is_waiting_for_space_ = false;
   bool is_sleeping_ = false;

@@ -60,7 +60,11 @@ Task<Status> Checkpointer::commit_checkpoint(TimePoint deadline, Urgency urgency
 
 Task<Status> Checkpointer::wait_for_lease(TimePoint deadline) {
   const auto is_finished = [&] { return has_lease() || context_.scope.is_stopped(); };
-  if (co_await sessions_.wait_for_request(progressed_, is_finished, deadline) && !context_.scope.is_stopped())
+  const auto is_blocked = [this] {
+    return sessions_.get_connected_members().get_count() <= context_.layout.parity_count;
+  };
+  if (co_await sessions_.wait_for_request(progressed_, is_finished, deadline, is_blocked) &&
+      !context_.scope.is_stopped())
     co_return Status{};
   co_return context_.make_wait_error(fmt::format("a lease from {} members", context_.layout.parity_count + 1));
 }

@@ -51,15 +51,6 @@ Task<> monitor_latencies(MemberTable& table) {
     }
     std::ranges::sort(means);
     for (const uint32_t member : compared_members) judge_latency(table, member, means[(means.size() - 1) / 2]);
-    // While the journal is full, no request measures a member, which then keeps its count.
-    BitMask slow_members;
-    for (const uint32_t member : table.layout.get_all_members()) {
-      if (table.slots[member].latency.high_interval_count != 0) slow_members.insert(member);
-    }
-    if (!slow_members.is_empty() &&
-        (slow_members | table.sessions.get_lost_members()).get_count() > table.layout.parity_count) {
-      table.context.outage_time = get_time();
-    }
   }
 }
 

@@ -88,9 +88,6 @@ Task<> Membership::supervise() {
 // Recovery repeats its reads until they succeed, so they must not fail fast.
 void Membership::report_outage() {
   sessions_.set_outage(is_in_service_ && !is_recovery_blocked_ && sessions_.has_excess_loss());
-  // The first call after an excess loss records when it ended.
-  const bool had_excess_loss = std::exchange(has_excess_loss_, sessions_.has_excess_loss());
-  if (had_excess_loss || has_excess_loss_) context_.outage_time = get_time();
 }
 
 void Membership::set_recovery_blocked(bool is_blocked) {

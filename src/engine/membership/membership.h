@@ -84,7 +84,6 @@ class Membership {
   TimePoint serving_time_;                // When the controller was last able to serve.
   bool is_in_service_ = false;
   bool is_recovery_blocked_ = false;
-  bool has_excess_loss_ = false;  // At the last report_outage().
 
   mutable std::mutex view_mutex_;
   std::shared_ptr<const MembershipView> view_;

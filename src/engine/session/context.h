@@ -84,10 +84,6 @@ struct Context {
   Counters& counters;
   const EventHandler event_handler;
   Scope scope;
-  // When a write to any volume, or a part of a large one, recently committed.
-  alignas(64) std::atomic<TimePoint> commit_time = TimePoint::min();
-  // When more than p members were last lost or much slower than the others.
-  alignas(64) std::atomic<TimePoint> outage_time = TimePoint::min();
 };
 
 }  // namespace ecvol

@@ -62,15 +62,6 @@ void Sessions::end_session(uint32_t slot, SessionId session_id, const std::strin
   changed.notify_all();
 }
 
-// A request may wait for any thread (P7). In an outage it waits for the disks, and its error must not be late (P4).
-Duration Sessions::get_paused_duration(TimePoint start_time, TimePoint now) const {
-  Duration duration = pause_detector.get_paused_duration(start_time, now);
-  if (has_excess_loss()) return duration;
-  for (const PauseDetector* detector : thread_pause_detectors_)
-    duration = std::max(duration, detector->get_paused_duration(start_time, now));
-  return duration;
-}
-
 std::string Sessions::get_end_reason(uint32_t slot) const {
   const std::lock_guard lock(mutex_);
   return slots_[slot].end_reason;

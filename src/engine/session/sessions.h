@@ -69,19 +69,17 @@ class Sessions {
     return out_of_sync_members.load() | (context_.layout.get_all_members() - get_connected_members());
   }
   bool has_excess_loss() const { return get_lost_members().get_count() > context_.layout.parity_count; }
-  // Whether a request gives up waiting. While more than p members are lost it does so a quarter of the I/O timeout
-  // before `deadline`, because the client's bound (P4) includes the transfer of payloads, which precedes the timeout.
-  // A pause of the controller postpones `deadline` by its duration, and outside an outage so does that of one thread.
-  bool try_expire_request(TimePoint deadline, TimePoint now) {
-    deadline = postpone_deadline(deadline, now);
-    if (now < deadline && (now < get_outage_deadline(deadline) || !has_excess_loss())) return false;
+  // The only rule by which a waiting request fails (P4): it is blocked now, and three quarters of the I/O timeout that
+  // ends at `deadline` have passed. The last quarter is for the transfer of payloads, which the client's bound
+  // includes.
+  bool try_expire_request(TimePoint deadline, TimePoint now, bool is_blocked) {
+    if (!is_blocked || now < get_expiry_time(deadline)) return false;
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
   }
   // The next time at which try_expire_request() is to be called.
   TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
-    deadline = postpone_deadline(deadline, now);
-    return now < get_outage_deadline(deadline) || has_excess_loss() ? get_outage_deadline(deadline) : deadline;
+    return now < get_expiry_time(deadline) ? get_expiry_time(deadline) : now + context_.timeouts.expiry_check_interval;
   }
   // Once a request has expired in an outage, the others that the outage blocks fail at once. They may have been queued
   // behind it where the engine could not see them, and that time counts toward P4's bound.
@@ -95,11 +93,12 @@ class Sessions {
   // The control thread reports whether the set is in service with more than p members lost.
   void set_outage(bool is_outage);
   // Notifier::wait_until() for a request.
-  template <typename Predicate>
-  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline) {
+  template <typename Predicate, typename BlockedPredicate>
+  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline,
+                              BlockedPredicate is_blocked) {
     if (is_refusing_waits()) co_return predicate();
     while (!co_await notifier.wait_until(predicate, get_wake_time(deadline, get_time()))) {
-      if (try_expire_request(deadline, get_time())) co_return false;
+      if (context_.scope.is_stopped() || try_expire_request(deadline, get_time(), is_blocked())) co_return false;
     }
     co_return true;
   }
@@ -136,13 +135,7 @@ class Sessions {
     DiskActivity activity;
   };
 
-  TimePoint get_outage_deadline(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
-  TimePoint postpone_deadline(TimePoint deadline, TimePoint now) const {
-    // The heartbeats end when the scope stops.
-    if (now < get_outage_deadline(deadline) || context_.scope.is_stopped()) return deadline;
-    return deadline + get_paused_duration(deadline - context_.options.io_timeout, now);
-  }
-  Duration get_paused_duration(TimePoint start_time, TimePoint now) const;
+  TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
   void change_outage_state(OutageState expected, OutageState next) {
     outage_state_.compare_exchange_strong(expected, next);
   }

@@ -13,6 +13,7 @@ struct Timeouts {
         stuck_request_timeout(4 * options.absence_timeout),
         failed_read_retry_interval(64 * options.absence_timeout),
         outage_margin(options.io_timeout / 4),
+        expiry_check_interval(options.io_timeout / 450),
         supervision_interval(options.absence_timeout / 4),
         min_reconnect_delay(options.lease_duration / 64),
         max_reconnect_delay(options.lease_duration / 4),
@@ -52,9 +53,10 @@ struct Timeouts {
   // For a request or a connection that a disk passes over while it answers later requests.
   Duration stuck_request_timeout;
   Duration failed_read_retry_interval;  // Until a block whose reads end the session is read again.
-  // In an outage a request fails this much early, because the client's bound (P4) includes the payload's transfer.
+  // A blocked request fails this much early, because the client's bound (P4) includes the payload's transfer.
   Duration outage_margin;
-  Duration supervision_interval;  // While every member is in sync.
+  Duration expiry_check_interval;  // From then on, a request tests this often whether it is blocked.
+  Duration supervision_interval;   // While every member is in sync.
 
   Duration min_reconnect_delay;
   Duration max_reconnect_delay;      // After failed attempts. A standby waits four times as long.
@@ -92,7 +94,7 @@ struct Timeouts {
 
   Duration commit_allowance;        // The part of the I/O timeout that a change needs for one commit.
   Duration late_request_duration;   // A large request that is older runs more of its parts at once.
-  Duration zero_admission_timeout;  // Without a commit for this time, zeros no longer wait for their budget.
+  Duration zero_admission_timeout;  // Then zeros no longer wait for their budget.
   Duration max_zeroing_step_duration;
   Duration placeholder_delay;          // An undecodable row waits this long for its unreadable blocks.
   Duration irreversible_loss_delay;    // It waits this long if no checksum entry can undo the loss.

@@ -89,7 +89,6 @@ Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t vol
   // The volume's reservation guarantees an extent, which is free or being zeroed.
   const auto is_zeroed = [this] { return !free_extents_.empty() || freeing_extent_count_ == blocked_extent_count_; };
   while (!is_zeroed()) {
-    services_.is_waiting_for_zeroing = true;
     if (!co_await context_.scope.wait_until(changed_, is_zeroed)) co_return context_.make_wait_error("a free extent");
   }
   if (free_extents_.empty()) co_return absl::ResourceExhaustedError("no extent is free");
@@ -233,7 +232,6 @@ Task<> Catalog::zero_extents() {
       trimmed_extents_.erase(extent);
     }
     freeing_extent_count_ -= extents.size();
-    if (freeing_extent_count_ == blocked_extent_count_) services_.is_waiting_for_zeroing = false;
     update_totals();
   }
 }

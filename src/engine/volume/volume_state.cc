@@ -68,7 +68,7 @@ Task<Status> VolumeState::wait_for_failed_writes(RowRange blocks, TimePoint dead
     return std::ranges::none_of(
         entries_, [&](const WriteEntry& entry) { return entry.is_failed && entry.blocks.overlaps(blocks); });
   };
-  if (co_await services_.sessions.wait_for_request(changed_, is_resolved, deadline)) co_return Status{};
+  if (co_await wait_for_writes(changed_, is_resolved, deadline)) co_return Status{};
   co_return context_.make_wait_error("the outcome of a failed write to the same range");
 }
 
@@ -153,7 +153,7 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t of
   co_return runs;
 }
 
-Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint& deadline) {
+Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint deadline) {
   using State = ExtentMap::State;
   // The caller's entry keeps further releases off these extents.
   for (const State pending_state : {State::kReleasing, State::kAllocating}) {
@@ -162,14 +162,8 @@ Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint& deadline) {
       if (extent_map_.get_state(index) == State::kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(index));
     }
     const auto is_finished = [&] { return !extent_map_.has_state(blocks, pending_state); };
-    while (!co_await services_.sessions.wait_for_request(changed_, is_finished, deadline)) {
-      if (services_.is_waiting_for_zeroing && services_.sessions.has_quorum() &&
-          !services_.sessions.is_failing_fast()) {
-        deadline = context_.get_io_deadline();
-      } else if (!try_extend_deadline(deadline)) {
-        co_return context_.make_wait_error("the allocation of an extent");
-      }
-    }
+    if (!co_await wait_for_writes(changed_, is_finished, deadline))
+      co_return context_.make_wait_error("the allocation of an extent");
   }
   if (extent_map_.has_state(blocks, State::kUnmapped))
     co_return context_.make_wait_error("the allocation of an extent");

@@ -35,7 +35,6 @@ struct VolumeServices {
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
-  std::atomic<bool> is_waiting_for_zeroing = false;        // Allocations are limited by the zeroing of deleted volumes.
   alignas(64) std::atomic<uint64_t> dirty_zero_bytes = 0;  // Of the requests that have passed a zeroing queue.
   std::atomic<TimePoint> next_scan_time{};                 // Limits the rate of all volumes' scan_extent() together.
 };
@@ -99,10 +98,14 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
-  Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint& deadline);
-  void extend_deadline(TimePoint& deadline) const;
-  bool try_extend_deadline(TimePoint& deadline) const;
-  Task<Status> map_extents(RowRange blocks, TimePoint& deadline);
+  Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint deadline);
+  // Whether a request that waits for a commit, for space or for another such request is blocked (P4).
+  bool are_writes_blocked() const;
+  template <typename Predicate>
+  Task<bool> wait_for_writes(Notifier& notifier, Predicate predicate, TimePoint deadline) {
+    return services_.sessions.wait_for_request(notifier, predicate, deadline, [this] { return are_writes_blocked(); });
+  }
+  Task<Status> map_extents(RowRange blocks, TimePoint deadline);
   Task<> allocate_extent(uint32_t volume_extent);
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
                                                      TimePoint deadline);
@@ -123,7 +126,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<> release_extents(std::vector<uint64_t> volume_extents);
   bool is_ending() const { return is_retired_ || services_.is_closed || context_.scope.is_stopped(); }
 
-  Task<Status> wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint& deadline);
+  Task<Status> wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint deadline);
   // Counts the request in `dirty_zero_bytes` until it is destaged.
   Task<> charge_dirty_zeros(std::shared_ptr<VolumeState> self, std::shared_ptr<WriteRequest> request);
   // Takes each write when it ends.
@@ -146,8 +149,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::list<size_t> read_counts_{0};
   uint64_t first_read_epoch_ = 0;
   WriteStream stream_;
-  WriteEntries entries_;                      // In arrival order.
-  TimePoint commit_time_ = TimePoint::min();  // Of this volume's latest write.
+  WriteEntries entries_;  // In arrival order.
   uint64_t zeroing_round_ = 0;
   size_t unqueued_count_ = 0;
   size_t failed_count_ = 0;

@@ -70,16 +70,15 @@ Task<Status> VolumeState::journal_zeros(RowRange blocks, WriteEntries::iterator 
 // The extents and the blocks at the ends change in different journals. So one change of the catalog commits the trim,
 // and its blocks read as zeros until both are done. The entry is never queued, so later writes wait until then (V8).
 Task<Status> VolumeState::trim_blocks(RowRange blocks, WriteEntries::iterator position) {
-  TimePoint deadline = context_.get_io_deadline();
+  const TimePoint deadline = context_.get_io_deadline();
   const auto entry = entries_.insert(position, {.blocks = blocks, .kind = WriteKind::kTrim});
   ++unqueued_count_;
   absl::Cleanup removal = [&] { remove_entry(entry); };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
   if (!services_.is_map_complete || extent_map_.count_mapped_blocks(get_whole_extent_blocks(blocks)) == 0)
     co_return co_await journal_zeros(blocks, entry);
-  while (!co_await services_.sessions.wait_for_request(changed_, [this] { return !is_trimming_; }, deadline)) {
-    if (!try_extend_deadline(deadline)) co_return context_.make_wait_error("an earlier trim");
-  }
+  if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline))
+    co_return context_.make_wait_error("an earlier trim");
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
 
@@ -90,9 +89,7 @@ Task<Status> VolumeState::trim_blocks(RowRange blocks, WriteEntries::iterator po
   ++unqueued_count_;
   context_.scope.get_tasks().spawn(run_trim(shared_from_this(), trim_entry, state));
   const auto has_ended = [&] { return *state == TrimState::kRefused || *state == TrimState::kFinished; };
-  while (!co_await services_.sessions.wait_for_request(changed_, has_ended, deadline) &&
-         try_extend_deadline(deadline)) {
-  }
+  co_await wait_for_writes(changed_, has_ended, deadline);
   if (*state == TrimState::kRefused) co_return co_await journal_zeros(blocks, entry);
   if (*state != TrimState::kSubmitted) co_return Status{};
   trim_entry->is_failed = true;
@@ -117,7 +114,6 @@ Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self,
   }
   if (*state == TrimState::kCommitted) {
     trimmed_blocks_ = entry->blocks;
-    context_.commit_time = commit_time_ = get_time();
     changed_.notify_all();
     if (co_await apply_trim(entry)) trimmed_blocks_ = {};
     *state = TrimState::kFinished;
@@ -142,16 +138,14 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
   co_return false;
 }
 
-Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint& deadline) {
-  while (!co_await services_.sessions.wait_for_request(ticket.changed, [&] { return ticket.has_turn(); }, deadline)) {
-    if (!try_extend_deadline(deadline)) co_return context_.make_wait_error("earlier zero writes");
-  }
-  // Zeros count as dirty data, and leave most of that budget to the writes. If nothing has committed for a while, they
-  // delay no write, and their commit extends the deadlines of the requests behind them.
-  const TimePoint start_time = deadline - context_.options.io_timeout;
+Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint deadline) {
+  if (!co_await wait_for_writes(ticket.changed, [&] { return ticket.has_turn(); }, deadline))
+    co_return context_.make_wait_error("earlier zero writes");
+  // Zeros count as dirty data, and leave most of that budget to the writes.
+  const TimePoint admission_time = get_time() + context_.timeouts.zero_admission_timeout;
   const auto is_admitted = [&] {
-    return services_.dirty_zero_bytes < context_.options.max_dirty_bytes / 4 || !services_.sessions.has_quorum() ||
-           get_time() >= std::max(start_time, context_.commit_time.load()) + context_.timeouts.zero_admission_timeout;
+    return services_.dirty_zero_bytes < context_.options.max_dirty_bytes / 4 || are_writes_blocked() ||
+           get_time() >= admission_time;
   };
   while (!is_admitted() && co_await context_.scope.sleep_for(kBudgetPollInterval)) {
   }

@@ -12,8 +12,6 @@ constexpr uint64_t kMaxSmallWriteSize = 64 * kKiB;
 constexpr size_t kCopyBlockCount = 64;
 // A zero write of more mapped blocks waits in the lane's zeroing queue.
 constexpr uint64_t kMaxUnqueuedZeroBlockCount = 32;
-// All lanes share the commit time, so each one stores it at most this often.
-constexpr Duration kCommitTimeResolution = 1ms;
 
 Task<> copy_payload(std::span<BlockWrite> writes, const uint8_t* data) {
   for (size_t index = 0; index < writes.size(); ++index) {
@@ -44,7 +42,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     co_return co_await confirm_error(status);
   if (length == 0) co_return Status{};
   const TimePoint start_time = get_time();
-  TimePoint deadline = start_time + context_.options.io_timeout;
+  const TimePoint deadline = start_time + context_.options.io_timeout;
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
   const bool is_zeros = source.data == nullptr && !source.is_stored_value;
@@ -62,12 +60,12 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   std::optional<ZeroingQueue::Ticket> ticket;
   if (is_zeros && mapped_block_count > kMaxUnqueuedZeroBlockCount)
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_zeroing_turn(ticket.emplace(zeroing_queue_, zeroing_round_), deadline));
-  // The waits above may have left no time for a read or for the lease.
-  if (reads_old_data || is_zeros) extend_deadline(deadline);
   Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
-  if (lane_.needs_destage_check(stream_.account))
+  // The zeros at the ends of a committed trim cannot be refused.
+  const bool is_part_of_trim = position != entries_.end() && position->kind == WriteKind::kTrim;
+  if (!is_part_of_trim && lane_.needs_destage_check(stream_.account))
     ECVOL_CO_RETURN_IF_ERROR(co_await lane_.check_destage(*writes, deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
@@ -81,12 +79,11 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   while (!request->is_finished()) {
     co_await request->finished.wait(request->finished.get_ticket(),
                                     services_.sessions.get_wake_time(deadline, get_time()));
-    if (!request->is_finished() && !try_extend_deadline(deadline)) break;
+    if (!request->is_finished() && services_.sessions.try_expire_request(deadline, get_time(), are_writes_blocked()))
+      break;
   }
   if (request->state == WriteRequest::State::kCommitted) {
-    const TimePoint now = commit_time_ = get_time();
-    if (now - kCommitTimeResolution > context_.commit_time.load(std::memory_order_relaxed))
-      context_.commit_time.store(now, std::memory_order_relaxed);
+    const TimePoint now = get_time();
     if (is_zeros) entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
     (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes).record_latency(now - start_time);
     co_return Status{};
@@ -100,34 +97,20 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   co_return context_.make_wait_error("the journal");
 }
 
-// An overload slows writes down and fails none (J4): the timeout applies only once the set's writes stop committing.
-// With more than p members lost or slow, a wait is an outage (P4), and only this volume's commits extend it.
-// That holds for io_timeout after the outage, so it covers every write that waited during the outage.
-void VolumeState::extend_deadline(TimePoint& deadline) const {
-  // A record that was in flight can still commit during an outage, which must not delay the errors (P4).
-  if (!services_.sessions.has_quorum()) return;
-  const bool is_outage =
-      services_.sessions.has_excess_loss() || get_time() < context_.outage_time.load() + context_.options.io_timeout;
-  deadline =
-      std::max(deadline, (is_outage ? commit_time_ : context_.commit_time.load()) + context_.timeouts.commit_allowance);
-}
-
-bool VolumeState::try_extend_deadline(TimePoint& deadline) const {
-  extend_deadline(deadline);
-  return !services_.sessions.is_refusing_waits() && !services_.sessions.try_expire_request(deadline, get_time());
+// With more than p members lost, either no record commits or the tails cannot move. An overload blocks nothing (J12).
+bool VolumeState::are_writes_blocked() const {
+  return services_.sessions.has_excess_loss() || lane_.get_write_queue().is_blocked_by_damage();
 }
 
 // The lane keeps the order of queued writes. A write that reads the old data also needs the earlier ones committed.
 Task<Status> VolumeState::wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data,
-                                                  TimePoint& deadline) {
+                                                  TimePoint deadline) {
   const auto is_next = [&] {
     return std::none_of(std::reverse_iterator(entry), entries_.rend(), [&](const WriteEntry& earlier) {
       return (reads_old_data || !earlier.is_queued) && earlier.blocks.overlaps(entry->blocks);
     });
   };
-  do {
-    if (co_await services_.sessions.wait_for_request(changed_, is_next, deadline)) co_return Status{};
-  } while (try_extend_deadline(deadline));
+  if (co_await wait_for_writes(changed_, is_next, deadline)) co_return Status{};
   co_return context_.make_wait_error("an earlier write to the same block");
 }
 
