@@ -172,7 +172,7 @@ void Channels::end_session(uint32_t slot, SessionId session_id, const std::strin
       continue;
     }
     std::ranges::copy_if(request.list_ranges(), std::back_inserter(ranges),
-                         [this](ByteRange range) { return range.offset >= context_.layout.get_row_offset(0); });
+                         [this](ByteRange range) { return range.offset >= context_.layout.get_segment_offset(0); });
   }
   sessions_.get_activity(slot).failed_reads.record_failure(ranges, get_time(),
                                                            context_.timeouts.failed_read_retry_interval);
