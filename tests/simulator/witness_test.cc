@@ -226,6 +226,41 @@ TEST(WitnessTest, RowThatLacksMoreThanPMembersLosesNothingWhenTheyReturn) {
   set.verify_set();
 }
 
+// Returns the time for which the stop refuses clients.
+Duration measure_failing_stop(TestSet& set) {
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_FALSE(set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)).ok());
+  return set.get_scheduler().get_time() - start_time;
+}
+
+TEST(BlockedStopTest, DoesNotWaitForAnUndeterminedRow) {
+  RowSet set;
+  for (const uint32_t position : {kFirstParity, kSecondParity}) set.delay_row_writes(position);
+  set.write_position(0);
+  set.cut_power();
+  set.set_powered({0, 1}, false);
+  set.get_row_disk(2).add_read_fault(set.home.disk_block, 1, {});
+  set.restart_controller();
+  ASSERT_EQ(set.get_counter("undetermined_rows"), 1);
+  EXPECT_LE(measure_failing_stop(set), set.get_cluster().get_options().engine.lease_duration);
+  set.get_row_disk(2).clear_read_faults();
+  set.set_powered({0, 1}, true);
+  set.restart_controller();
+  set.verify_set();
+}
+
+TEST(BlockedStopTest, DoesNotWaitForMoreThanPHungDisks) {
+  RowSet set;
+  set.write_position(0);
+  for (const uint32_t position : {0U, kFirstParity, kSecondParity})
+    set.get_row_disk(position).set_delay_function([](const OperationInfo&) { return Duration(3s); });
+  const EngineOptions& options = set.get_cluster().get_options().engine;
+  EXPECT_LE(measure_failing_stop(set), 2 * options.absence_timeout + options.lease_duration);
+  set.set_delay_function(nullptr);
+  set.restart_controller();
+  set.verify_set();
+}
+
 TEST(WitnessTest, DamageBeyondPStaysInItsRow) {
   RowSet set;
   for (const uint32_t position : {kFirstParity, kSecondParity}) set.delay_row_writes(position);

@@ -20,6 +20,7 @@ class UndeterminedRows {
     const auto entry = positions_.find(row);
     return entry != positions_.end() ? entry->second : BitMask{};
   }
+  bool is_empty() const { return row_count_.load() == 0; }
   bool contains(uint64_t row) const { return !get_unknown_positions(row).is_empty(); }
 
   // Precedes all reads of the row.

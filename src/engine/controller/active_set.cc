@@ -310,10 +310,24 @@ Task<Status> ActiveSet::accept_journal_loss() {
   co_return Status{};
 }
 
+// Nobody serves during a drain, so one that needs a lost member leaves the journal to the next controller (P7).
+Task<> ActiveSet::abort_blocked_drain() {
+  TimePoint unblocked_time = get_time();
+  while (co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) {
+    if (!sessions_.has_excess_loss() && budget_.undestageable_bytes == 0 && array_.undetermined_rows.is_empty())
+      unblocked_time = get_time();
+    if (get_time() < unblocked_time + context_.timeouts.max_reconnect_delay) continue;
+    context_.emit_event(EventSeverity::kWarning, "daemon_stopping",
+                        "the destage needs a lost member, so the next controller has to recover the journal");
+    context_.scope.stop();
+  }
+}
+
 Task<Status> ActiveSet::drain() {
   if (!is_serving() || !sessions_.has_quorum()) {
     co_return absl::UnavailableError("the set is not in service, so the next start has to recover it");
   }
+  context_.scope.get_tasks().spawn(abort_blocked_drain());
   const TimePoint deadline = get_time() + context_.timeouts.drain_timeout;
   ECVOL_CO_RETURN_IF_ERROR(co_await catalog_->drain(deadline));
   if (!co_await checksum_store_.drain(deadline)) co_return context_.make_wait_error("the checksum log");

@@ -67,6 +67,7 @@ class ActiveSet {
   Task<Status> load_catalog(bool has_slow_members);
   Task<> start_walker();
   Task<> add_checksum_table();
+  Task<> abort_blocked_drain();
   void set_recovery_problem(std::string problem);
   uint64_t count_requests() const;
   PacerInputs read_pacer_inputs() const;
