@@ -25,7 +25,7 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   ECVOL_CO_RETURN_IF_ERROR(address.status());
   // An identity gets the same refusal whether another tenant's volume exists or not.
   const auto hide_error = [&](const Status& error) {
-    if (error.code() != ErrorCode::kNotFound && error.code() != ErrorCode::kPermissionDenied) return error;
+    if (!absl::IsNotFound(error) && !absl::IsDataLoss(error) && !absl::IsPermissionDenied(error)) return error;
     ECVOL_RETURN_IF_ERROR(get_policy()->authorize_client(request.client, address->name).status());
     return make_error(ErrorCode::kNotFound, "volume '{:.200}' does not exist",
                       format_volume_address({.name = address->name, .identity = address->identity}));

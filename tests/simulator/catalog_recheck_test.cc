@@ -9,7 +9,7 @@ namespace {
 TEST(CatalogRecheckTest, VolumesReturnWhenTheCatalogIsReadableAgain) {
   for (const Duration duration : {300ms, 3000ms}) {
     TestSet set(3, 2);
-    set.create_full_volume();
+    VolumeModel& volume = set.create_full_volume();
     const Layout layout = read_superblock(set.get_disk(0))->layout;
     for (const uint32_t index : {0, 1, 2, 3}) {
       set.get_disk(index).add_read_fault(layout.get_row_offset(0) / kBlockSize,
@@ -17,8 +17,11 @@ TEST(CatalogRecheckTest, VolumesReturnWhenTheCatalogIsReadableAgain) {
     }
     set.restart_controller();
     EXPECT_TRUE(set.get_status().is_catalog_damaged);
+    EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kDataLoss);
     set.run_for(duration);
     for (const uint32_t index : {0, 1, 2, 3}) set.get_disk(index).clear_read_faults();
+    set.run_for(set.get_cluster().get_reply_bound());
+    EXPECT_EQ(set.read_blocks(volume, 0), Status());
     set.wait_until([](const SetStatus& status) {
       return status.state == SetState::kHealthy && !status.is_catalog_damaged && status.bad_block_count == 0;
     });

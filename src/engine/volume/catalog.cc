@@ -138,6 +138,9 @@ Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
     // A volume loses its name when its deletion starts.
     if (found != entries_.end() && volume_ids_.contains(found->second.volume.name)) return &found->second;
   }
+  if (totals_.is_damaged)
+    return make_error(ErrorCode::kDataLoss, "volume {} is not in the intact part of the damaged catalog",
+                      quote_name(name));
   return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
 }
 

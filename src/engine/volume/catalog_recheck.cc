@@ -5,13 +5,19 @@
 namespace ecvol {
 namespace {
 
-uint64_t count_catalog_marks(const Array& array) {
+constexpr size_t kMaxQueuedRowCount = 16;  // For each member and mark.
+
+// Has windows read the first marked rows of the catalog again, and returns the number of its marks.
+uint64_t queue_marked_rows(Array& array) {
   const Layout& layout = array.context.layout;
   const RowRange rows{0, layout.get_first_volume_extent() * layout.get_extent_row_count()};
   uint64_t mark_count = 0;
   for (const uint32_t member : layout.get_all_members()) {
-    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost})
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
       mark_count += array.validity.count_marks(member, mark, rows);
+      for (const uint64_t row : array.validity.list_marks(member, mark, rows, kMaxQueuedRowCount))
+        array.queue_row_verification(row);
+    }
   }
   return mark_count;
 }
@@ -20,10 +26,11 @@ uint64_t count_catalog_marks(const Array& array) {
 
 Task<> end_term_if_catalog_recovers(Array& array, Lane& lane, std::function<bool()> is_damaged) {
   Context& context = array.context;
-  uint64_t previous_count = count_catalog_marks(array);
-  while (is_damaged()) {
-    if (!co_await context.scope.sleep_for(context.timeouts.min_repair_pass_interval)) co_return;
-    const uint64_t mark_count = count_catalog_marks(array);
+  if (!is_damaged()) co_return;
+  uint64_t previous_count = queue_marked_rows(array);
+  while (co_await context.scope.sleep_for(context.timeouts.min_repair_pass_interval)) {
+    if (!is_damaged()) co_return;
+    const uint64_t mark_count = queue_marked_rows(array);
     if (mark_count < previous_count) {
       CatalogStore store(array, lane);
       if (!(co_await store.load_blocks(context.get_io_deadline())).ok()) continue;
