@@ -63,12 +63,13 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
   add_request_flag(replace, "--accept-data-loss", arguments, "accept_data_loss",
                    "Give up an unreachable member although some blocks need it; they become bad blocks");
   add_request_flag(replace, "--yes", arguments, "is_confirmed",
-                   "Copy a working member although another is unreachable");
+                   "Replace a working or offline member although another one is lost");
 
-  add_index_argument(
+  CLI::App& cancel =
       add_disk_command({"cancel", "Cancel a member's copy or rebuild, and release the new disk", "ecvol disk cancel 3"},
-                       "Cancelled the replacement of member {index}."),
-      arguments);
+                       "Cancelled the replacement of member {index}.");
+  add_index_argument(cancel, arguments);
+  add_request_flag(cancel, "--yes", arguments, "is_confirmed", "End a rebuild although the set has no redundancy");
 
   CLI::App& offline = add_disk_command({"offline", "Stop using a member, for maintenance", "ecvol disk offline 3"},
                                        "Member {index} is offline.");

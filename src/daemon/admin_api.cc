@@ -119,7 +119,8 @@ void AdminApi::add_disk_operations() {
                                                               !arguments.read_value<bool>("is_confirmed", false)));
   };
   operations_["disk/cancel"] = [this](RequestArguments& arguments) {
-    return run_change(arguments, controller_.cancel_replacement(arguments.read_value<uint32_t>("index")));
+    return run_change(arguments, controller_.cancel_replacement(arguments.read_value<uint32_t>("index"),
+                                                                !arguments.read_value<bool>("is_confirmed", false)));
   };
   operations_["disk/online"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.set_disk_online(arguments.read_value<uint32_t>("index"),

@@ -112,6 +112,28 @@ Task<> FaultInjector::replace_working_disk() {
   monitor_.end_fault(disk);
 }
 
+// The pause stands for the hours of a real rebuild.
+Task<> FaultInjector::return_replaced_disks() {
+  const Disks disks = select_disks_to_destroy();
+  if (disks.empty()) co_return;
+  record_fault("return_replaced_disks", disks);
+  for (SimulatedDisk* disk : disks) disk->power_off();
+  for (SimulatedDisk* disk : disks) {
+    const std::optional<uint32_t> index = find_member_index(*disk);
+    if (index) co_await repair_member(monitor_.get_status().members[*index]);
+  }
+  co_await sleep_for(random_.draw_duration({}, options_.absence_timeout / 2));
+  (co_await call_active_node("pause rebuild", [](Controller& controller) {
+    return controller.set_rebuild_paused(true);
+  })).IgnoreError();
+  for (SimulatedDisk* disk : disks) disk->power_on();
+  co_await sleep_for(
+      random_.draw_duration(options_.absence_timeout, options_.spare_timeout + 3 * options_.absence_timeout));
+  co_await crash_controller_sometimes();
+  release_disks(disks);
+  co_await resume_rebuild();
+}
+
 // A real copy lasts much longer than the spare timeout. This one does because the rebuild is paused.
 Task<> FaultInjector::interrupt_long_copy() {
   const Status status = co_await call_active_node(
@@ -124,6 +146,7 @@ Task<> FaultInjector::interrupt_long_copy() {
     Disks targets = monitor_.get_set_disks();
     std::erase_if(targets, [&](SimulatedDisk* disk) { return find_member_index(*disk) || monitor_.has_fault(*disk); });
     if (!targets.empty() && monitor_.count_lost_members(targets) <= parity_count_) {
+      targets.resize(1);
       record_fault("interrupt_long_copy", targets);
       monitor_.begin_fault(*targets[0]);
       co_await interrupt_disk(*targets[0], {}, draw_fault_duration());

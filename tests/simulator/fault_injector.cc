@@ -45,6 +45,7 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
       {&FaultInjector::blank_disks, 5},
       {&FaultInjector::roll_disk_back, 5},
       {&FaultInjector::replace_working_disk, 3},
+      {&FaultInjector::return_replaced_disks, 4},
       {&FaultInjector::interrupt_long_copy, 2},
       {&FaultInjector::add_media_errors, 4},
       {&FaultInjector::flip_bits, 4},

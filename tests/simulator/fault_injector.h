@@ -81,6 +81,7 @@ class FaultInjector {
   Task<> blank_disks();
   Task<> roll_disk_back();
   Task<> replace_working_disk();
+  Task<> return_replaced_disks();
   Task<> interrupt_long_copy();
   Task<> add_media_errors();
   void add_excess_media_errors();

@@ -140,12 +140,14 @@ void Array::distribute_writes(const BatchPointer& batch, std::vector<HomeWrites>
     part.on_settled = [batch] { batch->finish_part(); };
     post_writes(slot, std::move(part));
   };
-  const IncomingCopy copy = sessions.incoming_copy;
   for (HomeWrites& part : parts) {
     const uint32_t member = part.member;
+    // This precedes the test for a copy, so one that resumes later waits for the write (M13).
+    part.pending_token = sessions.get_pending_writes(member).add_write();
+    const IncomingCopy copy = sessions.incoming_copy;
     if (copy.serial != 0 && copy.member == member)
-      post_part(context.layout.get_incoming_slot(),
-                {member, part.batch_id, part.writes, part.zeroed_rows, copy, nullptr, nullptr});
+      post_part(context.layout.get_incoming_slot(), {member, part.batch_id, part.writes, part.zeroed_rows, copy,
+                                                     nullptr, nullptr, PendingWrites::copy_token(part.pending_token)});
     post_part(member, std::move(part));
   }
   finish_flush(batch);

@@ -26,6 +26,7 @@ struct HomeWrites {
   // superseded or omitted.
   absl::AnyInvocable<void(bool has_omission)> on_flushed;
   Callback on_settled;
+  PendingWrites::Token pending_token{};
 };
 
 // Belongs to the executor of its channels. It has one round of writes outstanding and writes only a block's newest

@@ -41,6 +41,16 @@ SetStatus ActiveSet::get_status() const {
   checkpoint.id.term = context_.term;
   checkpoint.scrub = view->committed.scrub;
   if (view->committed.checksums.geometry.exists()) checkpoint.checksums = view->committed.checksums;
+  // A disk keeps its cursor when it moves to another slot.
+  const auto get_committed_cursor = [&](const Uuid& disk_uuid) -> uint64_t {
+    for (const AlternateRecord& alternate : view->committed.alternates) {
+      if (alternate.disk.disk_uuid == disk_uuid) return alternate.disk.cursor;
+    }
+    const std::optional<uint32_t> slot = view->committed.find_slot(disk_uuid);
+    return slot ? committed_slots[*slot].cursor : 0;
+  };
+  for (AlternateRecord& alternate : checkpoint.alternates)
+    alternate.disk.cursor = get_committed_cursor(alternate.disk.disk_uuid);
   BitMask connected;
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     MemberRecord& record = checkpoint.slots[slot];
@@ -51,7 +61,7 @@ SetStatus ActiveSet::get_status() const {
     const bool is_committed = slot < committed_slots.size() && committed_slots[slot].disk_uuid == record.disk_uuid;
     // A finished copy was complete before the switch.
     if (!is_committed && !record.is_rebuilding) continue;
-    record.cursor = is_committed ? committed_slots[slot].cursor : 0;
+    record.cursor = get_committed_cursor(record.disk_uuid);
     record.is_out_of_sync |= !is_committed || committed_slots[slot].is_out_of_sync;
     record.is_rebuilding |= !is_committed || committed_slots[slot].is_rebuilding;
   }
@@ -80,7 +90,8 @@ SetStatus ActiveSet::get_status() const {
       member.reason = state.get_reason();
       if (state.is_in_state(ConnectionState::kFailed)) member.state = MemberState::kFailed;
     }
-    if (!member.rebuild) continue;
+    const bool is_copy_waiting = !member.incoming_address.empty() && checkpoint.find_alternate(index) != nullptr;
+    if (!member.rebuild || is_copy_waiting) continue;
     const uint32_t slot = member.incoming_address.empty() ? index : layout.get_incoming_slot();
     RebuildStatus& rebuild = *member.rebuild;
     rebuild.cursor_bytes = std::max(rebuild.checkpoint_bytes, validity_.get_cursor(slot) * kBlockSize);

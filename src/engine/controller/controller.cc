@@ -367,9 +367,9 @@ Task<Status> Controller::replace_disk(uint32_t index, std::string address, Repla
   });
 }
 
-Task<Status> Controller::cancel_replacement(uint32_t index) {
-  return implementation_->run_operation(Implementation::Requirement::kService, [index](const ActivePointer& active) {
-    return active->get_membership().get_commands().cancel_replacement(index);
+Task<Status> Controller::cancel_replacement(uint32_t index, bool needs_confirmation) {
+  return implementation_->run_operation(Implementation::Requirement::kService, [=](const ActivePointer& active) {
+    return active->get_membership().get_commands().cancel_replacement(index, needs_confirmation);
   });
 }
 

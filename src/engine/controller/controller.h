@@ -70,7 +70,8 @@ class Controller {
   // Returns once the rebuild is durably started. A member that is in sync stays in service until its copy is complete.
   Task<Status> replace_disk(uint32_t index, std::string address, ReplaceOptions options);
   // Ends the member's copy, or releases the disk onto which it is being rebuilt and leaves it without one.
-  Task<Status> cancel_replacement(uint32_t index);
+  // With `needs_confirmation`, refuses to end a rebuild while the set has no redundancy.
+  Task<Status> cancel_replacement(uint32_t index, bool needs_confirmation = false);
   // With `needs_confirmation`, refuses to give up the last redundancy.
   Task<Status> set_disk_offline(uint32_t index, bool needs_confirmation = false);
   // `address` is empty, or a further address at which to look for the member.

@@ -42,6 +42,14 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
     if (!member.is_reachable && reachable_slots.contains(layout.get_incoming_slot()))
       member.state = MemberState::kRebuilding;
   }
+  const AlternateRecord* const alternate = checkpoint.find_alternate(index);
+  if (alternate != nullptr && alternate->is_replacement) {
+    member.incoming_address = alternate->disk.address;
+    member.incoming_disk_uuid = alternate->disk.disk_uuid.to_string();
+    set_rebuild(alternate->disk);
+  } else if (alternate != nullptr) {
+    member.former_address = alternate->disk.address;
+  }
   return member;
 }
 

@@ -24,6 +24,14 @@ Task<> DiskCommands::wait_for_session(uint32_t slot) {
 Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& options) const {
   if (!is_working(member)) {
     const Status status = table_.check_failure_budget(member);
+    // Unlike that of a dead disk, the content of this one is at hand.
+    const bool is_usable = table_.state.slots[member].is_offline || table_.has_session(member);
+    const BitMask others = table_.sessions.get_lost_members() - BitMask::make_single(member);
+    if (status.ok() && options.needs_confirmation && is_usable && !others.is_empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "member {} is {}, and member {} is not in sync either; check the index, or confirm with --yes",
+                        member, table_.has_session(member) ? "reachable" : "only offline", *others.begin());
+    }
     if (status.ok() || (options.accept_data_loss && !table_.has_session(member))) return {};
     return make_error(status.code(), "{}; bring one back, or give up an unreachable member with --accept-data-loss",
                       get_message(status));
@@ -88,12 +96,29 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
   co_return Status{};
 }
 
-Task<Status> DiskCommands::cancel_replacement(uint32_t member) {
+Status DiskCommands::check_cancellation(uint32_t member, bool needs_confirmation) const {
+  if (!needs_confirmation || is_working(member) ||
+      table_.sessions.get_lost_members().get_count() < table_.layout.parity_count) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the set tolerates no further disk failure until member {} is in sync; confirm with --yes", member);
+}
+
+Task<Status> DiskCommands::cancel_replacement(uint32_t member, bool needs_confirmation) {
   ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   const MemberRecord& record = table_.state.slots[member];
-  if (table_.is_being_copied(member)) {
+  if (const AlternateRecord* const alternate = table_.state.find_alternate(member);
+      alternate != nullptr && alternate->is_replacement) {
+    ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
+    context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
+                        member, alternate->disk.address);
+    table_.drop_alternate(member);
+    table_.slots[member].declined_copy_source = record.disk_uuid;
+  } else if (table_.is_being_copied(member)) {
+    ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
     context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
                         member, table_.state.slots.back().address);
     copier_.cancel_copy();
@@ -104,6 +129,7 @@ Task<Status> DiskCommands::cancel_replacement(uint32_t member) {
     ECVOL_CO_RETURN_IF_ERROR(table_.check_failure_budget(member));
     if (!record.is_rebuilding)
       co_return make_error(ErrorCode::kFailedPrecondition, "the rebuild of member {} has finished", member);
+    ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
     context_.emit_event(EventSeverity::kWarning, "rebuild_cancelled",
                         "the rebuild of member {} onto {} is cancelled, and the member has no disk", member,
                         record.address);
@@ -134,11 +160,27 @@ Task<Status> DiskCommands::set_offline(uint32_t member, bool needs_confirmation)
   co_return co_await commit_change();
 }
 
+Task<Status> DiskCommands::restore_alternate(uint32_t member, std::string address) {
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  ECVOL_CO_RETURN_IF_ERROR(lock.status());
+  ECVOL_CO_RETURN_IF_ERROR(co_await alternates_.restore_disk(member, std::move(address)));
+  co_await wait_for_session(member);
+  co_return Status{};
+}
+
 Task<Status> DiskCommands::set_online(uint32_t member, std::string address) {
   ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
+  if (const AlternateRecord* const alternate = table_.state.find_alternate(member);
+      address.empty() && alternate != nullptr && alternate->disk.is_offline && !table_.state.slots[member].is_offline) {
+    co_return co_await restore_alternate(member, "");
+  }
   if (!address.empty()) {
     const DiskProbe probe = co_await probe_disk(table_, address);
     if (!probe.superblock.ok()) co_return probe.superblock.status();
+    if (const AlternateRecord* const alternate = table_.state.find_alternate(member);
+        alternate != nullptr && alternate->disk.disk_uuid == probe.superblock->disk_uuid) {
+      co_return co_await restore_alternate(member, address);
+    }
     if (table_.find_slot(*probe.superblock) != member)
       co_return make_error(ErrorCode::kInvalidArgument, "disk {} is not member {}", address, member);
     if (!table_.has_session(member)) {

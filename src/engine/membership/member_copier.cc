@@ -1,16 +1,8 @@
 #include "engine/membership/member_copier.h"
 
-#include <map>
-
 #include "engine/membership/member_connector.h"
 
 namespace ecvol {
-namespace {
-
-// Bounds the time for which a switch occupies the control thread. The rebuild repeats the rows beyond.
-constexpr size_t kMaxMovedMarkCount = 65536;
-
-}  // namespace
 
 MemberCopier::MemberCopier(MemberTable& table)
     : table_(table),
@@ -24,13 +16,37 @@ MemberCopier::MemberCopier(MemberTable& table)
 
 void MemberCopier::start_copy(uint32_t member, Uuid disk_uuid, std::string address) {
   ECVOL_CHECK(!table_.has_copy(), member, table_.state.copied_member);
+  table_.drop_alternate(member);
   table_.state.slots.emplace_back();
   table_.state.copied_member = member;
   sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
   table_.assign_disk(incoming_slot_, disk_uuid, std::move(address));
 }
 
+// Writes that started earlier go to the member alone. Until they are settled, the target stays disconnected and goes on
+// collecting dirty rows (M13).
+void MemberCopier::resume_copy() {
+  std::vector<AlternateRecord>& alternates = table_.state.alternates;
+  const auto alternate = std::ranges::find_if(alternates, [this](const AlternateRecord& entry) {
+    return entry.is_replacement && table_.has_session(entry.member) &&
+           sessions_.get_pending_writes(entry.member).is_previous_epoch_settled();
+  });
+  if (alternate == alternates.end()) return;
+  const uint32_t member = table_.state.copied_member = alternate->member;
+  MemberRecord& record = table_.state.slots.emplace_back(alternate->disk);
+  alternates.erase(alternate);
+  record.is_rebuilding = true;
+  record.is_out_of_sync = record.is_offline = record.has_lost_fragments = false;
+  sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
+  sessions_.get_pending_writes(member).start_epoch();
+  validity_.exchange_disks(table_.layout.get_alternate_slot(member), incoming_slot_);
+  table_.adopt_record(incoming_slot_, UINT64_MAX);
+  table_.record_out_of_sync(incoming_slot_);
+  is_resuming_ = true;
+}
+
 void MemberCopier::cancel_copy() {
+  if (std::exchange(is_resuming_, false)) validity_.set_tracking_slot(table_.state.copied_member, std::nullopt);
   table_.end_session(incoming_slot_, "the copy has ended");
   sessions_.incoming_copy = IncomingCopy{};
   validity_.set_omittable(incoming_slot_, false);
@@ -48,8 +64,14 @@ BitMask MemberCopier::get_retiring_members() const {
 }
 
 void MemberCopier::update_copy(bool may_switch) {
+  if (!table_.has_copy() && may_switch && !table_.is_changing()) resume_copy();
   if (!table_.has_copy()) return;
   const uint32_t member = table_.state.copied_member;
+  if (is_resuming_ && sessions_.get_pending_writes(member).is_previous_epoch_settled()) {
+    is_resuming_ = false;
+    validity_.set_tracking_slot(member, std::nullopt);
+    table_.adopt_record(incoming_slot_, checkpointer_.request_checkpoint(Urgency::kNow));
+  }
   const Member& target = table_.get_member(incoming_slot_);
   if (table_.has_absence_expired(incoming_slot_, context_.timeouts.copy_target_timeout)) {
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
@@ -66,7 +88,11 @@ void MemberCopier::update_copy(bool may_switch) {
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.
   const bool is_complete =
       validity_.count_marks(incoming_slot_, RowMark::kRepairable) == 0 && validity_.try_finish_sync(incoming_slot_);
-  if (!is_complete && !table_.is_given_up(member)) return;
+  // In an outage the remaining rows cannot be decoded, so the disk that lacks fewer of them serves.
+  const bool has_more_rows = sessions_.has_excess_loss() && table_.state.slots[member].is_out_of_sync &&
+                             validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count() &&
+                             validity_.count_current_rows(incoming_slot_) > validity_.count_current_rows(member);
+  if (!is_complete && !has_more_rows && !table_.is_given_up(member)) return;
   const bool is_drained = table_.journals.try_retire_member(member);
   if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
     // The target may disconnect meanwhile, and must not hold the tails then.
@@ -75,7 +101,7 @@ void MemberCopier::update_copy(bool may_switch) {
     checkpointer_.request_checkpoint(Urgency::kNextInterval);
     return;
   }
-  switch_to_copy(!is_drained);
+  switch_to_copy(is_complete, !is_drained);
   const std::string& address = table_.state.slots[member].address;
   if (is_complete) {
     context_.counters.completed_copies.add();
@@ -87,25 +113,7 @@ void MemberCopier::update_copy(bool may_switch) {
   }
 }
 
-// Gives `member` the cursor and the invalid rows of the incoming slot. Neither omits a write meanwhile.
-void MemberCopier::move_validity(uint32_t member) {
-  validity_.set_omittable(member, false);
-  validity_.set_omittable(incoming_slot_, false);
-  uint64_t cursor = validity_.get_cursor(incoming_slot_);
-  std::map<RowMark, std::vector<uint64_t>> rows_by_mark;
-  for (const RowMark mark : {RowMark::kDirty, RowMark::kRepairable}) {
-    rows_by_mark[mark] = validity_.list_marks(incoming_slot_, mark, {0, cursor}, kMaxMovedMarkCount);
-    if (rows_by_mark[mark].size() == kMaxMovedMarkCount) cursor = rows_by_mark[mark].back();
-  }
-  validity_.reset_slot(member, cursor);
-  for (const auto& [mark, rows] : rows_by_mark) {
-    for (const uint64_t row : rows) {
-      if (row < cursor) validity_.add_mark(member, mark, row);
-    }
-  }
-}
-
-void MemberCopier::switch_to_copy(bool has_lost_fragments) {
+void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   const uint32_t member = table_.state.copied_member;
   table_.end_session(member, "switching to the copy");
   sessions_.get_statistics(member).assign_counts(sessions_.get_statistics(incoming_slot_));
@@ -122,7 +130,11 @@ void MemberCopier::switch_to_copy(bool has_lost_fragments) {
     slot.lost_fragment_heads = table_.journals.get_heads();
   }
   checkpointer_.forget_confirmations(member);
-  move_validity(member);
+  // Neither slot omits a write meanwhile.
+  validity_.set_omittable(member, false);
+  validity_.set_omittable(incoming_slot_, false);
+  validity_.exchange_disks(member, incoming_slot_);
+  if (!is_complete) table_.retain_disk(member, incoming_slot_, old_record);
   record.is_rebuilding |= validity_.get_cursor(member) < table_.layout.get_row_count();
   ECVOL_CHECK(record.is_out_of_sync || !record.is_rebuilding, member, validity_.get_cursor(member));
 

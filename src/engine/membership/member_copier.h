@@ -13,15 +13,16 @@ class MemberCopier {
   void start_copy(uint32_t member, Uuid disk_uuid, std::string address);
   void cancel_copy();
   // Cancels the copy if its target is given up. Otherwise switches to the target if `may_switch`, and the copy is
-  // complete or its source is given up.
+  // complete or its source is given up. Without a copy, it resumes a replacement that waits as an alternate.
   void update_copy(bool may_switch);
   // The source of a copy whose cursor is at the end. It should get no more journal fragments.
   BitMask get_retiring_members() const;
+  // Has the disk of `old_record` confirm checkpoint `sequence`, which replaces it, if too few other members do.
+  Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
 
  private:
-  void switch_to_copy(bool has_lost_fragments);
-  void move_validity(uint32_t member);
-  Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
+  void resume_copy();
+  void switch_to_copy(bool is_complete, bool has_lost_fragments);
   Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
 
   MemberTable& table_;
@@ -31,6 +32,7 @@ class MemberCopier {
   Checkpointer& checkpointer_;
   const uint32_t incoming_slot_;
   uint32_t copy_serial_ = 0;
+  bool is_resuming_ = false;  // The target waits for the writes that started before its copy.
 };
 
 }  // namespace ecvol

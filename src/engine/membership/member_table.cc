@@ -126,6 +126,9 @@ void MemberTable::record_in_sync(uint32_t slot) {
   ECVOL_CHECK(validity.get_cursor(slot) == layout.get_row_count() && !record.has_lost_fragments, slot,
               validity.get_cursor(slot), record.has_lost_fragments);
   record.is_out_of_sync = record.is_rebuilding = false;
+  if (const AlternateRecord* const alternate = state.find_alternate(slot);
+      alternate != nullptr && !alternate->is_replacement)
+    drop_alternate(slot);
   get_member(slot).set_sync_state(SyncState::kInSync);
   publish_out_of_sync_members();
   checkpointer.request_checkpoint(Urgency::kNow);
@@ -134,6 +137,7 @@ void MemberTable::record_in_sync(uint32_t slot) {
 void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address) {
   ECVOL_CHECK(is_changing_ && !state.find_slot(disk_uuid), slot, address);
   end_session(slot, "the disk was replaced");
+  if (slot != layout.get_incoming_slot() && !address.empty()) retain_disk(slot, slot, state.slots[slot]);
   sessions.get_statistics(slot).assign_counts({});
   std::erase(state.spare_addresses, address);
   MemberRecord& record = state.slots[slot];
@@ -148,6 +152,57 @@ void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address
   get_member(slot).assign_disk(checkpointer.request_checkpoint(Urgency::kNow), get_time());
   if (slot == layout.get_incoming_slot() || can_record_absence()) record_out_of_sync(slot);
   if (!record.address.empty()) context.counters.replacements.add();
+  sessions.changed.notify_all();
+}
+
+// The writes that the disk has not settled are repeated after the end of its session, and so become its dirty rows.
+void MemberTable::retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record) {
+  const uint32_t alternate_slot = layout.get_alternate_slot(member);
+  if (validity.count_current_rows(slot) <= validity.count_current_rows(alternate_slot)) {
+    for (AlternateRecord& alternate : state.alternates) alternate.is_replacement &= alternate.member != member;
+    return;
+  }
+  drop_alternate(member);
+  if (state.alternates.size() == kMaxAlternateCount) return;
+  state.alternates.push_back({.member = member, .disk = record});
+  validity.set_tracking_slot(member, alternate_slot);
+  validity.exchange_disks(slot, alternate_slot);
+}
+
+void MemberTable::drop_alternate(uint32_t member) {
+  if (std::erase_if(state.alternates, [&](const AlternateRecord& entry) { return entry.member == member; }) == 0)
+    return;
+  validity.set_tracking_slot(member, std::nullopt);
+  validity.reset_slot(layout.get_alternate_slot(member), 0);
+}
+
+uint64_t MemberTable::exchange_with_alternate(uint32_t member, const std::string& address) {
+  AlternateRecord& alternate = *std::ranges::find(state.alternates, member, &AlternateRecord::member);
+  MemberRecord& record = state.slots[member];
+  ECVOL_CHECK(is_changing_ && record.is_out_of_sync, member);
+  end_session(member, "the member's other disk has returned");
+  std::swap(record, alternate.disk);
+  alternate.is_replacement = !alternate.is_replacement;
+  if (alternate.disk.address == address) alternate.disk.address = record.address;
+  state.move_slot(member, address);
+  validity.exchange_disks(member, layout.get_alternate_slot(member));
+  record.is_out_of_sync = record.has_lost_fragments = true;
+  record.is_rebuilding = validity.get_cursor(member) < layout.get_row_count();
+  record.is_offline = false;
+  if (alternate.disk.address.empty()) drop_alternate(member);
+  const uint64_t sequence = checkpointer.request_switch_checkpoint();
+  adopt_record(member, sequence);
+  return sequence;
+}
+
+void MemberTable::adopt_record(uint32_t slot, uint64_t sequence) {
+  const MemberRecord& record = state.slots[slot];
+  sessions.get_statistics(slot).assign_counts(
+      {.media_error_count = record.media_error_count, .checksum_error_count = record.checksum_error_count});
+  checkpointer.forget_confirmations(slot);
+  slots[slot] = {.member = get_member(slot), .lost_fragment_heads = journals.get_heads()};
+  get_member(slot).assign_disk(sequence, get_time());
+  get_member(slot).restore_drive_identity({record.model, record.serial_number, record.drive_slot});
   sessions.changed.notify_all();
 }
 

@@ -80,8 +80,18 @@ class MemberTable {
   // Does nothing if the slot is recorded already.
   void record_out_of_sync(uint32_t slot);
   void record_in_sync(uint32_t slot);
-  // Gives the slot a disk that holds none of its rows.
+  // Gives the slot a disk that holds none of its rows, or none if `address` is empty, which also releases its current
+  // one.
   void assign_disk(uint32_t slot, Uuid disk_uuid, std::string address);
+  // Keeps the disk of `record`, whose marks are in `slot`, as the member's alternate, unless that has more current
+  // rows.
+  void retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record);
+  // Does nothing if the member has no alternate.
+  void drop_alternate(uint32_t member);
+  // The alternate is at `address`. Returns the checkpoint that names it as the member.
+  uint64_t exchange_with_alternate(uint32_t member, const std::string& address);
+  // The slot's record and marks are those of a disk that it did not have, and checkpoint `sequence` names that disk.
+  void adopt_record(uint32_t slot, uint64_t sequence);
   // Lets every assigned disk connect that may. Returns whether there was one.
   bool activate_disks(uint64_t committed_sequence);
   void end_session(uint32_t slot, const std::string& reason);

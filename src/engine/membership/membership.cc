@@ -49,6 +49,7 @@ void Membership::start_service() {
   for (const uint32_t member : get_members_with_lost_fragments())
     table_.slots[member].lost_fragment_heads = table_.journals.get_heads();
   spares_.start();
+  alternates_.start();
   sessions_.changed.notify_all();
 }
 

@@ -76,7 +76,8 @@ class Membership {
   MemberCopier copier_{table_};
   SparePool spares_{table_, copier_};
   LagMonitor lag_monitor_{context_, sessions_};
-  DiskCommands commands_{table_, copier_};
+  AlternateDisks alternates_{table_, copier_};
+  DiskCommands commands_{table_, copier_, alternates_};
 
   Checkpoint committed_;
   uint64_t committed_sequence_ = 0;       // Of this term.

@@ -149,7 +149,8 @@ bool SparePool::needs_copy(uint32_t member) const {
   const MemberRecord& record = table_.state.slots[member];
   const MemberTable::Slot& slot = table_.slots[member];
   if (!slot.failure_detector.get_diagnosis(record.disk_uuid) || slot.declined_copy_source == record.disk_uuid ||
-      table_.has_copy() || record.is_rebuilding || !table_.has_session(member) || table_.sessions.has_excess_loss()) {
+      table_.has_copy() || table_.state.find_alternate(member) != nullptr || record.is_rebuilding ||
+      !table_.has_session(member) || table_.sessions.has_excess_loss()) {
     return false;
   }
   // One spare is kept for each disconnected member, which may be given up soon.

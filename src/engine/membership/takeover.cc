@@ -340,6 +340,9 @@ void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
   for (MemberRecord& record : checkpoint.slots) {
     if (is_untrusted(record.address)) record.address.clear();
   }
+  for (AlternateRecord& alternate : checkpoint.alternates) {
+    if (is_untrusted(alternate.disk.address)) alternate.disk.address.clear();
+  }
   std::erase_if(checkpoint.spare_addresses, is_untrusted);
 }
 

@@ -79,15 +79,15 @@ std::vector<uint64_t> Validity::list_marks(uint32_t slot, RowMark mark, RowRange
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
   change_marks(slot, mark, {row, row + 1}, true);
-  // A damage mark may stand for a parity that a destage did not write, and a loss may change the row's codeword.
+  // A damage mark may stand for a parity that a destage did not write.
   track_write(slot, {row, row + 1});
-  if (mark != RowMark::kLost) return;
-  for (const uint32_t member : layout_.get_all_members()) track_write(member, {row, row + 1});
+  if (mark == RowMark::kLost) track_codeword_change(row);
 }
 
 void Validity::remove_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
   change_marks(slot, mark, {row, row + 1}, false);
+  if (mark == RowMark::kLost) track_codeword_change(row);
 }
 
 void Validity::clear_damage(uint32_t slot, RowRange range) {
@@ -125,6 +125,11 @@ void Validity::mark_dirty(uint32_t slot, RowRange range) {
 void Validity::track_write(uint32_t slot, RowRange range) {
   if (const uint32_t tracking_slot = slots_[slot].tracking_slot; tracking_slot != kNoSlot)
     mark_dirty(tracking_slot, range);
+}
+
+// A placeholder takes the position of a lost block in the codeword.
+void Validity::track_codeword_change(uint64_t row) {
+  for (const uint32_t member : layout_.get_all_members()) track_write(member, {row, row + 1});
 }
 
 bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,

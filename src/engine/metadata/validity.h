@@ -140,10 +140,11 @@ class Validity {
   MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
-  // The mutex is held for these four.
+  // The mutex is held for these five.
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);
+  void track_codeword_change(uint64_t row);
   void update_summary(uint32_t slot);
 
   const Layout layout_;

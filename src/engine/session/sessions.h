@@ -13,6 +13,7 @@
 #include "engine/session/context.h"
 #include "engine/session/disk_activity.h"
 #include "engine/session/pause_detector.h"
+#include "engine/session/pending_writes.h"
 
 namespace ecvol {
 
@@ -110,6 +111,8 @@ class Sessions {
   DiskActivity& get_activity(uint32_t slot) { return slots_[slot].activity; }
   // Registers a thread that requests may wait for. It must be called before any request starts.
   void add_thread(const PauseDetector& detector) { thread_pause_detectors_.push_back(&detector); }
+  // The home writes of a member, with those to the target of its copy.
+  PendingWrites& get_pending_writes(uint32_t member) { return slots_[member].pending_writes; }
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
   const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
 
@@ -133,6 +136,7 @@ class Sessions {
     std::string end_reason;
     alignas(64) SlotStatistics statistics;
     DiskActivity activity;
+    PendingWrites pending_writes;
   };
 
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }

@@ -1,0 +1,99 @@
+#include "engine/membership/alternate_disks.h"
+
+#include "engine/membership/member_connector.h"
+
+namespace ecvol {
+namespace {
+
+constexpr int kMaxDelayFactor = 64;
+
+}  // namespace
+
+void AlternateDisks::start() {
+  for (const uint32_t member : table_.layout.get_all_members()) context_.scope.get_tasks().spawn(watch_member(member));
+}
+
+bool AlternateDisks::is_preferred(uint32_t member) const {
+  const AlternateRecord* const alternate = table_.state.find_alternate(member);
+  const MemberRecord& record = table_.state.slots[member];
+  if (alternate == nullptr || alternate->disk.is_offline || record.is_offline || !record.is_out_of_sync) return false;
+  if (table_.has_absence_expired(member, context_.options.absence_timeout)) return true;
+  return !alternate->is_replacement && table_.validity.count_current_rows(table_.layout.get_alternate_slot(member)) >
+                                           table_.validity.count_current_rows(member);
+}
+
+// The alternate must have answered for an absence timeout. That time grows with each return of a former disk that has
+// failed again, unless the set is unavailable.
+Task<> AlternateDisks::watch_member(uint32_t member) {
+  const Duration min_delay = context_.options.absence_timeout;
+  const Duration retry_delay = std::max(min_delay, context_.options.spare_timeout);
+  std::map<Uuid, Duration> delays;
+  TimePoint answer_time = kNoDeadline;  // Of the first of the consecutive answers.
+  while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
+    bool is_candidate = is_preferred(member);
+    if (is_candidate) is_candidate = (co_await find_disk(member, "")).ok();
+    if (!is_candidate || !is_preferred(member)) {
+      answer_time = kNoDeadline;
+      continue;
+    }
+    answer_time = std::min(answer_time, get_time());
+    const AlternateRecord alternate = *table_.state.find_alternate(member);
+    Duration& delay = delays.try_emplace(alternate.disk.disk_uuid, min_delay).first->second;
+    if (get_time() - answer_time < (table_.sessions.has_excess_loss() ? min_delay : delay)) continue;
+    const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+    if (!lock.ok() || !is_preferred(member)) continue;
+    if (!(co_await restore_disk(member)).ok()) continue;
+    answer_time = kNoDeadline;
+    if (!alternate.is_replacement) delay = std::clamp(2 * delay, retry_delay, kMaxDelayFactor * retry_delay);
+  }
+}
+
+// The former disk may also have been put back in place of its replacement. No other address is searched, because a
+// copy need not be complete (M9).
+Task<Result<std::string>> AlternateDisks::find_disk(uint32_t member, std::string named_address) {
+  const AlternateRecord* const alternate = table_.state.find_alternate(member);
+  if (alternate == nullptr)
+    co_return make_error(ErrorCode::kFailedPrecondition, "member {} has no former disk", member);
+  const MemberRecord record = alternate->disk;
+  std::vector<std::string> addresses{named_address.empty() ? record.address : named_address};
+  if (named_address.empty() && !table_.has_session(member)) addresses.push_back(table_.state.slots[member].address);
+  Status status;
+  for (const std::string& address : addresses) {
+    const DiskProbe probe = co_await probe_disk(table_, address);
+    status.Update(probe.superblock.status());
+    if (!probe.superblock.ok()) continue;
+    const std::string& serial_number = probe.identity.serial_number;
+    const bool is_copy = named_address.empty() && !record.serial_number.empty() && !serial_number.empty() &&
+                         serial_number != record.serial_number;
+    if (!is_copy && table_.is_current_disk(record, *probe.superblock)) co_return address;
+    status.Update(
+        make_error(ErrorCode::kFailedPrecondition, "disk {} is not the former disk of member {}", address, member));
+  }
+  co_return status;
+}
+
+Task<Status> AlternateDisks::restore_disk(uint32_t member, std::string address) {
+  ECVOL_CHECK(table_.is_changing(), member);
+  const Result<std::string> found_address = co_await find_disk(member, address);
+  if (!found_address.ok()) co_return found_address.status();
+  // The exchange disconnects the member for one checkpoint, which k others have to confirm (R3).
+  co_await table_.confirm_sessions();
+  const uint32_t other_count = (table_.sessions.get_connected_members() - BitMask::make_single(member)).get_count();
+  if (other_count < table_.layout.data_count || context_.scope.is_stopped()) {
+    co_return make_error(ErrorCode::kUnavailable, "{} other members are reachable, and a change of member {} needs {}",
+                         other_count, member, table_.layout.data_count);
+  }
+  if (table_.state.find_alternate(member) == nullptr || !table_.state.slots[member].is_out_of_sync)
+    co_return make_error(ErrorCode::kFailedPrecondition, "member {} is not being rebuilt", member);
+
+  const MemberRecord old_record = table_.state.slots[member];
+  const uint64_t sequence = table_.exchange_with_alternate(member, *found_address);
+  if (!address.empty()) table_.get_member(member).forget_drive_identity();
+  context_.scope.get_tasks().spawn(copier_.complete_switch(member, old_record, sequence));
+  context_.emit_event(EventSeverity::kInfo, "disk_restored", "member {} uses disk {} again, which lacks {} rows",
+                      member, *found_address,
+                      table_.layout.get_row_count() - table_.validity.count_current_rows(member));
+  co_return co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline());
+}
+
+}  // namespace ecvol

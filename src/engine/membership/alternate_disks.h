@@ -1,0 +1,34 @@
+// Makes a member's alternate disk its current one when that serves the set better (M13).
+//
+// A disk that is replaced stays the member's alternate until the rebuild is complete, and the rows that it misses are
+// recorded. If it answers again, the two disks change roles: the former one catches up, and the replacement continues
+// from its cursor as a copy, as soon as the incoming slot is vacant.
+#pragma once
+
+#include "engine/membership/member_copier.h"
+
+namespace ecvol {
+
+// Belongs to the control thread.
+class AlternateDisks {
+ public:
+  AlternateDisks(MemberTable& table, MemberCopier& copier) : table_(table), context_(table.context), copier_(copier) {}
+
+  // Must follow the journal replay.
+  void start();
+  // Makes the member's alternate its disk. That is searched at `address` alone if the operator has named one. The
+  // caller holds the change lock.
+  Task<Status> restore_disk(uint32_t member, std::string address = "");
+
+ private:
+  Task<> watch_member(uint32_t member);
+  bool is_preferred(uint32_t member) const;
+  // Returns the address at which the alternate answers.
+  Task<Result<std::string>> find_disk(uint32_t member, std::string named_address);
+
+  MemberTable& table_;
+  Context& context_;
+  MemberCopier& copier_;
+};
+
+}  // namespace ecvol

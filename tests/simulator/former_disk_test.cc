@@ -1,0 +1,239 @@
+// A replaced disk stays usable until its replacement is complete (M13).
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+using testing::HasSubstr;
+
+// The parameter is the seed.
+class FormerDiskTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  Controller& get_controller() { return set_.get_controller(); }
+  void set_rebuild_paused(bool is_paused) {
+    set_.require_ok(set_.call(get_controller().set_rebuild_paused(is_paused)));
+  }
+
+  // Each call changes other blocks, which are spread over the volume.
+  void write_scattered_blocks() {
+    for (uint64_t block = 7 * write_round_++; block < block_count_; block += block_count_ / 12 + 1)
+      set_.require_ok(set_.write_blocks(volume_, block));
+    set_.wait_until_destaged();
+  }
+
+  uint64_t get_checkpoint_bytes(uint32_t member) {
+    return set_.get_status().members[member].rebuild.value().checkpoint_bytes;
+  }
+
+  void wait_for_progress(uint32_t member) {
+    set_.wait_until([&](const SetStatus& status) {
+      const auto& rebuild = status.members[member].rebuild;
+      return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes / 4;
+    });
+  }
+
+  void wait_for_disk(uint32_t member, SimulatedDisk& disk) {
+    set_.wait_until([&](const SetStatus& status) {
+      return status.members[member].address == cluster_.get_address(disk) && status.members[member].is_reachable;
+    });
+  }
+
+  // Leaves the member's disk powered off, and its rebuild paused.
+  SimulatedDisk& rebuild_partly(uint32_t member) {
+    set_.remove_member(member);
+    write_scattered_blocks();
+    SimulatedDisk& replacement = set_.replace_member(member);
+    wait_for_progress(member);
+    set_rebuild_paused(true);
+    write_scattered_blocks();
+    return replacement;
+  }
+
+  // Members 1 and 2 are absent. Member 3 fails during their rebuild, and then their disks return.
+  void return_originals_in_outage() {
+    SimulatedDisk& second_original = set_.get_disk(2);
+    for (const uint32_t member : {1, 2}) set_.replace_member(member);
+    for (const uint32_t member : {1, 2}) wait_for_progress(member);
+    set_.get_disk(3).power_off();
+    set_.wait_for_state(SetState::kUnavailable);
+    original_.power_on();
+    second_original.power_on();
+  }
+
+  void verify_set_after_copies() {
+    set_rebuild_paused(false);
+    set_.wait_until([](const SetStatus& status) {
+      return std::ranges::all_of(status.members, [](const MemberStatus& member) {
+        return member.state == MemberState::kInSync && member.incoming_address.empty();
+      });
+    });
+    set_.verify_set();
+  }
+
+  TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2, GetParam()), 2s)};
+  Cluster& cluster_ = set_.get_cluster();
+  const uint64_t block_count_ = set_.get_status().free_bytes / kBlockSize;
+  VolumeModel& volume_ = set_.create_full_volume();
+  SimulatedDisk& original_ = set_.get_disk(1);
+  uint64_t write_round_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FormerDiskTest, testing::Range<uint64_t>(1, 3));
+
+TEST_P(FormerDiskTest, SetSurvivesAThirdFailureAfterTwoOriginalsHaveReturned) {
+  for (const uint32_t member : {1, 2}) {
+    set_.require_ok(set_.call(get_controller().add_spare(cluster_.add_disk())));
+    set_.remove_member(member);
+  }
+  write_scattered_blocks();
+  wait_for_progress(2);
+  set_rebuild_paused(true);
+  write_scattered_blocks();
+  set_.restart_controller();
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).power_on();
+  for (const uint32_t member : {1, 2}) wait_for_disk(member, set_.get_disk(member));
+  set_rebuild_paused(false);
+  set_.wait_until([](const SetStatus& status) { return status.tolerated_failure_count == 2; });
+  ASSERT_EQ(set_.get_status().members[2].address, cluster_.get_address(set_.get_disk(2)));
+  set_.remove_member(3);
+  write_scattered_blocks();
+  set_.verify_volumes();
+  set_.replace_member(3);
+  verify_set_after_copies();
+  for (const uint32_t member : {1, 2})
+    EXPECT_NE(set_.get_status().members[member].address, cluster_.get_address(set_.get_disk(member)));
+}
+
+TEST_P(FormerDiskTest, OriginalsThatReturnAfterAThirdFailureEndTheOutage) {
+  for (const uint32_t member : {1, 2}) set_.remove_member(member);
+  return_originals_in_outage();
+  set_.wait_until([](const SetStatus& status) { return status.tolerated_failure_count == 1; });
+  set_.verify_volumes();
+  set_.replace_member(3);
+  verify_set_after_copies();
+}
+
+TEST_P(FormerDiskTest, RowsOfBothDisksOfAMemberAreReadableInAnOutage) {
+  for (const uint32_t member : {1, 2}) set_.remove_member(member);
+  // Only the replacements get these rows, and only the originals have the last ones.
+  set_.require_ok(set_.write_blocks(volume_, 0, 8));
+  set_.wait_until_destaged();
+  return_originals_in_outage();
+  // Otherwise the first original may catch up from the second replacement.
+  set_rebuild_paused(true);
+  set_.wait_until([&](const SetStatus&) { return set_.get_scheduler().get_counters()["event.disk_restored"] == 2; });
+  set_rebuild_paused(false);
+  // One copy reaches the last row and becomes its member, and the other original catches up from it.
+  set_.run_for(5s);
+  set_.verify_volumes();
+  set_.get_disk(3).power_on();
+  verify_set_after_copies();
+}
+
+TEST_P(FormerDiskTest, OriginalGetsEveryWriteThatItMissedAcrossCrashes) {
+  rebuild_partly(1);
+  set_.require_ok(set_.write_blocks(volume_, 3, 5));
+  set_.crash_and_discard_caches();
+  set_.restart_controller();
+  write_scattered_blocks();
+  original_.power_on();
+  wait_for_disk(1, original_);
+  set_.restart_controller();
+  set_.require_ok(set_.call(get_controller().cancel_replacement(1)));
+  set_.verify_volumes();
+  EXPECT_EQ(set_.get_status().members[1].checksum_error_count, 0);
+  verify_set_after_copies();
+  EXPECT_EQ(set_.get_status().members[1].address, cluster_.get_address(original_));
+}
+
+TEST_P(FormerDiskTest, ReplacementKeepsItsCursorWhenTheOriginalReturnsAndFailsAgain) {
+  SimulatedDisk& replacement = rebuild_partly(1);
+  const uint64_t checkpoint_bytes = get_checkpoint_bytes(1);
+  for (int round = 0; round < 2; ++round) {
+    original_.power_on();
+    set_.wait_until([](const SetStatus& status) { return !status.members[1].incoming_address.empty(); });
+    write_scattered_blocks();
+    EXPECT_EQ(get_checkpoint_bytes(1), checkpoint_bytes);
+    original_.power_off();
+    wait_for_disk(1, replacement);
+    EXPECT_EQ(get_checkpoint_bytes(1), checkpoint_bytes);
+  }
+  verify_set_after_copies();
+}
+
+TEST_P(FormerDiskTest, ResumedCopyGetsTheWritesThatWereQueuedForTheOriginal) {
+  rebuild_partly(1);
+  // Another copy occupies the incoming slot until the writes are queued.
+  set_.require_ok(set_.call(get_controller().replace_disk(0, cluster_.add_disk(), {})));
+  original_.power_on();
+  wait_for_disk(1, original_);
+  original_.set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && set_.is_in_stripe_area(operation) ? Duration(30ms) : 0ns;
+  });
+  for (uint64_t block = 0; block < 96; block += 8) {
+    set_.require_ok(set_.write_blocks(volume_, block, 8));
+    set_.run_for(3ms);
+  }
+  set_.require_ok(set_.call(get_controller().cancel_replacement(0)));
+  set_.wait_until_destaged();
+  original_.set_delay_function({});
+  verify_set_after_copies();
+  EXPECT_EQ(set_.get_scheduler().get_counters()["event.checksum_error"], 0);
+}
+
+// The original holds journal segments from earlier in the same term.
+TEST_P(FormerDiskTest, RecoveryFindsTheFragmentsOfAnOriginalThatHasReturned) {
+  rebuild_partly(1);
+  original_.power_on();
+  wait_for_disk(1, original_);
+  set_.require_ok(set_.call(get_controller().cancel_replacement(1)));
+  set_rebuild_paused(false);
+  set_.wait_for_state(SetState::kHealthy);
+  set_.set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && set_.is_in_stripe_area(operation) ? Duration(30ms) : 0ns;
+  });
+  for (uint64_t block = 0; block < 20; ++block) set_.require_ok(set_.write_blocks(volume_, block));
+  set_.crash_and_discard_caches();
+  set_.set_delay_function({});
+  for (const uint32_t member : {0, 2}) set_.get_disk(member).power_off();
+  set_.restart_controller();
+  set_.verify_volumes();
+}
+
+TEST_P(FormerDiskTest, OlderCopyOfTheOriginalIsNotUsed) {
+  const DiskImage image = original_.get_media().copy_image();
+  write_scattered_blocks();
+  SimulatedDisk& replacement = rebuild_partly(1);
+  original_.restore_image(image);
+  original_.power_on();
+  set_.run_for(2s);
+  EXPECT_FALSE(set_.call(get_controller().set_disk_online(1, cluster_.get_address(original_))).ok());
+  EXPECT_EQ(set_.get_status().members[1].address, cluster_.get_address(replacement));
+  verify_set_after_copies();
+}
+
+TEST_P(FormerDiskTest, ReplacementOfTheWrongIndexNeedsConfirmationAndCanBeUndone) {
+  set_.require_ok(set_.call(get_controller().set_disk_offline(1)));
+  set_.remove_member(2);
+  const std::string address = cluster_.add_disk();
+  EXPECT_THAT(get_message(set_.call(get_controller().replace_disk(1, address, {.needs_confirmation = true}))),
+              HasSubstr("member 1 is only offline, and member 2"));
+  set_.require_ok(set_.call(get_controller().replace_disk(1, address, {})));
+  wait_for_progress(1);
+  write_scattered_blocks();
+  ASSERT_EQ(set_.get_status().members[1].address, address);
+  EXPECT_THAT(get_message(set_.call(get_controller().cancel_replacement(1, /*needs_confirmation=*/true))),
+              HasSubstr("no further disk failure"));
+  set_.require_ok(set_.call(get_controller().cancel_replacement(1)));
+  set_.require_ok(set_.call(get_controller().set_disk_online(1, "")));
+  set_.wait_for_member_state(1, MemberState::kInSync);
+  EXPECT_EQ(set_.get_status().members[1].address, cluster_.get_address(original_));
+  set_.require_ok(set_.call(get_controller().replace_disk(2, address, {.force = true, .needs_confirmation = true})));
+  verify_set_after_copies();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
