@@ -90,7 +90,7 @@ def test_stored_set_converts_under_load_and_across_crashes(start_cluster, versio
 
 def test_no_output_contains_the_hash_secret(start_cluster):
     cluster = start_cluster("--extra-disks", 0, disk_size="48MiB")
-    outputs = [run_ecvol("examine", cluster.disks[0]["uri"], *options).stdout for options in ([], ["--json"])]
+    outputs = [run_ecvol(*command, cluster.disks[0]["uri"]).stdout for command in (["examine"], ["examine", "--json"])]
     outputs += [cluster.run_admin(*command, "--json").stdout for command in (["status"], ["events"], ["disk", "list"])]
     cluster.run_verb("stop", "controller0")
     text = "".join("".join(outputs + [(cluster.directory / "controller0.log").read_text()]).split())

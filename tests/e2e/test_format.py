@@ -1,5 +1,6 @@
 """Each released on-disk format stays readable and is what docs/format.md says, and other versions are refused."""
 
+import json
 import struct
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from daemon_support import list_event_types, run_json
 from format_reader import BLOCK_SIZE, SetReader
 from harness import run_ecvol, wait_until
 from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, STORED_MAX_IOPS,
-                        check_crash_state, connect_volume, crash_during_rebuild, create_volumes, edit_slots,
+                        check_crash_state, crash_during_rebuild, create_volumes, edit_slots,
                         get_expected_volumes, load_images, read_images, read_volumes, start_on_images)
 
 FROZEN_VERSIONS = [1, 2]
@@ -34,6 +35,7 @@ def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, version):
     stored_images = load_images(version)
     stored_cursor = SetReader(stored_images).state.slots[REBUILDING_MEMBER].cursor
     cluster = start_on_images(start_cluster, stored_images)
+    assert json.loads(run_ecvol("examine", "--json", cluster.disks[0]["uri"]).stdout)["format_version"] == version
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
     status = cluster.get_status()

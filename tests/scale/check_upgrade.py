@@ -1,4 +1,4 @@
-"""Upgrades sets that release 1.0.0 or 2.0.0 has left crashed with a full journal: healthy, degraded and during a rebuild.
+"""Upgrades sets that an earlier release has left crashed with a full journal: healthy, degraded and during a rebuild.
 
 Usage, after `scripts/build release all`:
 PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py OLD_BIN_DIRECTORY [SCENARIO...]

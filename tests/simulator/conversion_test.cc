@@ -165,6 +165,16 @@ TEST_F(ConversionTest, CrcsStillRepairPCorruptBlocks) {
   expect_no_loss();
 }
 
+TEST_F(ConversionTest, WalkWaitsForARowThatThreeMembersCannotRead) {
+  upgrade_set();
+  for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).add_read_fault(home.disk_block, 1, {});
+  set.wait_until([&](const SetStatus& status) { return status.members[home.member_index].media_error_count != 0; });
+  // The row is given up after five spare timeouts.
+  set.run_for(4 * set.get_cluster().get_options().engine.spare_timeout);
+  for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).clear_read_faults();
+  expect_no_loss();
+}
+
 TEST_F(ConversionTest, EndsDespiteARowThatStaysUnreadable) {
   upgrade_set();
   for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).add_read_fault(home.disk_block, 1, {});

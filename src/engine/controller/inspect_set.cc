@@ -247,7 +247,7 @@ Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string
   }
   co_return DiskDescription{
       .role = get_disk_role(superblock, checkpoint, others.size()),
-      .format_version = kFormatVersion,
+      .format_version = superblock.stored_format_version,
       .disk_uuid = superblock.disk_uuid.to_string(),
       .member_index = member_index,
       .promised_term = superblock.promised_term,

@@ -89,7 +89,7 @@ Result<Superblock> decode_slot(Bytes slot) {
     return make_error(ErrorCode::kUnimplemented, "feature flags {:#x} are unknown to this release",
                       header.feature_flags);
   }
-  Superblock superblock;
+  Superblock superblock{.stored_format_version = header.format_version};
   if (!decode_value(slot.subspan(sizeof(header), header.body_length), superblock, header.format_version) ||
       !superblock.layout.is_valid() || !is_checkpoint_valid(superblock.checkpoint, superblock.layout) ||
       (superblock.has_backup && !can_hold_backup(superblock.layout))) {

@@ -154,6 +154,7 @@ struct Superblock {
   Checkpoint checkpoint;
   bool has_backup = false;     // Each write also goes to the slots at kBackupSuperblockOffset (M7).
   uint64_t promise_nonce = 0;  // Random for each promise, so that a disk and its copy differ after one.
+  uint32_t stored_format_version = kFormatVersion;  // Of the slot that was decoded. It is not a part of the body.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.set_uuid, self.disk_uuid, self.write_count, self.promised_term, self.uses_second_log_half, self.layout,
