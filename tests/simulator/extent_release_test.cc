@@ -166,8 +166,8 @@ TEST(AtomicTrimTest, CrashAfterAnyRecordLeavesTheRangeOldOrZero) {
 }
 
 TEST(AtomicTrimTest, ChangeOfTheVolumeDuringATrimKeepsIt) {
-  for (Duration delay = 0us; delay < 4ms; delay += 500us) {
-    TestSet set(3, 2);
+  for (Duration delay = 1ms; delay < 3500us; delay += 50us) {
+    TestSet set(3, 2, delay.count());
     const uint64_t extent_size = set.get_status().extent_bytes;
     VolumeModel& volume = set.create_volume("volume", 4 * extent_size);
     set.fill_volume(volume);
@@ -181,7 +181,7 @@ TEST(AtomicTrimTest, ChangeOfTheVolumeDuringATrimKeepsIt) {
       return Status();
     })));
     set.crash_controller();
-    // The delayed record with the trim's ends must not execute after the crash.
+    // The delayed record with the trim's ends then executes only by chance.
     for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
       disk.power_off();
       disk.power_on();
