@@ -79,7 +79,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScrubStatus, state, total_bytes,
                                                 start_unix_seconds, repaired_block_count, corrupt_row_count,
                                                 remaining_journal_bytes, bytes_per_second, eta_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeInfo, name, size_bytes, allocated_bytes, open_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpareStatus, address, is_usable, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpareStatus, address, is_usable, reason, model, serial_number, slot)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormerDriveStatus, member_index, address, model, serial_number, slot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DuplicateDisk, member_index, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BadBlock, volume_name, offset, member_index)
 

@@ -29,7 +29,9 @@ Status run_disk_list(const CommandContext& context) {
   ECVOL_RETURN_IF_ERROR(status.status());
   if (!status->is_active)
     return make_error(ErrorCode::kAborted, "the controller is {}: {}", get_name(status->state), status->reason);
-  context.print_result({{"members", status->members}, {"spares", status->spares}}, format_disk_list(*status));
+  context.print_result(
+      {{"members", status->members}, {"former_drives", status->former_drives}, {"spares", status->spares}},
+      format_disk_list(*status));
   return {};
 }
 

@@ -179,7 +179,26 @@ std::string format_disk_list(const SetStatus& status) {
                     std::to_string(member.media_error_count), std::to_string(member.checksum_error_count),
                     describe_member(member)});
   }
+  const size_t first_spare_index = rows.size();
   append_spares(rows, status);
+  for (size_t index = 0; index < status.spares.size(); ++index) {
+    const SpareStatus& spare = status.spares[index];
+    std::vector<std::string>& row = rows.at(first_spare_index + index);
+    const std::vector<std::string> cells = {"-",
+                                            spare.address,
+                                            "spare",
+                                            format_known(spare.model),
+                                            format_known(spare.serial_number),
+                                            format_known(spare.slot)};
+    row.resize(std::max(row.size(), cells.size()));
+    std::ranges::copy(cells, row.begin());
+  }
+  for (const FormerDriveStatus& drive : status.former_drives) {
+    rows.push_back({"-", format_known(drive.address), "replaced", format_known(drive.model),
+                    format_known(drive.serial_number), format_known(drive.slot)});
+    rows.back().resize(rows.front().size());
+    rows.back().back() = fmt::format("was member {}", drive.member_index);
+  }
   return format_table(rows);
 }
 

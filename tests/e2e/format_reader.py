@@ -82,6 +82,9 @@ def parse_superblock(body, version):
                                   model=reader.read_bytes, serial_number=reader.read_bytes,
                                   drive_slot=reader.read_bytes)
 
+    def read_drive():
+        return *(reader.read_bytes() for _ in range(4)), reader.read_int()
+
     def read_journal_state():
         return reader.read_struct("tail term start_sequence previous_term complete_sequence oldest_term")
 
@@ -110,6 +113,8 @@ def parse_superblock(body, version):
             "committed_id terms former_locations", committed_id=read_pair,
             terms=lambda: reader.read_list(lambda: reader.read_ints(3)),
             former_locations=lambda: reader.read_list(read_pair))
+    superblock.former_drives = reader.read_list(read_drive) if version >= 3 else []
+    superblock.spare_drives = reader.read_list(read_drive) if version >= 3 else []
     superblock.hash_secret = reader.read_bytes() if version >= 3 else b""
     superblock.alternates = reader.read_list(
         lambda: reader.read_struct("member is_replacement disk", disk=read_member)) if version >= 3 else []

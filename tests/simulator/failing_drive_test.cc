@@ -45,6 +45,31 @@ class DriveTest : public testing::Test {
   VolumeModel& volume_ = set_.create_full_volume();
 };
 
+TEST_F(DriveTest, ReplacedDriveAndDeadSpareAreNamedAcrossARestart) {
+  const std::string dead_address = set_.get_member_addresses()[2];
+  const std::string spare = add_disk("first spare");
+  set_.require_ok(add_spare(spare));
+  set_.get_disk(2).power_off();
+  wait_for_address(2, spare);
+  const std::string dead_spare = add_disk("second spare");
+  set_.require_ok(add_spare(dead_spare));
+  set_.run_for(50ms);
+  cluster_.get_disk(dead_spare).power_off();
+  set_.restart_controller();
+  const SetStatus status = set_.get_status();
+  EXPECT_EQ(status.spares.at(0).serial_number, "second spare");
+  ASSERT_EQ(status.former_drives.size(), 1);
+  EXPECT_EQ(status.former_drives[0].member_index, 2);
+  EXPECT_EQ(status.former_drives[0].address, dead_address);
+  EXPECT_EQ(status.former_drives[0].serial_number, "serial2");
+
+  // The operator must not pull a drive that is in use again.
+  set_.get_disk(2).power_on();
+  set_.require_ok(add_spare(dead_address, /*force=*/true));
+  set_.run_for(50ms);
+  EXPECT_TRUE(set_.get_status().former_drives.empty());
+}
+
 using SharedDriveTest = DriveTest;
 
 TEST_F(SharedDriveTest, FormatNeedsForceAndTheSetThenToleratesFewerFailures) {

@@ -104,6 +104,11 @@ SetStatus ActiveSet::get_status() const {
     const auto problem = view->spare_problems.find(address);
     status.spares.push_back(problem == view->spare_problems.end() ? SpareStatus{.address = address}
                                                                   : SpareStatus{address, false, problem->second});
+    const auto drive = std::ranges::find(checkpoint.spare_drives, address, &DriveRecord::address);
+    if (drive == checkpoint.spare_drives.end()) continue;
+    status.spares.back().model = drive->model;
+    status.spares.back().serial_number = drive->serial_number;
+    status.spares.back().slot = drive->drive_slot;
   }
   scrub_estimate_.add_to_status(status.scrub);
   status.destage_backlog_bytes = budget_.dirty_bytes + budget_.undestageable_bytes + budget_.unsettled_bytes;

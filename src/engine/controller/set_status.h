@@ -72,6 +72,19 @@ struct SpareStatus {
   std::string address;
   bool is_usable = true;  // False after a failed probe.
   std::string reason;
+  // As of the spare's last reservation.
+  std::string model{};
+  std::string serial_number{};
+  std::string slot{};
+};
+
+// A drive that a member has left.
+struct FormerDriveStatus {
+  uint32_t member_index = 0;
+  std::string address;
+  std::string model;
+  std::string serial_number;
+  std::string slot;
 };
 
 struct ScrubStatus {
@@ -120,7 +133,8 @@ struct SetStatus {
   bool is_catalog_damaged = false;  // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
   std::vector<MemberStatus> members;
   std::vector<std::string> spare_addresses;
-  std::vector<SpareStatus> spares;  // Only the active controller probes them.
+  std::vector<SpareStatus> spares;               // Only the active controller probes them.
+  std::vector<FormerDriveStatus> former_drives;  // Oldest first.
   std::vector<DuplicateDisk> duplicate_disks;
   OutageCause outage_cause = OutageCause::kNone;
   ScrubStatus scrub;

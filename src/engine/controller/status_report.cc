@@ -113,6 +113,8 @@ SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const 
                   scrub.start_unix_seconds,
                   scrub.repaired_block_count,
                   scrub.corrupt_row_count};
+  for (const DriveRecord& drive : checkpoint.former_drives)
+    status.former_drives.push_back({drive.member, drive.address, drive.model, drive.serial_number, drive.drive_slot});
   if (checkpoint.slots.empty()) return status;
 
   uint32_t lost_count = 0;

@@ -71,6 +71,8 @@ Superblock remove_optional_fields(Superblock superblock) {
   Lineage& lineage = superblock.checkpoint.lineage;
   if (!lineage.terms.empty()) lineage.terms = {lineage.terms.back()};
   lineage.former_locations.clear();
+  superblock.checkpoint.former_drives.clear();
+  superblock.checkpoint.spare_drives.clear();
   return superblock;
 }
 

@@ -66,6 +66,19 @@ struct AlternateRecord {
   static void visit_fields(auto& self, auto& archive) { archive(self.member, self.is_replacement, self.disk); }
 };
 
+// Lets the operator find a drive that is no member.
+struct DriveRecord {
+  std::string address;
+  std::string model;
+  std::string serial_number;
+  std::string drive_slot;
+  uint32_t member = 0;  // That a former drive held.
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.address, self.model, self.serial_number, self.drive_slot, self.member);
+  }
+};
+
 // Identifies the records of one journal. Records from start_sequence on are of `term`. Earlier ones are found through
 // previous_term, here and in each record's header.
 struct JournalState {
@@ -123,6 +136,8 @@ struct Checkpoint {
   std::vector<std::string> spare_addresses;
   ChecksumRecord checksums;
   Lineage lineage;
+  std::vector<DriveRecord> former_drives{};   // The last replaced ones, oldest first.
+  std::vector<DriveRecord> spare_drives{};    // As of each spare's last reservation.
   std::vector<AlternateRecord> alternates{};  // At most one for each member.
   // By tracked slot, the index of its dirty and repairable marks in the state log. Empty if that is the slot.
   std::vector<uint8_t> log_indexes{};
@@ -134,7 +149,8 @@ struct Checkpoint {
             self.scrub, self.spare_addresses);
     if (archive.has_version(2))
       archive(self.state_log_snapshot_length, self.journal_region, self.checksums, self.lineage);
-    if (archive.has_version(3)) archive(self.hash_secret, self.alternates, self.log_indexes);
+    if (archive.has_version(3))
+      archive(self.former_drives, self.spare_drives, self.hash_secret, self.alternates, self.log_indexes);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/membership/drive_records.h"
 #include "engine/membership/failure_monitor.h"
 #include "engine/membership/latency_monitor.h"
 
@@ -191,6 +192,8 @@ Checkpoint Membership::build_checkpoint() {
     state.slots[slot].media_error_count = sessions_.get_statistics(slot).media_error_count;
     state.slots[slot].checksum_error_count = sessions_.get_statistics(slot).checksum_error_count;
   }
+  update_drive_records(state, std::span(built_slots_).first(layout_.get_member_count()));
+  built_slots_ = state.slots;
   return state;
 }
 

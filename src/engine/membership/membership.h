@@ -79,6 +79,7 @@ class Membership {
   AlternateDisks alternates_{table_, copier_};
   DiskCommands commands_{table_, copier_, alternates_};
 
+  std::vector<MemberRecord> built_slots_ = table_.state.slots;  // Of the last build_checkpoint().
   Checkpoint committed_;
   uint64_t committed_sequence_ = 0;       // Of this term.
   std::optional<TimePoint> quorum_time_;  // Since when k members are connected.

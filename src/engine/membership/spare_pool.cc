@@ -81,7 +81,9 @@ Task<> SparePool::keep_reserved(std::string address) {
     }
     // A claim of the disk also ends these writes, so only the next reservation tells whether the spare has failed.
     spare.disk_uuid = reserved->superblock.disk_uuid;
-    spare.drive = reserved->disk.get_drive_identity();
+    const DriveIdentity drive = reserved->disk.get_drive_identity();
+    std::erase_if(table_.state.spare_drives, [&](const DriveRecord& record) { return record.address == address; });
+    table_.state.spare_drives.push_back({address, drive.model, drive.serial_number, drive.slot});
     table_.sessions.changed.notify_all();
     while (co_await sleep_while_listed(address, delay) &&
            (co_await reserved->disk.write_superblock(reserved->superblock)).ok()) {
@@ -108,9 +110,9 @@ Task<Status> SparePool::add_spare(std::string address, bool force) {
     // The claim has a more exact message for a disk that is a member itself.
     if (!force && !(probe.superblock.ok() && table_.find_slot(*probe.superblock))) {
       ECVOL_CO_RETURN_IF_ERROR(check_drive_unshared(table_, address, probe.identity, std::nullopt));
-      for (const auto& [other_address, other] : spares_) {
-        if (is_listed(other_address))
-          ECVOL_CO_RETURN_IF_ERROR(check_other_drive(address, probe.identity, "spare " + other_address, other.drive));
+      for (const DriveRecord& other : table_.state.spare_drives) {
+        ECVOL_CO_RETURN_IF_ERROR(check_other_drive(address, probe.identity, "spare " + other.address,
+                                                   {other.model, other.serial_number, other.drive_slot}));
       }
     }
     ECVOL_CO_RETURN_IF_ERROR((co_await claim_new_disk(table_, address, {.force = force})).status());

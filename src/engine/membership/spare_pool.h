@@ -27,7 +27,6 @@ class SparePool {
   struct Spare {
     Status problem;
     std::optional<Uuid> disk_uuid;  // While it is reserved.
-    DriveIdentity drive;            // As of the last reservation.
   };
   struct ReservedSpare {
     DiskHandle disk;
