@@ -70,6 +70,10 @@ std::string Cluster::add_alias(SimulatedDisk& disk) {
 
 void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation) {
   if (operation.operation != DiskOperation::kWrite || operation.first_block >= kStateLogOffset / kBlockSize) return;
+  if (absence_check_ && disk.has_delay_function()) {
+    if (const Result<Superblock> delayed = read_superblock(disk); delayed.ok())
+      absence_check_->record_delay(delayed->disk_uuid);
+  }
   // Decoding is slow, and a committed checkpoint is written k times.
   if (++superblock_write_count_ % options_.format.data_count != 0) return;
   for (uint64_t index = 0; index < operation.block_count; ++index) {
@@ -83,9 +87,7 @@ void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operati
   if (out_of_sync_count > superblock->layout.parity_count) {
     scheduler_.fail("M3: a checkpoint on {} records {} members as out of sync", disk.get_name(), out_of_sync_count);
   }
-  if (!absence_check_) return;
-  if (disk.has_delay_function()) absence_check_->record_delay(superblock->disk_uuid);
-  absence_check_->check_checkpoint(superblock->checkpoint, superblock->layout);
+  if (absence_check_) absence_check_->check_checkpoint(superblock->checkpoint, superblock->layout);
 }
 
 std::string Cluster::get_address(const SimulatedDisk& disk) const {
