@@ -41,6 +41,8 @@ class FaultInjector {
   Status run_step();
   Status restore_node(const ClusterNode& node);
   Status restore_random_node();
+  // Sends the media-error `command` to the member's newest disk. The fault lasts at most until restore_node().
+  Status make_unreadable(size_t member_index, const std::string& command);
   Status clear_disk_faults();
   Status finish_episode();
 
@@ -52,6 +54,9 @@ class FaultInjector {
   Status slow_disk();
   Status fill_disk();
   Status add_media_errors();
+  Status add_failing_sectors();
+  Status degrade_disk();
+  Status add_transient_media_errors();
   Status corrupt_disk();
   Status reset_disk(size_t member_index);
   Status reset_random_disk();

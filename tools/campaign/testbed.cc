@@ -84,6 +84,8 @@ Status Testbed::apply_node_fault(const ClusterNode& node, NodeFault previous_fau
       return is_restoring ? cluster_.heal_node(node) : cluster_.cut_node(node);
     case NodeFault::kSlow:
       return cluster_.send_disk_command(node, fmt::format("latency {}us", latency / 1us)).status();
+    case NodeFault::kUnreadable:
+      return is_restoring ? cluster_.send_disk_command(node, "clear").status() : Status{};
     case NodeFault::kFull:
       if (LoopDisk* const disk = cluster_.find_loop_disk(node)) return disk->set_failing(!is_restoring);
       return cluster_.send_disk_command(node, is_restoring ? "no-space off" : "no-space on").status();

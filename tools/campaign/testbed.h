@@ -13,7 +13,7 @@
 
 namespace ecvol::campaign {
 
-enum class NodeFault : uint8_t { kNone, kKilled, kPaused, kCut, kSlow, kFull };
+enum class NodeFault : uint8_t { kNone, kKilled, kPaused, kCut, kSlow, kFull, kUnreadable };
 
 struct Member {
   // Indexes of the disks that may hold this member. The last one is the newest replacement.
@@ -49,7 +49,7 @@ class Testbed {
   std::vector<ClusterNode> list_nodes() const { return cluster_.list_nodes(); }
   std::vector<ClusterNode> list_faulty_nodes() const;
   // A faulty node can only be killed or restored (kNone), and a controller only killed or paused.
-  // `latency` is for kSlow.
+  // `latency` is for kSlow. For kUnreadable the caller then sends the faults, and restoring the disk clears them.
   Status set_node_fault(const ClusterNode& node, NodeFault fault, Duration latency = {});
   Status kill_all_nodes();
   // SIGTERM to every controller, which must record a clean stop.
