@@ -48,6 +48,8 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
       {&FaultInjector::return_replaced_disks, 4},
       {&FaultInjector::interrupt_long_copy, 2},
       {&FaultInjector::add_media_errors, 4},
+      {&FaultInjector::add_failing_sectors, 4},
+      {&FaultInjector::degrade_disk, 4},
       {&FaultInjector::flip_bits, 4},
       {&FaultInjector::lose_writes, 4},
       {&FaultInjector::misdirect_writes, 4},

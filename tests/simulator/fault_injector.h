@@ -31,6 +31,10 @@ class FaultInjector {
     Task<> (FaultInjector::*inject)();
     uint32_t weight;
   };
+  struct BlockRange {
+    uint64_t first_block;
+    uint64_t block_count;
+  };
 
   // fault_injector.cc
   void record_fault(const std::string& name, const Disks& disks = {});
@@ -87,6 +91,11 @@ class FaultInjector {
   void add_excess_media_errors();
   Task<> complete_scrub();
   std::vector<uint64_t> get_written_home_blocks(SimulatedDisk& disk) const;
+
+  // unreadable_faults.cc
+  Task<> add_failing_sectors();
+  Task<> degrade_disk();
+  BlockRange draw_unreadable_range();
 
   // silent_faults.cc
   Disks select_disk_to_corrupt();

@@ -30,7 +30,8 @@ Status FaultInjector::add_failing_sectors() {
   const bool is_timeout = random_.draw_chance(50);
   std::vector<std::string> commands(random_.draw_between(1, 3));
   for (std::string& command : commands) {
-    command = (is_timeout ? "read-timeout " : "io-error ") + draw_rows(testbed_.get_first_superblock().layout, 1, random_);
+    command =
+        (is_timeout ? "read-timeout " : "io-error ") + draw_rows(testbed_.get_first_superblock().layout, 1, random_);
     ECVOL_RETURN_IF_ERROR(testbed_.get_cluster().send_disk_command(disk, command).status());
   }
   testbed_.log_fault(is_timeout ? "timeout_sectors" : "io_error_sectors",
@@ -55,7 +56,8 @@ Status FaultInjector::degrade_disk() {
 Status FaultInjector::add_transient_media_errors() {
   std::vector<size_t> indexes(testbed_.get_members().size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::erase_if(indexes, [&](size_t index) { return testbed_.get_node_fault(get_newest_disk(index)) != NodeFault::kNone; });
+  std::erase_if(indexes,
+                [&](size_t index) { return testbed_.get_node_fault(get_newest_disk(index)) != NodeFault::kNone; });
   if (indexes.size() <= testbed_.get_parity_count()) return Status{};
   random_.shuffle_elements(indexes);
   indexes.resize(testbed_.get_parity_count() + 1);
@@ -73,7 +75,9 @@ Status FaultInjector::make_unreadable(size_t member_index, const std::string& co
   testbed_.mark_member_faulty(member_index);
   has_media_errors_ = true;
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(disk, NodeFault::kUnreadable));
-  return testbed_.get_cluster().send_disk_command(disk, random_.draw_chance(50) ? command : command + " persistent").status();
+  return testbed_.get_cluster()
+      .send_disk_command(disk, random_.draw_chance(50) ? command : command + " persistent")
+      .status();
 }
 
 }  // namespace ecvol::campaign
