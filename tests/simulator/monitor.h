@@ -28,6 +28,8 @@ class Monitor {
   // A disk counts as lost from the start of a fault until it has been reported in sync for some time after the end.
   void begin_fault(const SimulatedDisk& disk);
   void end_fault(const SimulatedDisk& disk);
+  // The disk's fault only delays its answers.
+  void set_disk_slow(const SimulatedDisk& disk, bool is_slow) { disk_states_[disk.get_name()].is_slow = is_slow; }
   // During a controller fault, no disk may be destroyed, because any member may be recorded as absent. Only a fault
   // that `separates_disks` from a live controller excuses errors for that reason.
   void begin_controller_fault(bool separates_disks = false);
@@ -62,6 +64,7 @@ class Monitor {
     bool is_reported_lost = false;  // According to the controller's status.
     bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
+ bool is_slow = false;
     TimePoint in_sync_time = kNoDeadline;
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };

@@ -22,7 +22,7 @@ Channels::Channels(Context& context, Sessions& sessions, DiskConnector& connecto
       traffic_class_(traffic_class),
       pause_detector_(PauseDetector::make_for_thread(context.timeouts.silence_check_interval)),
       channels_(context.layout.get_slot_count()) {
-  sessions.add_thread(pause_detector_);
+  
 }
 
 Task<> Channels::run() {

@@ -109,8 +109,6 @@ class Sessions {
   void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
   std::string get_end_reason(uint32_t slot) const;
   DiskActivity& get_activity(uint32_t slot) { return slots_[slot].activity; }
-  // Registers a thread that requests may wait for. It must be called before any request starts.
-  void add_thread(const PauseDetector& detector) { thread_pause_detectors_.push_back(&detector); }
   // The home writes of a member, with those to the target of its copy.
   PendingWrites& get_pending_writes(uint32_t member) { return slots_[member].pending_writes; }
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
@@ -148,7 +146,6 @@ class Sessions {
   Validity& validity_;
   mutable std::mutex mutex_;
   std::vector<Slot> slots_;
-  std::vector<const PauseDetector*> thread_pause_detectors_;
   std::atomic<uint64_t> connected_slots_ = 0;
   std::atomic<OutageState> outage_state_ = OutageState::kNone;
   SessionId last_session_id_ = kNoSession;
