@@ -90,7 +90,7 @@ TEST(ParityRepairTest, RowWithoutChecksumsIsRepairedOnlyAfterItsHomeWriteHasEnde
   set.verify_set();
 }
 
-TEST(CarriedRowTest, TrimmedExtentIsReleasedWhileAnotherRowCannotBeDestaged) {
+TEST(UndestageableRowTest, TrimmedExtentIsReleasedWhileAnotherRowCannotBeDestaged) {
   TestSet set(4, 2);
   VolumeModel& volume = set.create_full_volume();
   const uint64_t extent_size = set.get_status().extent_bytes;
@@ -109,7 +109,7 @@ TEST(CarriedRowTest, TrimmedExtentIsReleasedWhileAnotherRowCannotBeDestaged) {
 }
 
 // The trims are no full row, so their destage needs the row's other blocks. A late destage would zero the next owner's.
-TEST(CarriedRowTest, ZerosThatCannotBeDestagedNeverReachTheExtentsNextOwner) {
+TEST(UndestageableRowTest, ZerosThatCannotBeDestagedNeverReachTheExtentsNextOwner) {
   TestSet set(4, 2);
   VolumeModel& volume = set.create_volume("volume", 2 * kBlockSize);
   set.fill_volume(volume);

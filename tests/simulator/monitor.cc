@@ -238,7 +238,8 @@ void Monitor::update_outage_time() {
   const uint32_t lost_count =
       count_members([](const SimulatedDisk&, const DiskState& state) { return state.may_be_behind; });
   const uint32_t slow_count = count_members([](const SimulatedDisk&, const DiskState& state) { return state.is_slow; });
-  const uint32_t unreachable_count = count_members([](const SimulatedDisk&, const DiskState& state) { return state.fault_count > (state.is_slow ? 1U : 0U); });
+  const uint32_t unreachable_count = count_members(
+      [](const SimulatedDisk&, const DiskState& state) { return state.fault_count > (state.is_slow ? 1U : 0U); });
   if (slow_count > 0 && lost_count > status_.parity_count && unreachable_count <= status_.parity_count)
     cluster_.suspend_reply_bound_until(scheduler_.get_time());
   if (controller_fault_count_ > 0 || (has_disk_fault && lost_count > status_.parity_count)) {

@@ -64,7 +64,7 @@ class Monitor {
     bool is_reported_lost = false;  // According to the controller's status.
     bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
- bool is_slow = false;
+    bool is_slow = false;
     TimePoint in_sync_time = kNoDeadline;
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };

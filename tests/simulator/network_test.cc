@@ -203,8 +203,8 @@ TEST(NetworkTest, LargestRequestsFinishInTimeDespiteTheRoundTrip) {
   TestSet set(options);
   VolumeModel& volume = set.create_volume("volume", 32 * kMiB);
   // Small writes limit the parts that a large write of their lane has in flight. A controller has at most six lanes
-  // here.
-  std::vector<VolumeModel*> small_volumes(6);
+  // here, and two rounds of ids put two volumes in each.
+  std::vector<VolumeModel*> small_volumes(11);
   for (size_t index = 0; index < small_volumes.size(); ++index)
     small_volumes[index] = &set.create_volume(fmt::format("small{}", index), kBlockSize);
   const auto measure_seconds = [&](RequestType type, Duration round_trip) {

@@ -88,7 +88,7 @@ Task<> FaultInjector::slow_disk_down() {
   const Disks disks = select_disks(1, /*is_destructive=*/false);
   if (disks.empty()) co_return;
   record_fault("slow_disk_down", disks);
- monitor_.set_disk_slow(*disks[0], true);
+  monitor_.set_disk_slow(*disks[0], true);
   const auto max_delay = random_.draw_choice<Duration>({5ms, 20ms, 3 * options_.absence_timeout / 2});
   const auto one_in = random_.draw_choice<uint64_t>({1, 10});
   disks[0]->set_delay_function([this, max_delay, one_in](const OperationInfo&) {
@@ -97,7 +97,7 @@ Task<> FaultInjector::slow_disk_down() {
   co_await sleep_for(draw_fault_duration());
   disks[0]->set_delay_function(nullptr);
   co_await sleep_for(max_delay);
- monitor_.set_disk_slow(*disks[0], false);
+  monitor_.set_disk_slow(*disks[0], false);
   release_disks(disks);
 }
 

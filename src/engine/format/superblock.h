@@ -99,8 +99,13 @@ struct JournalRegionState {
   bool has_segment_table = false;
   // By member: the low half of the UUID of a disk whose region holds nothing of a freed extent or a former user (J10).
   std::vector<uint64_t> erased_disks;
+  bool rotates_lanes =
+      false;  // Selects the function from a volume to its lane. Only a start with empty journals sets it.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.has_segment_table, self.erased_disks); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.has_segment_table, self.erased_disks);
+    if (archive.has_version(3)) archive(self.rotates_lanes);
+  }
 };
 
 struct ScrubRecord {

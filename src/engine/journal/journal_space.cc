@@ -10,6 +10,7 @@ JournalSpace::JournalSpace(Context& context, Sessions& sessions, const Checkpoin
       members_(context.layout.get_member_count()),
       heads_(2 * kMaxLaneCount),
       has_segment_table_(checkpoint.journal_region.has_segment_table),
+      rotates_lanes_(checkpoint.journal_region.rotates_lanes),
       states_(checkpoint.journals),
       region_state_(checkpoint.journal_region) {
   region_state_.erased_disks.resize(members_.size());
@@ -57,6 +58,7 @@ void JournalSpace::set_states(std::vector<JournalState> states) {
   const std::lock_guard lock(states_mutex_);
   states_ = std::move(states);
   region_state_.has_segment_table = has_segment_table_;
+  region_state_.rotates_lanes = rotates_lanes_;
 }
 
 void JournalSpace::set_tails(uint32_t lane, uint64_t data_tail, uint64_t intent_tail) {

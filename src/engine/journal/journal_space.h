@@ -67,8 +67,11 @@ class JournalSpace final : public JournalTracker {
   uint64_t get_committed_tail(uint32_t journal) const { return heads_[journal].committed_tail; }
 
   SegmentMap get_segment_map() const { return {context_.layout, has_segment_table_}; }
-  // The journals are empty, and no member is loaded. The checkpoint that follows set_states() records the table.
-  void add_segment_table() { has_segment_table_ = true; }
+  // The journals are empty, and no member is loaded. The checkpoint that follows set_states() records the change.
+  void upgrade_empty_journals() {
+    has_segment_table_ = true;
+    rotates_lanes_ = true;
+  }
   // Makes the member usable in `session` if its segments are known from an earlier session with the same disk.
   bool try_resume_member(uint32_t member, const Session& session);
   void load_member(uint32_t member, const Session& session, const LiveSegments& live_segments);
@@ -143,6 +146,7 @@ class JournalSpace final : public JournalTracker {
   std::vector<Member> members_;
   std::vector<Head> heads_;
   std::atomic<bool> has_segment_table_;
+  std::atomic<bool> rotates_lanes_;
   alignas(64) std::atomic<uint64_t> reserved_block_count_ = 0;
   mutable std::mutex states_mutex_;  // For the fields below.
   std::vector<JournalState> states_;

@@ -120,7 +120,7 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
     co_await yield_execution();
   }
   if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); }))
-    space_.add_segment_table();
+    space_.upgrade_empty_journals();
   for (const uint32_t member : findings.get_scanned_members())
     space_.load_member(member, findings.sessions[member], live_segments[member]);
   co_return journals;

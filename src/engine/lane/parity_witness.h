@@ -13,7 +13,7 @@ inline constexpr size_t kWitnessedSectorSize = 512;
 inline constexpr uint32_t kBlockSectorCount = kBlockSize / kWitnessedSectorSize;
 // With more parities, some mixtures of old and new sectors cannot be decoded (journal/ordered-destage.md).
 inline constexpr uint32_t kMaxWitnessedParityCount = 2;
-// The changed blocks of a row. They and their witnesses fit the smallest record, in case the row has to be carried.
+// The changed blocks of a row. They and their witnesses fit the smallest record, so the row can be rejournaled.
 inline constexpr uint32_t kMaxWitnessedDataCount = 6;
 
 struct ParityWitness {

@@ -21,9 +21,7 @@ Channels::Channels(Context& context, Sessions& sessions, DiskConnector& connecto
       executor_(executor),
       traffic_class_(traffic_class),
       pause_detector_(PauseDetector::make_for_thread(context.timeouts.silence_check_interval)),
-      channels_(context.layout.get_slot_count()) {
-  
-}
+      channels_(context.layout.get_slot_count()) {}
 
 Task<> Channels::run() {
   while (true) {

@@ -119,8 +119,10 @@ Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, 
 }
 
 void Catalog::add_entry(VolumeEntry volume) {
-  // The lane count changes only while the journals are empty, so a volume's records are always in one journal.
-  const size_t lane_index = volume.id % volume_lanes_.size();
+  // Each round of ids starts one lane later, so every second or third volume still uses all lanes. The lane count and
+  // `rotates_lanes` change only while the journals are empty, so a volume's records are always in one journal.
+  const size_t rotation = journal_space_.get_region_state().rotates_lanes ? (volume.id - 1) / volume_lanes_.size() : 0;
+  const size_t lane_index = (volume.id + rotation) % volume_lanes_.size();
   const VolumeLane& lane = volume_lanes_[lane_index];
   volume_ids_[volume.name] = volume.id;
   Entry& entry = entries_[volume.id];
