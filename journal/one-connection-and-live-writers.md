@@ -45,6 +45,16 @@ QEMU 7.2 reconnects only for a request. After a controller restart, an idle VM i
 
 A client with the writer's label that has never written also looks like the destination of a migration, even if it was cut off before its first write.
 
+## Changes after a second reading
+
+| Rule above | Counterexample | Replacement |
+|---|---|---|
+| A first read at offset 0 ends a provisional fence | A replaced guest reads its partition table, and then overwrites its successor. | The handshake of a new QEMU equals that of a reconnecting one, and a guest can send any request that QEMU sends at its start, so no rule on that connection is sound. The printed settings add a block node without a device, which connects once for each process. Waiting for the destination's disconnect was rejected, because a successor may also just shut down. |
+| An idle writer loses an unprotected volume after 5 s | `qemu-img` overwrites a running VM after a controller restart. | A writer that sent the start notification keeps it. Doing so for every label would make each interrupted `qemu-img` need an eviction. |
+| A client with the writer's label is a migration | It was cut off before its first write. | A destination opens the volume after its source, so earlier clients are fenced. Only the order of start notifications is stored, because every open would otherwise take a commit. |
+| Reads never order a labelled client's writes | A successor reads a block, and the late write changes it afterwards. | A write that arrives after a read is either live or late, and only a round trip tells which. So it waits for one where there is a sign of a loss: silence, a request in transit, or a reader with its label. |
+| A declared proxy's acknowledgement confirms its client | A dead client's write follows that of another client of a shared volume. | The timed steps apply again between different clients. |
+
 ## A server that loses power
 
 A request that TCP has acknowledged is never sent again, so only a keepalive finds the restarted server. Debian 12's QEMU has `keep-alive=on` and no option

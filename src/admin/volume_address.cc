@@ -20,6 +20,8 @@ Result<VolumeAddress> parse_volume_address(std::string_view export_name) {
   VolumeAddress address;
   if (const size_t index = export_name.find('+'); index != std::string_view::npos) {
     address.client_label = export_name.substr(index + 1);
+    address.is_start_notification = address.client_label.ends_with(kStartSuffix);
+    if (address.is_start_notification) address.client_label.resize(address.client_label.size() - kStartSuffix.size());
     ECVOL_RETURN_IF_ERROR(check_client_label(address.client_label));
     export_name = export_name.substr(0, index);
   }
@@ -34,7 +36,8 @@ Result<VolumeAddress> parse_volume_address(std::string_view export_name) {
 
 std::string format_volume_address(const VolumeAddress& address) {
   return address.name + (address.identity.empty() ? "" : "@" + address.identity) +
-         (address.client_label.empty() ? "" : "+" + address.client_label);
+         (address.client_label.empty() ? "" : "+" + address.client_label) +
+         std::string(address.is_start_notification ? kStartSuffix : "");
 }
 
 }  // namespace ecvol

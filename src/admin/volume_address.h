@@ -1,4 +1,4 @@
-// The NBD export name of a volume: NAME[@IDENTITY][+LABEL].
+// The NBD export name of a volume: NAME[@IDENTITY][+LABEL[+start]].
 #pragma once
 
 #include <string>
@@ -7,11 +7,15 @@
 
 namespace ecvol {
 
+inline constexpr std::string_view kStartSuffix = "+start";
+
 struct VolumeAddress {
   std::string name;
   // If set, it selects the volume: the address follows a rename, and never reaches a later volume of the same name.
   std::string identity;
   std::string client_label;  // Tells the clients on one host apart.
+  // The connection only reports that the client is a virtual machine whose process has just started.
+  bool is_start_notification = false;
 };
 
 Status check_client_label(std::string_view label);

@@ -17,6 +17,9 @@ constexpr Duration kRepeatedReservationDuration = 2s;
 // The kernel reports no event for an acknowledgement. Thousands of connections may poll at once.
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 20ms;
+// A peer that is silent for this long has missed a keepalive.
+constexpr Duration kSuspectSilence = 2s;
+constexpr Duration kSilenceCheckInterval = 100ms;
 
 static_assert(2 * size_t{OrderedConnection::kProxyStepCount} <= PeerTransport::kProbeCapacity);
 
@@ -39,20 +42,42 @@ OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTr
       confirmed_connection_id_(id_) {
   if (++client_state_.connection_count == 1) client_state_.id = ++order_->last_client_id_;
   client_state_.newest_connection_id = client_state_.current_connection_id = id_;
+  if (client_.has_one_connection) order_->single_connections_.push_back(this);
   if (++order_->connection_count_ > 1) order_->history_.resize(RequestOrder::kHistoryLength);
 }
 
 OrderedConnection::~OrderedConnection() {
   --order_->connection_count_;
+  std::erase(order_->single_connections_, this);
   if (--client_state_.connection_count == 0) order_->clients_.erase(client_.name);
 }
 
+// Call it when this connection has started a read.
+void OrderedConnection::mark_suspect_connections() {
+  const bool is_first_read = !std::exchange(has_read_, true);
+  if (!is_first_read && get_time() < next_silence_check_time_) return;
+  // The interval grows with the connections, so that the volume's rate of system calls stays linear in their number.
+  next_silence_check_time_ = get_time() + kSilenceCheckInterval * std::ssize(order_->single_connections_);
+  for (OrderedConnection* other : order_->single_connections_) {
+    if (other->client_.name == client_.name) continue;
+    const bool is_successor = !client_.label.empty() && client_.label == other->client_.label;
+    if (other->transport_.query_silence() >= kSuspectSilence ||
+        (is_first_read && (is_successor || !other->transport_.is_input_complete(/*may_buffer=*/false)))) {
+      other->suspect_sequence_ = order_->last_sequence_;
+    }
+  }
+}
+
+bool OrderedConnection::ignores_reads() const {
+  return client_.has_one_connection && (client_.is_proxied ? proxy_confirmed_sequence_ : confirmed_sequence_) >= suspect_sequence_;
+}
+
 uint64_t OrderedConnection::get_last_foreign_sequence() const {
-  return (client_.has_one_connection ? order_->foreign_writes_ : order_->foreign_requests_).get_last(id_);
+  return (ignores_reads() ? order_->foreign_writes_ : order_->foreign_requests_).get_last(id_);
 }
 
 bool OrderedConnection::has_unconfirmed_successor() const {
-  return confirmed_connection_id_ < client_state_.newest_connection_id &&
+  return (client_.is_proxied || confirmed_connection_id_ < client_state_.newest_connection_id) &&
          proxy_confirmed_sequence_ < get_last_foreign_sequence();
 }
 
@@ -71,8 +96,8 @@ OrderedConnection::Confirmation OrderedConnection::get_needed_confirmation(Reque
   for (uint64_t sequence = begin_sequence + 1; sequence <= end_sequence; ++sequence) {
     const RequestOrder::HistoryEntry& entry = order_->history_[sequence % RequestOrder::kHistoryLength];
     if (!range.overlaps(entry.begin, entry.end) || entry.connection_id == id_) continue;
-    if (client_.has_one_connection && !entry.is_write) continue;
-    if (entry.client_id == client_state_.id && entry.connection_id > confirmed_connection_id_)
+    if (ignores_reads() && !entry.is_write) continue;
+    if (client_.is_proxied || (entry.client_id == client_state_.id && entry.connection_id > confirmed_connection_id_))
       return Confirmation::kThroughProxy;
     if (sequence > confirmed_sequence_) confirmation = Confirmation::kDirect;
   }
@@ -90,7 +115,7 @@ std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange
 
 bool OrderedConnection::can_start(RequestRange range) {
   if ((range.is_write && is_replaced()) || find_reservation_expiry(range)) return false;
-  if (confirmed_connection_id_ == client_state_.newest_connection_id)
+  if (!client_.is_proxied && confirmed_connection_id_ == client_state_.newest_connection_id)
     proxy_confirmed_sequence_ = order_->last_sequence_;
   if (!range.is_write) return true;
   const bool is_collection_due =
@@ -217,7 +242,11 @@ void OrderedConnection::start_request(OrderedRequest& request, RequestRange rang
   order.history_[sequence % RequestOrder::kHistoryLength] = {range.begin, range.end, id_, client_state_.id,
                                                              range.is_write};
   order.foreign_requests_.add_entry(id_, sequence);
-  if (range.is_write) order.foreign_writes_.add_entry(id_, sequence);
+  if (range.is_write) {
+order.foreign_writes_.add_entry(id_, sequence);
+} else {
+mark_suspect_connections();
+}
 }
 
 bool OrderedConnection::has_earlier_write(const OrderedRequest& read) const {

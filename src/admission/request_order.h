@@ -7,8 +7,9 @@
 //       any byte confirms that the connection was open when the byte was sent.
 //   C2  A read waits for the overlapping writes that other connections started before it.
 //   C3  A client with a label or behind a declared proxy writes on one connection. A write on a connection that it has
-//       replaced never starts. This needs no acknowledgement, so C1 only orders its writes after those of other
-//       clients.
+//       replaced never starts. This needs no acknowledgement, so C1 orders its writes after the reads of other clients
+//       only while the connection is suspect: a read began when it was silent, a client with its label began to read,
+//       or any client began to read while its request was in transit. One confirmation ends that state.
 #pragma once
 
 #include <deque>
@@ -33,7 +34,9 @@ struct RequestRange {
 
 struct OrderedClient {
   std::string name;                 // The same for all its connections.
+  std::string label;
   bool has_one_connection = false;  // C3 applies.
+  bool is_proxied = false;  // A declared proxy acknowledges its bytes.
 };
 
 // The sending side of a connection. Positions count bytes from its start.
@@ -65,6 +68,8 @@ class OrderedRequest {
   uint64_t serial_ = 0;
   size_t index_ = 0;  // Of a write, in RequestOrder::running_writes_.
 };
+
+class OrderedConnection;
 
 // What the connections of one volume share. It belongs to the volume's executor, as they do.
 class RequestOrder {
@@ -121,6 +126,7 @@ class RequestOrder {
   ForeignSequence foreign_writes_;
   std::vector<OrderedRequest*> running_writes_;
   std::vector<Reservation> reservations_;
+  std::vector<OrderedConnection*> single_connections_;  // Those to which C3 applies.
   Notifier changed_;
 };
 
@@ -172,6 +178,8 @@ class OrderedConnection {
     TimePoint next_step_time;
   };
 
+  void mark_suspect_connections();
+  bool ignores_reads() const;
   uint64_t get_last_foreign_sequence() const;
   bool has_unconfirmed_successor() const;
   Confirmation get_needed_confirmation(RequestRange range) const;
@@ -187,12 +195,15 @@ class OrderedConnection {
   const uint64_t id_;
   // The connection was open after the requests up to this one started.
   uint64_t confirmed_sequence_;
-  // The same for the client's end of a connection through an undeclared proxy. It is only established for the requests
-  // of successors: the client's connections after confirmed_connection_id_, one of which may replace this one.
+  // The same for the client's end of a connection through a proxy. Without a declared one, it is only established for
+  // the requests of successors: the client's connections after confirmed_connection_id_, which may replace this one.
   uint64_t proxy_confirmed_sequence_;
   uint64_t confirmed_connection_id_;
   std::deque<Transmission> transmissions_;
   std::optional<ProxyRound> proxy_round_;
+  uint64_t suspect_sequence_ = 0;  // The connection is suspect until it is confirmed up to this request.
+  TimePoint next_silence_check_time_;
+  bool has_read_ = false;
   bool is_confirming_ = false;
   bool is_cancelled_ = false;
 };

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include "admin/volume_address.h"
 #include "cli/text.h"
 
 namespace ecvol {
@@ -39,12 +40,18 @@ std::vector<std::pair<std::string, std::string>> list_qemu_options(const ExportL
         "-object", fmt::format("tls-creds-{},id=tls0,endpoint=client,dir=/etc/pki/qemu{}", location.tls_mode, user));
   }
   options.emplace_back("-blockdev", format_qemu_properties(describe_qemu_blockdev(location)));
+  if (!location.is_read_only) {
+    // QEMU opens this node when it starts. No device uses it, so it never reconnects.
+    Json notification = describe_qemu_blockdev(location).at("file");
+    for (const char* key : {"reconnect-delay", "discard"}) notification.erase(key);
+    notification.at("server").erase("keep-alive");
+    notification.update({{"node-name", location.node_name + "-new"}, {"export", location.export_name + std::string(kStartSuffix)}, {"read-only", true}});
+    options.emplace_back("-blockdev", format_qemu_properties(notification));
+  }
+  Json device = {{"driver", "virtio-blk-pci"}, {"drive", location.node_name}, {"physical_block_size", 4096}, {"werror", "stop"}, {"rerror", "stop"}};
+  if (location.boot_index) device["bootindex"] = *location.boot_index;
   // QEMU creates the devices in JSON syntax last. libvirt's are among them, and this one must not take their PCI slots.
-  options.emplace_back("-device", format_json({{"driver", "virtio-blk-pci"},
-                                               {"drive", location.node_name},
-                                               {"physical_block_size", 4096},
-                                               {"werror", "stop"},
-                                               {"rerror", "stop"}}));
+  options.emplace_back("-device", format_json(device));
   return options;
 }
 

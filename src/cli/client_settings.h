@@ -1,6 +1,7 @@
 // How clients reach a volume, and the settings with which they survive a controller restart.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "admin/json.h"
@@ -17,6 +18,7 @@ struct ExportLocation {
   std::string identity;  // The PSK user name.
   bool is_read_only = false;
   std::string node_name = kDefaultNodeName;  // Of the disk in QEMU.
+  std::optional<int> boot_index;
 };
 
 std::string format_export_uri(const ExportLocation& location);

@@ -41,8 +41,9 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
   if (!pools) pools = std::make_shared<ExecutorAdmission>();
   ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
-  co_return std::make_shared<VolumeExport>(*std::move(volume), *std::move(exported_volume), *std::move(grant),
-                                           std::move(request_path));
+  auto volume_export = std::make_shared<VolumeExport>(*std::move(volume), *exported_volume, *grant, std::move(request_path));
+  if (address->is_start_notification && !request.is_query) co_await (*exported_volume)->handle_guest_start(*grant);
+  co_return volume_export;
 }
 
 Task<Result<std::vector<std::string>>> ExportProvider::list_exports(NbdClientInfo client) {

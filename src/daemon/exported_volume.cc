@@ -21,7 +21,9 @@ ExportedVolume::ExportedVolume(const ExportServices& services, VolumeInfo info,
       identity_(info.identity),
       info_(std::move(info)),
       record_(WriterRecord::load(info_.attributes)),
-      policy_(std::move(policy)) {}
+      policy_(std::move(policy)) {
+  for (const std::string& name : record_.started_guests) add_candidate(name, /*is_guest=*/true);
+}
 
 std::string ExportedVolume::get_name() const {
   const std::lock_guard lock(mutex_);
@@ -52,7 +54,13 @@ void ExportedVolume::set_info(VolumeInfo info) {
     return;
   info_ = std::move(info);
   if (!WriterRecord::load(info_.attributes).writer.empty()) unrecorded_writer_.clear();
-  const std::string former_writer = std::exchange(record_, load_record(info_.attributes)).writer;
+  const WriterRecord former_record = std::exchange(record_, load_record(info_.attributes));
+  const std::string& former_writer = former_record.writer;
+  // Another controller may have recorded a guest.
+  for (const std::string& name : record_.started_guests) {
+    if (std::ranges::count(former_record.started_guests, name) == 0 && std::ranges::count(candidates_, name, &WriterCandidate::client_name) == 0)
+      add_candidate(name, /*is_guest=*/true);
+  }
   for (const std::shared_ptr<AccessGrant>& grant : grants_) {
     if (grant->client_name == former_writer && record_.writer != former_writer && record_.is_fenced(former_writer))
       grant->fence_release = AccessGrant::FenceRelease::kOnDisconnectCommand;
@@ -118,6 +126,7 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   grant->has_one_connection = client.is_proxied || !address.client_label.empty();
   grant->properties = *properties;
   grant->properties.supports_multiple_connections &= properties->is_read_only || !grant->has_one_connection;
+  grant->properties.is_handshake_only = address.is_start_notification;
   grant->executor = &executor;
   grant->may_write = properties->supports_multiple_connections && !record_.is_fenced(grant->client_name);
   return grant;
@@ -173,6 +182,8 @@ Task<> ExportedVolume::store_name_holders(std::shared_ptr<ExportedVolume> self, 
 void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant, std::shared_ptr<Volume> handle) {
   const std::lock_guard lock(mutex_);
   if (grant->has_one_connection && ended_writer_ == grant->client_name) ended_writer_.clear();
+  if (!grant->properties.is_read_only && !grant->may_write && grant->client_name != record_.writer)
+    add_candidate(grant->client_name, /*is_guest=*/false);
   if (!grant->uses_plain_name) return;
   if (!is_name_held_by(grant->client_name)) change_name_holder(grant->client_name, true, std::move(handle));
   grant->holds_name = true;
@@ -190,6 +201,7 @@ void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, std
   } else if (grant->holds_name && !is_name_held_by(name)) {
     change_name_holder(name, false, std::move(handle));
   }
+  if (has_client_closed && std::ranges::count(grants_, name, &AccessGrant::client_name) == 0) remove_candidate(name);
   if (name == record_.writer) writer_close_time_ = get_time();
   if (grant->is_writer) ended_writer_ = has_client_closed || cause == NbdCloseCause::kTimeout ? name : "";
   if (name == unrecorded_writer_ && std::ranges::count(grants_, name, &AccessGrant::client_name) == 0) {

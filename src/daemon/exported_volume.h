@@ -45,9 +45,6 @@ struct AccessGrant {
   PeerTransport* transport = nullptr;  // Null unless the connection is open.
   bool is_admission_cancelled = false;
   bool needs_record = false;  // The replies to its writes wait for record_writer().
-  // Whether its first request was a read at offset 0. QEMU reads the partition table when it starts, and a guest that
-  // reconnects continues with the request that it was about to send.
-  std::optional<bool> is_new_process;
   std::optional<TimePoint> contention_time;  // When it first found that another client is the writer.
   // Guarded by the volume's mutex.
   bool holds_name = false;  // It uses the plain name, and has finished its handshake.
@@ -89,6 +86,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
   Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const VolumeAddress& address,
                                                  Executor& executor);
+  // A new QEMU process has the grant's name, so the former one has ended.
+  Task<> handle_guest_start(std::shared_ptr<AccessGrant> grant);
   // These four run on the grant's executor. `handle` keeps the volume from being deleted until the change is recorded.
   void open_grant(const std::shared_ptr<AccessGrant>& grant, std::shared_ptr<Volume> handle);
   // Fails with kPermissionDenied if the client is fenced, or another one keeps the volume.
@@ -110,6 +109,11 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
     Duration silence = Duration::max();
     bool is_connected = false;
   };
+  // A client with a label that has opened the volume, and has neither written nor closed it.
+  struct WriterCandidate {
+    std::string client_name;
+    bool is_guest = false;  // It has sent a start notification.
+  };
 
   // `editor` runs with the mutex held.
   Task<Status> update_record(RecordEditor editor);
@@ -120,6 +124,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // `get_activity` runs with the mutex held.
   Task<bool> detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity);
   static Task<> fence_if_duplicate(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
+  static Task<> record_guest_start(std::shared_ptr<ExportedVolume> self, std::string name, std::shared_ptr<Notifier> finished);
   static Task<> release_client(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
   static Task<> store_name_holders(std::shared_ptr<ExportedVolume> self, std::shared_ptr<Volume> handle);
   // These require the mutex.
@@ -128,6 +133,11 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   WriterRecord load_record(const VolumeAttributes& attributes) const;
   bool try_claim_volume(AccessGrant& grant);
   bool is_writer_detached() const;
+  void add_candidate(const std::string& client_name, bool is_guest);
+  void remove_candidate(const std::string& client_name);
+  std::vector<std::string> list_earlier_candidates(const std::string& client_name) const;
+  void fence_earlier_candidates(WriterRecord& record);
+  void record_guests(WriterRecord& record) const;
   std::vector<std::shared_ptr<AccessGrant>> supersede_older_writers(const AccessGrant& grant);
   void update_grants();
   Status make_refusal(const AccessGrant& grant) const;
@@ -145,6 +155,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   TimePoint writer_close_time_;
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;
+  std::vector<WriterCandidate> candidates_;  // Oldest first.
   std::vector<std::shared_ptr<AccessGrant>> grants_;   // Oldest first.
   std::map<std::string, bool> unstored_name_holders_;  // Whether each of these clients now holds the name.
   // The stored holders whose connections this process has all seen. Only their entries end with a connection (V6).

@@ -13,6 +13,9 @@ constexpr Duration kSilenceTimeout = 5s;
 // meanwhile.
 constexpr Duration kMinObservationTime = 1s;
 constexpr Duration kActivityPollInterval = 10ms;
+constexpr size_t kMaxCandidateCount = 64;
+// Below the timeout of the NBD handshake, whose expiry would keep QEMU from starting.
+constexpr Duration kStartRecordTimeout = 3s;
 
 }  // namespace
 
@@ -52,6 +55,7 @@ Task<Status> ExportedVolume::commit_record(RecordEditor editor) {
         const std::vector<std::string> previous_clients = record.fenced_clients;
         ECVOL_RETURN_IF_ERROR(editor(record));
         if (record.writer != unrecorded_writer_) unrecorded_writer_.clear();
+        record_guests(record);
         if (record.fenced_clients.size() == WriterRecord::kMaxFencedCount &&
             record.fenced_clients.size() == previous_clients.size() && record.fenced_clients != previous_clients) {
           record_event(EventSeverity::kWarning, "fence_dropped",
@@ -64,6 +68,8 @@ Task<Status> ExportedVolume::commit_record(RecordEditor editor) {
   Result<VolumeInfo> info = co_await services_.controller.get_volume_info(identity_);
   ECVOL_CO_RETURN_IF_ERROR(info.status());
   set_info(*std::move(info));
+  const std::lock_guard lock(mutex_);
+  if (unrecorded_writer_.empty() && list_earlier_candidates(record_.writer).empty()) remove_candidate(record_.writer);
   co_return Status();
 }
 
@@ -97,7 +103,7 @@ Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> g
 // Succeeds if no other client has to be fenced first.
 bool ExportedVolume::try_claim_volume(AccessGrant& grant) {
   const std::string& name = grant.client_name;
-  if (pending_update_count_ != 0 || record_.is_fenced(name)) return false;
+  if (pending_update_count_ != 0 || record_.is_fenced(name) || !list_earlier_candidates(name).empty()) return false;
   if (record_.writer.empty()) record_.writer = unrecorded_writer_ = name;
   grant.needs_record = unrecorded_writer_ == name;
   return record_.writer == name;
@@ -131,6 +137,7 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
       if (!writer.empty() && writer != name)
         record.fence_client(writer, /*is_provisional=*/have_same_label(writer, name) && is_writer_detached());
       record.writer = name;
+      fence_earlier_candidates(record);
       is_stored = true;
       return {};
     }));
@@ -142,7 +149,73 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   co_return Status();
 }
 
-// A provisional fence ends for a new process, and becomes permanent when an old one tries to write.
+// A client that reconnects keeps its index, and a new process gets the last one.
+void ExportedVolume::add_candidate(const std::string& client_name, bool is_guest) {
+  if (is_guest) remove_candidate(client_name);
+  if (get_client_label(client_name).empty() || std::ranges::count(candidates_, client_name, &WriterCandidate::client_name) != 0) return;
+  if (candidates_.size() == kMaxCandidateCount) candidates_.erase(std::ranges::min_element(candidates_, {}, &WriterCandidate::is_guest));
+  candidates_.push_back({client_name, is_guest});
+}
+
+void ExportedVolume::remove_candidate(const std::string& client_name) {
+  std::erase_if(candidates_, [&](const WriterCandidate& candidate) { return candidate.client_name == client_name; });
+}
+
+// The destination of a migration opens the volume after its source, so these clients cannot succeed `client_name`.
+std::vector<std::string> ExportedVolume::list_earlier_candidates(const std::string& client_name) const {
+  std::vector<std::string> names;
+  for (const WriterCandidate& candidate : candidates_) {
+    if (candidate.client_name == client_name) return names;
+    if (have_same_label(candidate.client_name, client_name) && !record_.is_fenced(candidate.client_name)) names.push_back(candidate.client_name);
+  }
+  return {};
+}
+
+void ExportedVolume::fence_earlier_candidates(WriterRecord& record) {
+  for (const std::string& name : list_earlier_candidates(record.writer)) {
+    if (record.is_fenced(name)) continue;
+    record.fence_client(name, /*is_provisional=*/std::ranges::count(grants_, name, &AccessGrant::client_name) == 0);
+    for (const std::shared_ptr<AccessGrant>& grant : grants_) {
+      if (grant->client_name == name) grant->fence_release = AccessGrant::FenceRelease::kOnDisconnectCommand;
+    }
+  }
+}
+
+void ExportedVolume::record_guests(WriterRecord& record) const {
+  std::vector<std::string>& names = record.started_guests;
+  names.clear();
+  for (const auto& [name, is_guest] : candidates_) {
+    if (!is_guest || record.is_fenced(name)) continue;
+    if (name == record.writer) record.guest_label = get_client_label(name);
+    if (names.size() == WriterRecord::kMaxStartedGuestCount) names.erase(names.begin());
+    names.push_back(name);
+  }
+}
+
+// A guest starts even if the set cannot commit. A fenced one then stays fenced, and the next commit records the start.
+Task<> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> grant) {
+  const std::string& name = grant->client_name;
+  {
+    const std::lock_guard lock(mutex_);
+    if (grant->properties.is_read_only || grant->may_write) co_return;
+    add_candidate(name, /*is_guest=*/true);
+  }
+  const auto finished = std::make_shared<Notifier>();
+  const auto ticket = finished->get_ticket();
+  services_.tasks.spawn_on(services_.control_executor, record_guest_start(shared_from_this(), name, finished));
+  co_await finished->wait(ticket, get_time() + kStartRecordTimeout);
+}
+
+Task<> ExportedVolume::record_guest_start(std::shared_ptr<ExportedVolume> self, std::string name, std::shared_ptr<Notifier> finished) {
+  const Status status = co_await self->update_record([&](WriterRecord& record) {
+    if (record.provisional_clients.erase(name) != 0) std::erase(record.fenced_clients, name);
+    return Status();
+  });
+  status.IgnoreError();
+  finished->notify_all();
+}
+
+// A provisional fence becomes permanent when its client tries to write, because that process has not ended.
 Task<Status> ExportedVolume::check_fence(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
   {
@@ -150,9 +223,8 @@ Task<Status> ExportedVolume::check_fence(std::shared_ptr<AccessGrant> grant) {
     if (!record_.provisional_clients.contains(name))
       co_return record_.is_fenced(name) ? make_refusal(*grant) : Status();
   }
-  const bool is_new_process = grant->is_new_process.value_or(false);
   ECVOL_CO_RETURN_IF_ERROR(co_await update_record([&](WriterRecord& record) {
-    if (record.provisional_clients.erase(name) != 0 && is_new_process) std::erase(record.fenced_clients, name);
+    record.provisional_clients.erase(name);
     return Status();
   }));
   const std::lock_guard lock(mutex_);
@@ -188,7 +260,8 @@ Task<Status> ExportedVolume::wait_for_writer_to_leave(std::shared_ptr<AccessGran
     }
     if (silence != Duration::max() || ended_writer_ == writer) return {silence, true};
     // The writer may be idle, or about to reconnect.
-    if (is_writer_detached() && info_.attributes.contains(kProtectedAttribute)) return {Duration::zero(), true};
+    const bool is_guest = !record_.guest_label.empty() && record_.guest_label == get_client_label(writer);
+    if (is_writer_detached() && (is_guest || info_.attributes.contains(kProtectedAttribute))) return {Duration::zero(), true};
     return {get_time() - std::max(start_time, writer_close_time_), false};
   };
   const bool is_alive = co_await detect_live_client(start_time, get_activity);

@@ -3,6 +3,7 @@
 namespace ecvol {
 
 std::shared_ptr<RequestOrder> VolumeExport::handle_open(PeerTransport& transport) {
+  if (grant_->properties.is_handshake_only) return nullptr;
   grant_->transport = &transport;
   exported_volume_->open_grant(grant_, volume_);
   return request_path_.order;
@@ -10,7 +11,12 @@ std::shared_ptr<RequestOrder> VolumeExport::handle_open(PeerTransport& transport
 
 void VolumeExport::handle_close(NbdCloseCause cause) {
   grant_->transport = nullptr;
-  close_cause_ = cause;
+  if (!grant_->properties.is_handshake_only) close_cause_ = cause;
+}
+
+OrderedClient VolumeExport::describe_client() const {
+  return {.name = grant_->client_name, .label = get_client_label(grant_->client_name),
+          .has_one_connection = grant_->has_one_connection, .is_proxied = grant_->client.is_proxied};
 }
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
@@ -55,7 +61,6 @@ Task<Status> VolumeExport::run_write(RequestDemand demand, Task<Status> write) {
 }
 
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {
-  if (!grant_->is_new_process.has_value()) grant_->is_new_process = offset == 0;
   return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer));
 }
 

@@ -24,7 +24,7 @@ class VolumeExport final : public NbdExport {
 
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override;
   void handle_close(NbdCloseCause cause) override;
-  OrderedClient describe_client() const override { return {grant_->client_name, grant_->has_one_connection}; }
+  OrderedClient describe_client() const override;
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;
   void cancel_admission() override;

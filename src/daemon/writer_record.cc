@@ -10,6 +10,8 @@ namespace ecvol {
 namespace {
 
 constexpr char kWriterAttribute[] = "writer";
+constexpr char kGuestLabelAttribute[] = "guest_label";
+constexpr char kStartedGuestsAttribute[] = "started_guests";
 constexpr char kFencedAttribute[] = "fenced_clients";
 constexpr std::string_view kProvisionalSuffix = "\tprovisional";
 
@@ -21,12 +23,12 @@ void store_attribute(VolumeAttributes& attributes, const std::string& key, std::
   }
 }
 
-std::string get_label(const std::string& client_name) {
+}  // namespace
+
+std::string get_client_label(const std::string& client_name) {
   const size_t position = client_name.find_last_of("+@");
   return position != std::string::npos && client_name[position] == '+' ? client_name.substr(position + 1) : "";
 }
-
-}  // namespace
 
 std::string format_client_name(const NbdClientInfo& client, const std::string& label) {
   const Result<HostPort> address = parse_host_port(client.peer_address);
@@ -36,12 +38,14 @@ std::string format_client_name(const NbdClientInfo& client, const std::string& l
 }
 
 bool have_same_label(const std::string& first_name, const std::string& second_name) {
-  return !get_label(first_name).empty() && get_label(first_name) == get_label(second_name);
+  return !get_client_label(first_name).empty() && get_client_label(first_name) == get_client_label(second_name);
 }
 
 WriterRecord WriterRecord::load(const VolumeAttributes& attributes) {
   WriterRecord record;
   if (const auto entry = attributes.find(kWriterAttribute); entry != attributes.end()) record.writer = entry->second;
+  if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end()) record.guest_label = entry->second;
+  if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end()) record.started_guests = absl::StrSplit(entry->second, '\n');
   if (const auto entry = attributes.find(kFencedAttribute); entry != attributes.end()) {
     record.fenced_clients = absl::StrSplit(entry->second, '\n');
   }
@@ -55,6 +59,8 @@ WriterRecord WriterRecord::load(const VolumeAttributes& attributes) {
 
 void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kWriterAttribute, writer);
+  store_attribute(attributes, kGuestLabelAttribute, guest_label);
+  store_attribute(attributes, kStartedGuestsAttribute, absl::StrJoin(started_guests, "\n"));
   std::vector<std::string> lines = fenced_clients;
   for (std::string& line : lines) {
     if (provisional_clients.contains(line)) line += kProvisionalSuffix;

@@ -13,12 +13,15 @@ namespace ecvol {
 
 // "[IDENTITY@]HOST[+LABEL]": all that stays the same when a client connects again.
 std::string format_client_name(const NbdClientInfo& client, const std::string& label);
+// Empty if the client has none.
+std::string get_client_label(const std::string& client_name);
 // Whether two results of format_client_name() have one label, as the source and the destination of a migration do.
 bool have_same_label(const std::string& first_name, const std::string& second_name);
 
 struct WriterRecord {
   // Bounded by the size of the attributes. A further client replaces the oldest.
   static constexpr size_t kMaxFencedCount = 10;
+  static constexpr size_t kMaxStartedGuestCount = 3;
 
   static WriterRecord load(const VolumeAttributes& attributes);
   void store(VolumeAttributes& attributes) const;
@@ -27,9 +30,11 @@ struct WriterRecord {
   void fence_client(const std::string& client_name, bool is_provisional = false);
 
   std::string writer;  // Of a single-writer volume, until it disconnects properly. May be empty.
+  std::string guest_label;  // Of the last writer that had sent a start notification.
+  std::vector<std::string> started_guests;  // In the order of their start notifications.
   // They cannot begin to write. The writer is among them while a second client has its name.
   std::vector<std::string> fenced_clients;
-  // Those of them that were idle and had no connection when they migrated away, so that they cannot report their end.
+  // Those of them that had no connection when a client with their label replaced them. A start notification ends the fence.
   std::set<std::string> provisional_clients;
 };
 

@@ -29,6 +29,8 @@ struct NbdExportProperties {
   bool supports_fast_zero = false;
   // The event loop serves its other connections first.
   bool is_background = false;
+  // The server closes the connection after the handshake.
+  bool is_handshake_only = false;
   // write_bytes() has copied data up to this size when it first suspends, so the server reuses the buffer at once.
   // Such an export must admit every request at once, and have no RequestOrder.
   uint64_t max_immediate_write_size = 0;

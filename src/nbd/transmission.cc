@@ -37,6 +37,7 @@ Task<> Transmission::run() {
   if (!is_closed_) output_.append_bytes(make_iovec(view_bytes(session_.final_reply)));
   // Attaching makes the loop report the socket's current state.
   if (!is_closed_ && !channel_.attach().ok()) close();
+  if (session_.export_handle->get_properties().is_handshake_only) stop_receiving();
   co_await finished_.wait_until([this] { return is_closed_ && running_operation_count_ == 0; });
   session_.export_handle->handle_close(close_cause_);
 }

@@ -41,6 +41,13 @@ def drop_incoming_packets(client):
     client.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
 
 
+def start_guest(uri, host):
+    """Connects as QEMU does with the printed settings."""
+    client = RawClient(uri, source_host=host)
+    assert RawClient(f"{uri}+start", source_host=host).socket.recv(1) == b""
+    return client
+
+
 def allows_several_connections(uri):
     client = nbd.NBD()
     client.connect_uri(uri)
@@ -104,17 +111,53 @@ def test_next_client_takes_the_volume_of_one_that_has_ended(cluster, uri, sends_
     assert (show_volume(cluster)["fenced_clients"] == []) == sends_disconnect
 
 
-def test_idle_guest_that_was_replaced_stays_fenced(cluster, uri):
+@pytest.mark.parametrize("first_offsets", [(MIB, 0), (0, MIB)])
+def test_idle_guest_that_was_replaced_stays_fenced(cluster, uri, first_offsets):
     old_writer = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
     assert write_value(old_writer, 1) == 0
     restart_controller(cluster)
     successor = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
     assert write_value(successor, 2) == 0
-    for first_offset in (MIB, 0):
+    for first_offset in first_offsets:
         old_writer = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
         old_writer.read_range(first_offset, 4096)
         assert old_writer.read_range(0, 4096) == b"\2" * 4096
         assert write_value(old_writer, 3) == errno.EPERM
+
+
+def test_guest_that_is_idle_since_a_restart_keeps_an_unprotected_volume(cluster, uri):
+    guest = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(guest, 1) == 0
+    restart_controller(cluster)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 3) == 0
+
+
+def test_start_notification_does_not_end_an_eviction(cluster, uri):
+    assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+    cluster.run_admin("volume", "evict", "db")
+    assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 2) == errno.EPERM
+
+
+def test_guest_that_was_replaced_before_its_first_write_is_fenced(cluster, uri):
+    old_guest, successor = (RawClient(f"{uri}+vm1", source_host=host) for host in HOSTS)
+    assert write_value(successor, 1) == 0
+    assert write_value(old_guest, 2) == errno.EPERM
+    assert write_value(successor, 3) == 0
+    old_guest.socket.sendall(encode_request(DISCONNECT, 0, 0))
+    wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the old guest")
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 4) == 0
+
+
+@pytest.mark.parametrize("restarts_before_successor", [False, True])
+def test_order_of_guests_survives_a_restart(cluster, uri, restarts_before_successor):
+    guests = [start_guest(f"{uri}+vm1", HOSTS[0])]
+    if restarts_before_successor:
+        restart_controller(cluster)
+    guests.append(start_guest(f"{uri}+vm1", HOSTS[1]))
+    restart_controller(cluster)
+    successor, old_guest = (RawClient(f"{uri}+vm1", source_host=host) for host in reversed(HOSTS))
+    assert [write_value(client, 1) for client in (successor, old_guest, successor)] == [0, errno.EPERM, 0]
 
 
 def test_source_that_has_only_read_since_a_restart_is_released(cluster, uri):

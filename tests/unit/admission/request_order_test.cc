@@ -20,6 +20,7 @@ class TestClient final : public PeerTransport {
   uint64_t get_sent_position() const override { return sent_count_; }
   uint64_t query_acknowledged_position() override { return std::min(sent_count_, max_acknowledged_count_); }
   bool is_input_complete(bool /*may_buffer*/) override { return !has_backlog; }
+  Duration query_silence() const override { return silence; }
   bool send_probe() override {
     if (probe_count == kProbeCapacity) return false;
     ++probe_count;
@@ -46,6 +47,7 @@ class TestClient final : public PeerTransport {
 
   OrderedConnection connection;
   bool has_backlog = false;
+  Duration silence{};
   size_t executed_count = 0;
   size_t probe_count = 0;
   size_t total_probe_count = 0;
@@ -72,7 +74,8 @@ class RequestOrderTest : public testing::Test {
   std::shared_ptr<RequestOrder> order = std::make_shared<RequestOrder>();
   TestClient older{order};
   TestClient newer{order};
-  const OrderedClient labelled_client{.name = "host+vm1", .has_one_connection = true};
+  const OrderedClient labelled_client{.name = "host+vm1", .label = "vm1", .has_one_connection = true};
+  const OrderedClient proxied_client{.name = "proxy", .has_one_connection = true, .is_proxied = true};
 };
 
 TEST_F(RequestOrderTest, LateWriteNeverFollowsAnOverlappingRequestOfAConnectionThatHasEnded) {
@@ -131,6 +134,42 @@ TEST_F(RequestOrderTest, LateWriteOfALabelledClientNeverFollowsTheWriteOfAnother
   run_request(older, kWrite);
   run_request(writer, kWrite);
   EXPECT_EQ(writer.executed_count, 0U);
+}
+
+TEST_F(RequestOrderTest, LateWriteOfASuspectConnectionNeverFollowsARead) {
+  for (const std::string_view cause : {"silence", "backlog", "label"}) {
+    TestClient writer(order, labelled_client);
+    TestClient reader(order, {.name = "other host", .label = cause == "label" ? "vm1" : "backup"});
+    writer.close_socket();
+    writer.silence = cause == "silence" ? 2s : 0s;
+    writer.has_backlog = cause == "backlog";
+    run_request(reader, kRead);
+    writer.silence = 0s;
+    writer.has_backlog = false;
+    run_request(writer, kWrite);
+    EXPECT_EQ(writer.executed_count, 0U) << cause;
+  }
+}
+
+TEST_F(RequestOrderTest, OneConfirmationEndsTheSuspectState) {
+  TestClient writer(order, labelled_client);
+  TestClient reader(order, {.name = "other host", .label = "vm1"});
+  for (int index = 0; index < 5; ++index) {
+    run_request(reader, kRead);
+    run_request(writer, kWrite);
+  }
+  EXPECT_EQ(writer.executed_count, 5U);
+  EXPECT_EQ(writer.total_probe_count, 2U);
+}
+
+TEST_F(RequestOrderTest, AcknowledgementsOfADeclaredProxyNeverConfirmAConnection) {
+  TestClient proxied(order, proxied_client);
+  run_request(older, kWrite);
+  run_request(proxied, kWrite);
+  proxied.close_socket(/*proxy_byte_count=*/2);
+  run_request(older, kWrite);
+  run_request(proxied, kWrite);
+  EXPECT_EQ(proxied.executed_count, 1U);
 }
 
 TEST_F(RequestOrderTest, ConnectionOfAnotherClientIsNoReconnection) {
