@@ -69,7 +69,8 @@ void OrderedConnection::mark_suspect_connections() {
 }
 
 bool OrderedConnection::ignores_reads() const {
-  return client_.has_one_connection && (client_.is_proxied ? proxy_confirmed_sequence_ : confirmed_sequence_) >= suspect_sequence_;
+  return client_.has_one_connection &&
+         (client_.is_proxied ? proxy_confirmed_sequence_ : confirmed_sequence_) >= suspect_sequence_;
 }
 
 uint64_t OrderedConnection::get_last_foreign_sequence() const {
@@ -243,10 +244,10 @@ void OrderedConnection::start_request(OrderedRequest& request, RequestRange rang
                                                              range.is_write};
   order.foreign_requests_.add_entry(id_, sequence);
   if (range.is_write) {
-order.foreign_writes_.add_entry(id_, sequence);
-} else {
-mark_suspect_connections();
-}
+    order.foreign_writes_.add_entry(id_, sequence);
+  } else {
+    mark_suspect_connections();
+  }
 }
 
 bool OrderedConnection::has_earlier_write(const OrderedRequest& read) const {

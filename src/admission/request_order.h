@@ -33,10 +33,10 @@ struct RequestRange {
 };
 
 struct OrderedClient {
-  std::string name;                 // The same for all its connections.
+  std::string name;  // The same for all its connections.
   std::string label;
   bool has_one_connection = false;  // C3 applies.
-  bool is_proxied = false;  // A declared proxy acknowledges its bytes.
+  bool is_proxied = false;          // A declared proxy acknowledges its bytes.
 };
 
 // The sending side of a connection. Positions count bytes from its start.

@@ -45,10 +45,16 @@ std::vector<std::pair<std::string, std::string>> list_qemu_options(const ExportL
     Json notification = describe_qemu_blockdev(location).at("file");
     for (const char* key : {"reconnect-delay", "discard"}) notification.erase(key);
     notification.at("server").erase("keep-alive");
-    notification.update({{"node-name", location.node_name + "-new"}, {"export", location.export_name + std::string(kStartSuffix)}, {"read-only", true}});
+    notification.update({{"node-name", location.node_name + "-new"},
+                         {"export", location.export_name + std::string(kStartSuffix)},
+                         {"read-only", true}});
     options.emplace_back("-blockdev", format_qemu_properties(notification));
   }
-  Json device = {{"driver", "virtio-blk-pci"}, {"drive", location.node_name}, {"physical_block_size", 4096}, {"werror", "stop"}, {"rerror", "stop"}};
+  Json device = {{"driver", "virtio-blk-pci"},
+                 {"drive", location.node_name},
+                 {"physical_block_size", 4096},
+                 {"werror", "stop"},
+                 {"rerror", "stop"}};
   if (location.boot_index) device["bootindex"] = *location.boot_index;
   // QEMU creates the devices in JSON syntax last. libvirt's are among them, and this one must not take their PCI slots.
   options.emplace_back("-device", format_json(device));

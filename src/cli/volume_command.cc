@@ -75,7 +75,7 @@ Result<ExportLocation> locate_export(const Json& volume, const ShowOptions& opti
                         .identity = has_identity ? identity->at("name") : "IDENTITY",
                         .is_read_only = (has_identity ? *identity : volume).at("is_read_only"),
                         .node_name = options.node_name,
-.boot_index = options.boot_index};
+                        .boot_index = options.boot_index};
 }
 
 std::string format_volume(const Json& volume) {
@@ -240,7 +240,8 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   show.add_option("NAME", show_options->name, "The volume's name")->required();
   show.add_option("--label", show_options->client_label, "Names the client in the settings (default: random)");
   show.add_option("--node-name", show_options->node_name, "Names the disk in the QEMU settings")->capture_default_str();
-  show.add_option("--boot-index", show_options->boot_index, "The disk's index in QEMU's boot order")->check(CLI::Range(0, INT_MAX));
+  show.add_option("--boot-index", show_options->boot_index, "The disk's index in QEMU's boot order")
+      ->check(CLI::Range(0, INT_MAX));
   show.add_option("--address", show_options->address, "The address that clients use, such as a proxy's")
       ->type_name("HOST:PORT");
 

@@ -41,7 +41,8 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
   if (!pools) pools = std::make_shared<ExecutorAdmission>();
   ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
-  auto volume_export = std::make_shared<VolumeExport>(*std::move(volume), *exported_volume, *grant, std::move(request_path));
+  auto volume_export =
+      std::make_shared<VolumeExport>(*std::move(volume), *exported_volume, *grant, std::move(request_path));
   if (address->is_start_notification && !request.is_query) co_await (*exported_volume)->handle_guest_start(*grant);
   co_return volume_export;
 }

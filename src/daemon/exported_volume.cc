@@ -58,7 +58,8 @@ void ExportedVolume::set_info(VolumeInfo info) {
   const std::string& former_writer = former_record.writer;
   // Another controller may have recorded a guest.
   for (const std::string& name : record_.started_guests) {
-    if (std::ranges::count(former_record.started_guests, name) == 0 && std::ranges::count(candidates_, name, &WriterCandidate::client_name) == 0)
+    if (std::ranges::count(former_record.started_guests, name) == 0 &&
+        std::ranges::count(candidates_, name, &WriterCandidate::client_name) == 0)
       add_candidate(name, /*is_guest=*/true);
   }
   for (const std::shared_ptr<AccessGrant>& grant : grants_) {

@@ -44,7 +44,7 @@ struct AccessGrant {
   // Used on `executor`.
   PeerTransport* transport = nullptr;  // Null unless the connection is open.
   bool is_admission_cancelled = false;
-  bool needs_record = false;  // The replies to its writes wait for record_writer().
+  bool needs_record = false;                 // The replies to its writes wait for record_writer().
   std::optional<TimePoint> contention_time;  // When it first found that another client is the writer.
   // Guarded by the volume's mutex.
   bool holds_name = false;  // It uses the plain name, and has finished its handshake.
@@ -124,7 +124,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // `get_activity` runs with the mutex held.
   Task<bool> detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity);
   static Task<> fence_if_duplicate(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
-  static Task<> record_guest_start(std::shared_ptr<ExportedVolume> self, std::string name, std::shared_ptr<Notifier> finished);
+  static Task<> record_guest_start(std::shared_ptr<ExportedVolume> self, std::string name,
+                                   std::shared_ptr<Notifier> finished);
   static Task<> release_client(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
   static Task<> store_name_holders(std::shared_ptr<ExportedVolume> self, std::shared_ptr<Volume> handle);
   // These require the mutex.
@@ -155,7 +156,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   TimePoint writer_close_time_;
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;
-  std::vector<WriterCandidate> candidates_;  // Oldest first.
+  std::vector<WriterCandidate> candidates_;            // Oldest first.
   std::vector<std::shared_ptr<AccessGrant>> grants_;   // Oldest first.
   std::map<std::string, bool> unstored_name_holders_;  // Whether each of these clients now holds the name.
   // The stored holders whose connections this process has all seen. Only their entries end with a connection (V6).

@@ -152,8 +152,11 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
 // A client that reconnects keeps its index, and a new process gets the last one.
 void ExportedVolume::add_candidate(const std::string& client_name, bool is_guest) {
   if (is_guest) remove_candidate(client_name);
-  if (get_client_label(client_name).empty() || std::ranges::count(candidates_, client_name, &WriterCandidate::client_name) != 0) return;
-  if (candidates_.size() == kMaxCandidateCount) candidates_.erase(std::ranges::min_element(candidates_, {}, &WriterCandidate::is_guest));
+  if (get_client_label(client_name).empty() ||
+      std::ranges::count(candidates_, client_name, &WriterCandidate::client_name) != 0)
+    return;
+  if (candidates_.size() == kMaxCandidateCount)
+    candidates_.erase(std::ranges::min_element(candidates_, {}, &WriterCandidate::is_guest));
   candidates_.push_back({client_name, is_guest});
 }
 
@@ -166,7 +169,8 @@ std::vector<std::string> ExportedVolume::list_earlier_candidates(const std::stri
   std::vector<std::string> names;
   for (const WriterCandidate& candidate : candidates_) {
     if (candidate.client_name == client_name) return names;
-    if (have_same_label(candidate.client_name, client_name) && !record_.is_fenced(candidate.client_name)) names.push_back(candidate.client_name);
+    if (have_same_label(candidate.client_name, client_name) && !record_.is_fenced(candidate.client_name))
+      names.push_back(candidate.client_name);
   }
   return {};
 }
@@ -206,7 +210,8 @@ Task<> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> grant) {
   co_await finished->wait(ticket, get_time() + kStartRecordTimeout);
 }
 
-Task<> ExportedVolume::record_guest_start(std::shared_ptr<ExportedVolume> self, std::string name, std::shared_ptr<Notifier> finished) {
+Task<> ExportedVolume::record_guest_start(std::shared_ptr<ExportedVolume> self, std::string name,
+                                          std::shared_ptr<Notifier> finished) {
   const Status status = co_await self->update_record([&](WriterRecord& record) {
     if (record.provisional_clients.erase(name) != 0) std::erase(record.fenced_clients, name);
     return Status();
@@ -261,7 +266,8 @@ Task<Status> ExportedVolume::wait_for_writer_to_leave(std::shared_ptr<AccessGran
     if (silence != Duration::max() || ended_writer_ == writer) return {silence, true};
     // The writer may be idle, or about to reconnect.
     const bool is_guest = !record_.guest_label.empty() && record_.guest_label == get_client_label(writer);
-    if (is_writer_detached() && (is_guest || info_.attributes.contains(kProtectedAttribute))) return {Duration::zero(), true};
+    if (is_writer_detached() && (is_guest || info_.attributes.contains(kProtectedAttribute)))
+      return {Duration::zero(), true};
     return {get_time() - std::max(start_time, writer_close_time_), false};
   };
   const bool is_alive = co_await detect_live_client(start_time, get_activity);

@@ -15,8 +15,10 @@ void VolumeExport::handle_close(NbdCloseCause cause) {
 }
 
 OrderedClient VolumeExport::describe_client() const {
-  return {.name = grant_->client_name, .label = get_client_label(grant_->client_name),
-          .has_one_connection = grant_->has_one_connection, .is_proxied = grant_->client.is_proxied};
+  return {.name = grant_->client_name,
+          .label = get_client_label(grant_->client_name),
+          .has_one_connection = grant_->has_one_connection,
+          .is_proxied = grant_->client.is_proxied};
 }
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {

@@ -44,8 +44,10 @@ bool have_same_label(const std::string& first_name, const std::string& second_na
 WriterRecord WriterRecord::load(const VolumeAttributes& attributes) {
   WriterRecord record;
   if (const auto entry = attributes.find(kWriterAttribute); entry != attributes.end()) record.writer = entry->second;
-  if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end()) record.guest_label = entry->second;
-  if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end()) record.started_guests = absl::StrSplit(entry->second, '\n');
+  if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end())
+    record.guest_label = entry->second;
+  if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end())
+    record.started_guests = absl::StrSplit(entry->second, '\n');
   if (const auto entry = attributes.find(kFencedAttribute); entry != attributes.end()) {
     record.fenced_clients = absl::StrSplit(entry->second, '\n');
   }

@@ -29,12 +29,13 @@ struct WriterRecord {
   bool is_fenced(const std::string& client_name) const { return std::ranges::count(fenced_clients, client_name) != 0; }
   void fence_client(const std::string& client_name, bool is_provisional = false);
 
-  std::string writer;  // Of a single-writer volume, until it disconnects properly. May be empty.
-  std::string guest_label;  // Of the last writer that had sent a start notification.
+  std::string writer;                       // Of a single-writer volume, until it disconnects properly. May be empty.
+  std::string guest_label;                  // Of the last writer that had sent a start notification.
   std::vector<std::string> started_guests;  // In the order of their start notifications.
   // They cannot begin to write. The writer is among them while a second client has its name.
   std::vector<std::string> fenced_clients;
-  // Those of them that had no connection when a client with their label replaced them. A start notification ends the fence.
+  // Those of them that had no connection when a client with their label replaced them. A start notification ends the
+  // fence.
   std::set<std::string> provisional_clients;
 };
 

@@ -10,7 +10,8 @@ from typing import Any
 import pytest
 
 from daemon_support import run_json
-from harness import BIN_DIRECTORY, REPOSITORY, run_program, wait_until
+from guide_support import read_sections
+from harness import BIN_DIRECTORY, run_program, wait_until
 
 pytestmark = pytest.mark.skipif("ECVOL_GUEST_IMAGE" not in os.environ, reason="run through scripts/test-vm")
 
@@ -18,22 +19,16 @@ DOMAIN = """<domain type='qemu'>
   <name>vm1</name>
   <uuid>{uuid}</uuid>
   <memory unit='MiB'>512</memory>
-  <os><type arch='x86_64' machine='q35'>hvm</type></os>
+  <os><type arch='x86_64' machine='q35'>hvm</type><boot dev='hd'/><boot dev='cdrom'/></os>
   <features><acpi/></features>
   <devices>
+    <disk type='file' device='cdrom'><target dev='sda' bus='sata'/></disk>
     <serial type='tcp'><source mode='connect' host='127.0.0.1' service='{port}'/><protocol type='raw'/></serial>
   </devices>
 </domain>
 """
 # As root, libvirtd would be the machine's system daemon.
 NOBODY: dict[str, Any] = {"user": "nobody", "group": "nogroup"} if os.geteuid() == 0 else {}
-
-
-def read_sections():
-    """Returns the guide's commands by heading."""
-    sections = re.split(r"^## (.*)\n", (REPOSITORY / "docs/vm-hosts.md").read_text(), flags=re.MULTILINE)
-    return {heading: "".join(re.findall(r"```sh\n(.*?)```", text, re.DOTALL))
-            for heading, text in zip(sections[1::2], sections[2::2])}
 
 
 def run_until_marker(send, stream, command):
@@ -99,7 +94,7 @@ def test_guide_for_vm_hosts(start_cluster, work_directory, libvirt_uris):
     variables = {"PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}", "ECVOL_SOCKET": cluster.socket,
                  "OTHER_SOCKET": other_cluster.socket, "LIBVIRT_DEFAULT_URI": libvirt_uris[0],
                  "OTHER_HOST": libvirt_uris[1], "OTHER_HOST_ADDRESS": "127.0.0.1"}
-    sections = read_sections()
+    sections = read_sections("vm-hosts.md")
     with subprocess.Popen(["bash", "-euo", "pipefail"], cwd=work_directory, env=variables, text=True, bufsize=1,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as shell:
         def run_on_host(commands):
@@ -109,6 +104,7 @@ def test_guide_for_vm_hosts(start_cluster, work_directory, libvirt_uris):
         def write_marker(name):
             console.run_command(f"echo {name} >>/markers && sync")
 
+        run_on_host(sections.pop("Shell functions"))
         run_on_host(sections.pop("Provision from an image"))
         assert run_json(cluster, "volume", "list")[0]["allocated_bytes"] < 2**30
         run_on_host(sections.pop("Attach the volume"))
@@ -130,8 +126,14 @@ def test_guide_for_vm_hosts(start_cluster, work_directory, libvirt_uris):
         run_on_host(sections.pop("Migrate a running guest to another host"))
         console.accept_connection()
         write_marker("migrated")
+        cluster.run_admin("volume", "set", "vm1-root", "--max-iops", 20000, "--max-bandwidth", "4GB",
+                          "--identities", "alice,bob", "--read-only-identities", "backup")
+        old_volume = run_json(cluster, "volume", "show", "vm1-root")
         run_on_host(sections.pop("Move a running guest's disk to another set"))
         assert not sections and run_json(cluster, "volume", "list") == []
+        new_volume = run_json(other_cluster, "volume", "show", "vm1-root")
+        for key in ("max_iops", "max_bytes_per_second", "identities", "is_protected", "is_single_writer"):
+            assert old_volume[key] and new_volume[key] == old_volume[key], key
         write_marker("moved")
         console.run_command("kill -0 $!")
 
