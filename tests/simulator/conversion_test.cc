@@ -175,6 +175,16 @@ TEST_F(ConversionTest, WalkWaitsForARowThatThreeMembersCannotRead) {
   expect_no_loss();
 }
 
+TEST_F(ConversionTest, BlocksThatWereUnreadableDuringTheConversionReturn) {
+  upgrade_set();
+  for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).add_read_fault(home.disk_block, 1, {});
+  wait_until_converted();
+  set.restart_controller();
+  for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).clear_read_faults();
+  set.run_for(3s);
+  expect_no_loss();
+}
+
 TEST_F(ConversionTest, EndsDespiteARowThatStaysUnreadable) {
   upgrade_set();
   for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).add_read_fault(home.disk_block, 1, {});

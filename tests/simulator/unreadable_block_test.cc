@@ -146,6 +146,24 @@ TEST_F(UnreadableBlockWithoutChecksumsTest, ShortFaultDuringARebuildCostsNoBlock
   expect_no_loss();
 }
 
+TEST_F(UnreadableBlockWithoutChecksumsTest, ShortFaultDuringADoubleRebuildCostsNoBlock) {
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  add_read_faults(0, {.duration = 500ms});
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.run_for(100ms);
+  set.restart_controller();
+  set.wait_for_state(SetState::kHealthy);
+  expect_no_loss();
+}
+
+TEST_F(UnreadableBlockWithoutChecksumsTest, BadBlocksReturnAfterALongFault) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
+  set.complete_scrub();
+  ASSERT_EQ(set.get_status().bad_block_count, 2 * kRowCount);
+  clear_read_faults();
+  expect_no_loss();
+}
+
 // Every check reads the table, and the load causes merges.
 class UnreadableTableTest : public UnreadableBlockTest {
  protected:
@@ -184,6 +202,8 @@ TEST_F(UnreadableTableTest, BadBlocksReturnAlthoughTheirEntriesAreLostMeanwhile)
   set.require_ok(set.call(set.get_controller().start_scrub(1)));
   set.run_for(3s);
   EXPECT_EQ(set.get_status().checksums.state, ChecksumState::kRecomputing);
+  set.run_for(30s);
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
   clear_read_faults();
   expect_no_loss();
 }

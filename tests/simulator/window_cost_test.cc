@@ -39,10 +39,7 @@ class WindowCostTest : public testing::Test {
     const TimePoint start_time = set.get_scheduler().get_time();
     for (const uint32_t member : members) set.replace_member(member);
     for (const uint32_t member : members) set.wait_for_member_state(member, MemberState::kInSync);
-    const Cost cost{to_seconds(set.get_scheduler().get_time() - start_time),
-                    static_cast<double>(read_block_count) / kRowCount};
-    fmt::print("rebuild: {:.3f} s, {:.2f} reads per row\n", cost.seconds, cost.reads_per_row);
-    return cost;
+    return {to_seconds(set.get_scheduler().get_time() - start_time), static_cast<double>(read_block_count) / kRowCount};
   }
   // Member 0 answers every read late, and cannot read a quarter of its rows.
   void make_member_fail() {
@@ -89,7 +86,6 @@ TEST_F(WindowCostTest, ScrubOfAFailingMemberDelaysNoDestage) {
   set.complete_scrub();
   const TestSet::LoadReport report = set.stop_load();
   EXPECT_EQ(report.error_count, 0);
-  fmt::print("{} fenced rows, {} requests\n", get_counter("fenced_rows"), report.success_count);
   EXPECT_LT(get_counter("fenced_rows"), report.success_count / 100);
   set.set_delay_function(nullptr);
   set.run_for(200ms);
@@ -133,7 +129,11 @@ TEST_F(WindowCostTest, ScatteredCorruptBlocksCostOnlyTheirRows) {
   const Cost cost = rebuild_members({5});
   EXPECT_LT(cost.reads_per_row, 1.1 * baseline.reads_per_row);
   EXPECT_LT(cost.seconds, 1.75 * baseline.seconds);
+  set.crash_and_discard_caches();
+  set.restart_controller();
+  set.wait_for_state(SetState::kHealthy);
   set.complete_scrub();
+  EXPECT_EQ(set.get_status().members[5].checksum_error_count, 0);
   set.verify_set();
 }
 

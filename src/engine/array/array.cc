@@ -227,6 +227,7 @@ bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uin
       !overlay.try_mark_invalid(row, position, version, RowMark::kRepairable, is_published)) {
     return false;
   }
+  rows_with_wrong_blocks.set_row(row, true);
   checksums.suspect_member(member, row);
   const uint64_t error_count = ++sessions.get_statistics(member).checksum_error_count;
   if (std::has_single_bit(error_count)) {

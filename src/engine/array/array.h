@@ -8,8 +8,8 @@
 
 #include "engine/array/checksum_queue.h"
 #include "engine/array/home_writer.h"
-#include "engine/array/provisional_losses.h"
 #include "engine/array/row_locks.h"
+#include "engine/array/shared_row_set.h"
 #include "engine/array/undetermined_rows.h"
 #include "engine/checksum/checksum_table.h"
 
@@ -49,6 +49,10 @@ class Array {
   bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published);
   // Has a window verify a row whose blocks disagree, if the reader cannot tell which of them is wrong.
   void queue_row_verification(uint64_t row);
+  void record_placeholders(uint64_t row) {
+    provisional_losses.set_row(row, false);
+    expired_losses.set_row(row, false);
+  }
   bool has_queued_rows() const;
   std::vector<uint64_t> take_queued_rows();
   // The positions among `positions` that have `mark`.
@@ -61,7 +65,13 @@ class Array {
   Overlay overlay;
   RowLocks locks;
   UndeterminedRows undetermined_rows;
-  ProvisionalLosses provisional_losses{context.layout.get_row_count()};
+  // No placeholder has entered the codeword of the rows of these two sets, so parity can undo their lost marks without
+  // checksum entries (A7). The first set's rows have not waited for `irreversible_loss_delay` yet.
+  SharedRowSet provisional_losses{context.layout.get_row_count()};
+  SharedRowSet expired_losses{context.layout.get_row_count()};
+  // A repairable mark stands for a media error, unless its row or its member is in one of these two.
+  SharedRowSet rows_with_wrong_blocks{context.layout.get_row_count()};
+  std::atomic<BitMask> members_with_earlier_wrong_blocks;  // They had marks and checksum errors before this term.
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.

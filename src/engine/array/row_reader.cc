@@ -173,7 +173,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       return Outcome::kReading;
     }
     if (!try_complete_row(array_, checksums, readable, row)) return Outcome::kReading;
-    if (may_use_placeholders && row.is_decoded) array_.provisional_losses.set_row(row.row, false);
+    if (may_use_placeholders && row.is_decoded) array_.record_placeholders(row.row);
     return Outcome::kComplete;
   }
 

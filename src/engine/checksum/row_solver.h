@@ -14,7 +14,8 @@ struct RowEvidence {
   BitMask lost;       // Data blocks without a known value. They are a part of the codeword, and nothing checks them.
   // Only verify_row() uses these.
   BitMask published;     // From the overlay, whose data blocks are right.
-  BitMask suspect;       // Marked as repairable, so they may be stale.
+  BitMask suspect;       // Marked as repairable.
+  BitMask doubtful;      // The suspect blocks whose mark may stand for wrong content, and not for a media error.
   BitMask contradicted;  // Lost blocks between whose values only the operator chooses. They are not available.
 };
 

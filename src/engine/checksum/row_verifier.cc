@@ -106,9 +106,7 @@ class RowVerifier {
     const uint32_t agreeing_count = codeword.agreeing.get_count();
     const BitMask decoded = get_open_positions() - codeword.agreeing;
     if (!checksums_.can_verify()) {
-      // In a row that never had entries, a data block is suspect only for a media error.
-      const BitMask doubtful =
-          (usable_ & evidence_.suspect) - (checksums_.check == RowCheck::kNone ? data_ : BitMask{});
+      const BitMask doubtful = usable_ & evidence_.doubtful;
       if (agreeing_count == layout_.data_count && (codeword.agreeing != usable_ || !doubtful.is_empty())) return false;
       has_passing_codeword_ = true;
       add_candidates(codeword, get_open_positions());

@@ -56,6 +56,7 @@ void Window::apply_verdict(Row& row) {
   }
   // The reader's report has no effect if a write to another row of the overlay's bucket has changed the version.
   mark_invalid(row.row, row.unreadable, RowMark::kRepairable);
+  if (!(row.verdict->corrupt | row.verdict->differing).is_empty()) array_.rows_with_wrong_blocks.set_row(row.row, true);
   report_corruption(row, row.verdict->corrupt);
   if (row.verdict->known == layout_.get_data_positions()) {
     accept_row(row);
@@ -111,9 +112,12 @@ void Window::handle_unknown_blocks(Row& row) {
     result_.awaited_steps.insert(static_cast<uint32_t>(LossStep::kIrreversible));
     return;
   }
-  const bool is_provisional = row.marked_lost.is_empty() || array_.provisional_losses.contains(row.row);
-  array_.provisional_losses.set_row(row.row,
-                                    is_provisional && has_unreadable_block && is_undecodable && is_loss_reversible);
+  const bool is_codeword_intact = has_unreadable_block && is_undecodable &&
+                                  (row.marked_lost.is_empty() || array_.provisional_losses.contains(row.row) ||
+                                   array_.expired_losses.contains(row.row));
+  const bool is_expired = !is_loss_reversible || array_.expired_losses.contains(row.row);
+  array_.provisional_losses.set_row(row.row, is_codeword_intact && !is_expired);
+  array_.expired_losses.set_row(row.row, is_codeword_intact && is_expired && check != RowCheck::kStamp);
 
   // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
   if (check == RowCheck::kStamp) discard_table_row(row);
@@ -196,13 +200,23 @@ void Window::apply_deferred_marks(const Row& row) {
   }
   const BitMask restored = verdict.known & row.marked_lost;
   if (restored.is_empty()) return;
+  if (array_.checksums.exists() && !array_.checksums.get_geometry().find_table_row(layout_, row.row)) {
+    // The blocks may have had a CRC or no entry.
+    std::vector<LogRecord> records;
+    for (const uint32_t position : restored) {
+      const BlockLocation location{row.row, position};
+      array_.checksums.set_entry(location, array_.checksums.compute_entry(location, verdict.codeword[position]),
+                                 records);
+    }
+    array_.checksum_queue.append_records(std::move(records), nullptr);
+  }
   // A reader that has exempted a placeholder from its check starts again before the mark is gone.
   invalidate_codeword(row);
   for (const uint32_t position : restored)
     array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
   if (!std::exchange(has_reported_restoration_, true)) {
     array_.context.emit_event(EventSeverity::kInfo, "data_restored",
-                              "{} bad blocks of the row at offset {} match their checksums, and are readable again",
+                              "{} bad blocks of the row at offset {} are verified, and readable again",
                               restored.get_count(), layout_.get_row_offset(row.row));
   }
   result_.restored_rows.push_back(row.row);
@@ -237,6 +251,12 @@ void Window::set_entries() {
     for (const uint32_t position : layout_.get_data_positions()) {
       const BlockLocation location{row.row, position};
       const bool is_known = row.verdict->known.contains(position);
+      // The entry of an unconverted block can still confirm it when the row's unreadable blocks return (A7).
+      if (!is_known && !row.unreadable.is_empty() && row.checksums->can_verify() &&
+          !(row.evidence.available.contains(position) &&
+            row.checksums->verify_block(location, row.evidence.blocks[position]))) {
+        continue;
+      }
       table.set_entry(location, is_known ? table.compute_entry(location, row.verdict->codeword[position]) : kLostEntry,
                       records);
     }
@@ -267,7 +287,7 @@ uint8_t* Window::find_target_block(const Row& row, const WindowTarget& target) {
   }
   if (row.is_waiting && row.has_deferred_marks && !row.verdict->known.contains(position)) {
     needs_checkpoint_ = true;
-    array_.provisional_losses.set_row(row.row, false);
+    array_.record_placeholders(row.row);
   }
   return row.verdict->codeword[position];
 }

@@ -43,7 +43,9 @@ class Window {
   BitMask try_verify_row(Row& row, const WindowRow& blocks);
   // Returns the members that some row needs.
   BitMask verify_rows();
-  void compute_verdict(Row& row) const;
+  RowVerdict compute_verdict(const RowChecksums& checksums, const RowEvidence& evidence) const;
+  // Replaces the verdict if CRC entries or the parity confirm all lost blocks, which have no current entries.
+  void try_verify_lost_blocks(Row& row) const;
 
   // window.cc
   void apply_verdict(Row& row);

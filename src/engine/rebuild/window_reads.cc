@@ -5,9 +5,14 @@
 #include "engine/rebuild/window.h"
 
 namespace ecvol {
+namespace {
+// A block may change faster than its member can be read, so further waits of a window exclude the destages.
+constexpr int kMaxAdmittingWaitCount = 4;
+}  // namespace
 
 Task<> Window::read_rows(BitMask failed_members) {
   TimePoint start_time = get_time();
+  int wait_count = 0;
   co_await start_round(failed_members);
   for (BitMask members = reader_->get_busy_members(); !array_.context.scope.is_stopped(); start_time = get_time()) {
     const TimePoint deadline = start_time + array_.context.options.absence_timeout;
@@ -20,12 +25,12 @@ Task<> Window::read_rows(BitMask failed_members) {
     // The later windows of a rebuild keep their fences until this one ends, so it leaves these rows to a repair.
     const bool is_rebuild = !job_.targets.empty() && !job_.is_repair;
     while (fence_ != nullptr && !(is_rebuild && reader_->get_failing_members().contains_all(members))) {
-      fence_->admit_destages();
+      if (wait_count < kMaxAdmittingWaitCount) fence_->admit_destages();
       const TimePoint poll_time = get_time() + array_.context.timeouts.redundant_read_timeout;
       if (co_await reader_->wait_for_members(members, members.get_count() - 1, poll_time)) break;
     }
     const bool has_answer = !reader_->get_busy_members().contains_all(members);
-    if (fence_ != nullptr) {
+    if (fence_ != nullptr && wait_count++ < kMaxAdmittingWaitCount) {
       co_await fence_->exclude_destages();
       co_await start_round({});
     }
@@ -101,7 +106,12 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   for (const uint32_t position : blocks.present) evidence.blocks[position] = blocks.blocks[position].data();
   row.unreadable = blocks.unreadable;
   row.unread = blocks.valid - blocks.present;
-  compute_verdict(row);
+  const BitMask doubtful_members = array_.rows_with_wrong_blocks.contains(row.row)
+                                       ? layout_.get_all_members()
+                                       : array_.members_with_earlier_wrong_blocks.load();
+  evidence.doubtful = evidence.suspect & layout_.get_positions(row.row, doubtful_members);
+  row.verdict = compute_verdict(row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), evidence);
+  if (unread.is_empty() && row.verdict->known != layout_.get_data_positions()) try_verify_lost_blocks(row);
   if (row.verdict->known == layout_.get_data_positions()) return {};
   if (unread.is_empty()) {
     // A disconnected member's suspect block may be readable when it returns.
@@ -112,17 +122,44 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   return (unread & blocks.valid).is_empty() ? unread : unread & blocks.valid;
 }
 
-void Window::compute_verdict(Row& row) const {
-  const RowChecksums checksums = row.checksums.value_or(RowChecksums{.check = RowCheck::kParity});
-  RowVerdict& verdict = row.verdict.emplace(verify_row(layout_, array_.context.code, checksums, row.evidence));
-  RowEvidence valid = row.evidence;
-  valid.available = valid.available - valid.suspect;
-  if (checksums.check != RowCheck::kParity || valid.available.get_count() != layout_.data_count) return;
+RowVerdict Window::compute_verdict(const RowChecksums& checksums, const RowEvidence& evidence) const {
+  RowVerdict verdict = verify_row(layout_, array_.context.code, checksums, evidence);
+  RowEvidence sources = evidence;
+  if (sources.available.get_count() > layout_.data_count) sources.available = sources.available - sources.suspect;
+  if (checksums.check != RowCheck::kParity || sources.available.get_count() != layout_.data_count) return verdict;
   // The row has lost its entries, and has no spare parity.
-  const BitMask distrusted = layout_.get_positions(row.row, array_.checksums.get_distrusted_members());
-  verdict.known = verdict.known -
-                  find_unconfirmed_blocks(layout_, array_.context.code, checksums, valid, distrusted - valid.published);
-  verdict.known = verdict.known | (valid.published & layout_.get_data_positions());
+  const BitMask distrusted = layout_.get_positions(evidence.row, array_.checksums.get_distrusted_members());
+  const BitMask unconfirmed =
+      find_unconfirmed_blocks(layout_, array_.context.code, checksums, sources, distrusted - evidence.published);
+  verdict.known = verdict.known - (unconfirmed - evidence.published);
+  return verdict;
+}
+
+void Window::try_verify_lost_blocks(Row& row) const {
+  RowEvidence evidence = row.evidence;
+  const bool has_returned_block = !(evidence.suspect & evidence.available).is_empty();
+  if (!row.checksums || evidence.lost.is_empty() || !evidence.contradicted.is_empty() || !has_returned_block ||
+      !row.unread.is_empty())
+    return;
+  evidence.lost = {};
+  const auto try_checksums = [&](const RowChecksums& checksums) {
+    RowVerdict verdict = compute_verdict(checksums, evidence);
+    if (verdict.known != layout_.get_data_positions()) return false;
+    // A placeholder fails its check through no fault of its member.
+    verdict.differing = verdict.differing | (verdict.corrupt & row.marked_lost);
+    verdict.corrupt = verdict.corrupt - row.marked_lost;
+    row.verdict = std::move(verdict);
+    return true;
+  };
+  // The conversion gives kLostEntry to a block that had several candidates, so only an unreadable one has a CRC left.
+  RowChecksums with_crcs = *row.checksums;
+  with_crcs.is_unconverted = true;
+  if (row.checksums->check == RowCheck::kEntries && (row.checksums->is_unconverted || try_checksums(with_crcs))) return;
+  if (!array_.expired_losses.contains(row.row) || !row.verdict.value().corrupt.is_empty()) return;
+  for (const uint32_t position : row.checksums->can_verify() ? row.marked_lost : BitMask{}) {
+    if (row.checksums->entries[position] != kLostEntry) return;
+  }
+  try_checksums({.check = RowCheck::kParity});
 }
 
 }  // namespace ecvol
