@@ -401,7 +401,8 @@ virtual machine to itself. No failed run was repeated, except to trace it.
 
 ### Open at 887ed7a
 
-These were found at `8c83839` unless a row says otherwise. Only the first was tested again at `887ed7a`.
+These were found at `8c83839` unless a row says otherwise. Only the first was tested again at `887ed7a`. The rules for
+[journal space](journal-space.md) and [timeouts](timeouts.md) have since been replaced.
 
 | Reproduction | Failure | Cause |
 |---|---|---|

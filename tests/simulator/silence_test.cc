@@ -50,9 +50,12 @@ TEST(SilenceTest, DiskThatServesADeepQueueInOrderKeepsItsSession) {
     max_delay = std::max(max_delay, idle_time - now);
     return idle_time - now;
   });
-  for (uint64_t block = 0; block < 256; ++block)
-    set.start_request(volume, {RequestType::kRead, block * kBlockSize, kBlockSize});
+  set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time() + 3s);
+  std::vector<std::shared_ptr<std::optional<Status>>> results(256);
+  for (uint64_t block = 0; block < results.size(); ++block)
+    results[block] = set.start_request(volume, {RequestType::kRead, block * kBlockSize, kBlockSize});
   set.run_for(3s);
+  for (const auto& result : results) ASSERT_EQ(*result, Status());
   ASSERT_GT(max_delay, 5 * absence_timeout);
   EXPECT_EQ(get_counter(set, "disconnects"), disconnect_count);
   set.set_delay_function(nullptr);

@@ -1,0 +1,27 @@
+# When a request fails
+
+## Problem
+
+In 2.0.0 a request failed at a deadline, and five rules moved that deadline: commits of its volume, progress of the set, the loading of the checksum
+log, the zeroing of extents, and pauses. Each had been added for one fault. Together they let replies exceed the bound of P4 in
+[five of 100,000 seeds](history-checker.md#open-at-887ed7a).
+
+## Options
+
+A model enumerated 22,764 timelines of faults.
+
+| Option | Verdict |
+|---|---|
+| A sixth rule | Not built. |
+| One timer for the whole set, which starts with an outage, and a watchdog for progress | It fails 8,693 timelines. A flapping outage restarts the timer, and a damaged row that needs one of p absent members never gets an error. The watchdog ends a working term while a pass of the checksum log holds the tails. |
+| A request fails if it is old enough and [blocked at that moment](../docs/promises.md#when-a-request-fails) | Chosen. It passes every timeline. |
+
+## Consequences
+
+A slow disk that the set cannot leave out now delays requests, where it used to fail them. So the simulator starts its reply bound only when such a disk
+has recovered or more than p are unreachable. It judges that by the injected faults. Without that change, one of 3,600 fresh seeds (516615) had a late
+reply, beside one dead and one slow disk of a 4+1 set. The five old seeds pass, but every change to the engine changes their runs, so that shows no fix.
+
+A missing case of the rule would now be a hang, and no longer an error. The model's case for journal space, a refused rejournaling, was too narrow: undestageable blocks
+can also fill `max_journal_bytes`, or the segments between the tenants' threshold and their own. So a write is also blocked when it has been refused for an absence timeout
+in which the set held nothing but such blocks.
