@@ -46,6 +46,11 @@ uint64_t ChecksumLog::count_due_steps() const {
   return step_count - std::min<uint64_t>(step_count, step_start_sequences_.size());
 }
 
+bool ChecksumLog::may_have_begun_step() const {
+  const uint64_t length = record_.predict_log_length(layout_, geometry_.get_step_interval(layout_));
+  return record_.was_damaged || length + geometry_.get_log_window() > geometry_.get_target_log_length();
+}
+
 ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
   const ChecksumTable::Coverage coverage = array_.checksums.get_coverage();
   record.uncovered_rows = coverage.uncovered_rows;
@@ -155,6 +160,7 @@ Task<> ChecksumLog::commit_writes() {
     }
     if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok()) co_return;
     committed_head_ = record_.log_head;
+    is_damage_committed_ = record_.was_damaged;
     for (uint64_t sequence = previous_tail; sequence < record_.log_tail; ++sequence)
       array_.checksums.set_log_stamp(sequence, std::nullopt);
     for (; write_count > 0; --write_count, writes_.pop_front())

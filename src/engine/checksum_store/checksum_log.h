@@ -32,6 +32,10 @@ class ChecksumLog {
   Task<bool> commit_step(MergeStep step);
   // The steps that should have begun by now and have not.
   uint64_t count_due_steps() const;
+  // Only then may a step begin before it is due.
+  bool is_damage_committed() const { return is_damage_committed_; }
+  // Whether a controller that crashed may have begun the next step.
+  bool may_have_begun_step() const;
   // Lets run() return after the writes that are in flight.
   void close();
 
@@ -68,6 +72,7 @@ class ChecksumLog {
   std::deque<uint64_t> step_start_sequences_;  // Of the steps that have begun and are in no write yet.
   std::optional<MergeStep> step_;
   uint64_t committed_step_count_ = 0;
+  bool is_damage_committed_ = record_.was_damaged;
   bool is_closed_ = false;
   bool has_started_last_write_ = false;
 };

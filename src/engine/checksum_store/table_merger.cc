@@ -40,6 +40,7 @@ std::vector<uint64_t> TableMerger::list_copy_rows(uint64_t region, uint32_t copy
 
 std::vector<uint64_t> TableMerger::list_step_rows() const {
   std::vector<uint64_t> rows;
+  if (!log_.may_have_begun_step()) return rows;
   uint64_t region = log_.get_record().next_region;
   for (uint64_t step = 0; step < geometry_.get_concurrent_step_count(layout_); ++step) {
     for (const uint64_t end = get_step_end(region); region < end; ++region) {
@@ -81,7 +82,9 @@ void TableMerger::close() {
 
 Task<> TableMerger::run() {
   Scope& scope = array_.context.scope;
-  const auto has_work = [&] { return is_closed_ || log_.count_due_steps() != 0 || table_.has_pending_discards(); };
+  const auto has_work = [&] {
+    return is_closed_ || log_.count_due_steps() != 0 || (table_.has_pending_discards() && log_.is_damage_committed());
+  };
   uint64_t next_region = log_.get_record().next_region;
   uint64_t discard_count = 0;
   uint64_t remaining_step_count = 0;  // Until a pass has ended that began after those discards.
