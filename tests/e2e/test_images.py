@@ -55,7 +55,8 @@ class Guide:
 
 def read_counter(cluster, name, volume_name, operation):
     metrics = fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1]
-    return int(re.search(rf'volume_{name}_total{{.*volume="{volume_name}",operation="{operation}"}} (\d+)', metrics)[1])
+    [value] = re.findall(rf'volume_{name}_total{{.*volume="{volume_name}",operation="{operation}"}} (\d+)', metrics)
+    return int(value)
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])
