@@ -28,7 +28,7 @@ class Guide:
 
     def __init__(self, directory, **variables):
         self.directory = directory
-        self.variables = os.environ | {"PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}"} | variables
+        self.variables = os.environ | {"PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}:/usr/sbin"} | variables
         self.tls_arguments = ["--object", variables["TLS_OBJECT"]] if variables.get("TLS_OBJECT") else []
         self.sections = read_sections("images.md")
         functions = re.findall(r"^\w+\(\) \{.*?^}\n", "".join(self.sections.values()), re.DOTALL | re.MULTILINE)
