@@ -70,6 +70,9 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
     } else if (!cluster_.get_options().engine.added_checksum_table && random_.draw_one_in(4)) {
       co_await faults_.join();
       co_await corrupt_block_without_checksum();
+    } else if (random_.draw_one_in(24)) {
+      co_await faults_.join();
+      co_await add_transient_media_errors();
     }
     co_await wait_for_disk_operations();
     monitor_.poll_status();

@@ -95,6 +95,7 @@ class FaultInjector {
   // unreadable_faults.cc
   Task<> add_failing_sectors();
   Task<> degrade_disk();
+  Task<> add_transient_media_errors();
   BlockRange draw_unreadable_range();
 
   // silent_faults.cc

@@ -99,7 +99,8 @@ void Monitor::check_resumption(bool is_serving_now) {
 }
 
 void Monitor::check_status() {
-  if (status_.bad_block_count > 0 && !are_bad_blocks_expected_ && !is_data_loss_permitted_) {
+  if (status_.bad_block_count > 0 && !are_bad_blocks_expected_ && !is_data_loss_permitted_ &&
+      !were_rows_unreadable_since(get_time())) {
     scheduler_.fail("A5: {} blocks are bad without a cause: {}", status_.bad_block_count, describe_status(status_));
   }
   for (const MemberStatus& member : status_.members) {
@@ -249,7 +250,7 @@ void Monitor::update_outage_time() {
 
 bool Monitor::was_outage_since(TimePoint start_time) {
   update_outage_time();
-  return outage_end_time_ >= start_time;
+  return were_rows_unreadable_since(start_time) || outage_end_time_ >= start_time;
 }
 
 }  // namespace ecvol::simulator

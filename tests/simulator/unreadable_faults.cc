@@ -1,4 +1,5 @@
 // Faults in which reads fail slowly, temporarily or without a media error, as on a failing drive.
+#include "engine/session/timeouts.h"
 #include "simulator/checksum_area.h"
 #include "simulator/fault_injector.h"
 
@@ -70,6 +71,50 @@ Task<> FaultInjector::degrade_disk() {
     release_disks(disks);
   }
   --latent_damage_count_;
+}
+
+// More than p members cannot read the same range for a time. Requests may fail meanwhile, but afterwards every block
+// must be readable without an operator. No other fault starts until then, but a rebuild may be running.
+Task<> FaultInjector::add_transient_media_errors() {
+  if (random_.draw_one_in(2)) co_await kill_disks();
+  co_await sleep_for(draw_fault_duration());
+  monitor_.poll_status();
+  const uint64_t dead_count = std::ranges::count_if(
+      monitor_.get_set_disks(), [&](const SimulatedDisk* disk) { return monitor_.has_fault(*disk); });
+  const uint64_t min_count = parity_count_ + 1 - std::min<uint64_t>(dead_count, parity_count_);
+  const Disks disks = select_disks(random_.draw_between(min_count, min_count + 1), /*is_destructive=*/false);
+  if (disks.empty()) co_return;
+  record_fault("add_transient_media_errors", disks);
+  monitor_.begin_unreadable_rows();
+  const BlockRange range = draw_unreadable_range();
+  const ReadFault fault{.delay = random_.draw_choice<Duration>({0ms, 0ms, options_.absence_timeout / 10}),
+                        .duration = random_.draw_duration(1ms, options_.io_timeout),
+                        .is_cleared_by_write = random_.draw_one_in(2)};
+  for (SimulatedDisk* disk : disks) disk->add_read_fault(range.first_block, range.block_count, fault);
+  TaskGroup other_faults;
+  if (random_.draw_one_in(2)) other_faults.spawn(start_scrub());
+  co_await sleep_for(fault.duration / 2);
+  if (random_.draw_one_in(4)) other_faults.spawn(crash_controller());
+  co_await sleep_for(fault.duration / 2 + fault.delay);
+  scheduler_.trace("the transient media errors have ended");
+  // The rows are read again within the retry interval, and each member's repair then obeys the rebuild's cap.
+  const Duration retry_interval = Timeouts(options_).max_repair_retry_interval;
+  const uint64_t cap = options_.pacer.max_bytes_per_second;
+  const Duration repair_duration(cap == 0 ? 0 : disks.size() * range.block_count * kBlockSize * 1'000'000'000 / cap);
+  monitor_.end_unreadable_rows(retry_interval + repair_duration);
+  release_disks(disks);
+  co_await other_faults.join();
+  // The monitor fails the run if a block is still bad at its deadline.
+  TimePoint damage_time = get_time();
+  co_await wait_until(
+      [&] {
+        const SetStatus& status = monitor_.get_status();
+        if (status.bad_block_count > 0 || status.is_catalog_damaged || monitor_.count_lost_members() > 0)
+          damage_time = get_time();
+        return get_time() - damage_time > retry_interval + cluster_.get_reply_bound();
+      },
+      "the return of the unreadable blocks");
+  monitor_.record_readable_rows();
 }
 
 // The range excludes the superblocks and the state log, without which a disk counts as failed.
