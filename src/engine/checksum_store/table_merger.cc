@@ -101,7 +101,8 @@ Task<> TableMerger::run() {
     co_await visitors.join();
     co_await commit.join();
     if (scope.is_stopped()) break;
-    const bool ends_discards = remaining_step_count != 0 && --remaining_step_count == 0;
+    const bool ends_discards = remaining_step_count == 1;
+    if (remaining_step_count != 0) --remaining_step_count;
     commit.spawn(commit_step(std::move(step), ends_discards ? std::optional(discard_count) : std::nullopt));
     if (ends_discards || geometry_.get_concurrent_step_count(layout_) == 1) co_await commit.join();
   }

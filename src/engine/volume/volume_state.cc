@@ -112,7 +112,8 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
   size_t& read_count = read_counts_.back();
   ++read_count;
   const absl::Cleanup read_end = [&] {
-    if (--read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
+    --read_count;
+    if (read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
   };
   absl::InlinedVector<uint64_t, 4> blocks;
   absl::InlinedVector<uint64_t, 4> addresses;
