@@ -69,6 +69,17 @@ TEST_F(WindowCostTest, RebuildKeepsItsRateBesideAFailingSurvivor) {
   set.verify_set();
 }
 
+TEST_F(WindowCostTest, RepairsOfASlowSurvivorDoNotSetTheRateOfARebuild) {
+  set.get_disk(0).set_delay_function([](const OperationInfo& operation) {
+    return operation.traffic_class == TrafficClass::kBulk ? kSlowLatency : Duration();
+  });
+  const Cost baseline = rebuild_members({1});
+  set.get_disk(0).add_read_fault(get_disk_block(kRowCount / 4), kRowCount / 4, {});
+  set.verify_volumes();
+  // The rebuild may wait for the repair window that is running when it starts, and for a fence.
+  EXPECT_LT(rebuild_members({1}).seconds, 2 * baseline.seconds + to_seconds(6 * kSlowLatency));
+}
+
 TEST_F(WindowCostTest, RebuildThatNeedsASlowSurvivorMissesNoWrite) {
   set.get_disk(0).set_delay_function(
       [this](const OperationInfo& operation) { return is_window_read(operation) ? kSlowLatency : Duration(); });

@@ -129,7 +129,11 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
       if (context_.scope.is_stopped()) break;
       continue;
     }
-    if (!co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) break;
+    // A drive with media errors is often slow too, and its repairs must not set the pace of a rebuild (R6).
+    const bool is_serial = !advancing_slots_.is_empty() && validity_.count_marks(slot, RowMark::kDirty) == 0;
+    const uint64_t byte_count = rows.size() * kBlockSize;
+    Task<bool> turn = is_serial ? pipeline.wait_for_serial_turn(byte_count) : pipeline.wait_for_turn(byte_count);
+    if (!co_await turn) break;
     auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
     const bool ends_catch_up =
         next_rows.empty() && validity_.count_marks(slot, RowMark::kDirty) != 0 && !advancing_slots_.contains(slot);

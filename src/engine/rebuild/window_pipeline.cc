@@ -34,23 +34,29 @@ Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
   co_return permit_.has_value();
 }
 
+Task<bool> WindowPipeline::wait_for_serial_turn(uint64_t byte_count) {
+  co_await completed_.wait_until([this] { return windows_.empty(); });
+  const bool has_turn = co_await wait_for_turn(byte_count);
+  release_permit();
+  co_return has_turn;
+}
+
 void WindowPipeline::add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last) {
-  ECVOL_CHECK(permit_.has_value());
-  const Pacer::Permit permit = *permit_;
-  permit_.reset();
+  const std::optional<Pacer::Permit> permit = std::exchange(permit_, std::nullopt);
   tasks_.spawn(process_window(windows_.emplace(windows_.end(), std::move(fence), std::move(rows), is_last), permit));
 }
 
-Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, Pacer::Permit permit) {
+Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, std::optional<Pacer::Permit> permit) {
+  const TimePoint start_time = get_time();
   Window& window = *entry;
   WindowWorker& worker = pacer_.select_worker(workers_);
   ++worker.window_count;
   Task<WindowResult> task = window.rows.empty() ? worker.zero_range(*window.fence, job_.targets)
                                                 : worker.process_rows(*window.fence, window.rows, job_);
   window.result = co_await run_on(worker.get_executor(), std::move(task));
-  window.duration = get_time() - permit.start_time;
+  window.duration = get_time() - start_time;
   --worker.window_count;
-  pacer_.finish_window(permit, window.result.decoded_row_count != 0);
+  if (permit) pacer_.finish_window(*permit, window.result.decoded_row_count != 0);
   const bool has_written =
       window.rows.empty() || !std::ranges::all_of(window.result.written_rows, &std::vector<uint64_t>::empty);
   if (has_written && window.result.is_successful) {

@@ -30,6 +30,9 @@ class WindowPipeline {
 
   // Waits for the pacer. Unless it returns false, the caller may call add_window() without suspending.
   Task<bool> wait_for_turn(uint64_t byte_count);
+  // The same, for a window that follows all earlier ones of this pipeline. It takes nothing of the pacer's limit, and
+  // its duration does not lower that limit.
+  Task<bool> wait_for_serial_turn(uint64_t byte_count);
   void add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last);
   // Must complete before the pipeline is destroyed.
   Task<> finish();
@@ -37,7 +40,7 @@ class WindowPipeline {
  private:
   // For a turn that the caller has not used.
   void release_permit();
-  Task<> process_window(std::list<Window>::iterator entry, Pacer::Permit permit);
+  Task<> process_window(std::list<Window>::iterator entry, std::optional<Pacer::Permit> permit);
   Task<> complete_window(std::list<Window>::iterator entry);
   Task<> complete_windows();
 
