@@ -119,8 +119,14 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
     return array_.sessions.get_session_id(slot) == target->session_id;
   });
   for (std::vector<uint64_t> next_rows = list_marked_rows(slot, 0); !next_rows.empty();) {
-    std::vector<uint64_t> rows = std::exchange(next_rows, list_marked_rows(slot, next_rows.back() + 1));
-    std::erase_if(rows, [&](uint64_t row) { return waiting.contains(row); });
+    std::vector<uint64_t> rows;
+    if (const std::optional<uint64_t> urgent_row = waiting.take_urgent_row()) {
+      rows = list_marked_rows(slot, *urgent_row);
+      std::erase_if(rows, [&](uint64_t row) { return row != urgent_row; });
+    } else {
+      rows = std::exchange(next_rows, list_marked_rows(slot, next_rows.back() + 1));
+      std::erase_if(rows, [&](uint64_t row) { return waiting.contains(row); });
+    }
     postponed_count += rows.size();
     // The next pass takes these. A window that waited for another fence would use up the pacer's limit meanwhile.
     array_.locks.erase_fenced_rows(rows);
@@ -147,6 +153,9 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
 Task<bool> Walker::verify_queued_rows() {
   WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [this](const WindowPipeline::Window& window) {
     handle_findings(window.result);
+    for (const uint64_t row : window.result.restored_rows) {
+      for (const uint32_t member : validity_.get_invalid_members(row)) waiting_rows_[member].add_urgent_row(row);
+    }
     return true;
   });
   const size_t max_count = pacer_.get_window_row_count();

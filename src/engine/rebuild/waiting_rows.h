@@ -1,6 +1,9 @@
 // The marked rows of one slot that cannot be decoded at present, and the schedule on which they are tried again.
 #pragma once
 
+#include <optional>
+#include <set>
+
 #include "engine/metadata/row_set.h"
 #include "engine/rebuild/window_worker.h"
 
@@ -20,6 +23,14 @@ class WaitingRows {
   void add_rows(std::span<const uint64_t> rows, BitMask awaited_steps);
   void remove_rows(std::span<const uint64_t> rows);
   void request_retry();
+  // A running pass takes these rows out of order, because a reader needs them and they can be decoded again.
+  void add_urgent_row(uint64_t row) {
+    if (is_pass_running_) urgent_rows_.insert(row);
+  }
+  std::optional<uint64_t> take_urgent_row() {
+    if (urgent_rows_.empty()) return std::nullopt;
+    return urgent_rows_.extract(urgent_rows_.begin()).value();
+  }
   // Empties the set if a retry is due. Returns the step that the pass may take.
   LossStep start_pass();
   // `is_complete` says that every marked row was written or added.
@@ -31,6 +42,7 @@ class WaitingRows {
   const Timeouts& timeouts_;
   const uint64_t row_count_;
   RowSet rows_;
+  std::set<uint64_t> urgent_rows_;
   bool is_pass_running_ = false;
   TimePoint retry_time_ = kNoDeadline;
   Duration retry_interval_{};  // Doubles with each retry.
