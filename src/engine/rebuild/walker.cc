@@ -236,7 +236,8 @@ void Walker::handle_findings(const WindowResult& result) {
   for (WaitingRows& rows : waiting_rows_) rows.remove_rows(result.restored_rows);
   if (!result.restored_rows.empty()) array_.damage_marked.notify_all();
   for (const uint64_t row : result.parity_mismatch_rows) {
-    if (++parity_mismatch_count_ > kMaxReportedMismatchCount && !std::has_single_bit(parity_mismatch_count_)) continue;
+    ++parity_mismatch_count_;
+    if (parity_mismatch_count_ > kMaxReportedMismatchCount && !std::has_single_bit(parity_mismatch_count_)) continue;
     context_.emit_event(EventSeverity::kWarning, "parity_mismatch",
                         "every parity of the row at offset {} contradicts data that matches its checksums, and is "
                         "written again; the row holds {}; {} such rows in all",
