@@ -38,18 +38,34 @@ double LatencyMonitor::get_share_above_baseline(double factor) const {
       [&](size_t kind) { return std::chrono::duration_cast<Duration>(baselines_[kind].latency * factor); });
 }
 
+std::optional<MeanLatencies> LatencyMonitor::get_means() const {
+  MeanLatencies sums;
+  int64_t request_count = 0;
+  for (size_t kind = 0; kind < interval_.size(); ++kind) {
+    if (!baselines_[kind].quantiles) continue;
+    const auto kind_request_count = static_cast<int64_t>(interval_[kind].get_count());
+    request_count += kind_request_count;
+    sums.measured += std::chrono::duration_cast<Duration>(interval_[kind].get_sum());
+    sums.baseline += kind_request_count * baselines_[kind].mean;
+  }
+  if (request_count == 0) return std::nullopt;
+  return MeanLatencies{sums.measured / request_count, sums.baseline / request_count};
+}
+
 void LatencyMonitor::add_to_baseline() {
   for (size_t kind = 0; kind < interval_.size(); ++kind) {
     Baseline& baseline = baselines_[kind];
     baseline.pending += interval_[kind];
     if (baseline.pending.get_count() < kMinBaselineSampleCount) continue;
+    const auto mean = std::chrono::duration_cast<Duration>(baseline.pending.get_sum() / baseline.pending.get_count());
+    baseline.mean = baseline.quantiles ? (baseline.mean + mean) / 2 : mean;
     const Duration latency = std::exchange(baseline.pending, {}).get_quantile(kBaselineQuantile);
     const std::array<Duration, 3> previous = baseline.quantiles.value_or(std::array{latency, latency, latency});
     baseline.quantiles = {previous[1], previous[2], latency};
     baseline.latency = std::clamp(latency, std::min(previous[1], previous[2]), std::max(previous[1], previous[2]));
     // The load has become much lighter.
     if (latency < baseline.latency / 4)
-      baseline = {.quantiles = std::array{latency, latency, latency}, .latency = latency};
+      baseline = {.quantiles = std::array{latency, latency, latency}, .latency = latency, .mean = mean};
   }
 }
 

@@ -12,6 +12,11 @@ namespace ecvol {
 // target.
 using TenantLatencies = std::array<LatencyHistogram, 3>;
 
+struct MeanLatencies {
+  Duration measured{};
+  Duration baseline{};  // Of the same mix of requests.
+};
+
 class LatencyMonitor {
  public:
   // The baseline is this quantile. A p99 of a short interval mostly shows stalls that the rebuild did not cause, and
@@ -25,6 +30,8 @@ class LatencyMonitor {
   double get_share_above(Duration latency) const;
   // A kind of request that has no baseline yet counts as above it.
   double get_share_above_baseline(double factor) const;
+  // Of the requests whose kind has a baseline, or nothing if there is none.
+  std::optional<MeanLatencies> get_means() const;
   // The rebuild did not disturb the interval.
   void add_to_baseline();
 
@@ -37,6 +44,7 @@ class LatencyMonitor {
     // The median of the last three counts, so that one stall or outage does not raise the target.
     std::optional<std::array<Duration, 3>> quantiles;
     Duration latency{};
+    Duration mean{};  // Smoothed over the measurements.
   };
 
   TenantLatencies totals_;

@@ -53,6 +53,7 @@ constexpr int kToleranceWithoutRedundancy = 4;
 // target, but fewer than 100 fast ones do not show that it meets it.
 constexpr double kFullDecreaseRequestCount = 30;
 constexpr double kFullIncreaseRequestCount = kMinRequestCount;
+constexpr double kFullMeanRequestCount = 16;
 
 constexpr double kMinFactor = 0.5;
 constexpr double kDecreaseFactor = 0.94;
@@ -257,7 +258,7 @@ Task<> Pacer::measure_baselines() {
   set_in_flight_limit(previous_limit);
 }
 
-std::pair<double, const char*> Pacer::get_tenant_factor() const {
+std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval) const {
   // A saturated link endangers the timeout of large requests, whatever their baseline is.
   if (are_requests_overdue_ && has_tenants()) return {kMinFactor, "latency"};
   const int tolerance = has_redundancy_ ? 1 : kToleranceWithoutRedundancy;
@@ -270,12 +271,27 @@ std::pair<double, const char*> Pacer::get_tenant_factor() const {
                              monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare));
   };
   // A few requests say little about a quantile, so they change the limit by little.
-  const auto weight_factor = [&](double factor) {
-    const double full_count = factor < 1 ? kFullDecreaseRequestCount : kFullIncreaseRequestCount;
-    return std::pow(factor, std::min(1.0, static_cast<double>(monitor_.get_request_count()) / full_count));
+  const auto weight_factor = [&](double full_factor) {
+    const double full_count = full_factor < 1 ? kFullDecreaseRequestCount : kFullIncreaseRequestCount;
+    return std::pow(full_factor, std::min(1.0, static_cast<double>(monitor_.get_request_count()) / full_count));
   };
+  double factor = 1;
   if (const double excess_share = get_excess_share(1); excess_share > 0)
-    return {weight_factor(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor)), "latency"};
+    factor = weight_factor(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor));
+  // With few requests, the queueing that the windows and the tenants' mean show is less noisy than a quantile. A
+  // request waits for at most the windows' queueing delay, and on average for half of its own longest wait.
+  if (const std::optional<MeanLatencies> means = monitor_.get_means();
+      means && base_duration_ && monitor_.get_request_count() < kMinRequestCount) {
+    const double allowed_delay = std::max(to_seconds(goal), (kBaselineFactor * tolerance - 1) * to_seconds(means->baseline));
+    const double target = to_seconds(means->baseline) + allowed_delay / 2;
+    if (to_seconds(interval.get_mean_duration() - *base_duration_) < allowed_delay) {
+      factor = 1;
+    } else if (to_seconds(means->measured) > target) {
+      const double weight = std::min(1.0, static_cast<double>(monitor_.get_request_count()) / kFullMeanRequestCount);
+      factor = std::clamp(std::pow(target / to_seconds(means->measured), weight), kMinFactor, factor);
+    }
+  }
+  if (factor < 1) return {factor, "latency"};
   if (is_destage_behind_ && has_redundancy_) return {kDecreaseFactor, "backlog"};
   if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};
   return {weight_factor(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor), nullptr};
@@ -289,7 +305,7 @@ void Pacer::adapt_limit(const Interval& interval) {
     if (interval.was_capped) limit_ = "cap";
     return;
   }
-  auto [factor, limit] = get_tenant_factor();
+  auto [factor, limit] = get_tenant_factor(interval);
   // A stall that the windows did not cause must not end the search.
   if (is_slow_start_ && (!base_duration_ || has_short_queues(interval)))
     std::tie(factor, limit) = std::pair(kMaxFactor, nullptr);
@@ -309,7 +325,9 @@ void Pacer::adapt_limit(const Interval& interval) {
     // The next burst meets the windows that are in flight.
     usual_delay = std::min(usual_delay, kPauseDelayFactor * settings_.get_options().latency_goal);
   }
-  if (factor == kMaxFactor && has_short_queues(interval) && in_flight_limit_ <= 2 * kEfficientWindowSize)
+  // The samples lag behind the limit, so a double step may overshoot by several windows.
+  const bool may_overshoot = !has_tenants() || is_load_paused() || base < settings_.get_options().latency_goal;
+  if (factor == kMaxFactor && may_overshoot && has_short_queues(interval) && in_flight_limit_ <= 2 * kEfficientWindowSize)
     factor *= kMaxFactor;
   const double delay_factor = get_delay_factor(usual_delay);
   if (delay_factor < factor) {

@@ -108,7 +108,7 @@ class Pacer {
   Task<> measure_baselines();
   void adapt_limit(const Interval& interval);
   // The factor for the in-flight limit that the tenants call for, and the name of the limit if it is below one.
-  std::pair<double, const char*> get_tenant_factor() const;
+  std::pair<double, const char*> get_tenant_factor(const Interval& interval) const;
 
   Context& context_;
   const PacerSettings& settings_;
