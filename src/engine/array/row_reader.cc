@@ -15,9 +15,9 @@ constexpr size_t kMaxEarlyRowCount = 16;
 constexpr Duration kLoadPollInterval = 100ms;
 // Decoding costs k reads, so under overload an early hedge would add to what made the disks late.
 constexpr int kHedgeDelayFactor = 4;
-// Of one thread. Avoiding one slow disk needs a few dozen blocks in flight. A burst makes every disk late, and would
+// A member is late only at this multiple of the latency of k others. A burst delays all disks alike, and would
 // otherwise multiply its own reads by k.
-constexpr size_t kMaxHedgedBlockCount = 128;
+constexpr int kDecodeLatencyFactor = 4;
 
 // Shared with the disk requests, which outlive a read that was answered by decoding.
 class RowReader : public std::enable_shared_from_this<RowReader> {
@@ -49,7 +49,6 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     }
     if (is_early_) array_.early_row_count -= rows_.size();
     is_finished_ = true;
-    release_hedge_budget();
     co_return std::move(rows_);
   }
 
@@ -72,7 +71,22 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     Targets targets;
   };
 
+  struct ReadSources {
+    BitMask answering;  // Members without a late request.
+    BitMask preferred;  // Those of them that are not slow, and have not been late recently.
+  };
+
   Duration get_hedge_delay() const { return kHedgeDelayFactor * channels_.get_hedge_delay(); }
+
+  ReadSources find_sources(BitMask connected, TimePoint now) const {
+    const BitMask slow = array_.sessions.slow_members;
+    if (channels_.get_responsive_members(now, get_hedge_delay()).contains_all(connected))
+      return {connected, connected - slow};
+    const Duration late_latency =
+        std::max(get_hedge_delay(), kDecodeLatencyFactor * channels_.estimate_decode_latency(now));
+    return {channels_.get_answering_members(now, late_latency),
+            channels_.get_responsive_members(now, late_latency) - slow};
+  }
 
   bool is_waiting_for_checksums() const {
     return array_.checksums.exists() && array_.checksums.is_loading() && !array_.sessions.has_excess_loss();
@@ -85,7 +99,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       session_ids_[member] = array_.sessions.get_session_id(member);
       if (session_ids_[member] != kNoSession) connected.insert(member);
     }
-    std::optional<BitMask> responsive;
+    std::optional<ReadSources> sources;
     Outcome outcome = Outcome::kComplete;
     has_blocked_row_ = false;
     runs_.clear();
@@ -103,12 +117,15 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.is_successful = check_outcome == Outcome::kComplete;
       row.is_damaged = false;
       if (row.is_successful) continue;
-      if (!responsive) responsive = channels_.get_responsive_members(now, get_hedge_delay()) & connected;
+      if (!sources) sources = find_sources(connected, now);
       std::optional<BitMask> plan;
       if (check_outcome == Outcome::kReading && !row.needs_every_block) {
-        plan = plan_row(row, layout_.get_positions(row.row, *responsive - invalid));
+        const BitMask preferred = readable & layout_.get_positions(row.row, sources->preferred);
+        plan = plan_row(row, preferred);
+        if (!plan) plan = plan_row(row, readable & layout_.get_positions(row.row, sources->answering));
         if (!plan) plan = plan_around_late_members(row, readable);
-        if (plan && *responsive != connected) plan = apply_hedge_budget(row, *plan, readable, now);
+        for (const uint32_t position : (row.first_choice & readable) - preferred - plan.value_or(readable))
+          channels_.probe_latency(layout_.get_member(row.row, position), layout_.get_row_offset(row.row), now);
       } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
         plan = readable - row.present;
       }
@@ -238,26 +255,6 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return plan;
   }
 
-  // Returns `plan` if its extra blocks fit the budget, and otherwise a plan that avoids only the silent members. A
-  // destage needs no budget, because its number of batches is bounded.
-  BitMask apply_hedge_budget(const RowRead& row, BitMask plan, BitMask readable, TimePoint now) {
-    if (!options_.waits_for_members) return plan;
-    const BitMask answering = layout_.get_positions(row.row, channels_.get_answering_members(now, get_hedge_delay()));
-    const std::optional<BitMask> least_plan = plan_row(row, readable & answering);
-    if (!least_plan) return plan;
-    const size_t block_count = (plan - row.pending).get_count();
-    const size_t extra_count = block_count - std::min<size_t>(block_count, (*least_plan - row.pending).get_count());
-    if (extra_count != 0 && channels_.hedged_block_count + extra_count > kMaxHedgedBlockCount) return *least_plan;
-    channels_.hedged_block_count += extra_count;
-    hedged_block_count_ += extra_count;
-    return plan;
-  }
-
-  // The blocks of a hedge stay in the budget until the disks have answered them all.
-  void release_hedge_budget() {
-    if (is_finished_ && request_count_ == 0) channels_.hedged_block_count -= std::exchange(hedged_block_count_, 0);
-  }
-
   void add_read(uint32_t row_index, uint32_t position) {
     RowRead& row = rows_[row_index];
     const uint32_t member = layout_.get_member(row.row, position);
@@ -273,13 +270,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   void submit_run(uint32_t member, Run run) {
-    ++request_count_;
     ++round_request_count_;
     channels_.submit(member, session_ids_[member], std::move(run.io),
                      [self = shared_from_this(), member, session_id = session_ids_[member], round = round_,
                       targets = std::move(run.targets)](const Status& status, MemberIo& io) {
-                       --self->request_count_;
-                       self->release_hedge_budget();
                        if (self->is_finished_) return;
                        self->store_blocks(member, session_id, targets, status, io);
                        self->finish_request(round);
@@ -316,8 +310,6 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each member's open run in this round.
   size_t max_merged_count_ = kMaxMergedBlockCount;
-  size_t request_count_ = 0;  // Outstanding disk requests.
-  size_t hedged_block_count_ = 0;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
   bool has_blocked_row_ = false;  // The connected members cannot supply a row of this round.

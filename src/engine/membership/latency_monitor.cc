@@ -16,11 +16,12 @@ constexpr int kFastMedianFactor = 12;
 // do.
 constexpr uint32_t kSlowIntervalCount = 5;
 
-void judge_latency(MemberTable& table, uint32_t member, Duration median) {
+void classify_latency(MemberTable& table, uint32_t member, Duration median) {
   DiskLatency& latency = table.slots[member].latency;
   const Duration hedge_delay = table.context.options.min_hedge_delay;
   const Duration limit = std::min(kMedianFactor * median + kHedgeDelayFactor * hedge_delay,
                                   std::max(kFastMedianFactor * median, hedge_delay / 2));
+  latency.is_avoided = latency.mean > std::max(limit, hedge_delay);
   if (latency.mean <= limit) {
     if (latency.high_interval_count != 0) --latency.high_interval_count;
     if (latency.high_interval_count == 0) latency.is_slow = false;
@@ -50,7 +51,13 @@ Task<> monitor_latencies(MemberTable& table) {
       means.push_back(table.slots[member].latency.mean);
     }
     std::ranges::sort(means);
-    for (const uint32_t member : compared_members) judge_latency(table, member, means[(means.size() - 1) / 2]);
+    for (const uint32_t member : compared_members) classify_latency(table, member, means[(means.size() - 1) / 2]);
+    BitMask slow_members;
+    for (const uint32_t member : table.sessions.get_connected_members()) {
+      if (table.slots[member].latency.is_avoided && !table.state.slots[member].is_rebuilding)
+        slow_members.insert(member);
+    }
+    table.sessions.slow_members = slow_members;
   }
 }
 

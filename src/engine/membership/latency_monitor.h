@@ -1,4 +1,5 @@
-// Names a disk whose latency stays far above the others', before it is slow enough to be left out.
+// Estimates each disk's latency. Reads avoid a disk that is far slower than the others, and one that stays so is
+// reported.
 #pragma once
 
 #include "engine/membership/member_table.h"

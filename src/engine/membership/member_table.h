@@ -25,6 +25,7 @@ class JournalTracker {
 struct DiskLatency {
   Duration mean{};  // Of the last interval with a request.
   uint32_t high_interval_count = 0;
+  bool is_avoided = false;
   bool is_slow = false;
 };
 

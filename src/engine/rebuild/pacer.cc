@@ -282,7 +282,8 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
   // request waits for at most the windows' queueing delay, and on average for half of its own longest wait.
   if (const std::optional<MeanLatencies> means = monitor_.get_means();
       means && base_duration_ && monitor_.get_request_count() < kMinRequestCount) {
-    const double allowed_delay = std::max(to_seconds(goal), (kBaselineFactor * tolerance - 1) * to_seconds(means->baseline));
+    const double allowed_delay =
+        std::max(to_seconds(goal), (kBaselineFactor * tolerance - 1) * to_seconds(means->baseline));
     const double target = to_seconds(means->baseline) + allowed_delay / 2;
     if (to_seconds(interval.get_mean_duration() - *base_duration_) < allowed_delay) {
       factor = 1;
@@ -327,7 +328,8 @@ void Pacer::adapt_limit(const Interval& interval) {
   }
   // The samples lag behind the limit, so a double step may overshoot by several windows.
   const bool may_overshoot = !has_tenants() || is_load_paused() || base < settings_.get_options().latency_goal;
-  if (factor == kMaxFactor && may_overshoot && has_short_queues(interval) && in_flight_limit_ <= 2 * kEfficientWindowSize)
+  if (factor == kMaxFactor && may_overshoot && has_short_queues(interval) &&
+      in_flight_limit_ <= 2 * kEfficientWindowSize)
     factor *= kMaxFactor;
   const double delay_factor = get_delay_factor(usual_delay);
   if (delay_factor < factor) {

@@ -219,6 +219,7 @@ void Channels::finish_request(Request& request, const Status& status) {
   if (status.ok() || (absl::IsDataLoss(status) && !request.is_refused)) {
     add_penalty(channel, now - request.start_time, now);
     channel.answer_time = now;
+    channel.answer_latency = now - request.start_time;
     channel.answered_start_time = std::max(channel.answered_start_time, request.start_time);
   }
   if (status.ok()) {
@@ -294,14 +295,40 @@ BitMask Channels::get_responsive_members(TimePoint now, Duration late_latency) c
   return responsive;
 }
 
-BitMask Channels::get_answering_members(TimePoint now, Duration duration) const {
+BitMask Channels::get_answering_members(TimePoint now, Duration late_latency) const {
   BitMask answering;
   for (const uint32_t member : sessions_.get_connected_members()) {
     const Channel& channel = channels_[member];
-    if (channel.connection && (channel.requests.empty() || channel.progress_time > now - duration))
+    if (channel.connection && (channel.requests.empty() || channel.requests.front().start_time > now - late_latency))
       answering.insert(member);
   }
   return answering;
+}
+
+Duration Channels::estimate_decode_latency(TimePoint now) const {
+  absl::InlinedVector<Duration, kMaxMemberCount> latencies;
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    const Channel& channel = channels_[member];
+    const Duration request_age = channel.requests.empty() ? Duration() : now - channel.requests.front().start_time;
+    // The queue that delayed the last answer may still hold the requests of other threads.
+    const TimePoint drain_time = std::max(now, channel.answer_time + channel.answer_latency);
+    latencies.push_back(std::max(request_age, drain_time - now));
+  }
+  if (latencies.size() < context_.layout.data_count) return {};
+  auto* const kth_latency = latencies.begin() + context_.layout.data_count - 1;
+  std::ranges::nth_element(latencies, kth_latency);
+  return *kth_latency;
+}
+
+void Channels::probe_latency(uint32_t member, uint64_t offset, TimePoint now) {
+  const Channel& channel = channels_[member];
+  if (traffic_class_ != TrafficClass::kForeground || !channel.requests.empty() ||
+      now < channel.answer_time + context_.timeouts.silence_check_interval) {
+    return;
+  }
+  MemberIo io{.counts_media_error = false, .offset = offset};
+  io.add_block(Block::allocate());
+  submit(member, channel.session_id, std::move(io), [](const Status&, MemberIo&) {});
 }
 
 void Channels::report_activity(uint32_t slot, TimePoint now) {

@@ -71,15 +71,17 @@ class Channels {
   }
   // Connected members that have not recently taken longer than `late_latency`.
   BitMask get_responsive_members(TimePoint now, Duration late_latency) const;
-  // Connected members that have no request, or have answered one within `duration`.
-  BitMask get_answering_members(TimePoint now, Duration duration) const;
+  // Connected members that have no request older than `late_latency`.
+  BitMask get_answering_members(TimePoint now, Duration late_latency) const;
+  // The present latency of the k-th fastest member, which is the least that a decoded read takes.
+  Duration estimate_decode_latency(TimePoint now) const;
+  // Reads and discards the block at `offset`, unless the member has a request or has answered one recently. That keeps
+  // its latency estimate current while reads avoid it.
+  void probe_latency(uint32_t member, uint64_t offset, TimePoint now);
   // Any thread. The bytes that completed requests have read or written.
   uint64_t get_transferred_bytes() const { return transferred_bytes_.load(std::memory_order_relaxed); }
   // The time after which a request counts as late.
   Duration get_hedge_delay() const { return std::max(context_.options.min_hedge_delay, 4 * mean_latency_); }
-
-  // The blocks that running reads have requested only to avoid late members.
-  size_t hedged_block_count = 0;
 
  private:
   struct Request final : DiskRequest {
@@ -107,6 +109,7 @@ class Channels {
     TimePoint progress_time;
     bool has_partial_progress = false;  // A part of a request was answered since the last check for silence.
     TimePoint answer_time = TimePoint::min();
+    Duration answer_latency{};
     TimePoint answered_start_time = TimePoint::min();  // Of the latest request that the disk has answered.
     LatencySum latencies;
     uint64_t read_bytes = 0;  // Both are not yet in the shared statistics.

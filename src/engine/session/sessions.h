@@ -122,6 +122,8 @@ class Sessions {
   std::atomic<BitMask> out_of_sync_members;
   // Members that get journal fragments only if there are too few others.
   std::atomic<BitMask> avoided_members;
+  // Members whose latency estimate is so high that reads decode their blocks if they can.
+  std::atomic<BitMask> slow_members;
   std::atomic<IncomingCopy> incoming_copy;
   // Gets its heartbeats from Channels::run().
   PauseDetector pause_detector;
