@@ -41,3 +41,9 @@ repairs outside the limit, five runs took 1.7 to 3.0 s. A scrub still runs at th
 
 Abandoning a late source that no survivor can replace doubled the reads, and took 10.7 s in place of 3.5 s in the simulator. A window that is known
 to need a very late member now starts as a general one.
+
+## The recovery after a transient fault
+
+Two survivors failed every read for two seconds of a rebuild, on real processes under load, which left up to 120,000 bad blocks. They returned at a few
+hundred rows each second, because the pacer took the tenants' wait for those rows for harm that the repairs did. Ignoring the latency while rows are
+restored was not enough while each row that a reader needed got a window of its own. With full windows, the rate was above 14,000 rows each second in three runs.

@@ -259,6 +259,7 @@ Task<> Pacer::measure_baselines() {
 }
 
 std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval) const {
+  if (get_time() < restoration_time_ + kIdleInterval) return {kFastIncreaseFactor, nullptr};
   // A saturated link endangers the timeout of large requests, whatever their baseline is.
   if (are_requests_overdue_ && has_tenants()) return {kMinFactor, "latency"};
   const int tolerance = has_redundancy_ ? 1 : kToleranceWithoutRedundancy;

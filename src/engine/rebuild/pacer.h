@@ -71,6 +71,8 @@ class Pacer {
   Task<std::optional<Permit>> start_window(uint64_t byte_count, std::function<bool()> is_cancelled);
   // The duration of a window that did not transfer its bytes is no measure of the queues.
   void finish_window(const Permit& permit, bool has_transferred);
+  // A window has found undecodable rows decodable again. Tenants then wait for the repairs, and not behind them.
+  void record_restored_rows() { restoration_time_ = get_time(); }
   WindowWorker& select_worker(std::span<const std::unique_ptr<WindowWorker>> workers) {
     return selector_.select_worker(workers, is_destage_behind_);
   }
@@ -143,6 +145,7 @@ class Pacer {
   double recent_seconds_ = 0;
   double recent_window_bytes_ = 0;
   double recent_tenant_bytes_ = 0;
+  TimePoint restoration_time_ = TimePoint::min();
   bool has_redundancy_ = true;
   bool are_requests_overdue_ = false;
   bool is_checksum_log_nearly_full_ = false;

@@ -104,6 +104,7 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
   WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
     const WindowResult& result = window.result;
     handle_findings(result);
+    if (!result.restored_rows.empty()) pacer_.record_restored_rows();
     postponed_count -= result.waiting_rows.size();
     waiting.add_rows(result.waiting_rows, result.awaited_steps);
     if (const std::vector<uint64_t>& rows = result.written_rows.front(); result.is_successful && !rows.empty()) {
@@ -122,11 +123,10 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
     std::vector<uint64_t> rows;
     if (const std::optional<uint64_t> urgent_row = waiting.take_urgent_row()) {
       rows = list_marked_rows(slot, *urgent_row);
-      std::erase_if(rows, [&](uint64_t row) { return row != urgent_row; });
     } else {
       rows = std::exchange(next_rows, list_marked_rows(slot, next_rows.back() + 1));
-      std::erase_if(rows, [&](uint64_t row) { return waiting.contains(row); });
     }
+    std::erase_if(rows, [&](uint64_t row) { return waiting.contains(row); });
     postponed_count += rows.size();
     // The next pass takes these. A window that waited for another fence would use up the pacer's limit meanwhile.
     array_.locks.erase_fenced_rows(rows);
@@ -161,7 +161,10 @@ Task<bool> Walker::verify_queued_rows() {
   const size_t max_count = pacer_.get_window_row_count();
   const std::vector<uint64_t> rows = array_.take_queued_rows();
   for (std::span<const uint64_t> rest = rows; !rest.empty(); rest = rest.subspan(std::min(rest.size(), max_count))) {
-    const std::vector<uint64_t> part(rest.begin(), rest.begin() + std::min(rest.size(), max_count));
+    std::vector<uint64_t> part(rest.begin(), rest.begin() + std::min(rest.size(), max_count));
+    // The pacer would take the wait for another fence for a queue on the disks.
+    array_.locks.erase_fenced_rows(part);
+    if (part.empty()) continue;
     if (!co_await pipeline.wait_for_turn(part.size() * kBlockSize)) break;
     pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, RowRange{part.front(), part.back() + 1}, part),
                         part, false);
