@@ -71,22 +71,34 @@ bool StreamedWindow::prepare_sources() {
              .contains_all(sources_);
 }
 
-Task<bool> StreamedWindow::load_checksums() {
+Task<> StreamedWindow::load_checksums() {
   std::vector<uint64_t> rows(rows_.get_count());
   std::iota(rows.begin(), rows.end(), rows_.begin);
   checksums_ = co_await read_checksums(array_, channels_, rows);
-  co_return std::ranges::all_of(checksums_, [](const auto& checksums) {
-    return checksums && checksums->can_verify() && !checksums->is_unconverted;
-  });
+  is_abandoned_ |= !std::ranges::all_of(checksums_, [](const auto& checksums) { return checksums && checksums->can_verify(); });
+  if (is_abandoned_) co_return answered_.notify_all();
+  for (const auto& [location, hash] : early_blocks_) {
+    // The general window checks a row of the table that shares its window with rows of volumes.
+    const RowChecksums& checksums = *checksums_[location.row - rows_.begin];
+    if (checksums.check != RowCheck::kEntries ||
+        checksums.entries[location.position] != derive_entry(array_.context.hash, layout_.get_address(location), hash)) {
+      is_row_wrong_[location.row - rows_.begin] = true;
+    }
+  }
 }
 
 Task<bool> StreamedWindow::decode_rows() {
-  if (!prepare_sources() || !co_await load_checksums()) co_return false;
+  if (array_.checksums.get_unconverted_rows().overlaps(rows_) || !prepare_sources()) co_return false;
+  // A table block that is not cached is read together with the sources.
+  TaskGroup checksum_load;
+  checksum_load.spawn(load_checksums());
   bool is_streamed = true;
   for (const uint32_t member : sources_) is_streamed &= channels_.can_stream_reads(member);
   const uint64_t used_size = (layout_.parity_count + (is_streamed ? 0 : layout_.data_count)) * get_size();
   if (buffer_.size() < used_size) buffer_ = AlignedBuffer::allocate_huge(used_size);
-  if (!co_await read_sources(is_streamed)) co_return false;
+  if (!is_abandoned_) co_await read_sources(is_streamed);
+  co_await checksum_load.join();
+  if (is_abandoned_) co_return false;
   finish_pieces(is_streamed);
   co_return std::ranges::count(is_row_wrong_, false) != 0;
 }
@@ -117,7 +129,7 @@ Task<WindowResult> StreamedWindow::write_targets() {
   co_return result;
 }
 
-Task<bool> StreamedWindow::read_sources(bool is_streamed) {
+Task<> StreamedWindow::read_sources(bool is_streamed) {
   const TimePoint start_time = get_time();
   pending_sources_ = sources_;
   for (const uint32_t member : sources_) {
@@ -150,7 +162,7 @@ Task<bool> StreamedWindow::read_sources(bool is_streamed) {
   const TimePoint late_time = get_late_time(channels_, start_time);
   co_await wait_for_sources(spare_count_, late_time + get_max_wait());
   if (!co_await wait_for_sources(0, late_time)) is_abandoned_ = true;
-  co_return !is_abandoned_;
+  
 }
 
 StreamedWindow::Piece StreamedWindow::get_piece(uint64_t first_row, uint64_t end_row) const {
@@ -180,7 +192,11 @@ void StreamedWindow::apply_patches(uint32_t member, uint64_t offset, MutableByte
 
 void StreamedWindow::check_blocks(RowRange rows, uint32_t position, const uint8_t* blocks) {
   for (uint64_t row = rows.begin; row < rows.end; ++row, blocks += kBlockSize) {
-    if (!checksums_[row - rows_.begin]->verify_block({row, position}, blocks)) is_row_wrong_[row - rows_.begin] = true;
+    if (checksums_.empty()) {
+      early_blocks_.push_back({{row, position}, array_.context.hash.hash_block(blocks)});
+    } else if (!checksums_[row - rows_.begin]->verify_block({row, position}, blocks)) {
+      is_row_wrong_[row - rows_.begin] = true;
+    }
   }
 }
 

@@ -43,11 +43,16 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
     CodewordBuffers buffers;  // Of the sums.
   };
 
+  struct HashedBlock {
+    BlockLocation location;
+    uint64_t hash = 0;
+  };
+
   std::vector<uint64_t> list_rows(bool is_wrong) const;
   bool is_row_eligible(uint64_t row, BitMask published) const;
   bool prepare_sources();
-  Task<bool> load_checksums();
-  Task<bool> read_sources(bool is_streamed);
+  Task<> load_checksums();
+  Task<> read_sources(bool is_streamed);
   Piece get_piece(uint64_t first_row, uint64_t end_row) const;
   void apply_patches(uint32_t member, uint64_t offset, MutableBytes part) const;
   void add_part(uint32_t member, uint64_t offset, MutableBytes part);
@@ -74,7 +79,8 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   uint32_t spare_count_ = 0;  // Survivors that are no sources.
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   std::vector<Patch> patches_;  // Overlay blocks that replace what the disks return, in offset order.
-  std::vector<std::optional<RowChecksums>> checksums_;
+  std::vector<std::optional<RowChecksums>> checksums_;  // Empty until they are loaded.
+  std::vector<HashedBlock> early_blocks_;  // Those that arrived before their checksums.
   std::vector<bool> is_row_wrong_;
   bool is_abandoned_ = false;
   Notifier answered_;
