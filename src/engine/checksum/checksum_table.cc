@@ -6,6 +6,7 @@
 namespace ecvol {
 namespace {
 constexpr uint64_t kMaxShardCount = 1024;
+constexpr uint32_t kFillMissCount = 4;
 
 // Keeps `ranges` disjoint, in ascending order, and at most kMaxUncoveredRangeCount.
 void add_bounded_range(std::vector<RowRange>& ranges, RowRange rows) {
@@ -66,6 +67,12 @@ ChecksumTable::CacheSlot* ChecksumTable::find_slot(uint64_t block_index) {
   std::vector<CacheSlot>& slots = get_shard(region).slots;
   if (slots.empty()) slots.resize(shard_slot_count_);
   return &slots[(region / shards_.size() * region_block_count_ + block_index % region_block_count_) % slots.size()];
+}
+
+bool ChecksumTable::CacheSlot::record_miss(uint64_t index) {
+  if (std::exchange(missed_index, static_cast<uint32_t>(index)) != static_cast<uint32_t>(index)) miss_count = 0;
+  ++miss_count;
+  return miss_count >= kFillMissCount;
 }
 
 void ChecksumTable::fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored) {
@@ -142,7 +149,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
       if (block == blocks.end() || block->second.stamp != region.stamp) return get_block_id(block_index, region.stamp);
       stored = &block->second.block;
     }
-    if (slot == nullptr || !*stored) {
+    if (slot == nullptr || !*stored || !slot->record_miss(block_index)) {
       for (const uint32_t position : positions& layout_.get_data_positions()) {
         std::optional<uint32_t> entry = region.changes.find_entry(get_index({row, position}));
         if (!entry && region.frozen_changes) entry = region.frozen_changes->find_entry(get_index({row, position}));
@@ -154,6 +161,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
     }
     fill_slot(*slot, block_index, *stored);
   }
+  slot->miss_count = 0;
   std::copy_n(slot->entries->begin() + first_entry, layout_.data_count, checksums.entries.begin());
   return accept_entries();
 }

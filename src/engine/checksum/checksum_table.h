@@ -116,7 +116,13 @@ class ChecksumTable {
     std::unique_ptr<RegionChanges> frozen_changes;  // Older. They are being merged.
   };
   struct CacheSlot {
+    // Whether a miss of the block `index` should fill the slot. That costs more than a lookup and gains little
+    // under a uniform load, so it takes several misses without any other use of the slot between them.
+    bool record_miss(uint64_t index);
+
     uint64_t block_index = UINT64_MAX;
+    uint32_t missed_index = 0;  // Its low bits.
+    uint32_t miss_count = 0;
     std::unique_ptr<std::array<uint32_t, kMaxTableBlockEntryCount>> entries;  // With all changes.
   };
   // Guards every kShardCount-th region, and caches their blocks by direct mapping.

@@ -75,13 +75,15 @@ Task<> StreamedWindow::load_checksums() {
   std::vector<uint64_t> rows(rows_.get_count());
   std::iota(rows.begin(), rows.end(), rows_.begin);
   checksums_ = co_await read_checksums(array_, channels_, rows);
-  is_abandoned_ |= !std::ranges::all_of(checksums_, [](const auto& checksums) { return checksums && checksums->can_verify(); });
+  is_abandoned_ |=
+      !std::ranges::all_of(checksums_, [](const auto& checksums) { return checksums && checksums->can_verify(); });
   if (is_abandoned_) co_return answered_.notify_all();
   for (const auto& [location, hash] : early_blocks_) {
     // The general window checks a row of the table that shares its window with rows of volumes.
     const RowChecksums& checksums = *checksums_[location.row - rows_.begin];
     if (checksums.check != RowCheck::kEntries ||
-        checksums.entries[location.position] != derive_entry(array_.context.hash, layout_.get_address(location), hash)) {
+        checksums.entries[location.position] !=
+            derive_entry(array_.context.hash, layout_.get_address(location), hash)) {
       is_row_wrong_[location.row - rows_.begin] = true;
     }
   }
@@ -162,7 +164,6 @@ Task<> StreamedWindow::read_sources(bool is_streamed) {
   const TimePoint late_time = get_late_time(channels_, start_time);
   co_await wait_for_sources(spare_count_, late_time + get_max_wait());
   if (!co_await wait_for_sources(0, late_time)) is_abandoned_ = true;
-  
 }
 
 StreamedWindow::Piece StreamedWindow::get_piece(uint64_t first_row, uint64_t end_row) const {

@@ -80,7 +80,7 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   std::vector<Patch> patches_;  // Overlay blocks that replace what the disks return, in offset order.
   std::vector<std::optional<RowChecksums>> checksums_;  // Empty until they are loaded.
-  std::vector<HashedBlock> early_blocks_;  // Those that arrived before their checksums.
+  std::vector<HashedBlock> early_blocks_;               // Those that arrived before their checksums.
   std::vector<bool> is_row_wrong_;
   bool is_abandoned_ = false;
   Notifier answered_;
