@@ -78,6 +78,7 @@ TEST(DeepQueueTest, SlowDisksThatAnswerFailNoRead) {
         EXPECT_TRUE(result.ok() || (block_duration == 5000us && had_outage && absl::IsUnavailable(result))) << result;
     }
     set.set_delay_function(nullptr);
+    set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time());
     set.run_for(1s);
     set.verify_volumes();
   }

@@ -105,10 +105,14 @@ void Monitor::check_status() {
   }
   for (const MemberStatus& member : status_.members) {
     const std::string& address = member.incoming_address.empty() ? member.address : member.incoming_address;
-    DiskState& state = disk_states_[member.disk_uuid + address];
+    DiskState& state = disk_states_[member.disk_uuid + member.incoming_address];
+    const DiskState& target = disk_states_[cluster_.get_disk(address).get_name()];
+    // Like a member, the target of a copy gets a new UUID and cursor 0 if its superblock is stale (M2).
+    const bool has_new_uuid =
+        std::exchange(state.incoming_uuid, member.incoming_disk_uuid) != member.incoming_disk_uuid;
+    if (has_new_uuid && target.has_superblock_fault) state.checkpoint_bytes = 0;
     const uint64_t checkpoint_bytes = member.rebuild ? member.rebuild->checkpoint_bytes : 0;
-    if (member.rebuild && checkpoint_bytes < state.checkpoint_bytes &&
-        !disk_states_[cluster_.get_disk(address).get_name()].has_lost_content) {
+    if (member.rebuild && checkpoint_bytes < state.checkpoint_bytes && !target.has_lost_content) {
       scheduler_.fail("P5: the checkpointed cursor of member {} moved back from {} to {}", member.index,
                       state.checkpoint_bytes, checkpoint_bytes);
     }

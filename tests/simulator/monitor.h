@@ -46,6 +46,8 @@ class Monitor {
   void check_given_up_disk(const MemberRecord& record, const std::string& action);
   // Permits the disk's rebuild to start again, because the disk has lost content.
   void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
+  // The disk has lost a write of a superblock, or has a corrupt one.
+  void record_superblock_fault(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_superblock_fault = true; }
 
   // Between the first two calls, more than p members have transient media errors. That is an outage, which must end
   // within `repair_timeout` and the reply bound. The third call can only shorten it.
@@ -73,7 +75,9 @@ class Monitor {
     bool is_reported_lost = false;  // According to the controller's status.
     bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
+    bool has_superblock_fault = false;
     bool is_slow = false;
+    std::string incoming_uuid;
     TimePoint in_sync_time = kNoDeadline;
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };

@@ -21,6 +21,7 @@ uint64_t FaultInjector::draw_corruptible_block(SimulatedDisk& disk) {
   if (random_.draw_one_in(6)) {
     const Result<Superblock> superblock = read_superblock(disk);
     if (superblock.ok() && random_.draw_one_in(2)) return superblock->get_state_log_offset() / kBlockSize;
+    monitor_.record_superblock_fault(disk);
     return random_.draw_below(2) * kSuperblockSlotSize / kBlockSize;
   }
   if (random_.draw_one_in(3)) {
@@ -59,8 +60,10 @@ Task<> FaultInjector::disturb_writes(WriteFault::Kind kind, std::string name) {
   record_fault(name, disks);
   SimulatedDisk& disk = *disks[0];
   const auto rarity = random_.draw_choice<uint64_t>({1, 3, 20});
-  disk.set_write_fault_function([&, kind, rarity](const OperationInfo&, uint64_t) {
-    return random_.draw_one_in(rarity) ? WriteFault{kind, draw_corruptible_block(disk)} : WriteFault{};
+  disk.set_write_fault_function([&, kind, rarity](const OperationInfo&, uint64_t block) {
+    if (!random_.draw_one_in(rarity)) return WriteFault{};
+    if (block < kStateLogOffset / kBlockSize) monitor_.record_superblock_fault(disk);
+    return WriteFault{kind, draw_corruptible_block(disk)};
   });
   co_await sleep_for(draw_fault_duration());
   co_await crash_controller_sometimes();
@@ -71,6 +74,13 @@ Task<> FaultInjector::disturb_writes(WriteFault::Kind kind, std::string name) {
 
 // Ends the fault with a scrub, which must leave no wrong block in the rows of the catalog and the volumes.
 Task<> FaultInjector::repair_corruption(SimulatedDisk& disk) {
+  // A replacement becomes the target of a copy if its former disk returns, and a scrub reads no such target.
+  const auto can_be_copy_target = [&](const MemberStatus& member) {
+    const std::string& address = member.former_address.empty() ? member.incoming_address : member.address;
+    return !address.empty() && &cluster_.get_disk(address) == &disk;
+  };
+  co_await wait_until([&] { return std::ranges::none_of(monitor_.get_status().members, can_be_copy_target); },
+                      "the end of the rebuild of " + disk.get_name());
   // A scrub takes the blocks of recent writes from memory.
   workload_.suspend();
   co_await wait_until([&] { return monitor_.get_status().freeing_bytes == 0; }, "the end of freeing");

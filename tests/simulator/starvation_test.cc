@@ -80,6 +80,7 @@ TEST_P(StarvationTest, NoWriteFailsWhileOneMemberIsDeadAndAnotherIsSlow) {
   EXPECT_EQ(report.error_count, 0);
   EXPECT_GT(set.get_status().counters["journal_space_waits"], 100);
   set.get_disk(1).set_delay_function(nullptr);
+  set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time());
   set.get_disk(0).power_on();
   set.verify_set();
 }

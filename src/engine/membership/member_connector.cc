@@ -247,7 +247,8 @@ Task<Status> MemberConnector::reclaim_disk(const Search& search, bool is_stale) 
   ECVOL_CO_RETURN_IF_ERROR(check_slot());
   (is_stale ? context_.counters.stale_disks : context_.counters.empty_disks).add();
   context_.emit_event(EventSeverity::kWarning, "member_reset", "member {} at {} came back {} and is rebuilt in full",
-                      slot, record.address, is_stale ? "as an older copy of itself" : "empty");
+                      slot == table_.layout.get_incoming_slot() ? table_.state.copied_member : slot, record.address,
+                      is_stale ? "as an older copy of itself" : "empty");
   table_.assign_disk(slot, *disk_uuid, record.address);
   table_.slots[slot].was_claimed_automatically = true;
   co_return Status{};
