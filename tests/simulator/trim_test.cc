@@ -77,6 +77,23 @@ TEST_F(TrimTest, WriteAtAnyMomentOfTheReleaseIsKept) {
   set.verify_set();
 }
 
+// The second trim finds its whole extent unmapped after waiting for the first, and becomes an ordinary zero write.
+TEST_F(TrimTest, WaitForAnEarlierTrimCountsTowardTheReplyBound) {
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? Duration(80ms) : 0ns; });
+  const auto first_result = set.start_request(volume, {RequestType::kWriteZeroes, 0, extent_size});
+  set.run_for(1ms);
+  const auto result = set.start_request(volume, {RequestType::kWriteZeroes, 0, extent_size + kBlockSize});
+  while (!first_result->has_value()) set.run_for(1ms);
+  set.run_for(5ms);
+  for (const uint32_t index : {0, 1, 2}) set.get_disk(index).power_off();
+  set.run_for(set.get_cluster().get_reply_bound());
+  EXPECT_TRUE(absl::IsUnavailable(result->value_or(Status())));
+  set.set_delay_function(nullptr);
+  for (const uint32_t index : {0, 1, 2}) set.get_disk(index).power_on();
+  set.verify_set();
+}
+
 TEST_F(TrimTest, SecondTrimWritesNothing) {
   write_zeroes(set, volume, 0, volume.size);
   set.run_for(200ms);
@@ -162,13 +179,18 @@ TEST(TrimCrashTest, NextOwnerOfAReleasedExtentSurvivesACrash) {
   }
 }
 
-TEST(TrimOverloadTest, ManyVolumesTrimAtOnceWithoutErrorsAndWritesPassThem) {
+// The parameter is the number of stripes in an extent. With 8, each trim releases extents and journals the zeros at its
+// ends. With 22 no trim covers an extent, as on large disks.
+class TrimOverloadTest : public testing::TestWithParam<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ExtentSizes, TrimOverloadTest, testing::Values(8, 22));
+
+TEST_P(TrimOverloadTest, ManyVolumesTrimAtOnceWithoutErrorsAndWritesPassThem) {
   constexpr uint64_t kTrimSize = 256 * kKiB;
   ClusterOptions options = make_cluster_options(3, 2);
   options.stripe_area_size = 8 * kMiB;
   options.format.max_volume_count = 64;
-  // No trim covers an extent, as on large disks, so all zeros pass through the journal.
-  options.format.extent_stripe_count = 22;
+  options.format.extent_stripe_count = GetParam();
   options.engine.max_dirty_bytes = 4 * kTrimSize;
   TestSet set(options);
   std::vector<VolumeModel*> volumes;

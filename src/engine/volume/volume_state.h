@@ -76,6 +76,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     const uint8_t* data = nullptr;        // Null for zeros.
     std::optional<bool> is_stored_value;  // Set if the block is bad and gets one of its own values.
     bool is_padding = false;
+    TimePoint deadline = kNoDeadline;  // Of the request, if it has waited before this write.
   };
   // A write from its arrival until it has committed or can no longer commit.
   struct WriteEntry {
@@ -118,7 +119,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   RowRange get_whole_extent_blocks(RowRange blocks) const;
   // Zeroes the range atomically. It consists of whole extents, or has at most the maximum request size.
   Task<Status> zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position);
-  Task<Status> journal_zeros(RowRange blocks, WriteEntries::iterator position);
+  // `deadline` applies to the first part, and each further part gets a full I/O timeout.
+  Task<Status> journal_zeros(RowRange blocks, WriteEntries::iterator position, TimePoint deadline);
   Task<Status> trim_blocks(RowRange blocks, WriteEntries::iterator position);
   Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<TrimState> state);
   // Returns false if the controller stops, or the volume is deleted, before the trim has left the catalog.

@@ -58,10 +58,12 @@ Task<Status> VolumeState::zero_part(uint64_t offset, uint64_t length, WriteEntri
   return write_range(offset, length, {}, position);
 }
 
-Task<Status> VolumeState::journal_zeros(RowRange blocks, WriteEntries::iterator position) {
+Task<Status> VolumeState::journal_zeros(RowRange blocks, WriteEntries::iterator position, TimePoint deadline) {
   while (blocks.get_count() != 0) {
     const uint64_t block_count = std::min<uint64_t>(blocks.get_count(), context_.layout.max_request_block_count);
-    ECVOL_CO_RETURN_IF_ERROR(co_await write_range(blocks.begin * kBlockSize, block_count * kBlockSize, {}, position));
+    const WriteSource source{.deadline = std::exchange(deadline, kNoDeadline)};
+    ECVOL_CO_RETURN_IF_ERROR(
+        co_await write_range(blocks.begin * kBlockSize, block_count * kBlockSize, source, position));
     blocks.begin += block_count;
   }
   co_return Status{};
@@ -76,7 +78,7 @@ Task<Status> VolumeState::trim_blocks(RowRange blocks, WriteEntries::iterator po
   absl::Cleanup removal = [&] { remove_entry(entry); };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
   if (!services_.is_map_complete || extent_map_.count_mapped_blocks(get_whole_extent_blocks(blocks)) == 0)
-    co_return co_await journal_zeros(blocks, entry);
+    co_return co_await journal_zeros(blocks, entry, deadline);
   if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline))
     co_return context_.make_wait_error("an earlier trim");
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
@@ -90,7 +92,7 @@ Task<Status> VolumeState::trim_blocks(RowRange blocks, WriteEntries::iterator po
   context_.scope.get_tasks().spawn(run_trim(shared_from_this(), trim_entry, state));
   const auto has_ended = [&] { return *state == TrimState::kRefused || *state == TrimState::kFinished; };
   co_await wait_for_writes(changed_, has_ended, deadline);
-  if (*state == TrimState::kRefused) co_return co_await journal_zeros(blocks, entry);
+  if (*state == TrimState::kRefused) co_return co_await journal_zeros(blocks, entry, deadline);
   if (*state != TrimState::kSubmitted) co_return Status{};
   trim_entry->is_failed = true;
   ++failed_count_;
@@ -133,7 +135,8 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
       if (extent_map_.get_state(index) == ExtentMap::State::kMapped) mapped_extents.push_back(index);
     }
     co_await release_extents(std::move(mapped_extents));
-    if ((co_await journal_zeros(entry->blocks, entry)).ok()) co_return co_await services_.store_trim(id_, {});
+    if ((co_await journal_zeros(entry->blocks, entry, kNoDeadline)).ok())
+      co_return co_await services_.store_trim(id_, {});
   }
   co_return false;
 }

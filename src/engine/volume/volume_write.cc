@@ -32,6 +32,9 @@ Task<Status> VolumeState::resolve_bad_block(uint64_t offset, bool is_stored) {
 
 Task<Status> VolumeState::zero_padding_block(uint64_t block) {
   if (block * kBlockSize < get_size()) co_return Status{};
+  // A trim waits for this write, which therefore must neither wait for a damaged row nor follow that trim.
+  if (is_trimming_ || lane_.needs_destage_check(stream_.account))
+    co_return absl::UnavailableError("the volume has a trim in progress or undestageable blocks");
   co_return co_await write_range(block * kBlockSize, kBlockSize, {.is_padding = true}, entries_.end());
 }
 
@@ -42,7 +45,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     co_return co_await confirm_error(status);
   if (length == 0) co_return Status{};
   const TimePoint start_time = get_time();
-  const TimePoint deadline = start_time + context_.options.io_timeout;
+  const TimePoint deadline = std::min(source.deadline, start_time + context_.options.io_timeout);
   const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
   const bool is_zeros = source.data == nullptr && !source.is_stored_value;
