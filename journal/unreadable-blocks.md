@@ -18,8 +18,14 @@ A destage that uses a placeholder may overwrite an unreadable parity, which a re
 timeout. The price is that a row with bad blocks has less redundancy than in 2.0.0, until they are overwritten.
 
 The first version assumed that the entries outlive the fault. Random runs showed otherwise: a fault of whole drives covers the checksum
-table too. Steps that no entry can undo now wait five times the spare timeout, and the controller remembers in memory which rows never
-got a placeholder, and which marks stand for wrong content.
+table too. Steps that no entry can undo now wait five times the spare timeout.
+
+The second version remembered in memory which rows never got a placeholder. Still 22 of 6,950 random runs kept bad blocks or a damaged catalog,
+because the entries were lost after a restart or after a destage with placeholders. Letting the log's load and the merge wait for unreadable
+rows was rejected, because both hold up all writes. The state log now has the marks `unreadable` and `intact` instead.
+
+The first attempt with these marks returned zeros in 2 of 4,770 runs. A restored block stayed repairable, and the parities that still encoded
+its placeholder agreed with each other and outvoted it. Such a block is now valid at once, and a parity that may be wrong decides no data block.
 
 ## What a window waits for
 

@@ -166,7 +166,7 @@ def parse_state_log(log, slot_count, log_indexes, holds_data):
         rows = (first_row + group * row_count + index for group in groups for index in range(row_count))
         rows = (row for row in rows if kind != INSERT_DATA or holds_data(slot, row))
         (marks[slot, mark].difference_update if kind == ERASE else marks[slot, mark].update)(rows)
-    marks.update({(slot, mark): marks[index, mark] for slot, index in enumerate(log_indexes) for mark in (0, 1)})
+    marks.update({(slot, mark): marks[index, mark] for slot, index in enumerate(log_indexes) for mark in (0, 1, 4)})
     return marks
 
 

@@ -1,6 +1,7 @@
 // Blocks that a drive cannot read for a while, or whose reads end its session.
 #include <gtest/gtest.h>
 
+#include "engine/checksum/row_verifier.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -180,6 +181,16 @@ class UnreadableTableTest : public UnreadableBlockTest {
     set.wait_until_destaged();
   }
 
+  void restart_without_entries() {
+    set.run_for(50ms);
+    set.crash_controller();
+    clear_read_faults();
+    const uint64_t table_row = geometry.get_array_row(layout, 0);
+    for (const uint32_t member : layout.get_all_members())
+      set.get_disk(member).add_read_fault(get_disk_block(table_row), layout.get_row_count() - table_row, {});
+    set.restart_controller();
+  }
+
   const ChecksumGeometry geometry = read_superblock(set.get_disk(0))->checkpoint.checksums.geometry;
 };
 
@@ -206,6 +217,64 @@ TEST_F(UnreadableTableTest, BadBlocksReturnAlthoughTheirEntriesAreLostMeanwhile)
   set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
   clear_read_faults();
   expect_no_loss();
+}
+
+TEST_F(UnreadableTableTest, BlocksReturnWithoutEntriesAlthoughTheParityHasPlaceholders) {
+  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  for (uint64_t block = 0; block < kRowCount * layout.data_count; ++block) {
+    if (set.read_blocks(volume, block).ok()) set.require_ok(set.write_blocks(volume, block));
+  }
+  set.wait_until_destaged();
+  restart_without_entries();
+  expect_no_loss();
+}
+
+TEST_F(UnreadableTableTest, RebuiltDiskGetsItsBlocksAfterARestartWithoutEntries) {
+  for (const uint32_t member : {0, 1}) add_read_faults(member);
+  set.remove_member(2);
+  set.replace_member(2);
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 2 * kRowCount; });
+  restart_without_entries();
+  expect_no_loss();
+}
+
+TEST_F(UnreadableTableTest, BlockThatReturnedWithWrongBytesStaysBadWithoutItsEntry) {
+  for (const uint32_t position : {0, 1, 2}) {
+    SimulatedDisk& disk = set.get_disk(layout.get_member(first_row, position));
+    disk.add_read_fault(get_disk_block(first_row), 1, {});
+    disk.get_media().corrupt_block(get_disk_block(first_row));
+  }
+  EXPECT_EQ(count_failed_reads(), 3);
+  clear_read_faults();
+  set.run_for(3s);
+  restart_without_entries();
+  set.run_for(3s);
+  EXPECT_EQ(count_failed_reads(), 3);
+}
+
+TEST_F(UnreadableTableTest, TakeoverLoadsALogWhoseMediaErrorsHaveEnded) {
+  for (const uint32_t member : {0, 1, 2})
+    set.get_disk(member).add_read_fault(get_disk_block(geometry.get_array_row(layout, 0)), geometry.log_row_count, {});
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  set.run_for(1s);
+  set.crash_controller();
+  clear_read_faults();
+  set.restart_controller();
+  set.run_for(1s);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  expect_no_loss();
+}
+
+TEST(RowVerifierTest, StaleParitiesDoNotOutvoteADataBlock) {
+  const Layout layout = *compute_layout({.data_count = 4, .parity_count = 2}, kGiB);
+  RowEvidence evidence{.available = layout.get_all_members(),
+                       .suspect = layout.get_parity_positions() | BitMask::make_single(0),
+                       .doubtful = layout.get_parity_positions()};
+  for (const uint32_t position : evidence.available) evidence.blocks[position] = Block::get_zero_block().data();
+  const Block block = Block::copy_from(std::vector<uint8_t>(kBlockSize, 1).data());
+  evidence.blocks[0] = block.data();
+  EXPECT_EQ(verify_row(layout, ErasureCode(4, 2), {.check = RowCheck::kParity}, evidence).known, BitMask{0b1110});
 }
 
 class FailedReadTest : public UnreadableBlockTest, public testing::WithParamInterface<ReadFault::Kind> {

@@ -105,6 +105,24 @@ TEST_F(WindowCostTest, ScrubOfAFailingMemberDelaysNoDestage) {
   set.verify_set();
 }
 
+TEST_F(WindowCostTest, ScrubOfAFailingMemberDelaysNoReuseOfAnExtent) {
+  set.get_disk(0).add_read_fault(get_disk_block(0), kRowCount / 2, {.delay = 2 * kSlowLatency});
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  set.run_for(100ms);
+  const uint64_t block_count = 64;
+  for (uint64_t block = 0; block < 16 * block_count; block += block_count) {
+    set.start_request(volume, {RequestType::kWriteZeroes, block * kBlockSize, block_count * kBlockSize});
+    set.run_for(5ms);
+    const TimePoint start_time = set.get_scheduler().get_time();
+    set.require_ok(set.write_blocks(volume, block + 1, block_count - 1));
+    ASSERT_LT(set.get_scheduler().get_time() - start_time, 2 * kSlowLatency) << "block=" << block;
+  }
+  set.get_disk(0).clear_read_faults();
+  set.complete_scrub();
+  for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
+  set.verify_set();
+}
+
 TEST_F(WindowCostTest, CursorPassesRowsThatNeedAnAbsentMember) {
   constexpr RowRange kCorruptRows{1000, 1256};
   for (uint64_t row = kCorruptRows.begin; row < kCorruptRows.end; ++row)

@@ -188,14 +188,24 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
   std::vector<HomeWrites> parts;
   std::vector<LogRecord> records;
   for (const RowRange range : ranges) {
-    // Windows that began while the extents were allocated end first. Later ones write zeros.
+    const auto clear_rows = [&] {
+      if (checksums.exists()) checksums.clear_rows(range, records);
+      for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) validity.clear_damage(slot, range);
+    };
+    // A window that waits for a slow member reads the state of its rows again, and discards the changed blocks (R6).
+    const auto clear_admitted_rows = [&] {
+      for (uint64_t row = range.begin; row < range.end; ++row) overlay.invalidate_reads(row);
+      clear_rows();
+    };
+    // The other windows that began while the extents were allocated end first. Later ones write zeros.
     RowLocks::Fence fence(locks, range);
-    co_await fence.wait_until_exclusive();
-    if (checksums.exists()) checksums.clear_rows(range, records);
-    for (const uint32_t member : context.layout.get_all_members()) {
-      validity.clear_damage(member, range);
+    bool is_exclusive = false;
+    do {
+      is_exclusive = co_await fence.wait_until_exclusive(get_time() + context.timeouts.redundant_read_timeout);
+    } while (!is_exclusive && !fence.try_run_admitted(clear_admitted_rows));
+    if (is_exclusive) clear_rows();
+    for (const uint32_t member : context.layout.get_all_members())
       parts.push_back({.member = member, .zeroed_rows = range});
-    }
   }
   const auto is_settled = std::make_shared<std::atomic<bool>>(false);
   const auto batch = std::make_shared<WriteBatch>(0, [this, is_settled] {
@@ -209,7 +219,7 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
 
 void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id) {
   if (sessions.get_session_id(member) != session_id ||
-      !overlay.try_mark_invalid(row, context.layout.get_position(row, member), version, RowMark::kRepairable)) {
+      !overlay.try_mark_invalid(row, context.layout.get_position(row, member), version, RowMark::kUnreadable)) {
     return;
   }
   if (validity.count_marks(member, RowMark::kRepairable) == 1) {
@@ -227,7 +237,6 @@ bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uin
       !overlay.try_mark_invalid(row, position, version, RowMark::kRepairable, is_published)) {
     return false;
   }
-  rows_with_wrong_blocks.set_row(row, true);
   checksums.suspect_member(member, row);
   const uint64_t error_count = ++sessions.get_statistics(member).checksum_error_count;
   if (std::has_single_bit(error_count)) {

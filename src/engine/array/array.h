@@ -50,8 +50,12 @@ class Array {
   // Has a window verify a row whose blocks disagree, if the reader cannot tell which of them is wrong.
   void queue_row_verification(uint64_t row);
   void record_placeholders(uint64_t row) {
-    provisional_losses.set_row(row, false);
+    validity.set_codeword_intact(row, false);
     expired_losses.set_row(row, false);
+  }
+  // Whether the row keeps its intact codeword even if it loses its checksum entries (A7).
+  bool is_loss_provisional(uint64_t row) const {
+    return validity.is_codeword_intact(row) && !expired_losses.contains(row);
   }
   bool has_queued_rows() const;
   std::vector<uint64_t> take_queued_rows();
@@ -65,13 +69,8 @@ class Array {
   Overlay overlay;
   RowLocks locks;
   UndeterminedRows undetermined_rows;
-  // No placeholder has entered the codeword of the rows of these two sets, so parity can undo their lost marks without
-  // checksum entries (A7). The first set's rows have not waited for `irreversible_loss_delay` yet.
-  SharedRowSet provisional_losses{context.layout.get_row_count()};
+  // Rows with an intact codeword that have no entries, and no longer hold up their computation or a destage.
   SharedRowSet expired_losses{context.layout.get_row_count()};
-  // A repairable mark stands for a media error, unless its row or its member is in one of these two.
-  SharedRowSet rows_with_wrong_blocks{context.layout.get_row_count()};
-  std::atomic<BitMask> members_with_earlier_wrong_blocks;  // They had marks and checksum errors before this term.
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.

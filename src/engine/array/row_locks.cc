@@ -78,10 +78,26 @@ void RowLocks::Fence::release() {
 }
 
 Task<> RowLocks::Fence::wait_until_exclusive() {
-  co_await entry_->unblocked.wait_until([this] {
-    const std::lock_guard lock(locks_.mutex_);
-    return entry_->blocker_count == 0;
+  co_await wait_until_exclusive(kNoDeadline);
+}
+
+Task<bool> RowLocks::Fence::wait_until_exclusive(TimePoint deadline) {
+  return entry_->unblocked.wait_until(
+      [this] {
+        const std::lock_guard lock(locks_.mutex_);
+        return entry_->blocker_count == 0;
+      },
+      deadline);
+}
+
+bool RowLocks::Fence::try_run_admitted(const std::function<void()>& action) {
+  const std::lock_guard lock(locks_.mutex_);
+  const auto admitting_count = std::count_if(locks_.fences_.begin(), entry_, [this](const FenceEntry& fence) {
+    return fence.admits_destages && fence.overlaps(*entry_);
   });
+  if (admitting_count != entry_->blocker_count) return false;
+  action();
+  return true;
 }
 
 bool RowLocks::Fence::is_behind_fence() const {

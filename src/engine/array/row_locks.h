@@ -1,6 +1,7 @@
 // Keeps destage and the window walkers off each other's rows (R2).
 #pragma once
 
+#include <functional>
 #include <list>
 #include <mutex>
 #include <vector>
@@ -57,6 +58,10 @@ class RowLocks {
     RowRange get_range() const { return range_; }
     // Every holder lets go when the scope stops, so this always ends.
     Task<> wait_until_exclusive();
+    // Returns false if the fence is not exclusive at `deadline`.
+    Task<bool> wait_until_exclusive(TimePoint deadline);
+    // Calls `action` if only fences that admit destages block this one. None of them becomes exclusive during the call.
+    bool try_run_admitted(const std::function<void()>& action);
     bool is_behind_fence() const;
     // Lets destages change the rows during a long wait. Later fences still wait.
     void admit_destages();

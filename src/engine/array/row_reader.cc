@@ -185,7 +185,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     if (checksums.check == RowCheck::kParity && checksums.is_loading && !try_read_early()) return Outcome::kBlocked;
     // Only entries can undo the placeholders of a destage (A7).
     const bool may_use_placeholders = row.second_choice && (readable | row.published).get_count() < layout_.data_count;
-    if (may_use_placeholders && !checksums.can_verify() && array_.provisional_losses.contains(row.row)) {
+    if (may_use_placeholders && !checksums.can_verify() && array_.is_loss_provisional(row.row)) {
       row.needs_every_block = true;
       return Outcome::kReading;
     }

@@ -50,6 +50,7 @@ class LogLoader {
   Task<bool> read_chunk(Channels& channels, uint64_t begin, uint64_t end, Chunk& chunk) {
     std::vector<RowRead> rows(end - begin);
     for (uint64_t sequence = begin; sequence < end; ++sequence) rows[sequence - begin] = make_read(sequence);
+    for (const RowRead& row : rows) forget_media_errors(row.row);
     rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
@@ -129,6 +130,16 @@ class LogLoader {
     for (const uint32_t position : row.present & layout_.get_data_positions())
       stamp = std::max(stamp, verify_stamp({row.row, position}, row.blocks[position].data()).value_or(Stamp{}));
     return stamp;
+  }
+
+  // No window runs during the load, so the loader itself reads the blocks again without which a row is undecodable.
+  void forget_media_errors(uint64_t row) {
+    const BitMask invalid_members = array_.validity.get_invalid_members(row);
+    if ((array_.sessions.get_connected_members() - invalid_members).get_count() >= layout_.data_count) return;
+    for (const uint32_t member : invalid_members) {
+      if (array_.validity.has_mark(member, RowMark::kUnreadable, row))
+        array_.validity.remove_mark(member, RowMark::kRepairable, row);
+    }
   }
 
   void discard_row(uint64_t row) {

@@ -36,7 +36,6 @@ void Destager::mark_unsolved_parities(const RecoveredRow& row) {
   for (const uint32_t position : row.unsolved_parities)
     array_.validity.add_mark(context_.layout.get_member(row.update.row, position), RowMark::kRepairable,
                              row.update.row);
-  if (!row.unsolved_parities.is_empty()) array_.rows_with_wrong_blocks.set_row(row.update.row, true);
   context_.counters.unsolved_parities.add(row.unsolved_parities.get_count());
 }
 

@@ -28,6 +28,7 @@ SnapshotBuilder::SnapshotBuilder(const Layout& layout, const Validity& validity,
       dirty_rows_(layout, validity) {
   for (uint32_t log_index = 0; log_index < layout.get_tracked_slot_count(); ++log_index) {
     for (const RowMark mark : kDamageMarks) sets_.push_back({.log_index = log_index, .mark = mark});
+    for (const RowMark mark : kOptionalMarks) sets_.push_back({.log_index = log_index, .mark = mark});
   }
 }
 
@@ -116,6 +117,9 @@ uint64_t SnapshotBuilder::get_damage_length() {
 }
 
 bool SnapshotBuilder::shrink_largest_set() {
+  if (std::erase_if(sets_, [](const EncodedSet& set) { return std::ranges::count(kOptionalMarks, set.mark) != 0; }) !=
+      0)
+    return true;
   EncodedSet* largest = nullptr;
   for (EncodedSet& set : sets_) {
     if (set.encoder.get_bytes().empty() || set.group_row_count >= layout_.get_row_count()) continue;

@@ -6,7 +6,7 @@ namespace ecvol {
 namespace {
 constexpr std::array kInvalidMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted};
 // These marks describe a disk, and move with it between slots.
-constexpr std::array kDiskMarks = {RowMark::kDirty, RowMark::kRepairable};
+constexpr std::array kDiskMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kUnreadable};
 
 void assign_bit(std::atomic<uint64_t>& bits, uint32_t index, bool value) {
   const uint64_t bit = BitMask::make_single(index).bits;
@@ -76,8 +76,20 @@ std::vector<uint64_t> Validity::list_marks(uint32_t slot, RowMark mark, RowRange
   return get_mark_set(slot, mark).rows.list_rows(range, max_count);
 }
 
+void Validity::set_codeword_intact(uint64_t row, bool is_intact) {
+  if (is_codeword_intact(row) == is_intact) return;
+  const std::lock_guard lock(mutex_);
+  change_marks(0, RowMark::kIntact, {row, row + 1}, is_intact);
+}
+
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
+  if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
+  if (mark == RowMark::kUnreadable) {
+    if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
+      change_marks(slot, mark, {row, row + 1}, true);
+    mark = RowMark::kRepairable;
+  }
   change_marks(slot, mark, {row, row + 1}, true);
   // A damage mark may stand for a parity that a destage did not write.
   track_write(slot, {row, row + 1});
@@ -252,6 +264,17 @@ void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is
     changes.push_back({log_index, mark, kind, range.begin, range.get_count()});
   }
   if (was_empty || rows.is_empty()) update_summary(slot);
+  if (is_insertion) return;
+  if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, range, false);
+  if (mark == RowMark::kLost) remove_unused_intact_marks(range);
+}
+
+void Validity::remove_unused_intact_marks(RowRange range) {
+  for (const uint64_t row : list_marks(0, RowMark::kIntact, range, SIZE_MAX)) {
+    bool has_lost_block = false;
+    for (const uint32_t member : layout_.get_all_members()) has_lost_block |= has_mark(member, RowMark::kLost, row);
+    if (!has_lost_block) change_marks(0, RowMark::kIntact, {row, row + 1}, false);
+  }
 }
 
 void Validity::update_summary(uint32_t slot) {
@@ -288,7 +311,7 @@ std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
 }
 
 const RowSet& Validity::get_logged_rows(uint32_t log_index, RowMark mark) const {
-  return mark_sets_[log_index * kRowMarks.size() + to_index(mark)].rows;
+  return mark_sets_[log_index * kRowMarkCount + to_index(mark)].rows;
 }
 
 uint32_t Validity::find_slot(uint32_t log_index, RowMark mark) const {
@@ -315,15 +338,15 @@ uint64_t Validity::count_damage_marks() const {
 void Validity::assign_log_indexes(std::span<const uint8_t> log_indexes) {
   for (uint32_t slot = 0; slot < log_indexes.size(); ++slot) {
     for (const RowMark mark : kDiskMarks)
-      slots_[slot].mark_sets[to_index(mark)] = &mark_sets_[log_indexes[slot] * kRowMarks.size() + to_index(mark)];
+      slots_[slot].mark_sets[to_index(mark)] = &mark_sets_[log_indexes[slot] * kRowMarkCount + to_index(mark)];
   }
 }
 
 bool Validity::decode_change(Decoder& decoder) {
   MarkChange change;
   decoder(change);
-  if (!decoder.is_ok() || change.log_index >= slots_.size() || to_index(change.mark) >= kRowMarks.size()) return false;
-  RowSet& rows = mark_sets_[change.log_index * kRowMarks.size() + to_index(change.mark)].rows;
+  if (!decoder.is_ok() || change.log_index >= slots_.size() || to_index(change.mark) >= kRowMarkCount) return false;
+  RowSet& rows = mark_sets_[change.log_index * kRowMarkCount + to_index(change.mark)].rows;
   if (change.kind == MarkChange::Kind::kInsertGroups) {
     std::vector<uint8_t> bitmap;
     decoder(bitmap);
@@ -358,7 +381,8 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
       uint32_t part_index = 0;
       std::vector<uint8_t> bitmap;
       decoder(part_index, bitmap);
-      if (!mark_sets_[index].rows.insert_groups(part_index * RowSet::kPartRowCount, 1, bitmap)) return false;
+      RowSet& rows = get_mark_set(index / kRowMarks.size(), kRowMarks[index % kRowMarks.size()]).rows;
+      if (!rows.insert_groups(part_index * RowSet::kPartRowCount, 1, bitmap)) return false;
     }
   }
   while (decoder.is_ok() && !decoder.is_at_end()) {

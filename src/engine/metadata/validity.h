@@ -17,7 +17,12 @@ enum class RowMark : uint8_t {
   kRepairable,    // A media error or a wrong parity. Invalid until it is repaired.
   kContradicted,  // The syndrome points at this data block. Invalid, and not repaired without the operator.
   kLost,  // The data block's value is unknown, so tenants get an error. Its bytes may be a valid part of the codeword.
+  // These two let a loss be undone without checksum entries (A7), so omitting them is always safe.
+  kUnreadable,  // The block is repairable only for a media error. It was valid and not lost, and has failed no check.
+  kIntact,      // On slot 0, for the whole row: it has lost blocks, and no placeholder has entered its codeword.
 };
+inline constexpr size_t kRowMarkCount = 6;
+inline constexpr std::array kOptionalMarks = {RowMark::kUnreadable, RowMark::kIntact};
 inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 inline constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 
@@ -42,8 +47,8 @@ struct MarkChange {
 // Thread-safe, and the const methods take no lock. Changes take effect in memory at once, and become durable with the
 // next checkpoint.
 //
-// The state log names a set of marks by its log index. That is the slot, except that dirty and repairable marks keep
-// their index when their disk moves to another slot.
+// The state log names a set of marks by its log index. That is the slot, except that dirty, repairable and unreadable
+// marks keep their index when their disk moves to another slot.
 class Validity {
  public:
   explicit Validity(const Layout& layout);
@@ -62,6 +67,9 @@ class Validity {
   // Changes when the slot's content is declared unknown, which voids repairs in progress.
   uint64_t get_generation(uint32_t slot) const { return slots_[slot].generation.load(); }
 
+  bool is_codeword_intact(uint64_t row) const { return has_mark(0, RowMark::kIntact, row); }
+  void set_codeword_intact(uint64_t row, bool is_intact);
+  // kUnreadable adds kRepairable, and itself if the block is valid and not lost. kRepairable removes kUnreadable.
   void add_mark(uint32_t slot, RowMark mark, uint64_t row);
   void remove_mark(uint32_t slot, RowMark mark, uint64_t row);
   // Removes every mark but kDirty, because the blocks are getting new content.
@@ -126,7 +134,7 @@ class Validity {
   struct alignas(64) Slot {
     std::atomic<uint64_t> cursor = 0;
     std::atomic<uint64_t> generation = 0;
-    std::array<std::atomic<MarkSet*>, kRowMarks.size()> mark_sets{};
+    std::array<std::atomic<MarkSet*>, kRowMarkCount> mark_sets{};
     std::atomic<bool> is_omittable = false;
     std::atomic<uint32_t> tracking_slot = kNoSlot;
     bool is_connected = false;
@@ -140,8 +148,9 @@ class Validity {
   MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
-  // The mutex is held for these five.
+  // The mutex is held for these six.
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
+  void remove_unused_intact_marks(RowRange range);
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);
   void track_codeword_change(uint64_t row);

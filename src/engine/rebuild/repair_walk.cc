@@ -7,15 +7,6 @@ namespace ecvol {
 namespace {
 // The control thread must keep renewing the lease, so a search yields after this many extents.
 constexpr uint64_t kMaxSearchedExtentCount = 256;
-
-// The test follows the removal, because a reader may mark another block at any time.
-void forget_wrong_blocks(Array& array, uint64_t row) {
-  if (!array.rows_with_wrong_blocks.contains(row)) return;
-  array.rows_with_wrong_blocks.set_row(row, false);
-  if (!array.get_marked_positions(row, array.context.layout.get_all_members(), RowMark::kRepairable).is_empty())
-    array.rows_with_wrong_blocks.set_row(row, true);
-}
-
 }  // namespace
 
 uint64_t Walker::count_marked_rows(uint32_t slot) const {
@@ -109,7 +100,6 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
     waiting.add_rows(result.waiting_rows, result.awaited_steps);
     if (const std::vector<uint64_t>& rows = result.written_rows.front(); result.is_successful && !rows.empty()) {
       validity_.complete_repair(slot, generation, rows);
-      for (const uint64_t row : rows) forget_wrong_blocks(array_, row);
       for (WaitingRows& other : waiting_rows_) other.remove_rows(rows);
       array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
       context_.counters.caught_up_rows.add(rows.size());

@@ -40,13 +40,6 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
 }
 
 void Walker::start() {
-  BitMask doubtful_members;
-  for (const uint32_t member : context_.layout.get_all_members()) {
-    if (array_.sessions.get_statistics(member).checksum_error_count != 0 &&
-        validity_.count_marks(member, RowMark::kRepairable) != 0)
-      doubtful_members.insert(member);
-  }
-  array_.members_with_earlier_wrong_blocks = doubtful_members;
   TaskGroup& tasks = context_.scope.get_tasks();
   Notifier& changed = array_.sessions.changed;
   for (uint32_t slot = 0; slot < progress_.size(); ++slot) {

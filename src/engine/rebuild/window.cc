@@ -55,8 +55,8 @@ void Window::apply_verdict(Row& row) {
     return;
   }
   // The reader's report has no effect if a write to another row of the overlay's bucket has changed the version.
-  mark_invalid(row.row, row.unreadable, RowMark::kRepairable);
-  if (!(row.verdict->corrupt | row.verdict->differing).is_empty()) array_.rows_with_wrong_blocks.set_row(row.row, true);
+  mark_invalid(row.row, row.unreadable, RowMark::kUnreadable);
+  remove_refuted_marks(row);
   report_corruption(row, row.verdict->corrupt);
   if (row.verdict->known == layout_.get_data_positions()) {
     accept_row(row);
@@ -66,6 +66,17 @@ void Window::apply_verdict(Row& row) {
   if (!job_.targets.empty()) return;
   result_.has_unreachable_member |= !row.checksums || !row.unread.is_empty();
   result_.decoded_row_count += row.verdict->placeholders.is_empty() ? 1 : 0;
+}
+
+void Window::remove_refuted_marks(const Row& row) {
+  const RowVerdict& verdict = row.verdict.value();
+  const BitMask unknown = layout_.get_data_positions() - verdict.known;
+  BitMask refuted = verdict.corrupt | (unknown.is_empty() ? verdict.differing : verdict.differing & verdict.known);
+  const bool is_checked = row.checksums && row.unread.is_empty() &&
+                          (row.checksums->can_verify() || row.evidence.available.get_count() > layout_.data_count);
+  if (is_checked) refuted = refuted | (row.evidence.available & unknown);
+  for (const uint32_t position : refuted& row.evidence.suspect)
+    array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kUnreadable, row.row);
 }
 
 void Window::accept_row(Row& row) {
@@ -85,6 +96,16 @@ void Window::accept_row(Row& row) {
   } else {
     report_corruption(row, verdict.differing);
   }
+  if (row.marked_lost.is_empty() && row.checksums && !row.checksums->can_verify())
+    validate_returned_blocks(row, layout_.get_all_members());
+}
+
+// Without entries, a later window could not repeat the verdict from the valid blocks alone.
+void Window::validate_returned_blocks(const Row& row, BitMask positions) {
+  const BitMask returned =
+      (positions & row.evidence.available) - row.evidence.published - row.verdict.value().differing;
+  for (const uint32_t position : array_.get_marked_positions(row.row, returned, RowMark::kUnreadable))
+    array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kRepairable, row.row);
 }
 
 void Window::handle_unknown_blocks(Row& row) {
@@ -113,11 +134,12 @@ void Window::handle_unknown_blocks(Row& row) {
     return;
   }
   const bool is_codeword_intact = has_unreadable_block && is_undecodable &&
-                                  (row.marked_lost.is_empty() || array_.provisional_losses.contains(row.row) ||
-                                   array_.expired_losses.contains(row.row));
-  const bool is_expired = !is_loss_reversible || array_.expired_losses.contains(row.row);
-  array_.provisional_losses.set_row(row.row, is_codeword_intact && !is_expired);
-  array_.expired_losses.set_row(row.row, is_codeword_intact && is_expired && check != RowCheck::kStamp);
+                                  (row.marked_lost.is_empty() || array_.validity.is_codeword_intact(row.row)) &&
+                                  check != RowCheck::kStamp;
+  const bool is_expired =
+      !is_loss_reversible || (!row.marked_lost.is_empty() && array_.expired_losses.contains(row.row));
+  array_.validity.set_codeword_intact(row.row, is_codeword_intact);
+  array_.expired_losses.set_row(row.row, is_codeword_intact && is_expired);
 
   // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
   if (check == RowCheck::kStamp) discard_table_row(row);
@@ -200,6 +222,11 @@ void Window::apply_deferred_marks(const Row& row) {
   }
   const BitMask restored = verdict.known & row.marked_lost;
   if (restored.is_empty()) return;
+  if (!array_.validity.is_codeword_intact(row.row)) {
+    // The parities that were not compared may encode a placeholder.
+    for (const uint32_t position : (row.unread | row.unreadable) & layout_.get_parity_positions())
+      array_.overlay.try_mark_invalid(row.row, position, std::nullopt, RowMark::kRepairable);
+  }
   if (array_.checksums.exists() && !array_.checksums.get_geometry().find_table_row(layout_, row.row)) {
     // The blocks may have had a CRC or no entry.
     std::vector<LogRecord> records;
@@ -214,6 +241,7 @@ void Window::apply_deferred_marks(const Row& row) {
   invalidate_codeword(row);
   for (const uint32_t position : restored)
     array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+  validate_returned_blocks(row, verdict.known == layout_.get_data_positions() ? layout_.get_all_members() : restored);
   if (!std::exchange(has_reported_restoration_, true)) {
     array_.context.emit_event(EventSeverity::kInfo, "data_restored",
                               "{} bad blocks of the row at offset {} are verified, and readable again",
@@ -241,7 +269,7 @@ void Window::set_entries() {
     const bool is_checked = row.verdict && row.checksums &&
                             (row.unread.is_empty() || row.checksums->check == RowCheck::kNone ||
                              (!row.checksums->can_verify() && row.evidence.available.get_count() > layout_.data_count));
-    const BitMask lost = array_.provisional_losses.contains(row.row)
+    const BitMask lost = array_.is_loss_provisional(row.row)
                              ? BitMask{}
                              : array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
     if (!is_checked || (row.verdict->known | lost) != layout_.get_data_positions()) {

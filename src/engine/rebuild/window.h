@@ -46,10 +46,17 @@ class Window {
   RowVerdict compute_verdict(const RowChecksums& checksums, const RowEvidence& evidence) const;
   // Replaces the verdict if CRC entries or the parity confirm all lost blocks, which have no current entries.
   void try_verify_lost_blocks(Row& row) const;
+  // Gives the lost blocks that were only unreadable their stored values, if neither an entry nor the parity can check
+  // them.
+  void accept_returned_blocks(Row& row) const;
 
   // window.cc
   void apply_verdict(Row& row);
+  // Removes kUnreadable from the blocks that were read and have failed a check.
+  void remove_refuted_marks(const Row& row);
   void accept_row(Row& row);
+  // Makes those of `positions` valid that were only unreadable, and agree with the verdict.
+  void validate_returned_blocks(const Row& row, BitMask positions);
   void handle_unknown_blocks(Row& row);
   void discard_table_row(Row& row);
   void report_corruption(const Row& row, BitMask positions);

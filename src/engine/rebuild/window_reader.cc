@@ -120,7 +120,10 @@ void WindowReader::finish_request(uint32_t member, SessionId session_id, const R
         row.present.insert(position);
         row.blocks[position] = std::move(io.blocks[read.buffer_index]);
       } else if (absl::IsDataLoss(status)) {
-        if (row.valid.contains(position)) {
+        // The repair of a block that is being zeroed would overlap that write (A4).
+        const bool is_freeing =
+            array_.get_extent_state(row.row / layout_.get_extent_row_count()) == ExtentState::kFreeing;
+        if (row.valid.contains(position) && !is_freeing) {
           array_.report_media_error(row.row, member, read.version, session_id);
           ++media_error_count_;
         }

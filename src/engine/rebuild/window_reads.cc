@@ -99,19 +99,17 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
               .published = blocks.published,
               .suspect = blocks.suspect};
   row.marked_lost = evidence.lost;
-  if (row.checksums && !row.checksums->can_verify() && array_.provisional_losses.contains(row.row)) evidence.lost = {};
+  if (row.checksums && !row.checksums->can_verify() && array_.is_loss_provisional(row.row)) evidence.lost = {};
   const BitMask unread = blocks.get_unread_positions();
   if (needs_every_block(row) && !(unread & blocks.valid).is_empty()) return unread & blocks.valid;
   if (!evidence.lost.is_empty()) evidence.contradicted = get_marked_data(RowMark::kContradicted);
   for (const uint32_t position : blocks.present) evidence.blocks[position] = blocks.blocks[position].data();
   row.unreadable = blocks.unreadable;
   row.unread = blocks.valid - blocks.present;
-  const BitMask doubtful_members = array_.rows_with_wrong_blocks.contains(row.row)
-                                       ? layout_.get_all_members()
-                                       : array_.members_with_earlier_wrong_blocks.load();
-  evidence.doubtful = evidence.suspect & layout_.get_positions(row.row, doubtful_members);
+  evidence.doubtful = evidence.suspect - array_.get_marked_positions(row.row, evidence.suspect, RowMark::kUnreadable);
   row.verdict = compute_verdict(row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), evidence);
   if (unread.is_empty() && row.verdict->known != layout_.get_data_positions()) try_verify_lost_blocks(row);
+  if (unread.is_empty() && row.verdict->known != layout_.get_data_positions()) accept_returned_blocks(row);
   if (row.verdict->known == layout_.get_data_positions()) return {};
   if (unread.is_empty()) {
     // A disconnected member's suspect block may be readable when it returns.
@@ -155,11 +153,26 @@ void Window::try_verify_lost_blocks(Row& row) const {
   RowChecksums with_crcs = *row.checksums;
   with_crcs.is_unconverted = true;
   if (row.checksums->check == RowCheck::kEntries && (row.checksums->is_unconverted || try_checksums(with_crcs))) return;
-  if (!array_.expired_losses.contains(row.row) || !row.verdict.value().corrupt.is_empty()) return;
+  if (!array_.validity.is_codeword_intact(row.row) || !row.verdict.value().corrupt.is_empty()) return;
   for (const uint32_t position : row.checksums->can_verify() ? row.marked_lost : BitMask{}) {
     if (row.checksums->entries[position] != kLostEntry) return;
   }
   try_checksums({.check = RowCheck::kParity});
+}
+
+void Window::accept_returned_blocks(Row& row) const {
+  RowEvidence evidence = row.evidence;
+  const bool is_refuted =
+      array_.validity.is_codeword_intact(row.row) &&
+      (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count;
+  if (!row.checksums || row.checksums->check == RowCheck::kStamp || is_refuted) return;
+  const BitMask distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
+  for (const uint32_t position :
+       (row.marked_lost & evidence.available & evidence.suspect) - evidence.doubtful - distrusted) {
+    if (!row.checksums->can_verify() || row.checksums->entries[position] == kLostEntry)
+      evidence.published.insert(position);
+  }
+  if (evidence.published != row.evidence.published) row.verdict = compute_verdict(*row.checksums, evidence);
 }
 
 }  // namespace ecvol
