@@ -106,17 +106,18 @@ TEST_F(WindowCostTest, ScrubOfAFailingMemberDelaysNoDestage) {
 }
 
 TEST_F(WindowCostTest, ScrubOfAFailingMemberDelaysNoReuseOfAnExtent) {
-  set.get_disk(0).add_read_fault(get_disk_block(0), kRowCount / 2, {.delay = 2 * kSlowLatency});
+  const Duration failure_delay = 2 * kSlowLatency;
+  set.get_disk(0).add_read_fault(set.find_home(volume, 0).disk_block, 32, {.delay = failure_delay});
   set.require_ok(set.call(set.get_controller().start_scrub(1)));
-  set.run_for(100ms);
-  const uint64_t block_count = 64;
-  for (uint64_t block = 0; block < 16 * block_count; block += block_count) {
-    set.start_request(volume, {RequestType::kWriteZeroes, block * kBlockSize, block_count * kBlockSize});
-    set.run_for(5ms);
-    const TimePoint start_time = set.get_scheduler().get_time();
-    set.require_ok(set.write_blocks(volume, block + 1, block_count - 1));
-    ASSERT_LT(set.get_scheduler().get_time() - start_time, 2 * kSlowLatency) << "block=" << block;
-  }
+  set.run_for(10ms);
+  const TimePoint start_time = set.get_scheduler().get_time();
+  const uint64_t block_count = 32 * layout.data_count;
+  set.start_request(volume, {RequestType::kWriteZeroes, 0, block_count * kBlockSize});
+  set.run_for(1ms);
+  // The scrub has read the old content of the blocks between these writes.
+  for (uint64_t block = 0; block < block_count; block += 7) set.require_ok(set.write_blocks(volume, block));
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, failure_delay);
+  set.run_for(1s);
   set.get_disk(0).clear_read_faults();
   set.complete_scrub();
   for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
