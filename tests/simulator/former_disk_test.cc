@@ -235,5 +235,34 @@ TEST_P(FormerDiskTest, ReplacementOfTheWrongIndexNeedsConfirmationAndCanBeUndone
   verify_set_after_copies();
 }
 
+// The crash takes the replacement's cursor back before the row, so the replay does not compute its witnessed parity.
+TEST(FormerDiskCrashTest, OriginalGetsAParityThatTheReplayOmits) {
+  ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 2), 2s);
+  options.engine.destage_delay = {};
+  options.engine.checkpoint_interval = 10ms;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  SimulatedDisk& original = set.get_disk(1);
+  const Layout layout = read_superblock(original)->layout;
+  const uint64_t first_row = set.find_home(volume, 0).disk_block - layout.get_row_offset(0) / kBlockSize;
+  set.remove_member(1);
+  set.replace_member(1);
+  const auto get_rebuild = [&] { return set.get_status().members[1].rebuild.value(); };
+  uint64_t row = 0;
+  while (row < first_row || layout.get_position(row, 1) < layout.data_count) {
+    set.run_for(100us);
+    const RebuildStatus rebuild = get_rebuild();
+    if (rebuild.cursor_bytes > rebuild.checkpoint_bytes) row = rebuild.cursor_bytes / kBlockSize - 1;
+  }
+  set.require_ok(set.write_blocks(volume, layout.get_address({row, 0}) - layout.get_address({first_row, 0})));
+  set.run_for(2ms);
+  ASSERT_LE(get_rebuild().checkpoint_bytes, row * kBlockSize);
+  set.restart_controller();
+  original.power_on();
+  set.wait_until([](const SetStatus& status) { return !status.members[1].incoming_address.empty(); });
+  set.require_ok(set.call(set.get_controller().cancel_replacement(1)));
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -48,9 +48,14 @@ void Array::start() {
   for (const auto& writer : writers_) writer->start();
 }
 
-bool Array::try_omit_parity(uint64_t row, uint32_t member) {
+bool Array::is_being_copied(uint32_t member) const {
   const IncomingCopy copy = sessions.incoming_copy;
-  return (copy.serial == 0 || copy.member != member) && validity.try_omit(member, {row, row + 1});
+  return copy.serial != 0 && copy.member == member;
+}
+
+// A copy that resumes between the first two tests may not have tracked the omission (M13).
+bool Array::try_omit_parity(uint64_t row, uint32_t member) {
+  return !is_being_copied(member) && validity.try_omit(member, {row, row + 1}) && !is_being_copied(member);
 }
 
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled) {
@@ -95,6 +100,7 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
   for (const RowUpdate& update : updates) {
     overlay.publish_row(update, batch.id, is_replayed, batch.progress);
     for (const auto& [position, block] : update.blocks) {
+      if (!block && is_replayed) invalidate_other_disks(update.row, layout.get_member(update.row, position));
       if (!block) continue;
       const bool is_held = position < layout.data_count && !update.witnessed_parities.is_empty();
       auto& writes = (is_held ? batch.held_parts : batch.parts)[layout.get_member(update.row, position)].writes;
@@ -105,6 +111,14 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
   }
   for (std::vector<HomeWrites>* parts : {&batch.parts, &batch.held_parts})
     std::erase_if(*parts, [](const HomeWrites& part) { return part.writes.empty(); });
+}
+
+// A replay omits a parity that is invalid on its member, but it may be valid on the member's other disks (M13).
+void Array::invalidate_other_disks(uint64_t row, uint32_t member) {
+  validity.track_omission(member, row);
+  const uint32_t incoming_slot = context.layout.get_incoming_slot();
+  if (is_being_copied(member) && row < validity.get_cursor(incoming_slot))
+    validity.add_mark(incoming_slot, RowMark::kRepairable, row);
 }
 
 // The incoming disk gets the copied member's new blocks too.

@@ -83,6 +83,8 @@ class Array {
   using BatchPointer = std::shared_ptr<WriteBatch>;
 
   void publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch);
+  bool is_being_copied(uint32_t member) const;
+  void invalidate_other_disks(uint64_t row, uint32_t member);
   void clear_incoming_damage(const std::vector<RowUpdate>& updates);
   void start_batch(const BatchPointer& batch, std::vector<LogRecord> records);
   void distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts);

@@ -126,8 +126,12 @@ bool Validity::try_omit(uint32_t slot, RowRange range) {
 
 void Validity::replay_omission(uint32_t slot, uint64_t row) {
   const std::lock_guard lock(mutex_);
-  track_write(slot, {row, row + 1});
   if (slots_[slot].is_omittable) mark_dirty(slot, {row, row + 1});
+}
+
+void Validity::track_omission(uint32_t member, uint64_t row) {
+  const std::lock_guard lock(mutex_);
+  track_write(member, {row, row + 1});
 }
 
 void Validity::mark_dirty(uint32_t slot, RowRange range) {

@@ -81,6 +81,8 @@ class Validity {
   bool try_omit(uint32_t slot, RowRange range);
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
+  // Makes the row dirty in the member's tracking slot, if it has one.
+  void track_omission(uint32_t member, uint64_t row);
   // Makes settled rows valid. `skipped_rows` stay invalid. The cursor moves to `range.end` if it is at `range.begin`.
   bool complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
                                std::span<const uint64_t> skipped_rows);
