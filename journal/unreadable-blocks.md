@@ -25,7 +25,7 @@ because the entries were lost after a restart or after a destage with placeholde
 rows was rejected, because both hold up all writes. The state log now has the marks `unreadable` and `intact` instead.
 
 The first attempt with these marks returned zeros in 2 of 4,770 runs. A restored block stayed repairable, and the parities that still encoded
-its placeholder agreed with each other and outvoted it. Such a block is now valid at once, and a parity that may be wrong decides no data block.
+its placeholder agreed with each other and outvoted it. Such a block is now valid at once, and blocks that may be wrong confirm only a complete row.
 
 ## What a window waits for
 

@@ -277,6 +277,13 @@ TEST(RowVerifierTest, StaleParitiesDoNotOutvoteADataBlock) {
   EXPECT_EQ(verify_row(layout, ErasureCode(4, 2), {.check = RowCheck::kParity}, evidence).known, BitMask{0b1110});
 }
 
+TEST(RowVerifierTest, StalePlaceholdersDoNotConfirmEachOther) {
+  const Layout layout = *compute_layout({.data_count = 4, .parity_count = 2}, kGiB);
+  RowEvidence evidence{.available = {0b11111}, .suspect = {0b11}, .doubtful = {0b11}};
+  for (const uint32_t position : evidence.available) evidence.blocks[position] = Block::get_zero_block().data();
+  EXPECT_EQ(verify_row(layout, ErasureCode(4, 2), {.check = RowCheck::kParity}, evidence).known, BitMask{0b1100});
+}
+
 class FailedReadTest : public UnreadableBlockTest, public testing::WithParamInterface<ReadFault::Kind> {
  protected:
   FailedReadTest() { set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.kind = GetParam()}); }

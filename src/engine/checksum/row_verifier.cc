@@ -106,13 +106,12 @@ class RowVerifier {
     const uint32_t agreeing_count = codeword.agreeing.get_count();
     const BitMask decoded = get_open_positions() - codeword.agreeing;
     if (!checksums_.can_verify()) {
-      const BitMask doubtful = usable_ & evidence_.doubtful;
-      if (agreeing_count == layout_.data_count && (codeword.agreeing != usable_ || !doubtful.is_empty())) return false;
-      // Parities that still encode a placeholder agree with each other, so they decide no data block.
-      const bool has_doubtful_parity = !((codeword.agreeing & doubtful) - data_).is_empty();
-      if (has_doubtful_parity && !codeword.agreeing.contains_all(data_) &&
-          (codeword.agreeing - doubtful).get_count() < layout_.data_count)
+      if (agreeing_count == layout_.data_count && codeword.agreeing != usable_) return false;
+      // The blocks of a former codeword with placeholders agree with each other, so they confirm only a complete row.
+      if ((codeword.agreeing - evidence_.doubtful).get_count() < layout_.data_count &&
+          codeword.agreeing != layout_.get_all_members()) {
         return false;
+      }
       has_passing_codeword_ = true;
       add_candidates(codeword, get_open_positions());
       // Two codewords share fewer than k blocks.
