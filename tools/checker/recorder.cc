@@ -11,27 +11,6 @@ namespace {
 
 constexpr Duration kSampleInterval = 50ms;
 
-StatusEvent convert_status(const SetStatus& status) {
-  StatusEvent event{.term = status.term};
-  uint32_t lost_count = 0;
-  for (const MemberStatus& member : status.members) {
-    const bool is_in_sync = member.state == MemberState::kInSync;
-    if (!is_in_sync || !member.is_reachable) ++lost_count;
-    if (member.rebuild && member.state != MemberState::kCatchingUp) {
-      const std::string target =
-          member.incoming_address.empty() ? member.disk_uuid : "copy " + member.incoming_disk_uuid;
-      std::string disk_id = fmt::format("{:x}", std::hash<std::string>{}(target));
-      const uint64_t copy_address_hash =
-          member.incoming_address.empty() ? 0 : std::hash<std::string>{}(member.incoming_address);
-      event.rebuilds.push_back({member.index, std::move(disk_id), member.rebuild->checkpoint_bytes, copy_address_hash});
-    } else if (is_in_sync) {
-      event.in_sync_mask |= 1U << member.index;
-    }
-  }
-  event.has_excess_loss = lost_count > status.parity_count;
-  return event;
-}
-
 // Records changes only.
 void sample_status(std::stop_token stop_token, HistoryWriter& writer, const std::string& endpoint) {
   const AdminClient client(endpoint, 1s);
@@ -48,6 +27,27 @@ void sample_status(std::stop_token stop_token, HistoryWriter& writer, const std:
 }
 
 }  // namespace
+
+StatusEvent convert_status(const SetStatus& status) {
+  StatusEvent event{.term = status.term};
+  uint32_t lost_count = 0;
+  for (const MemberStatus& member : status.members) {
+    const bool is_in_sync = member.state == MemberState::kInSync;
+    if (!is_in_sync || !member.is_reachable) ++lost_count;
+    if (member.rebuild && member.state != MemberState::kCatchingUp) {
+      // A disk keeps its ID, and its checkpoint, when it changes between a replacement and the target of a copy.
+      const std::string& target = member.incoming_address.empty() ? member.disk_uuid : member.incoming_disk_uuid;
+      std::string disk_id = fmt::format("{:x}", std::hash<std::string>{}(target));
+      const uint64_t copy_address_hash =
+          member.incoming_address.empty() ? 0 : std::hash<std::string>{}(member.incoming_address);
+      event.rebuilds.push_back({member.index, std::move(disk_id), member.rebuild->checkpoint_bytes, copy_address_hash});
+    } else if (is_in_sync) {
+      event.in_sync_mask |= 1U << member.index;
+    }
+  }
+  event.has_excess_loss = lost_count > status.parity_count;
+  return event;
+}
 
 bool sleep_unless_stopped(Duration duration, std::stop_token stop_token) {
   std::mutex mutex;

@@ -4,9 +4,12 @@
 #include <functional>
 #include <thread>
 
+#include "engine/controller/set_status.h"
 #include "tools/checker/volume_client.h"
 
 namespace ecvol::history {
+
+StatusEvent convert_status(const SetStatus& status);
 
 // Returns false if a stop was requested first.
 bool sleep_unless_stopped(Duration duration, std::stop_token stop_token);
