@@ -64,6 +64,22 @@ TEST_F(UnreadableBlockTest, ReadOfABadBlockDoesNotWaitForTheNextRetry) {
   EXPECT_EQ(count_failed_reads(), 0);
 }
 
+TEST_F(UnreadableBlockTest, WriteBesidePlaceholdersWaitsInTheJournalForAnUnreadableParity) {
+  set.get_disk(layout.get_member(first_row, 4)).add_read_fault(get_disk_block(first_row), 1, {});
+  for (const uint32_t position : {1, 2}) set.remove_member(layout.get_member(first_row, position));
+  for (const uint32_t position : {1, 2}) set.replace_member(layout.get_member(first_row, position));
+  set.wait_for_state(SetState::kHealthy);
+  ASSERT_EQ(set.get_status().bad_block_count, 2);
+  set.require_ok(set.write_blocks(volume, 0));
+  set.run_for(1s);
+  set.restart_controller();
+  set.run_for(1s);
+  set.require_ok(set.read_blocks(volume, 0));
+  clear_read_faults();
+  count_failed_reads();
+  expect_no_loss();
+}
+
 TEST_F(UnreadableBlockTest, RebuiltDiskGetsItsBlocksWhenTheSurvivorsReturn) {
   for (const uint32_t member : {0, 1}) add_read_faults(member);
   set.remove_member(2);

@@ -71,6 +71,8 @@ class Array {
   UndeterminedRows undetermined_rows;
   // Rows with an intact codeword that have no entries, and no longer hold up their computation or a destage.
   SharedRowSet expired_losses{context.layout.get_row_count()};
+  // When a window last wrote a placeholder, or else the start of the term.
+  std::atomic<TimePoint> placeholder_time = get_time();
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.

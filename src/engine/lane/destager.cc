@@ -136,6 +136,9 @@ void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compacti
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
                            std::vector<uint64_t> rows, bool is_compaction) {
   const uint64_t data_sequence = cache_.get_head();
+  // Postponed blocks must fit a compaction record, or they could block other writes (J14).
+  const bool may_postpone_rows = lane_ != 0 && cache_.get_undestageable_block_count() <
+      std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count());
   const bool is_helped = are_home_writers_behind() || own_count_ == kMaxRunningBatchCount;
   if (!is_helped) ++own_count_;
   Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]
@@ -145,7 +148,7 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   const bool allows_witnesses = lane_ != 0 && context_.layout.parity_count <= kMaxWitnessedParityCount;
   std::vector<ParityWitness> witnesses;
   const UnreadRows unread =
-      co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr);
+      co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr, may_postpone_rows);
   std::optional<uint64_t> sequence;
   if (!batch->updates.empty()) {
     RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout, witnesses,

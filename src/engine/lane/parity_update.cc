@@ -70,6 +70,15 @@ bool apply_read(const Array& array, RowUpdate& update, RowRead& read, std::vecto
   return false;
 }
 
+// A lost block that has no bytes of its own can only be decoded from the unreadable blocks and the row's current data.
+bool makes_loss_final(const Array& array, uint64_t row, BitMask changed) {
+  const Layout& layout = array.context.layout;
+  const BitMask lost = array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost);
+  if (lost.is_empty()) return false;
+  const BitMask unreadable = array.get_marked_positions(row, layout.get_all_members(), RowMark::kUnreadable);
+  return !unreadable.is_empty() && !unreadable.contains_all(lost);
+}
+
 }  // namespace
 
 void compute_full_row_parity(const Context& context, RowUpdate& update) {
@@ -83,7 +92,7 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
 }
 
 Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates,
-                            std::vector<ParityWitness>* witnesses) {
+                            std::vector<ParityWitness>* witnesses, bool may_postpone_rows) {
   const Context& context = array.context;
   const Layout& layout = context.layout;
   std::vector<RowRead> reads;
@@ -91,13 +100,16 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
   std::vector<RowUpdate*> read_updates;
   uint64_t full_count = 0;
   std::vector<uint64_t> damaged_rows;
+  const bool postpones_rows = may_postpone_rows && array.checksums.exists() &&
+                              get_time() < array.placeholder_time.load() + context.timeouts.irreversible_loss_delay &&
+                              array.validity.count_bad_blocks() != 0;
   for (RowUpdate& update : updates) {
-    if (array.undetermined_rows.contains(update.row)) {
+    BitMask changed;
+    for (const PositionBlock& content : update.blocks) changed.insert(content.position);
+    if (array.undetermined_rows.contains(update.row) || (postpones_rows && makes_loss_final(array, update.row, changed))) {
       damaged_rows.push_back(update.row);
       continue;
     }
-    BitMask changed;
-    for (const PositionBlock& content : update.blocks) changed.insert(content.position);
     for (const uint32_t position : layout.get_parity_positions()) update.blocks.push_back({position, {}});
     if (is_full_row(update, layout)) {
       compute_full_row_parity(context, update);

@@ -20,7 +20,8 @@ struct UnreadRows {
 // Runs on the executor of `channels`, while the caller holds the rows. Appends every parity position to each update, by
 // read-modify-write or reconstruct-write, whichever transfers less. Rows that cannot be read now are removed and
 // returned. Unless `witnesses` is null, it gets those of every row whose parity replay can compute without the intent.
+// With `may_postpone_rows`, a row counts as damaged if its update would make a recent loss final (A7).
 Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates,
-                            std::vector<ParityWitness>* witnesses);
+                            std::vector<ParityWitness>* witnesses, bool may_postpone_rows);
 
 }  // namespace ecvol

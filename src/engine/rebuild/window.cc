@@ -316,6 +316,7 @@ uint8_t* Window::find_target_block(const Row& row, const WindowTarget& target) {
   if (row.is_waiting && row.has_deferred_marks && !row.verdict->known.contains(position)) {
     needs_checkpoint_ = true;
     array_.record_placeholders(row.row);
+    array_.placeholder_time = get_time();
   }
   return row.verdict->codeword[position];
 }
