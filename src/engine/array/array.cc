@@ -243,7 +243,8 @@ void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, 
   damage_marked.notify_all();
 }
 
-bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published) {
+bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published,
+                              const uint8_t* stored_block) {
   ECVOL_CHECK(!is_published || position >= context.layout.data_count);
   const uint32_t member = context.layout.get_member(row, position);
   if (get_extent_state(row / context.layout.get_extent_row_count()) == ExtentState::kFreeing ||
@@ -251,7 +252,8 @@ bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uin
       !overlay.try_mark_invalid(row, position, version, RowMark::kRepairable, is_published)) {
     return false;
   }
-  checksums.suspect_member(member, row);
+  if (stored_block == nullptr || !checksums.may_be_from_earlier_merge({row, position}, stored_block))
+    checksums.suspect_member(member, row);
   const uint64_t error_count = ++sessions.get_statistics(member).checksum_error_count;
   if (std::has_single_bit(error_count)) {
     context.emit_event(EventSeverity::kWarning, "checksum_error",

@@ -46,7 +46,8 @@ class Array {
   void report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id);
   // The same for a block that was read and is wrong. `is_published` says that it came from the overlay: a
   // read-modify-write carries an error of the old parity into the new one.
-  bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published);
+  bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published,
+                         const uint8_t* stored_block = nullptr);
   // Has a window verify a row whose blocks disagree, if the reader cannot tell which of them is wrong.
   void queue_row_verification(uint64_t row);
   void record_placeholders(uint64_t row) {

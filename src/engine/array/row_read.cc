@@ -71,7 +71,8 @@ void drop_corrupt_blocks(Array& array, const RowChecksums& checksums, RowRead& r
       find_corrupt_blocks(layout, checksums, make_evidence(row), row.present - row.published - row.verified);
   if (!corrupt.is_empty()) corrupt = corrupt - find_unchecked_blocks(array, checksums, row);
   for (const uint32_t position : corrupt)
-    array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false);
+    array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false,
+                            row.blocks[position].data());
   row.verified = row.present = row.present - corrupt;
 }
 

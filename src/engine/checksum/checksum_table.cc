@@ -340,6 +340,11 @@ void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
   validity_.suspect_member(member, row);
 }
 
+bool ChecksumTable::may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const {
+  return exists() && was_damaged_earlier_ && uncovered_end_ != 0 && geometry_.find_table_row(layout_, location.row) &&
+         (is_all_zero({block, kBlockSize}) || verify_stamp(location, block));
+}
+
 void ChecksumTable::discard_table_row(uint64_t row) {
   const uint64_t table_row = geometry_.find_table_row(layout_, row).value();
   RowChecksums checksums;

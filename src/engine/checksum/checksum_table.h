@@ -102,6 +102,9 @@ class ChecksumTable {
 
   // Counts a wrong block towards the distrust of its member, unless an earlier term may have discarded its row.
   void suspect_member(uint32_t member, uint64_t row);
+  // A term that lacked rows of the log may have zeroed or merged into a region's current copy, for which no member is
+  // to blame.
+  bool may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const;
   BitMask get_distrusted_members() const { return validity_.get_distrusted_members(); }
 
  private:

@@ -137,8 +137,9 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
                            std::vector<uint64_t> rows, bool is_compaction) {
   const uint64_t data_sequence = cache_.get_head();
   // Postponed blocks must fit a compaction record, or they could block other writes (J14).
-  const bool may_postpone_rows = lane_ != 0 && cache_.get_undestageable_block_count() <
-      std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count());
+  const bool may_postpone_rows =
+      lane_ != 0 && cache_.get_undestageable_block_count() <
+                        std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count());
   const bool is_helped = are_home_writers_behind() || own_count_ == kMaxRunningBatchCount;
   if (!is_helped) ++own_count_;
   Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]

@@ -106,7 +106,8 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
   for (RowUpdate& update : updates) {
     BitMask changed;
     for (const PositionBlock& content : update.blocks) changed.insert(content.position);
-    if (array.undetermined_rows.contains(update.row) || (postpones_rows && makes_loss_final(array, update.row, changed))) {
+    if (array.undetermined_rows.contains(update.row) ||
+        (postpones_rows && makes_loss_final(array, update.row, changed))) {
       damaged_rows.push_back(update.row);
       continue;
     }

@@ -172,7 +172,8 @@ void Window::discard_table_row(Row& row) {
 
 void Window::report_corruption(const Row& row, BitMask positions) {
   for (const uint32_t position : positions) {
-    if (array_.report_corruption(row.row, position, std::nullopt, row.evidence.published.contains(position)))
+    if (array_.report_corruption(row.row, position, std::nullopt, row.evidence.published.contains(position),
+                                 row.evidence.blocks[position]))
       ++result_.repaired_block_count;
   }
 }
