@@ -87,6 +87,7 @@ class Cluster {
   // Observers see the operations of every disk, in the order of their registration.
   void add_observer(SimulatedDisk::Observer observer) { observers_.push_back(std::move(observer)); }
   void remove_last_observer() { observers_.pop_back(); }
+  void clear_observers() { observers_.clear(); }
   // Requires that no operator's command names the address of a spare as a replacement.
   void enable_absence_check(AbsenceCheck::Observer observer = nullptr) {
     absence_check_.emplace(scheduler_, options_.engine.spare_timeout, std::move(observer));

@@ -31,6 +31,8 @@ TestSet::TestSet(ClusterOptions options) : cluster_(options), scheduler_(cluster
 }
 
 TestSet::~TestSet() {
+  // They may refer to local variables of the test, which are already destroyed.
+  cluster_.clear_observers();
   cluster_.crash_all_controllers();
   stop_load();
 }
