@@ -76,7 +76,12 @@ Task<> HomeWriter::write_items() {
       ios.push_back({.operation = DiskOperation::kFlush});
       flush_time = get_time() + context_.options.checkpoint_interval / 4;
     }
+    SlotStatistics& statistics = sessions_.get_statistics(slot_);
+    for (const MemberIo& io : ios) statistics.submitted_home_bytes += io.length;
+    const TimePoint start_time = get_time();
     const std::vector<Status> results = co_await channels_.execute_all(slot_, session_id_, std::move(ios));
+    statistics.home_write_duration = statistics.home_write_duration.load() + (get_time() - start_time);
+    statistics.answered_home_bytes = statistics.submitted_home_bytes.load();
     if (flushed_count == 0 || !std::ranges::all_of(results, &Status::ok)) continue;
     const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNextInterval);
     for (size_t index = 0; index < flushed_count; ++index) {
@@ -115,6 +120,7 @@ void HomeWriter::publish_lag() {
 Task<> HomeWriter::measure_disk_wait() {
   const Duration interval = context_.timeouts.disk_wait_sample_interval;
   std::atomic<Duration>& total = sessions_.get_statistics(slot_).disk_wait;
+  uint64_t counted_round_bytes = 0;
   const auto has_items = [this] { return !queued_.empty() || !written_.empty() || !flushed_.empty(); };
   while (co_await context_.scope.wait_until(wake_, has_items)) {
     const TimePoint start_time = get_time();
@@ -124,7 +130,10 @@ Task<> HomeWriter::measure_disk_wait() {
     if (!is_waiting_for_disk(start_time, committed_sequence)) continue;
     const Duration lateness = get_time() - (start_time + interval);
     const Duration busy_duration = std::max(lateness, get_executor().get_occupied_duration() - occupied_duration);
-    total = total.load() + std::max(interval - busy_duration, Duration::zero());
+    // On average, a round also overlaps half of the interval before its first and after its last complete one.
+    const uint64_t round_bytes = sessions_.get_statistics(slot_).submitted_home_bytes;
+    const int interval_count = std::exchange(counted_round_bytes, round_bytes) == round_bytes ? 1 : 2;
+    total = total.load() + interval_count * std::max(interval - busy_duration, Duration::zero());
   }
 }
 

@@ -140,7 +140,10 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   checksum_store_.open_table();
   ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
   checksum_store_.start(takeover.newest.checkpoint.is_stopped);
-  membership_.start_service();
+  membership_.start_service([this] {
+    return budget_.journal_bytes > context_.options.max_journal_bytes / 2 ||
+           space_.is_half_full(JournalFloors(lanes_.size()).tenant_admission);
+  });
   journal_maintenance_.start();
   tasks.spawn(pacer_.run());
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));

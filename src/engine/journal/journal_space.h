@@ -87,6 +87,8 @@ class JournalSpace final : public JournalTracker {
   // Whether a refused fragment may still get a segment in this term, because a trim is coming or fewer than k members
   // are usable.
   bool can_space_increase() const;
+  // Whether fewer than k members have half of their segments above `floor` free.
+  bool is_half_full(uint32_t floor) const;
   // The destage batches whose home writes are in progress.
   alignas(64) std::atomic<uint32_t> unsettled_batch_count = 0;
 

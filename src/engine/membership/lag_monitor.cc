@@ -7,48 +7,86 @@ namespace {
 
 // A slow disk keeps its writer waiting this many times as long as k other disks do.
 constexpr int kSlowWaitFactor = 4;
-constexpr size_t kMaxSampleCount = 256;
+// A stalled disk needs this many times as long for each byte as k other disks do.
+constexpr double kStalledCostFactor = 4;
+constexpr size_t kMaxSampleCount = 1024;
 
 }  // namespace
 
-BitMask LagMonitor::find_slow_slots() {
+BitMask LagMonitor::find_slow_slots(bool is_journal_half_full) {
   const TimePoint now = get_time();
   add_sample(now);
   BitMask slots;
   for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
-    if (is_slow(slot, now)) slots.insert(slot);
+    if (is_slow(slot, now) || (is_journal_half_full && is_stalled(slot, now))) slots.insert(slot);
   }
   return slots;
 }
 
 void LagMonitor::add_sample(TimePoint now) {
-  const Duration interval = context_.timeouts.supervision_interval;
-  if (!samples_.empty() && now < samples_.front().time + interval / 2) return;
   // This thread was starved, so a writer may have waited for it to read a disk's confirmation.
-  if (!samples_.empty() && now > samples_.front().time + 2 * interval) samples_.clear();
+  if (!samples_.empty() && now > samples_.front().time + 2 * context_.timeouts.supervision_interval) samples_.clear();
   if (samples_.size() == kMaxSampleCount) samples_.pop_back();
   Sample& sample = samples_.emplace_front(Sample{.time = now});
-  for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot)
-    sample.disk_waits.push_back(sessions_.get_statistics(slot).disk_wait);
+  for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
+    const SlotStatistics& statistics = sessions_.get_statistics(slot);
+    sample.slots.push_back({statistics.disk_wait, statistics.answered_home_bytes, statistics.home_write_duration});
+  }
+}
+
+Duration LagMonitor::get_lag(uint32_t slot, TimePoint now) const {
+  return now - std::min(now, sessions_.get_statistics(slot).oldest_unsettled_time.load());
+}
+
+Duration LagMonitor::get_check_interval() const {
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    if (get_lag(member, get_time()) > context_.timeouts.urgent_eviction_lag / 4) return context_.timeouts.lag_check_interval;
+  }
+  return context_.timeouts.supervision_interval;
+}
+
+const LagMonitor::Sample& LagMonitor::find_sample(TimePoint time) const {
+  return *std::find_if(samples_.begin(), std::prev(samples_.end()), [&](const Sample& sample) { return sample.time <= time; });
+}
+
+Duration LagMonitor::get_disk_wait(uint32_t slot, const Sample& start) const {
+  return sessions_.get_statistics(slot).disk_wait.load() - start.slots[slot].disk_wait;
+}
+
+bool LagMonitor::is_stalled(uint32_t slot, TimePoint now) const {
+  const Duration lag = get_lag(slot, now);
+  if (lag <= context_.timeouts.urgent_eviction_lag) return false;
+  const Sample& sample = find_sample(now - context_.timeouts.urgent_eviction_lag / 2);
+  const Duration wait = get_disk_wait(slot, sample);
+  if (wait <= (now - sample.time) / 4) return false;
+  // The round in flight may be nearly complete.
+  const uint64_t max_bytes = sessions_.get_statistics(slot).submitted_home_bytes - sample.slots[slot].answered_bytes;
+  const double max_rate = static_cast<double>(max_bytes) / to_seconds(wait);
+  const auto get_answered_bytes = [&](uint32_t index) {
+    return static_cast<double>(sessions_.get_statistics(index).answered_home_bytes - sample.slots[index].answered_bytes);
+  };
+  uint32_t faster_count = 0;
+  for (const uint32_t member : sessions_.get_connected_members()) {
+    const SlotStatistics& statistics = sessions_.get_statistics(member);
+    const double bytes = get_answered_bytes(member);
+    const double seconds = to_seconds(statistics.home_write_duration.load() - sample.slots[member].write_duration);
+    // Disks that stall together probably share a link or a host, and evicting them would use up the redundancy.
+    if (member != slot && get_lag(member, now) > lag / 2) return false;
+    if (bytes > 2 * get_answered_bytes(slot) && bytes > kStalledCostFactor * max_rate * seconds) ++faster_count;
+  }
+  return faster_count >= context_.layout.data_count;
 }
 
 bool LagMonitor::is_slow(uint32_t slot, TimePoint now) const {
-  const auto get_lag = [&](uint32_t index) {
-    return now - std::min(now, sessions_.get_statistics(index).oldest_unsettled_time.load());
-  };
-  const Duration lag = get_lag(slot);
+  const Duration lag = get_lag(slot, now);
   if (lag <= context_.timeouts.eviction_lag) return false;
   // The oldest write has waited behind earlier ones, which the other disks executed before it was queued.
-  const auto sample = std::find_if(samples_.begin(), std::prev(samples_.end()),
-                                   [&](const Sample& candidate) { return candidate.time <= now - 2 * lag; });
-  const auto get_disk_wait = [&](uint32_t index) {
-    return sessions_.get_statistics(index).disk_wait.load() - sample->disk_waits[index];
-  };
-  const Duration wait = get_disk_wait(slot);
+  const Sample& start = find_sample(now - 2 * lag);
+  const Duration wait = get_disk_wait(slot, start);
   if (wait < lag / 2) return false;
   uint32_t responsive_count = 0;
   for (const uint32_t member : sessions_.get_connected_members()) {
-    if (get_lag(member) <= context_.timeouts.max_responsive_lag && kSlowWaitFactor * get_disk_wait(member) <= wait)
+    if (get_lag(member, now) <= context_.timeouts.max_responsive_lag && kSlowWaitFactor * get_disk_wait(member, start) <= wait)
       ++responsive_count;
   }
   return responsive_count >= context_.layout.data_count;

@@ -18,17 +18,30 @@ class LagMonitor {
   LagMonitor(const Context& context, const Sessions& sessions) : context_(context), sessions_(sessions) {}
 
   // Returns the slots that lag for their disk's slowness while k members keep up. The caller repeats it at least once
-  // in each supervision interval.
-  BitMask find_slow_slots();
+  // in each check interval.
+  BitMask find_slow_slots(bool is_journal_half_full);
+  Duration get_check_interval() const;
+  // The age of the slot's oldest unsettled home write.
+  Duration get_lag(uint32_t slot, TimePoint now) const;
 
  private:
+  struct Totals {
+    Duration disk_wait{};
+    uint64_t answered_bytes = 0;
+    Duration write_duration{};
+  };
   struct Sample {
     TimePoint time;
-    std::vector<Duration> disk_waits;  // By slot.
+    std::vector<Totals> slots;
   };
 
   void add_sample(TimePoint now);
+  // The newest sample that is not after `time`, or else the oldest.
+  const Sample& find_sample(TimePoint time) const;
+  Duration get_disk_wait(uint32_t slot, const Sample& start) const;
   bool is_slow(uint32_t slot, TimePoint now) const;
+  // Whether the disk has recently needed far more time for each byte than k others.
+  bool is_stalled(uint32_t slot, TimePoint now) const;
 
   const Context& context_;
   const Sessions& sessions_;

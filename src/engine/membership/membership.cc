@@ -38,7 +38,8 @@ void Membership::start() {
   tasks.spawn(monitor_failures(table_));
 }
 
-void Membership::start_service() {
+void Membership::start_service(std::function<bool()> is_journal_half_full) {
+  is_journal_half_full_ = std::move(is_journal_half_full);
   is_in_service_ = true;
   // A member that recovery did not wait for is recorded as absent, or it would hold the journal tails until it
   // connects.
@@ -82,7 +83,7 @@ Task<> Membership::supervise() {
     report_outage();
     publish_view();
     const bool is_steady = get_lost_members().is_empty() && !table_.has_copy();
-    co_await sessions_.changed.wait(ticket, get_time() + (is_steady ? context_.timeouts.supervision_interval
+    co_await sessions_.changed.wait(ticket, get_time() + (is_steady ? lag_monitor_.get_check_interval()
                                                                     : context_.options.checkpoint_interval));
   }
 }
@@ -156,13 +157,13 @@ void Membership::update_invalidatable_slots() {
   }
 }
 
-// A disk that answers just often enough to keep its session would hold the journal tails until writes time out.
+// A slow or silent disk holds the journal tails while it has a session, and writes stall once the journal is full.
 void Membership::evict_lagging_member() {
-  for (const uint32_t slot : lag_monitor_.find_slow_slots()) {
+  for (const uint32_t slot : lag_monitor_.find_slow_slots(is_in_service_ && is_journal_half_full_())) {
     if (slot >= table_.state.slots.size() || !table_.has_session(slot)) continue;
     if (!table_.state.slots[slot].is_out_of_sync && !table_.check_failure_budget(slot).ok()) continue;
     table_.record_out_of_sync(slot);
-    connector_.evict_disk(slot, fmt::format("writes take more than {} s", to_seconds(context_.timeouts.eviction_lag)));
+    connector_.evict_disk(slot, fmt::format("writes take more than {:.1f} s", to_seconds(lag_monitor_.get_lag(slot, get_time()))));
     context_.counters.evictions.add();
     context_.emit_event(EventSeverity::kWarning, "member_slow", "disk {} is too slow and is left out for {} s",
                         table_.state.slots[slot].address, to_seconds(context_.options.absence_timeout));

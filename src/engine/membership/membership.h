@@ -33,7 +33,7 @@ class Membership {
 
   void start();
   // Allows what must wait for the journal replay: returning to sync, finishing a copy, and using spares.
-  void start_service();
+  void start_service(std::function<bool()> is_journal_half_full);
   std::shared_ptr<const MembershipView> get_view() const;
   DiskCommands& get_commands() { return commands_; }
   SparePool& get_spares() { return spares_; }
@@ -84,6 +84,7 @@ class Membership {
   uint64_t committed_sequence_ = 0;       // Of this term.
   std::optional<TimePoint> quorum_time_;  // Since when k members are connected.
   TimePoint serving_time_;                // When the controller was last able to serve.
+  std::function<bool()> is_journal_half_full_;
   bool is_in_service_ = false;
   bool is_recovery_blocked_ = false;
 

@@ -47,6 +47,9 @@ struct SlotStatistics {
   std::atomic<TimePoint> oldest_unsettled_time = kNoDeadline;
   // The total time in which the slot's home writer had nothing to do but wait for the disk.
   std::atomic<Duration> disk_wait{};
+  std::atomic<uint64_t> submitted_home_bytes = 0;
+  std::atomic<uint64_t> answered_home_bytes = 0;
+  std::atomic<Duration> home_write_duration{};  // From the submission to the answer of those bytes.
 };
 
 // Identifies one copy of a working member onto the incoming slot.

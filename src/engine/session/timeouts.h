@@ -22,6 +22,8 @@ struct Timeouts {
         takeover_reconnect_timeout(options.lease_duration / 4),
         max_responsive_lag(options.absence_timeout / 2),
         eviction_lag(3 * options.absence_timeout / 2),
+        urgent_eviction_lag(options.absence_timeout / 5),
+        lag_check_interval(options.absence_timeout / 20),
         disk_wait_sample_interval(options.absence_timeout / 40),
         switch_confirmation_delay(options.lease_duration / 4),
         copy_target_timeout(std::max(options.spare_timeout, options.absence_timeout)),
@@ -69,6 +71,8 @@ struct Timeouts {
   // its disk causes the lag.
   Duration max_responsive_lag;
   Duration eviction_lag;
+  Duration urgent_eviction_lag;  // Applies while the journal is half full.
+  Duration lag_check_interval;
   Duration disk_wait_sample_interval;  // A disk that answers within this time causes no wait.
 
   Duration switch_confirmation_delay;  // Until the source of a copy is asked to confirm the switch.
