@@ -18,6 +18,7 @@ struct SlowSetOptions {
   double bytes_per_second = 0;  // Of the link or of one disk.
   Duration latency{};           // Of each operation, besides its transfer.
   PacerOptions pacer{};
+  uint64_t stripe_area_size = 16 * kMiB;
 };
 
 std::ostream& operator<<(std::ostream& stream, const SlowSetOptions& options) {
@@ -40,7 +41,7 @@ class SlowSet : public TestSet {
   };
 
   explicit SlowSet(const SlowSetOptions& options, uint64_t seed = 1)
-      : TestSet(make_options(options.pacer, seed)), options_(options), volume_(create_full_volume()) {
+      : TestSet(make_options(options, seed)), options_(options), volume_(create_full_volume()) {
     for (uint32_t index = 0; index < kMemberCount; ++index) add_queue(get_disk(index), index);
   }
   ~SlowSet() {
@@ -114,12 +115,12 @@ class SlowSet : public TestSet {
   }
 
  private:
-  static ClusterOptions make_options(const PacerOptions& pacer, uint64_t seed) {
+  static ClusterOptions make_options(const SlowSetOptions& set_options, uint64_t seed) {
     ClusterOptions options = make_cluster_options(kDataCount, kMemberCount - kDataCount, seed);
-    options.stripe_area_size = 16 * kMiB;
+    options.stripe_area_size = set_options.stripe_area_size;
     options.format.extent_stripe_count = 64;
     options.format.segment_size = 128 * kKiB;
-    options.engine = {.pacer = pacer};
+    options.engine = {.pacer = set_options.pacer};
     return options;
   }
 
@@ -245,6 +246,30 @@ TEST(PacerTest, RebuildKeepsItsShareWhenTheLatencyTargetIsOutOfReach) {
   const auto measurement = set.measure(1s);
   EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
   EXPECT_EQ(measurement.get_usual_limit(), "share");
+}
+
+TEST(PacerTest, ScrubHasNoGuaranteedShare) {
+  SlowSet set({.bytes_per_second = 25e6});
+  set.start_clients(1, 1ms, RequestType::kRead);
+  set.run_for(1s);
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  set.start_clients(64, 0s, RequestType::kRead);
+  set.run_for(500ms);
+  EXPECT_FALSE(set.measure(1s).limit_counts.contains("share"));
+  set.stop_clients();
+  set.wait_until([](const SetStatus& status) { return status.scrub.completed_count == 1; });
+}
+
+// The measurement includes the search for the limit.
+TEST(PacerTest, LightLoadOnFastDisksKeepsTwiceTheLatencyGoal) {
+  SlowSet set({.bottleneck = Bottleneck::kEachDisk, .bytes_per_second = 100e6, .stripe_area_size = 64 * kMiB});
+  set.start_clients(27, 5ms, RequestType::kRead);
+  set.remove_member(0);
+  set.run_for(1s);
+  set.start_rebuild();
+  const auto measurement = set.measure(650ms);
+  EXPECT_LT(to_seconds(measurement.p99), 2 * to_seconds(PacerOptions{}.latency_goal));
+  EXPECT_GT(measurement.rebuild_rate, 0.3 * set.get_full_rate());
 }
 
 TEST(PacerTest, RebuildGetsMoreWithoutRedundancy) {

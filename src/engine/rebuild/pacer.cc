@@ -119,7 +119,7 @@ bool Pacer::has_capacity(uint64_t byte_count) const {
           static_cast<double>(in_flight_bytes_) + static_cast<double>(byte_count) / 2 < in_flight_limit_);
 }
 
-Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, std::function<bool()> is_cancelled) {
+Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, bool is_scrub, std::function<bool()> is_cancelled) {
   if (!has_windows()) started_.notify_all();
   const uint64_t call_index = call_count_++;
   co_await served_.wait_until([&] { return served_count_ == call_index; });
@@ -143,7 +143,7 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, std:
       zero_window_count_ += byte_count == 0 ? 1 : 0;
       in_flight_bytes_ += byte_count;
       interval_.max_in_flight_bytes = std::max(interval_.max_in_flight_bytes, in_flight_bytes_);
-      permit = {byte_count, now};
+      permit = {byte_count, now, is_scrub};
     }
   }
   ++served_count_;
@@ -158,16 +158,17 @@ void Pacer::finish_window(const Permit& permit, bool has_transferred) {
   in_flight_bytes_ -= permit.byte_count;
   changed_.notify_all();
   if (!has_transferred || permit.byte_count == 0) return;
+  interval_.has_only_scrub &= permit.is_scrub;
   interval_.completed_bytes += permit.byte_count;
   // The walker may have sized the window under an earlier limit.
-  if (permit.start_time < decrease_time_ || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
+  if (permit.start_time < sample_start_time_ || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
   interval_.has_round_trip |= permit.start_time >= interval_.start_time;
   ++interval_.sample_count;
   interval_.duration_sum += get_time() - permit.start_time;
 }
 
 void Pacer::set_in_flight_limit(double byte_count) {
-  if (byte_count < in_flight_limit_) decrease_time_ = get_time();
+  if (byte_count < in_flight_limit_ || (is_slow_start_ && has_tenants())) sample_start_time_ = get_time();
   in_flight_limit_ = std::clamp<double>(byte_count, kBlockSize, max_window_count_ * max_window_size_);
   changed_.notify_all();
 }
@@ -281,20 +282,27 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
     factor = weight_factor(std::clamp(1 - excess_share, kMinFactor, kDecreaseFactor));
   // With few requests, the queueing that the windows and the tenants' mean show is less noisy than a quantile. A
   // request waits for at most the windows' queueing delay, and on average for half of its own longest wait.
+  const bool is_load_light = static_cast<double>(monitor_.get_request_count()) <
+                             kMinRequestCount * to_seconds(get_time() - interval.start_time) / to_seconds(kMinInterval);
+  bool may_increase_fast = true;
   if (const std::optional<MeanLatencies> means = monitor_.get_means();
-      means && base_duration_ && monitor_.get_request_count() < kMinRequestCount) {
+      means && base_duration_ && is_load_light) {
     const double allowed_delay =
         std::max(to_seconds(goal), (kBaselineFactor * tolerance - 1) * to_seconds(means->baseline));
     const double target = to_seconds(means->baseline) + allowed_delay / 2;
-    if (to_seconds(interval.get_mean_duration() - *base_duration_) < allowed_delay) {
+    may_increase_fast = to_seconds(interval.get_mean_duration() - *base_duration_) < allowed_delay;
+    if (may_increase_fast) {
       factor = 1;
     } else if (to_seconds(means->measured) > target) {
       const double weight = std::min(1.0, static_cast<double>(monitor_.get_request_count()) / kFullMeanRequestCount);
       factor = std::clamp(std::pow(target / to_seconds(means->measured), weight), kMinFactor, factor);
+    } else {
+      may_increase_fast = to_seconds(means->measured - means->baseline) < allowed_delay / 4;
     }
   }
   if (factor < 1) return {factor, "latency"};
   if (is_destage_behind_ && has_redundancy_) return {kDecreaseFactor, "backlog"};
+  if (!may_increase_fast) return {weight_factor(kIncreaseFactor), nullptr};
   if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};
   return {weight_factor(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor), nullptr};
 }
@@ -328,7 +336,7 @@ void Pacer::adapt_limit(const Interval& interval) {
     usual_delay = std::min(usual_delay, kPauseDelayFactor * settings_.get_options().latency_goal);
   }
   // The samples lag behind the limit, so a double step may overshoot by several windows.
-  const bool may_overshoot = !has_tenants() || is_load_paused() || base < settings_.get_options().latency_goal;
+  const bool may_overshoot = !has_tenants() || is_load_paused();
   if (factor == kMaxFactor && may_overshoot && has_short_queues(interval) &&
       in_flight_limit_ <= 2 * kEfficientWindowSize)
     factor *= kMaxFactor;
@@ -340,7 +348,8 @@ void Pacer::adapt_limit(const Interval& interval) {
 
   // The rate is about proportional to the limit. A window transfers its size on k + 1 disks.
   const double floor_bytes = static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
-  const double share_bytes = recent_tenant_bytes_ * kShareRatio * (has_redundancy_ && !is_saturated_ ? 1 : 2) /
+  const double share_ratio = interval.has_only_scrub ? 0 : kShareRatio;
+  const double share_bytes = recent_tenant_bytes_ * share_ratio * (has_redundancy_ && !is_saturated_ ? 1 : 2) /
                              (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
   const double safe_factor = get_delay_factor(max_delay);

@@ -5,7 +5,8 @@
 //   1. The windows' queueing delay stays far below the lease, so no checkpoint waits for long behind them (R4).
 //   2. The rate stays below the operator's cap, and leaves the checksum table's merge enough to keep its log from
 //   filling.
-//   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5).
+//   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5). A scrub gets
+//      only the floor.
 //   4. The tenants' latency stays within its target, and the destage keeps up.
 // journal/pacer.md has the measurements.
 #pragma once
@@ -55,6 +56,7 @@ class Pacer {
   struct Permit {
     uint64_t byte_count = 0;
     TimePoint start_time;
+    bool is_scrub = false;
   };
 
   // `count_requests` returns the number of samples in PacerInputs::latencies, at a small fraction of the cost.
@@ -68,7 +70,7 @@ class Pacer {
   // Waits until a window may read `byte_count` bytes from each member; zero is for a window that only writes zeros.
   // Returns nothing, and uses no turn, if the scope stops or `is_cancelled` holds. Callers are served in order, so that
   // no rebuild, catch-up or scrub starves another.
-  Task<std::optional<Permit>> start_window(uint64_t byte_count, std::function<bool()> is_cancelled);
+  Task<std::optional<Permit>> start_window(uint64_t byte_count, bool is_scrub, std::function<bool()> is_cancelled);
   // The duration of a window that did not transfer its bytes is no measure of the queues.
   void finish_window(const Permit& permit, bool has_transferred);
   // A window has found undecodable rows decodable again. Tenants then wait for the repairs, and not behind them.
@@ -93,6 +95,7 @@ class Pacer {
     bool has_round_trip = false;  // One of them started in the interval.
     bool was_limited = false;     // A window waited for the in-flight limit.
     bool was_capped = false;
+    bool has_only_scrub = true;  // Of the completed windows.
   };
 
   bool has_windows() const { return window_count_ != 0 || call_count_ != served_count_; }
@@ -125,7 +128,7 @@ class Pacer {
   size_t zero_window_count_ = 0;
   uint64_t in_flight_bytes_ = 0;  // Like the limit, of one member.
   double in_flight_limit_ = kBlockSize;
-  TimePoint decrease_time_;      // Of the limit.
+  TimePoint sample_start_time_;  // Earlier windows do not show the queues of the present limit.
   TimePoint cap_turn_time_;      // The start of the last window on the cap's schedule.
   uint64_t cap_byte_count_ = 0;  // Of that window.
 

@@ -30,7 +30,7 @@ Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
              return array_.sessions.get_session_id(target.slot) != target.session_id;
            });
   };
-  if (!is_cancelled()) permit_ = co_await pacer_.start_window(byte_count, is_cancelled);
+  if (!is_cancelled()) permit_ = co_await pacer_.start_window(byte_count, job_.is_scrub, is_cancelled);
   co_return permit_.has_value();
 }
 
