@@ -80,6 +80,19 @@ by chance, and the limit drifted up. An increase now has full weight from 100 re
 runs of `SlowHardwareTest.LightLoad*` on the shared link, the p99 fell from 0.85–1.07 of the test's limit to 0.76–0.93, and the rebuild's share of the link
 from 0.79–0.84 to 0.77–0.83. With slow disks that share fell from 0.47–0.64 to 0.43–0.62.
 
+The test still failed for about one seed in ten. A trace showed the cause in the search, not in the steady state: it read the durations of windows that had
+started under the previous limit, quadrupled twice too often, and needed a second to return. In the simulator, each row including the previous ones:
+
+| Change | Shared link: worst p99, as a fraction of the test's limit | Fast disks: median p99 with the search, ms |
+|---|---|---|
+| The tenants' mean latency as a further signal, with the quantiles' weight | 1.19 (72 seeds) | |
+| Its full weight from 16 requests, and no quadrupling on slow hardware | 1.02 (72 seeds) | |
+| Half the allowed increase, and no decrease while the windows hardly queue | 0.94 (144 seeds) | 3.4 |
+| Those rules up to 10,000 requests/s | | 3.3 |
+| Beside tenants the search only doubles, and waits for a window of the new limit | | 1.5 |
+
+The third row also raised the worst rate on the long link from 0.31 to 0.50 of the bottleneck. The rate on the fast disks stayed above 0.77.
+
 ## Wrong guesses
 
 - That the windows which start and end within one interval are a fair sample. They are the fastest, and understated the delay by a factor of three.

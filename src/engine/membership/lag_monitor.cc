@@ -27,7 +27,7 @@ void LagMonitor::add_sample(TimePoint now) {
   // This thread was starved, so a writer may have waited for it to read a disk's confirmation.
   if (!samples_.empty() && now > samples_.front().time + 2 * context_.timeouts.supervision_interval) samples_.clear();
   if (samples_.size() == kMaxSampleCount) samples_.pop_back();
-  Sample& sample = samples_.emplace_front(Sample{.time = now});
+  Sample& sample = samples_.emplace_front(Sample{.time = now, .connected_members = sessions_.get_connected_members()});
   for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
     const SlotStatistics& statistics = sessions_.get_statistics(slot);
     sample.slots.push_back({statistics.disk_wait, statistics.answered_home_bytes, statistics.home_write_duration});
@@ -84,8 +84,10 @@ bool LagMonitor::is_slow(uint32_t slot, TimePoint now) const {
   const Sample& start = find_sample(now - 2 * lag);
   const Duration wait = get_disk_wait(slot, start);
   if (wait < lag / 2) return false;
+  // A member that has just returned has not shown that it is faster.
+  const BitMask compared_members = find_sample(now - context_.timeouts.eviction_lag).connected_members;
   uint32_t responsive_count = 0;
-  for (const uint32_t member : sessions_.get_connected_members()) {
+  for (const uint32_t member : compared_members & sessions_.get_connected_members()) {
     if (get_lag(member, now) <= context_.timeouts.max_responsive_lag && kSlowWaitFactor * get_disk_wait(member, start) <= wait)
       ++responsive_count;
   }

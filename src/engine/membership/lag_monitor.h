@@ -32,6 +32,7 @@ class LagMonitor {
   };
   struct Sample {
     TimePoint time;
+    BitMask connected_members;
     std::vector<Totals> slots;
   };
 
