@@ -40,13 +40,15 @@ Duration LagMonitor::get_lag(uint32_t slot, TimePoint now) const {
 
 Duration LagMonitor::get_check_interval() const {
   for (const uint32_t member : sessions_.get_connected_members()) {
-    if (get_lag(member, get_time()) > context_.timeouts.urgent_eviction_lag / 4) return context_.timeouts.lag_check_interval;
+    if (get_lag(member, get_time()) > context_.timeouts.urgent_eviction_lag / 4)
+      return context_.timeouts.lag_check_interval;
   }
   return context_.timeouts.supervision_interval;
 }
 
 const LagMonitor::Sample& LagMonitor::find_sample(TimePoint time) const {
-  return *std::find_if(samples_.begin(), std::prev(samples_.end()), [&](const Sample& sample) { return sample.time <= time; });
+  return *std::find_if(samples_.begin(), std::prev(samples_.end()),
+                       [&](const Sample& sample) { return sample.time <= time; });
 }
 
 Duration LagMonitor::get_disk_wait(uint32_t slot, const Sample& start) const {
@@ -63,7 +65,8 @@ bool LagMonitor::is_stalled(uint32_t slot, TimePoint now) const {
   const uint64_t max_bytes = sessions_.get_statistics(slot).submitted_home_bytes - sample.slots[slot].answered_bytes;
   const double max_rate = static_cast<double>(max_bytes) / to_seconds(wait);
   const auto get_answered_bytes = [&](uint32_t index) {
-    return static_cast<double>(sessions_.get_statistics(index).answered_home_bytes - sample.slots[index].answered_bytes);
+    return static_cast<double>(sessions_.get_statistics(index).answered_home_bytes -
+                               sample.slots[index].answered_bytes);
   };
   uint32_t faster_count = 0;
   for (const uint32_t member : sessions_.get_connected_members()) {
@@ -87,8 +90,9 @@ bool LagMonitor::is_slow(uint32_t slot, TimePoint now) const {
   // A member that has just returned has not shown that it is faster.
   const BitMask compared_members = find_sample(now - context_.timeouts.eviction_lag).connected_members;
   uint32_t responsive_count = 0;
-  for (const uint32_t member : compared_members & sessions_.get_connected_members()) {
-    if (get_lag(member, now) <= context_.timeouts.max_responsive_lag && kSlowWaitFactor * get_disk_wait(member, start) <= wait)
+  for (const uint32_t member : compared_members& sessions_.get_connected_members()) {
+    if (get_lag(member, now) <= context_.timeouts.max_responsive_lag &&
+        kSlowWaitFactor * get_disk_wait(member, start) <= wait)
       ++responsive_count;
   }
   return responsive_count >= context_.layout.data_count;

@@ -61,6 +61,7 @@ Task<> Membership::supervise() {
     if (context_.scope.is_stopped()) co_return;
     if (!sessions_.has_quorum()) {
       quorum_time_.reset();
+      if (is_in_service_) sessions_.record_quorum_loss();
     } else if (!quorum_time_) {
       quorum_time_ = get_time();
     }
@@ -83,8 +84,8 @@ Task<> Membership::supervise() {
     report_outage();
     publish_view();
     const bool is_steady = get_lost_members().is_empty() && !table_.has_copy();
-    co_await sessions_.changed.wait(ticket, get_time() + (is_steady ? lag_monitor_.get_check_interval()
-                                                                    : context_.options.checkpoint_interval));
+    co_await sessions_.changed.wait(
+        ticket, get_time() + (is_steady ? lag_monitor_.get_check_interval() : context_.options.checkpoint_interval));
   }
 }
 
@@ -163,7 +164,8 @@ void Membership::evict_lagging_member() {
     if (slot >= table_.state.slots.size() || !table_.has_session(slot)) continue;
     if (!table_.state.slots[slot].is_out_of_sync && !table_.check_failure_budget(slot).ok()) continue;
     table_.record_out_of_sync(slot);
-    connector_.evict_disk(slot, fmt::format("writes take more than {:.1f} s", to_seconds(lag_monitor_.get_lag(slot, get_time()))));
+    connector_.evict_disk(
+        slot, fmt::format("writes take more than {:.1f} s", to_seconds(lag_monitor_.get_lag(slot, get_time()))));
     context_.counters.evictions.add();
     context_.emit_event(EventSeverity::kWarning, "member_slow", "disk {} is too slow and is left out for {} s",
                         table_.state.slots[slot].address, to_seconds(context_.options.absence_timeout));

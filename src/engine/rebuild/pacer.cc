@@ -119,7 +119,8 @@ bool Pacer::has_capacity(uint64_t byte_count) const {
           static_cast<double>(in_flight_bytes_) + static_cast<double>(byte_count) / 2 < in_flight_limit_);
 }
 
-Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, bool is_scrub, std::function<bool()> is_cancelled) {
+Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, bool is_scrub,
+                                                       std::function<bool()> is_cancelled) {
   if (!has_windows()) started_.notify_all();
   const uint64_t call_index = call_count_++;
   co_await served_.wait_until([&] { return served_count_ == call_index; });
@@ -285,8 +286,7 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
   const bool is_load_light = static_cast<double>(monitor_.get_request_count()) <
                              kMinRequestCount * to_seconds(get_time() - interval.start_time) / to_seconds(kMinInterval);
   bool may_increase_fast = true;
-  if (const std::optional<MeanLatencies> means = monitor_.get_means();
-      means && base_duration_ && is_load_light) {
+  if (const std::optional<MeanLatencies> means = monitor_.get_means(); means && base_duration_ && is_load_light) {
     const double allowed_delay =
         std::max(to_seconds(goal), (kBaselineFactor * tolerance - 1) * to_seconds(means->baseline));
     const double target = to_seconds(means->baseline) + allowed_delay / 2;

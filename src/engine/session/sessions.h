@@ -77,6 +77,9 @@ class Sessions {
   // ends at `deadline` have passed. The last quarter is for the transfer of payloads, which the client's bound
   // includes.
   bool try_expire_request(TimePoint deadline, TimePoint now, bool is_blocked) {
+    // Sessions that end and restart between two calls would otherwise hide every outage from the request.
+    const bool was_blocked = now < quorum_loss_time_.load() + 2 * context_.timeouts.expiry_check_interval;
+    is_blocked |= was_blocked;
     if (!is_blocked || now < get_expiry_time(deadline)) return false;
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
@@ -96,6 +99,7 @@ class Sessions {
   void report_full_journal() { change_outage_state(OutageState::kFailingFast, OutageState::kJournalFull); }
   // The control thread reports whether the set is in service with more than p members lost.
   void set_outage(bool is_outage);
+  void record_quorum_loss() { quorum_loss_time_ = get_time(); }
   // Notifier::wait_until() for a request.
   template <typename Predicate, typename BlockedPredicate>
   Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline,
@@ -153,6 +157,7 @@ class Sessions {
   std::vector<Slot> slots_;
   std::atomic<uint64_t> connected_slots_ = 0;
   std::atomic<OutageState> outage_state_ = OutageState::kNone;
+  std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();
   SessionId last_session_id_ = kNoSession;
 };
 
