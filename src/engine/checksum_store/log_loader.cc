@@ -50,7 +50,7 @@ class LogLoader {
   Task<bool> read_chunk(Channels& channels, uint64_t begin, uint64_t end, Chunk& chunk) {
     std::vector<RowRead> rows(end - begin);
     for (uint64_t sequence = begin; sequence < end; ++sequence) rows[sequence - begin] = make_read(sequence);
-    for (const RowRead& row : rows) forget_media_errors(row.row);
+    for (const RowRead& row : rows) remove_repairable_marks(row.row);
     rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
@@ -133,11 +133,12 @@ class LogLoader {
   }
 
   // No window runs during the load, so the loader itself reads the blocks again without which a row is undecodable.
-  void forget_media_errors(uint64_t row) {
+  // Their stamps reveal the wrong ones.
+  void remove_repairable_marks(uint64_t row) {
     const BitMask invalid_members = array_.validity.get_invalid_members(row);
     if ((array_.sessions.get_connected_members() - invalid_members).get_count() >= layout_.data_count) return;
     for (const uint32_t member : invalid_members) {
-      if (array_.validity.has_mark(member, RowMark::kUnreadable, row))
+      if (array_.validity.has_mark(member, RowMark::kRepairable, row))
         array_.validity.remove_mark(member, RowMark::kRepairable, row);
     }
   }
