@@ -61,7 +61,7 @@ Result<SetStatus> wait_for_healthy_set(Testbed& testbed) {
     const SetStatus& status = controller->status;
     testbed.detect_spare_activation(status);
     const history::Timestamp now = testbed.get_writer().get_time();
-    if (!is_healthy(status)) unhealthy_time = now;
+    if (!is_healthy(status) || (status.bad_block_count > 0 && now < testbed.bad_block_deadline)) unhealthy_time = now;
     if (now > unhealthy_time + kHealthyDuration) {
       if (status.bad_block_count > 0) {
         return make_error(ErrorCode::kDataLoss, "the set has {} bad blocks", status.bad_block_count);

@@ -83,6 +83,9 @@ class Testbed {
   // Makes the spare the newest disk of the member that `status` shows on it.
   void detect_spare_activation(const SetStatus& status);
 
+  // Until then the controller may not have read the blocks of transient media errors again.
+  history::Timestamp bad_block_deadline{};
+
  private:
   Status apply_node_fault(const ClusterNode& node, NodeFault previous_fault, NodeFault fault, Duration latency) const;
   bool is_unreachable(const Member& member) const;

@@ -8,6 +8,9 @@
 namespace ecvol::campaign {
 namespace {
 
+// The controller reads a bad block again at least every 16 s. The rest is for that pass.
+constexpr Duration kBadBlockRetryTimeout = 20s;
+
 // Returns "OFFSET LENGTH" of `row_count` rows.
 std::string draw_rows(const Layout& layout, uint64_t row_count, Random& random) {
   const uint64_t first_row = random.draw_between(0, layout.get_row_count() - row_count);
@@ -67,6 +70,7 @@ Status FaultInjector::add_transient_media_errors() {
   if (random_.draw_chance(50)) ECVOL_RETURN_IF_ERROR(start_scrub());
   std::this_thread::sleep_for(random_.draw_duration(200ms, 2s));
   for (const size_t index : indexes) ECVOL_RETURN_IF_ERROR(restore_node(get_newest_disk(index)));
+  testbed_.bad_block_deadline = testbed_.get_writer().get_time() + kBadBlockRetryTimeout;
   return Status{};
 }
 
