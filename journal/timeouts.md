@@ -25,3 +25,6 @@ reply, beside one dead and one slow disk of a 4+1 set. The five old seeds pass, 
 A missing case of the rule would now be a hang, and no longer an error. The model's case for journal space, a refused rejournaling, was too narrow: undestageable blocks
 can also fill `max_journal_bytes`, or the segments between the tenants' threshold and their own. So a write is also blocked when it has been refused for an absence timeout
 in which the set held nothing but such blocks.
+
+The first version counted a pause of the controller toward a request's age. Campaigns 1 and 85003 then failed: a controller that had been deposed during a pause of over 3.4 s
+lost its sessions 0.1 s before it read the new term, and failed every old and new request meanwhile. A pause now counts only during an outage that the controller already knew of.

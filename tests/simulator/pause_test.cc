@@ -93,5 +93,40 @@ TEST(PauseDuringOutageTest, DoesNotPostponeTheError) {
   set.verify_set();
 }
 
+// The resumed controller loses its sessions before it reads the new term. An error would reach the guest, whereas
+// kAborted makes the client reconnect to the successor.
+TEST(PauseWithTakeoverTest, AbortsRequestsAndFailsNone) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    TestSet set(4, 2, seed);
+    VolumeModel& volume = set.create_full_volume();
+    Node& old_node = set.get_node();
+    std::vector<std::shared_ptr<std::optional<Status>>> results;
+    for (uint64_t index = 0; index < 32; ++index) {
+      const RequestType type = index % 2 == 0 ? RequestType::kRead : RequestType::kWrite;
+      results.push_back(set.start_request(volume, {type, index * kBlockSize, kBlockSize}));
+      set.run_for(10us);
+    }
+    set.get_cluster().set_controller_paused(old_node, true);
+    set.start_controller();
+    set.wait_for_state(SetState::kHealthy);
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+      disk.reset_connections();
+      disk.set_delay_function([](const OperationInfo&) { return Duration(5ms); });
+    }
+    set.run_for(1s);
+    set.get_cluster().set_controller_paused(old_node, false);
+    set.run_for(1s);
+    size_t aborted_count = 0;
+    for (const auto& result : results) {
+      ASSERT_TRUE(result->has_value());
+      aborted_count += absl::IsAborted(**result) ? 1 : 0;
+      EXPECT_TRUE((*result)->ok() || absl::IsAborted(**result)) << **result;
+    }
+    EXPECT_GT(aborted_count, 0);
+    set.verify_set();
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -11,7 +11,18 @@ Sessions::Sessions(Context& context, Validity& validity)
   context.scope.watch(session_changed);
 }
 
+// A controller that was deposed during a pause loses its sessions before it reads the new term. Its requests must last
+// until then, so that their clients reconnect to the successor and get no error (P7).
+Duration Sessions::get_pause_before_outage(TimePoint deadline, TimePoint now) const {
+  // The heartbeats end when the scope stops.
+  if (context_.scope.is_stopped()) return {};
+  const TimePoint start_time = deadline - context_.options.io_timeout;
+  return pause_detector.get_paused_duration(start_time, now) -
+         pause_detector.get_paused_duration(std::max(start_time, std::min(outage_start_time_.load(), now)), now);
+}
+
 void Sessions::set_outage(bool is_outage) {
+  outage_start_time_ = is_outage ? std::min(outage_start_time_.load(), get_time()) : kNoDeadline;
   if (is_outage) {
     change_outage_state(OutageState::kNone, OutageState::kWaiting);
   } else {

@@ -81,6 +81,7 @@ class Sessions {
     const bool was_blocked = now < quorum_loss_time_.load() + 2 * context_.timeouts.expiry_check_interval;
     is_blocked |= was_blocked;
     if (!is_blocked || now < get_expiry_time(deadline)) return false;
+    if (now < get_expiry_time(deadline) + get_pause_before_outage(deadline, now)) return false;
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
   }
@@ -147,6 +148,8 @@ class Sessions {
   };
 
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
+  // The time in which the controller was paused during a request, and did not yet know of an outage.
+  Duration get_pause_before_outage(TimePoint deadline, TimePoint now) const;
   void change_outage_state(OutageState expected, OutageState next) {
     outage_state_.compare_exchange_strong(expected, next);
   }
@@ -158,6 +161,7 @@ class Sessions {
   std::atomic<uint64_t> connected_slots_ = 0;
   std::atomic<OutageState> outage_state_ = OutageState::kNone;
   std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();
+  std::atomic<TimePoint> outage_start_time_ = kNoDeadline;
   SessionId last_session_id_ = kNoSession;
 };
 
