@@ -12,6 +12,8 @@ constexpr size_t kMaxRunningBatchCount = 4;
 constexpr size_t kMaxHelpedBatchCount = 6;
 constexpr size_t kMaxBatchBlockCount = 640;
 constexpr Duration kRetryDelay = 10ms;
+constexpr Duration kUtilizationSampleInterval = 5ms;
+constexpr double kSaturatedUtilization = 0.9;
 
 // Two intents fit the journal's window of records in flight.
 size_t get_max_row_count(const Context& context) {
@@ -55,8 +57,14 @@ bool Destager::should_offload() const {
 }
 
 // The destage threads then need all their time for the intents and the home writes, and helpers take every batch.
-bool Destager::are_home_writers_behind() const {
-  return budget_.is_overloaded(context_.options) &&
+// Unsettled writes may also be waiting for the disks, and an idle destage thread must then keep its batches.
+bool Destager::are_home_writers_behind() {
+  if (const Duration elapsed = get_time() - sample_time_; elapsed >= kUtilizationSampleInterval) {
+    const Duration total = intent_journal_.get_executor().get_occupied_duration();
+    is_thread_saturated_ = total - std::exchange(occupied_duration_, total) > kSaturatedUtilization * elapsed;
+    sample_time_ += elapsed;
+  }
+  return is_thread_saturated_ && budget_.is_overloaded(context_.options) &&
          budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 4;
 }
 

@@ -49,7 +49,7 @@ class Destager {
 
   bool is_urgent() const;
   bool should_offload() const;
-  bool are_home_writers_behind() const;
+  bool are_home_writers_behind();
   TimePoint get_due_time() const;
   bool try_reserve_intent(uint64_t block_count);
   bool try_start_batch(TimePoint now);
@@ -87,6 +87,10 @@ class Destager {
   const std::vector<Channels*> helper_channels_;
   Executor& executor_;
   const JournalFloors floors_;
+  // The last sample of the intent's executor.
+  TimePoint sample_time_;
+  Duration occupied_duration_{};
+  bool is_thread_saturated_ = false;
   const uint32_t lane_;
   const size_t max_row_count_;
   const uint64_t reserved_block_count_;  // For one intent.
