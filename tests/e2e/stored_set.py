@@ -139,9 +139,15 @@ def edit_slots(image, edit_slot):
     return b"".join(slots) + image[2 * SLOT_SIZE:]
 
 
+def list_addresses(superblock):
+    disks = superblock.slots + [alternate.disk for alternate in superblock.alternates]
+    drives = superblock.former_drives + superblock.spare_drives
+    return [disk.address for disk in disks] + [address for address, *_ in drives] + superblock.spare_addresses
+
+
 def remove_addresses(images):
     """Makes the recorded addresses missing paths, so that a controller connects only to the disks that it is given."""
-    addresses = {slot.address for image in images for slot in read_superblock(image).slots}
+    addresses = {address for image in images for address in list_addresses(read_superblock(image))}
 
     def edit_slot(slot):
         for index, address in enumerate(sorted(addresses)):
@@ -166,6 +172,9 @@ def check_crash_state(reader, format_version):
         assert checksum_reader.stamps and checksum_reader.entries
         assert reader.witnessed_rows
         assert reader.state.slots[CORRUPTED_MEMBER].checksum_error_count > 0
+    if format_version >= 3:
+        assert reader.state.hash_secret and reader.state.rotates_lanes
+        assert [alternate.member for alternate in reader.state.alternates] == [REBUILDING_MEMBER]
 
 
 @cache

@@ -14,7 +14,7 @@ from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT,
                         check_crash_state, crash_during_rebuild, create_volumes, edit_slots,
                         get_expected_volumes, load_images, read_images, read_volumes, start_on_images)
 
-FROZEN_VERSIONS = [1, 2]
+FROZEN_VERSIONS = [1, 2, 3]
 UNKNOWN_FORMATS = [(4, 0, "format version 4"), (1, 0x40, "feature flags 0x40")]
 
 
@@ -57,8 +57,9 @@ def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, version):
     assert reader.list_wrong_entries(range(0, reader.rows[0], 5)) == []
 
 
-def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_cluster):
-    images = load_images(2)
+@pytest.mark.parametrize("version, expected_events", [(2, ["checksums_complete"]), (3, [])])
+def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_cluster, version, expected_events):
+    images = load_images(version)
     expected_counts = [slot.checksum_error_count for slot in SetReader(images).state.slots]
     cluster = start_on_images(start_cluster, images)
     cluster.run_verb("restart", "controller0")
@@ -75,7 +76,7 @@ def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_c
     cluster.run_admin("scrub", "start", "--wait")
     assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == expected_counts
     event_types = [event_type for event_type in list_event_types(cluster) if event_type.startswith("checksum")]
-    assert event_types == ["checksums_complete"]
+    assert event_types == expected_events
 
 
 @pytest.mark.parametrize("version", FROZEN_VERSIONS)
