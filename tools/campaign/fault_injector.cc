@@ -172,7 +172,12 @@ Status FaultInjector::finish_episode() {
   }
   // A disk that goes on losing writes may never be in sync.
   if (has_corruption_) ECVOL_RETURN_IF_ERROR(clear_disk_faults());
-  const Result<SetStatus> status = has_corruption_ ? scrub_set(testbed_) : wait_for_healthy_set(testbed_);
+  Result<SetStatus> status = has_corruption_ ? scrub_set(testbed_) : wait_for_healthy_set(testbed_);
+  // A scrub counts the rows that more than p members could not read at that time. The next one must find none.
+  if (std::exchange(has_transient_errors_, false) && !has_corruption_ && status.ok() &&
+      status->scrub.corrupt_row_count > 0) {
+    status = scrub_set(testbed_);
+  }
   if (!status.ok()) return status.status();
   ECVOL_RETURN_IF_ERROR(remove_spare());
   if (has_corruption_) {

@@ -83,6 +83,7 @@ class FaultInjector {
   bool has_paused_controller_ = false;
   bool has_scrub_ = false;
   bool has_media_errors_ = false;
+  bool has_transient_errors_ = false;
   bool has_corruption_ = false;
 };
 

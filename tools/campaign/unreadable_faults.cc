@@ -65,6 +65,7 @@ Status FaultInjector::add_transient_media_errors() {
   random_.shuffle_elements(indexes);
   indexes.resize(testbed_.get_parity_count() + 1);
   const std::string command = "media-error " + draw_large_range(testbed_.get_first_superblock().layout, random_);
+  has_transient_errors_ = true;
   testbed_.log_fault("transient_media_errors", fmt::format("members {}: {}", fmt::join(indexes, ", "), command));
   for (const size_t index : indexes) ECVOL_RETURN_IF_ERROR(make_unreadable(index, command));
   if (random_.draw_chance(50)) ECVOL_RETURN_IF_ERROR(start_scrub());
