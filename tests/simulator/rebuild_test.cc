@@ -322,6 +322,18 @@ TEST(RebuildTest, CaughtUpRowsAreDurable) {
   }
 }
 
+TEST(RebuildTest, ScrubStartsDuringTheSwitchToACopy) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(2, 1), 200ms));
+  set.create_full_volume();
+  set.replace_member(0);
+  set.get_disk(1).set_delay_function([](const OperationInfo&) { return Duration(15ms); });
+  set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+  set.get_disk(1).set_delay_function(nullptr);
+  ASSERT_EQ(set.get_status().state, SetState::kHealthy);
+  set.complete_scrub();
+  set.verify_set();
+}
+
 TEST(RebuildTest, DiskThatDiesDuringTheSwitchToACopyLeavesTheSetInService) {
   for (const auto& [data_count, parity_count] : {std::pair{2U, 1U}, {4U, 2U}}) {
     TestSet set(limit_rebuild_rate(make_cluster_options(data_count, parity_count), 200ms));

@@ -109,7 +109,13 @@ Task<bool> Walker::advance_scrub() {
 
 Task<Status> Walker::start_scrub(uint64_t unix_seconds) {
   ScrubRecord& scrub = membership_.get_scrub_record();
-  if (const BitMask lost = membership_.get_lost_members(); !lost.is_empty()) {
+  // The status shows a member as in sync while it switches to its finished copy. The scrub waits for its session.
+  const std::shared_ptr<const MembershipView> view = membership_.get_view();
+  BitMask lost = array_.sessions.out_of_sync_members.load();
+  for (const uint32_t member : membership_.get_lost_members()) {
+    if (!view->slots[member].member.is_in_state(ConnectionState::kSwitching)) lost.insert(member);
+  }
+  if (!lost.is_empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} is not in sync; a scrub needs every member",
                          *lost.begin());
   }
