@@ -328,6 +328,60 @@ Parts of the fix were reverted singly, and `FailingDiskTest.*` and the two new `
 
 `P5-complete` still removes two guards. `Channels::connect_channel` still decides by the error code, so by the code a handshake's timeout counts as a lost connection.
 
+## The check of version 3.0.0
+
+It checked P1 to P7 and the single writer, first at cc6e770 and its next commits, and then at 15246b2. **No run returned wrong data. At 15246b2 no block was lost,
+but 13 of 20 campaigns failed.** They ran ten at a time beside builds, with no idle CPU and a load average of 140 to 250, so they do not test the time bounds.
+
+### Across machines
+
+`scripts/record-machines record DIR HOST HOST` ran against 10+2 members on 13 disk machines, with the shipped HAProxy configuration. Each cell has cc6e770, then 15246b2.
+
+| Options | Faults | Slowest reply | Result |
+|---|---|---|---|
+| `--duration 260s --max-failovers 2` | A rebuild on links of 1 Gbit/s; power loss of a disk, the replacement and the active controller; partitions of one and two disks and of either controller | 2.5 s, 1.9 s | Both pass, with no error and two failovers. The rebuild resumed, and took 101 s and 99 s. |
+| `--duration 200s --max-failovers 1 --volumes 4 --max-request-size 1MiB` | 10% packet loss at two disks, the client and the controller in turn; a proxy 60 to 80 ms away; one power loss of the controller | 3.3 s, 3.3 s | No violation, no error and one failover. **Both exit 1**, because HAProxy also marked the active controller as down once, after its checks had timed out. |
+| `--duration 110s --max-failovers 3 --volumes 4 --beyond-parity` | Three disks cut off, with a proxy 40 to 50 ms away; power loss of all storage machines, of which two disks return late | 3.4 s, 3.4 s | Both pass. Errors occurred only during the cut. |
+
+Meanwhile `qemu-io` wrote with the printed settings on two more hosts. A live writer kept its volume through both failovers. A cut-off writer lost it
+after 5.2 s to another label, and at once to its own label. All its later writes failed, also after a failover.
+
+### Unreadable sectors during a double rebuild
+
+On a 4+2 set under `history record`, eight blocks of a survivor got a fault of `ecvol-disk control`. These rows have p + 1 losses, which `history check` cannot know,
+so it exits 1. Each failed request was therefore compared with `ecvol bad-block list`.
+
+| Fault | Result |
+|---|---|
+| `media-error` or `io-error`, permanent | Only requests that overlap a bad block fail. |
+| `io-error` for 25 s | The same. The blocks return with the retry after 64 s. |
+| `media-error` for 25 s | **Two blocks were lost**, because a small write to their row replaced the unreadable parity. Fixed by 3c5bb30. |
+| `read-timeout` for 25 s | **Open.** The journal fills while a window waits for the sector, and each end of the session expires the old requests. In two runs, 133 and 179 requests failed, and 54 and 123 took over 5 s. |
+
+### Campaigns
+
+The command is `ecvol-bench campaign DIR --seed SEED OPTIONS`. The first nine had the seeds 91001 to 91008 and [85003](#open-at-887ed7a), and seven passed.
+The stall of 85003 did not recur, but that run stopped early, after 474 s.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 85003 | 142 `unexpected_error` | A controller that was [deposed during a pause](timeouts.md) failed its requests. Fixed by 15246b2. |
+| 85003 | 24 bad blocks | The campaign looked before their retry, and all returned on a copy of the disks. It now waits for 20 s after transient errors. |
+| 91002 | `checkpoint_regression`; 3 `late_reply` | The recorder forgot an injected reset when a replacement became a copy's target (fixed by 7377da3). A 32 MiB write took 6.7 s on the overloaded machine. |
+
+Seeds 92001 to 92020 ran once at 15246b2, on sets from 2+1 to 10+2, five with spares and five on loop devices: 1,825 faults, 1,954,091 reads and 1,667,633 writes.
+Five stopped before their final read-back.
+
+| Seeds and options | Failure | Cause |
+|---|---|---|
+| 92002 (`--data 10 --disk-size 128MiB`), 92014 (`--data 2 --parity 1 --volumes 2`) | A scrub found corrupt rows | It counted the rows of injected transient errors, which all returned. The campaign now requires a clean second scrub. |
+| 92001, 92003 | A scrub was refused | A member was switching to its finished copy, which the status shows as healthy. Fixed by 742fe53. |
+| 92001 (the options of 85003, with 100 faults), 92011 (`--rate 2000 --max-request-size 1MiB`) | 20 `unexpected_error` | **Open, cause unknown.** Requests timed out for about 20 s after transient media errors, once after a takeover and once during a double rebuild. Two directed runs, with and without a restart, recovered within 3 s. |
+| 92006 (`--data 4 --parity 3 --spare-timeout 2s`) | 1,434 `unexpected_error` | **Open.** A stalled, closed connection still counted as alive after 1 s, so its client was fenced as a `duplicate_writer` for the load's last 11 s. |
+| 92001, 92002, 92004 to 92007, 92009, 92016, 92017 | 171 `late_reply`, of up to 6.2 s, and 10.8 s in 92005 | Probably the overload. In six of the runs the first one was a request of 11 to 32 MiB. |
+| 92005 | A scrub had not ended 120 s after the last fault | Probably the overload. Other episodes took up to 97 s to end. |
+| 92020 | `service_not_resumed` after 10.5 s | Three takeovers beside a hung drive. The first two terms were killed within 0.7 s of their recovery. |
+
 ## Results of earlier commits
 
 All runs shared a 32-core AMD EPYC virtual machine with builds and other tests. The disks were files in `/dev/shm`.
