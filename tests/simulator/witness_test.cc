@@ -226,6 +226,32 @@ TEST(WitnessTest, RowThatLacksMoreThanPMembersLosesNothingWhenTheyReturn) {
   set.verify_set();
 }
 
+// The dead member's block can be decoded only from an old parity and the old content of the changed block.
+TEST(WitnessTest, ReplayWaitsForUnreadableBlocksThatAReplacedMemberNeeds) {
+  for (const uint32_t unreadable_position : {0U, kFirstParity}) {
+    for (const bool is_permanent : {false, true}) {
+      RowSet set;
+      for (const uint32_t position : {kFirstParity, kSecondParity}) set.delay_row_writes(position);
+      set.write_position(0);
+      set.cut_power();
+      set.set_powered({1, kSecondParity}, false);
+      set.get_row_disk(unreadable_position).add_read_fault(set.home.disk_block, 1, {});
+      set.restart_controller();
+      for (const uint32_t position : {1U, kSecondParity}) set.replace_member(set.get_member(position));
+      set.run_for(is_permanent ? 55s : 2s);  // irreversible_loss_delay is 50 s.
+      EXPECT_EQ(set.read_blocks(set.volume, kBlock), Status());
+      if (is_permanent) {
+        EXPECT_GT(set.get_status().bad_block_count, 0);
+        set.write_position(1);
+      }
+      set.get_row_disk(unreadable_position).clear_read_faults();
+      set.run_for(4s);
+      ASSERT_EQ(set.get_status().bad_block_count, 0);
+      set.verify_set();
+    }
+  }
+}
+
 // Returns the time for which the stop refuses clients.
 Duration measure_failing_stop(TestSet& set) {
   const TimePoint start_time = set.get_scheduler().get_time();

@@ -70,6 +70,8 @@ class Array {
   Overlay overlay;
   RowLocks locks;
   UndeterminedRows undetermined_rows;
+  // Until then a row whose replay needs an unreadable block stays undetermined (W4).
+  const TimePoint unreadable_replay_deadline = get_time() + context.timeouts.irreversible_loss_delay;
   // Rows with an intact codeword that have no entries, and no longer hold up their computation or a destage.
   SharedRowSet expired_losses{context.layout.get_row_count()};
   // When a window last wrote a placeholder, or else the start of the term.

@@ -1,4 +1,4 @@
-// The rows that a crash left half written, and whose replay waits for a member (W4).
+// The rows that a crash left half written, and whose replay waits for a member or an unreadable block (W4).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -35,6 +35,7 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
     ParitySolver solver;
     BitMask received{};  // Both hold positions.
     BitMask unreadable{};
+    std::array<SessionId, kMaxMemberCount> error_session_ids{};  // By position in `unreadable`.
     bool has_new_blocks = false;
   };
 
@@ -100,7 +101,14 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
   BitMask get_unread_positions(const Row& row) const {
     const uint64_t array_row = row.content.update.row;
     const BitMask valid = layout_.get_all_members() - array_.validity.get_invalid_members(array_row);
-    return layout_.get_positions(array_row, valid) - row.received - row.unreadable;
+    // No window reads an undetermined row, so its unreadable blocks are read again here. The witnesses check them (W3).
+    const BitMask retried = array_.undetermined_rows.contains(array_row) ? get_unreadable_positions(row) : BitMask{};
+    return (layout_.get_positions(array_row, valid) | retried) - row.received - row.unreadable;
+  }
+
+  BitMask get_unreadable_positions(const Row& row) const {
+    return row.unreadable |
+           array_.get_marked_positions(row.content.update.row, layout_.get_all_members(), RowMark::kUnreadable);
   }
 
   void submit_read(uint32_t member, std::span<const uint32_t> row_indexes) {
@@ -130,7 +138,7 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
       const uint32_t position = layout_.get_position(array_row, member);
       if (absl::IsDataLoss(status) && row_indexes.size() == 1) {
         row.unreadable.insert(position);
-        array_.report_media_error(array_row, member, array_.overlay.get_version(array_row, position), session_id);
+        row.error_session_ids[position] = session_id;
       }
       if (!status.ok()) continue;
       row.solver.add_stored_block(position, std::move(io.blocks[index]));
@@ -143,6 +151,28 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
   // tell which, so the parity is kept until their members return or are replaced (A5).
   bool needs_disconnected_member(const Row& row) const {
     return !row.solver.choose_reads(get_unread_positions(row)).is_empty();
+  }
+
+  // Whether an invalid data block can be decoded only when unreadable blocks return. That may need the old content of
+  // the changed blocks, which the row's publication overwrites (A7).
+  bool needs_unreadable_block(const Row& row) const {
+    const RowUpdate& update = row.content.update;
+    const BitMask unsolved = row.solver.get_unsolved_parities();
+    const BitMask unreadable = get_unreadable_positions(row) - row.received;
+    if (unsolved.is_empty() || unreadable.is_empty() || get_time() >= array_.unreadable_replay_deadline) return false;
+    BitMask known = (row.received & layout_.get_data_positions()) | (update.witnessed_parities - unsolved);
+    for (const PositionBlock& content : update.blocks) {
+      if (content.position < layout_.data_count) known.insert(content.position);
+    }
+    return known.get_count() < layout_.data_count && !(known | unreadable).contains_all(layout_.get_data_positions());
+  }
+
+  void report_media_errors(const Row& row, BitMask positions) {
+    const uint64_t array_row = row.content.update.row;
+    for (const uint32_t position : positions) {
+      array_.report_media_error(array_row, layout_.get_member(array_row, position),
+                                array_.overlay.get_version(array_row, position), row.error_session_ids[position]);
+    }
   }
 
   // Lets readers decode an undetermined row from its solved parity (P7). Nothing writes these blocks home, and the
@@ -160,10 +190,13 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
 
   std::optional<RecoveredRow> finish_row(Row& row) {
     if (context_.scope.is_stopped()) return std::nullopt;
-    if (needs_disconnected_member(row)) {
+    if (needs_disconnected_member(row) || needs_unreadable_block(row)) {
+      // add_row() would discard the witness of an invalid parity, and the replay rewrites these blocks anyway.
+      report_media_errors(row, row.unreadable - row.content.update.witnessed_parities - row.content.changed);
       publish_solved_blocks(row);
       return std::nullopt;
     }
+    report_media_errors(row, row.unreadable);
     context_.counters.recovered_witnessed_rows.add();
     if (!row.content.changed.contains_all(row.received & layout_.get_data_positions()))
       context_.counters.reread_witnessed_rows.add();

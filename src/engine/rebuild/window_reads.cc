@@ -56,6 +56,8 @@ Task<> Window::start_round(BitMask failed_members) {
     row.is_allocated = state == ExtentState::kAllocated || (state == ExtentState::kFree && reads_free_rows);
     if (!row.is_allocated) continue;
     allocated_rows.push_back(row.row);
+    // A media error would invalidate a parity that the row's replay still needs (W4).
+    if (array_.undetermined_rows.contains(row.row)) continue;
     const WindowRow& blocks = reader_->get_row(index);
     const BitMask unread = blocks.get_unread_positions() & blocks.valid;
     const BitMask preferred = unread & layout_.get_positions(row.row, members);
