@@ -70,6 +70,35 @@ TEST_F(UncachedTableTest, PLossesInEveryRowCostNoChecksum) {
 }
 
 // The tenant fails the run at a wrong answer.
+TEST_F(UncachedTableTest, MergeWaitsForReconnectingMembersBesideACorruptBlock) {
+  const uint64_t first_row = geometry.get_array_row(layout, geometry.log_row_count);
+  std::optional<uint64_t> merged_row;
+  // Only a merge reads both rows of a region, because the writes of full rows need no entry.
+  set.get_disk(2).set_delay_function([&](const OperationInfo& operation) {
+    const uint64_t first_block = layout.get_row_offset(first_row) / kBlockSize;
+    if (merged_row || operation.operation != DiskOperation::kRead || operation.block_count != 2 ||
+        operation.first_block < first_block)
+      return Duration();
+    merged_row = first_row + operation.first_block - first_block;
+    return Duration(500us);
+  });
+  for (uint64_t index = 0; !merged_row; ++index) {
+    ASSERT_LT(index, 10'000);
+    const uint64_t length = 64 * kKiB;
+    set.start_request(volume, {RequestType::kWrite, index % (volume.size / length) * length, length});
+    set.get_scheduler().run_until([&] { return merged_row.has_value(); }, 2ms);
+  }
+  corrupt_block(2, merged_row.value());
+  for (const uint32_t member : {0, 1}) set.get_disk(member).power_off();
+  set.run_for(3ms);
+  for (const uint32_t member : {0, 1}) set.get_disk(member).power_on();
+  set.set_delay_function(nullptr);
+  set.run_for(1s);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_complete"], 0) << "entries were recomputed";
+  set.complete_scrub();
+  set.verify_set();
+}
+
 TEST_F(UncachedTableTest, RowWithinPLossesGivesNoWrongAnswerAfterTheTableIsLost) {
   set.crash_controller();
   for (uint64_t row = get_volume_rows().end; row < layout.get_row_count(); ++row) {

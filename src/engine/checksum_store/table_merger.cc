@@ -15,6 +15,13 @@ constexpr uint64_t kMaxConcurrentMergeCount = 16;
 uint32_t get_next_copy(Stamp stamp) {
   return stamp.is_empty() ? 0 : 1 - stamp.get_copy();
 }
+
+std::vector<SessionId> list_session_ids(const Array& array) {
+  std::vector<SessionId> ids;
+  for (const uint32_t member : array.context.layout.get_all_members())
+    ids.push_back(array.sessions.get_session_id(member));
+  return ids;
+}
 }  // namespace
 
 TableMerger::TableMerger(Array& array, std::vector<Channels*> channels, ChecksumLog& log)
@@ -142,6 +149,24 @@ Task<> TableMerger::commit_step(std::unique_ptr<Step> step, std::optional<uint64
   if (discard_count) table_.finish_discards(*discard_count);
 }
 
+Task<bool> TableMerger::read_old_blocks(Channels& channels, std::vector<TableBlockId> ids, TableBlocks& blocks) {
+  Context& context = array_.context;
+  const Sessions& sessions = array_.sessions;
+  // The merge makes the loss of a block final, so members that are reconnecting get `absence_timeout` to return.
+  TimePoint damage_deadline = kNoDeadline;
+  do {
+    const std::vector<SessionId> session_ids = list_session_ids(array_);
+    const RowReadOptions options{.deadline = context.get_io_deadline(), .waits_for_members = true};
+    if (!co_await read_table_blocks(array_, channels, ids, options, blocks)) continue;
+    std::erase_if(ids, [&](const TableBlockId& id) { return static_cast<bool>(blocks.at(id.index).block); });
+    const bool has_reconnecting_member = list_session_ids(array_) != session_ids ||
+                                         !sessions.out_of_sync_members.load().contains_all(sessions.get_lost_members());
+    damage_deadline = std::min(damage_deadline, get_time() + context.options.absence_timeout);
+    if (ids.empty() || !has_reconnecting_member || get_time() >= damage_deadline) co_return true;
+  } while (co_await context.scope.sleep_for(context.options.reconnect_grace));
+  co_return false;
+}
+
 Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
   const uint64_t region = merge.region;
   const Context& context = array_.context;
@@ -152,10 +177,7 @@ Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
   while (!old_stamp.is_empty() && ids.size() < block_count)
     ids.push_back(table_.get_block_id(region * block_count + ids.size(), old_stamp));
   TableBlocks blocks;
-  while (!co_await read_table_blocks(array_, channels, ids,
-                                     {.deadline = context.get_io_deadline(), .waits_for_members = true}, blocks)) {
-    if (!co_await array_.context.scope.sleep_for(context.options.reconnect_grace)) co_return;
-  }
+  if (!co_await read_old_blocks(channels, ids, blocks)) co_return;
 
   std::vector<uint32_t> entries(block_count * block_entry_count, old_stamp.is_empty() ? 0 : kLostEntry);
   for (size_t index = 0; index < ids.size(); ++index) {

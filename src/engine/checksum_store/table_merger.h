@@ -40,6 +40,8 @@ class TableMerger {
   void mark_region_allocated(uint64_t region);
   // Takes the step's regions one by one. Several of these run together while the merge is behind.
   Task<> visit_regions(Step& step);
+  // Returns false if the scope stops. A block that is lost for good is empty in `blocks`.
+  Task<bool> read_old_blocks(Channels& channels, std::vector<TableBlockId> ids, TableBlocks& blocks);
   Task<> merge_region(Channels& channels, RegionMerge& merge);
   // `discard_count` is set if the step replaces the last of that many discarded rows.
   Task<> commit_step(std::unique_ptr<Step> step, std::optional<uint64_t> discard_count);
