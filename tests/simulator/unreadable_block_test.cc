@@ -43,6 +43,18 @@ class UnreadableBlockWithoutChecksumsTest : public UnreadableBlockTest {
   UnreadableBlockWithoutChecksumsTest() : UnreadableBlockTest(remove_checksums(make_cluster_options(4, 2))) {}
 };
 
+TEST_F(UnreadableBlockWithoutChecksumsTest, PartialWriteDoesNotWaitForASectorThatNeverAnswers) {
+  const Home home = set.find_home(volume, 0);
+  set.get_disk((home.member_index + 1) % layout.get_member_count())
+      .add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
+  const auto result = set.start_request(volume, {RequestType::kWrite, 0, 512});
+  set.run_for(set.get_cluster().get_options().engine.absence_timeout / 2);
+  EXPECT_EQ(*result, Status());
+  clear_read_faults();
+  set.run_for(1s);
+  set.verify_set();
+}
+
 TEST_F(UnreadableBlockTest, BlocksOfThreeMembersReturnAfterARestart) {
   for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
   EXPECT_EQ(count_failed_reads(), 2 * kRowCount);

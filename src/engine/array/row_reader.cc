@@ -28,7 +28,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   Task<std::vector<RowRead>> run() {
     while (!array_.context.scope.is_stopped()) {
       const TimePoint now = get_time();
-      ++round_;
+      if (++round_ == 1) start_time_ = now;
       round_request_count_ = 0;
       const uint64_t load_ticket = array_.checksums_loaded.get_ticket();
       const Outcome outcome = advance_rows(now);
@@ -88,6 +88,15 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
             channels_.get_responsive_members(now, late_latency) - slow};
   }
 
+  // A row that is checked by its parity needs every block. Once it has a spare one, members that are very late count as
+  // lost, because a sector that never answers would otherwise hold the reader until its session ends (P4).
+  BitMask find_dispensable_blocks(const RowRead& row, BitMask connected, TimePoint now) const {
+    if (!row.needs_every_block || row.present.get_count() <= layout_.data_count ||
+        now < start_time_ + array_.context.timeouts.redundant_read_timeout)
+      return {};
+    return row.pending - layout_.get_positions(row.row, find_sources(connected, now).answering);
+  }
+
   bool is_waiting_for_checksums() const {
     return array_.checksums.exists() && array_.checksums.is_loading() && !array_.sessions.has_excess_loss();
   }
@@ -113,7 +122,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       for (const uint32_t position : array_.undetermined_rows.get_unknown_positions(row.row))
         invalid.insert(layout_.get_member(row.row, position));
       const BitMask readable = layout_.get_positions(row.row, connected - invalid);
-      const Outcome check_outcome = check_row(row, readable);
+      const Outcome check_outcome = check_row(row, readable - find_dispensable_blocks(row, connected, now));
       row.is_successful = check_outcome == Outcome::kComplete;
       row.is_damaged = false;
       if (row.is_successful) continue;
@@ -310,6 +319,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each member's open run in this round.
   size_t max_merged_count_ = kMaxMergedBlockCount;
+  TimePoint start_time_;
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
   bool has_blocked_row_ = false;  // The connected members cannot supply a row of this round.

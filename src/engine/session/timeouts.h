@@ -92,7 +92,7 @@ struct Timeouts {
 
   Duration first_checkpoint_timeout;  // Then a recovery checks whether too few members are connected.
   Duration checksum_load_timeout;     // Then the set serves while the checksum log loads.
-  Duration redundant_read_timeout;    // For further members' blocks of a catalog row that is already decodable.
+  Duration redundant_read_timeout;    // For further members' blocks of a row that is already decodable.
   Duration drain_timeout;
   Duration stop_zeroing_timeout;  // Then a stop no longer waits for a large amount of zeroing.
 
