@@ -30,8 +30,9 @@ class SectorErrorSet(LoopSet):
         self.server.wait_until_ready()
         path.touch()
         pid_path = path.with_suffix(".mounted")
-        self.mount = subprocess.Popen(["nbdfuse", "--pidfile", pid_path, path, f"nbd://127.0.0.1:{self.server.port}"])
-        wait_until(lambda: pid_path.exists() or self.mount.poll() is not None, "nbdfuse")
+        uri = f"nbd://127.0.0.1:{self.server.port}"
+        self.mount = mount = subprocess.Popen(["nbdfuse", "--pidfile", pid_path, path, uri])
+        wait_until(lambda: pid_path.exists() or mount.poll() is not None, "nbdfuse")
         if not pid_path.exists():
             pytest.skip("FUSE is unavailable")
 
