@@ -56,6 +56,19 @@ disks are slow, and the batches made them slower. It now also requires its threa
 The set then uses 25 of its 26 cores, and its backlog is 0.7 to 1.0 GiB. The candidates that remain unmeasured are the cold cache, the table that is degraded until
 the rebuild's end, the merge on the disks' CPUs, and the dirty rows of the former disk.
 
+### The start of a rebuild is no faster
+
+On another host, 20 s of a rebuild followed 10 s of healthy load. Both commits are overloaded. The new one rebuilds about a sixth more slowly and needs more memory,
+and the cause has not been isolated. Its merge also falls behind, at 205 to 237 regions/s, which a run this short does not carry to the point at which the rebuild yields.
+
+| Measure | 76dc749 | 433836b |
+|---|---|---|
+| Thousand writes/s | 117, 135, 142 | 138, 139, 134 |
+| Write p99, s | 6.8, 3.0, 2.6 | 2.7, 2.7, 3.8 |
+| GB/s | 0.38, 0.29, 0.34 | 0.28, 0.29, 0.26 |
+| Memory beside the cache, GiB | 2.7, 3.3, 3.2 | 4.4, 3.9, 4.6 |
+| Checksum cache, GiB | 16 to 17 | 0.2 |
+
 ## The simulator
 
 Seeds 2,000,001 to 2,007,000 at 15246b2 gave no wrong answer. Seed 2005902 ends with one bad block without a cause, and is not diagnosed.
