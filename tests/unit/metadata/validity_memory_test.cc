@@ -17,8 +17,11 @@ int64_t read_resident_size() {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
-// Flat bitmaps would take 5.6 GB for these marks. The limit leaves room for a sanitizer's shadow memory.
+// Flat bitmaps would take 5.6 GB for these marks. The limit leaves room for ASan's shadow memory.
 TEST(ValidityMemoryTest, ScatteredDamageAndLongRangesOfLargeDisksTakeLittleMemory) {
+#if __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "under TSan, the resident size is mostly shadow memory";
+#endif
   const Layout layout = make_layout(10, 2, 7'680'000'000'000);
   const int64_t initial_size = read_resident_size();
   Validity validity(layout);
