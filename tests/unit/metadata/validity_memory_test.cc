@@ -20,7 +20,7 @@ int64_t read_resident_size() {
 // Flat bitmaps would take 5.6 GB for these marks. The limit leaves room for ASan's shadow memory.
 TEST(ValidityMemoryTest, ScatteredDamageAndLongRangesOfLargeDisksTakeLittleMemory) {
 #if __has_feature(thread_sanitizer)
-  GTEST_SKIP() << "under TSan, the resident size is mostly shadow memory";
+  GTEST_SKIP() << "under TSan, the resident size is mostly the sanitizer's own memory";
 #endif
   const Layout layout = make_layout(10, 2, 7'680'000'000'000);
   const int64_t initial_size = read_resident_size();
