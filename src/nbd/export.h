@@ -1,9 +1,12 @@
 // What an NBD server serves.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "admission/request_order.h"
@@ -44,6 +47,18 @@ enum class NbdCloseCause : uint8_t {
   kDisconnectCommand,  // The client has finished.
 };
 
+// The data of a read reply, in files or memory that the export keeps.
+struct NbdDirectRead {
+  struct FileRange {
+    int descriptor = -1;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
+  absl::InlinedVector<std::variant<Bytes, FileRange>, 1> parts;
+  std::vector<Block> blocks;  // The memory of the parts that only this reply needs.
+};
+
 // One connection's handle. get_size(), get_executor() and get_properties() may be called on any executor. Requests
 // start on get_executor(), in arrival order, and must finish there. The server has checked their range and access
 // rights, and their length is not zero. It releases the handle after the last request, on any executor.
@@ -82,10 +97,9 @@ class NbdExport {
   // Consecutive extents from `offset` that cover a prefix of the range, or all of it.
   virtual Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
 
-  // Zero-copy reads. If one of these two has a result, the server awaits prepare_direct_read() instead of read_bytes(),
-  // and then sends the same range of that file with sendfile(), or those bytes.
-  virtual std::optional<int> get_read_descriptor(uint64_t /*offset*/, uint64_t /*length*/) { return std::nullopt; }
-  virtual Bytes get_read_memory(uint64_t /*offset*/, uint64_t /*length*/) { return {}; }
+  // Zero-copy reads. If the result has parts, the server awaits prepare_direct_read() instead of read_bytes(), and then
+  // sends those parts.
+  virtual NbdDirectRead locate_read(uint64_t /*offset*/, uint64_t /*length*/) { return {}; }
   virtual Task<Status> prepare_direct_read(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
 };
 

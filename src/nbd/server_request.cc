@@ -16,8 +16,7 @@ Task<Status> complete_immediately() {
 ServerRequest::ServerRequest(const RequestHeader& header, const Session& session, bool can_send_file)
     : header_(header), session_(session), error_(validate_header()) {
   if (can_send_file && !is_rejected() && header.get_command() == Command::kRead && header.length > 0) {
-    read_descriptor_ = session.export_handle->get_read_descriptor(header.offset, header.length);
-    if (!read_descriptor_) read_memory_ = session.export_handle->get_read_memory(header.offset, header.length);
+    direct_read_ = session.export_handle->locate_read(header.offset, header.length);
   }
 }
 
@@ -96,7 +95,7 @@ uint32_t ServerRequest::validate_header() const {
 }
 
 size_t ServerRequest::get_buffer_size() const {
-  if (is_rejected() || read_descriptor_ || !read_memory_.empty()) return 0;
+  if (is_rejected() || !direct_read_.parts.empty()) return 0;
   switch (header_.get_command()) {
     case Command::kRead:
     case Command::kWrite:
@@ -115,7 +114,7 @@ Task<Status> ServerRequest::execute() {
   if (header_.length == 0) return complete_immediately();
   switch (header_.get_command()) {
     case Command::kRead:
-      if (read_descriptor_ || !read_memory_.empty()) return target.prepare_direct_read(header_.offset, header_.length);
+      if (!direct_read_.parts.empty()) return target.prepare_direct_read(header_.offset, header_.length);
       return target.read_bytes(header_.offset, get_buffer());
     case Command::kWrite:
       return target.write_bytes(header_.offset, get_buffer(), force_unit_access);
@@ -211,10 +210,13 @@ void ServerRequest::append_reply(OutputQueue& output, size_t prefix_length) {
     append_chunk_header(output, kReplyTypeOffsetData, header_.length, header_.offset);
   }
   if (!is_read || error_ != 0) return;
-  if (read_descriptor_) {
-    output.append_file(*read_descriptor_, header_.offset, header_.length);
-  } else {
-    output.append_bytes(make_iovec(read_memory_.empty() ? Bytes(get_buffer()) : read_memory_));
+  if (direct_read_.parts.empty()) output.append_bytes(make_iovec(get_buffer()));
+  for (const auto& part : direct_read_.parts) {
+    if (const auto* const range = std::get_if<NbdDirectRead::FileRange>(&part)) {
+      output.append_file(range->descriptor, range->offset, range->length);
+    } else {
+      output.append_bytes(make_iovec(std::get<Bytes>(part)));
+    }
   }
 }
 

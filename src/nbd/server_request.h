@@ -46,8 +46,7 @@ class ServerRequest {
   const RequestHeader header_;
   const Session& session_;
   uint32_t error_;
-  std::optional<int> read_descriptor_;
-  Bytes read_memory_;
+  NbdDirectRead direct_read_;
   PayloadBuffer allocation_;
   MutableBytes buffer_;
   size_t prefix_length_ = 0;

@@ -19,6 +19,10 @@ namespace ecvol {
 namespace {
 constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1; glibc 2.36 lacks the name.
 
+constexpr uint64_t kMinSendfileLength = 64 * kKiB;
+// The zeros of thirteen disks are then far larger than the processor's caches.
+constexpr uint64_t kMaxZeroAreaSize = 64 * kMiB;
+
 Status validate_size(uint64_t size) {
   if (size != 0 && size % kBlockSize == 0 && size <= std::numeric_limits<off_t>::max()) return {};
   return make_error(ErrorCode::kInvalidArgument, "size {} must be a positive multiple of {} bytes", size, kBlockSize);
@@ -77,6 +81,44 @@ Status BackingFile::make_io_error(std::string_view operation, uint64_t offset) c
                            fmt::format("cannot {} '{}' at offset {}", operation, path_, offset));
 }
 
+NbdDirectRead BackingFile::locate_read(uint64_t offset, uint64_t length) const {
+  // sendfile() cannot report a read error once the reply's header is sent, and only tmpfs has none.
+  const bool can_send_file = length >= kMinSendfileLength && is_on_tmpfs_;
+  if (compact_store_) return can_send_file ? locate_compact_read(offset, length) : NbdDirectRead();
+  NbdDirectRead read;
+  if (can_send_file) {
+    read.parts.emplace_back(NbdDirectRead::FileRange{get_descriptor(), offset, length});
+  } else if (mapped_content_ != nullptr) {
+    read.parts.emplace_back(Bytes(mapped_content_ + offset, length));
+  }
+  return read;
+}
+
+// Zero blocks are sent from the zero area. As with a plain file, this process then copies nothing, and the client copies
+// cold memory.
+NbdDirectRead BackingFile::locate_compact_read(uint64_t offset, uint64_t length) const {
+  if (offset % kBlockSize != 0 || length % kBlockSize != 0 || length >= zero_area_size_) return {};
+  const std::vector<uint64_t> data_offsets = compact_store_->list_nonzero_blocks(offset, length);
+  // Many short parts would cost more than the copy.
+  if (4 * data_offsets.size() * kBlockSize > length) return {};
+  const uint64_t zero_offset = size_ - zero_area_size_ + offset % (zero_area_size_ - length);
+  NbdDirectRead read;
+  uint64_t position = offset;
+  const auto append_zeros = [&](uint64_t end) {
+    if (position != end)
+      read.parts.emplace_back(NbdDirectRead::FileRange{get_descriptor(), zero_offset + position - offset, end - position});
+  };
+  for (const uint64_t data_offset : data_offsets) {
+    append_zeros(data_offset);
+    const MutableBytes block = read.blocks.emplace_back(Block::allocate()).get_bytes();
+    compact_store_->read_bytes(data_offset, block);
+    read.parts.emplace_back(Bytes(block));
+    position = data_offset + kBlockSize;
+  }
+  append_zeros(offset + length);
+  return read;
+}
+
 Status BackingFile::read_bytes(uint64_t offset, MutableBytes buffer) const {
   if (compact_store_) {
     compact_store_->read_bytes(offset, buffer);
@@ -133,7 +175,8 @@ Status BackingFile::open_compact_store(uint64_t disk_size) {
   ECVOL_RETURN_IF_ERROR(validate_size(disk_size));
   ECVOL_RETURN_IF_ERROR(map_content());
   if (mapped_content_ == nullptr) return make_error(ErrorCode::kResourceExhausted, "cannot populate '{}'", path_);
-  auto store = CompactStore::open_store({std::exchange(mapped_content_, nullptr), size_}, disk_size);
+  zero_area_size_ = std::min(size_ / 16 / kHugePageSize * kHugePageSize, kMaxZeroAreaSize);
+  auto store = CompactStore::open_store({std::exchange(mapped_content_, nullptr), size_ - zero_area_size_}, disk_size);
   if (!store.ok()) return make_error(store.status().code(), "'{}': {}", path_, get_message(store.status()));
   compact_store_ = *std::move(store);
   return {};

@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "io/file_descriptor.h"
+#include "nbd/export.h"
 #include "tools/disk_server/compact_store.h"
 
 namespace ecvol {
@@ -26,10 +27,8 @@ class BackingFile {
   bool is_new() const { return is_new_; }
   bool is_on_tmpfs() const { return is_on_tmpfs_; }
 
-  // Empty unless the file is mapped.
-  Bytes get_mapped_bytes(uint64_t offset, uint64_t length) const {
-    return mapped_content_ != nullptr ? Bytes(mapped_content_ + offset, length) : Bytes();
-  }
+  // The result has no parts if the range has to be copied with read_bytes().
+  NbdDirectRead locate_read(uint64_t offset, uint64_t length) const;
   Status read_bytes(uint64_t offset, MutableBytes buffer) const;
   Status write_bytes(uint64_t offset, Bytes data) const;
   Status sync_data() const;
@@ -48,6 +47,7 @@ class BackingFile {
   BackingFile() = default;
   Status initialize_size(std::optional<uint64_t> size);
   Status map_content();
+  NbdDirectRead locate_compact_read(uint64_t offset, uint64_t length) const;
   Status make_io_error(std::string_view operation, uint64_t offset) const;
 
   std::string path_;
@@ -58,6 +58,7 @@ class BackingFile {
   MutableBytes mapped_area_;
   uint8_t* mapped_content_ = nullptr;
   std::unique_ptr<CompactStore> compact_store_;
+  uint64_t zero_area_size_ = 0;  // The end of the file, which the compact store never writes.
 };
 
 // Makes the directory entry of `path` durable.

@@ -206,7 +206,7 @@ void CompactStore::store_block(uint64_t block_index, const uint8_t* block) {
 
 void CompactStore::expand_entry(Entry entry, uint8_t* zeroed_block) const {
   if (entry.object_size == 0) {
-    if (entry.value != 0) fill_block(zeroed_block, entry.value);
+    fill_block(zeroed_block, entry.value);
   } else if (entry.object_size == kBlockSize) {
     std::memcpy(zeroed_block, resolve_handle<uint8_t>(entry.value), kBlockSize);
   } else {
@@ -218,26 +218,39 @@ void CompactStore::expand_entry(Entry entry, uint8_t* zeroed_block) const {
   }
 }
 
-void CompactStore::load_blocks(uint64_t first_block_index, MutableBytes blocks) const {
-  const uint64_t begin = first_block_index;
-  const uint64_t end = begin + blocks.size() / kBlockSize;
-  __builtin_prefetch(&buckets_[begin / kBucketBlockCount]);
-  std::memset(blocks.data(), 0, blocks.size());
-  const auto get_destination = [&](uint64_t index) { return blocks.data() + (index - begin) * kBlockSize; };
+void CompactStore::visit_entries(uint64_t begin, uint64_t end, const auto& visit) const {
   for (uint64_t first = begin - begin % kBucketBlockCount; first < end; first += kBucketBlockCount) {
     const Bucket& bucket = buckets_[first / kBucketBlockCount];
     if (const auto* const entries = resolve_handle<Entry>(bucket.directory)) {
-      for (uint64_t index = std::max(first, begin); index < std::min(end, first + kBucketBlockCount); ++index)
-        expand_entry(entries[index - first], get_destination(index));
+      for (uint64_t index = std::max(first, begin); index < std::min(end, first + kBucketBlockCount); ++index) {
+        if (const Entry entry = entries[index - first]; entry.value != 0) visit(index, entry);
+      }
       continue;
     }
     for (const Bucket* node = &bucket; node != nullptr; node = resolve_handle<Bucket>(node->next)) {
       for (size_t position = 0; position < node->count; ++position) {
         const uint64_t index = first + node->indexes[position];
-        if (index >= begin && index < end) fill_block(get_destination(index), node->words[position]);
+        if (index >= begin && index < end && node->words[position] != 0) visit(index, Entry{node->words[position], 0});
       }
     }
   }
+}
+
+void CompactStore::load_blocks(uint64_t first_block_index, MutableBytes blocks) const {
+  __builtin_prefetch(&buckets_[first_block_index / kBucketBlockCount]);
+  std::memset(blocks.data(), 0, blocks.size());
+  visit_entries(first_block_index, first_block_index + blocks.size() / kBlockSize, [&](uint64_t index, Entry entry) {
+    expand_entry(entry, blocks.data() + (index - first_block_index) * kBlockSize);
+  });
+}
+
+std::vector<uint64_t> CompactStore::list_nonzero_blocks(uint64_t offset, uint64_t length) const {
+  std::vector<uint64_t> offsets;
+  const std::lock_guard lock(mutex_);
+  visit_entries(offset / kBlockSize, (offset + length) / kBlockSize,
+                [&](uint64_t index, Entry) { offsets.push_back(index * kBlockSize); });
+  std::ranges::sort(offsets);
+  return offsets;
 }
 
 void CompactStore::read_bytes(uint64_t offset, MutableBytes buffer) const {

@@ -26,6 +26,8 @@ class CompactStore {
   void read_bytes(uint64_t offset, MutableBytes buffer) const;
   // Fails with kResourceExhausted if `memory` is full.
   Status write_bytes(uint64_t offset, Bytes data);
+  // The offsets of the nonzero blocks in an aligned range, in ascending order.
+  std::vector<uint64_t> list_nonzero_blocks(uint64_t offset, uint64_t length) const;
   // An offset up to `end`, such that all bytes from `offset` to it are zero.
   uint64_t find_data(uint64_t offset, uint64_t end) const;
 
@@ -44,6 +46,8 @@ class CompactStore {
   bool try_store_in_chain(Bucket& bucket, uint8_t index, uint32_t word);
   void store_block(uint64_t block_index, const uint8_t* block);
   void expand_entry(Entry entry, uint8_t* zeroed_block) const;
+  // Calls `visit(block_index, entry)` for the nonzero blocks from `begin` to before `end`, in any order.
+  void visit_entries(uint64_t begin, uint64_t end, const auto& visit) const;
   void load_blocks(uint64_t first_block_index, MutableBytes blocks) const;
 
   const MutableBytes memory_;

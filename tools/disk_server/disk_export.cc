@@ -13,7 +13,6 @@ namespace {
 constexpr uint64_t kChunkSize = 64 * kKiB;
 // A request yields the event loop after this many bytes.
 constexpr uint64_t kYieldInterval = kMiB;
-constexpr uint64_t kMinSendfileLength = 64 * kKiB;
 constexpr Duration kHeldReadPollInterval = 20ms;
 // A throttled request completes at most this long after the throttle is removed.
 constexpr Duration kThrottleCheckInterval = 100ms;
@@ -119,16 +118,8 @@ Task<Status> DiskExport::read_bytes(uint64_t offset, MutableBytes buffer) {
   co_return co_await finish_request(std::move(status), completion_time);
 }
 
-// sendfile() cannot report a read error once the reply's header is sent, and only tmpfs has none.
-std::optional<int> DiskExport::get_read_descriptor(uint64_t /*offset*/, uint64_t length) {
-  if (length < kMinSendfileLength || device_.volatile_cache != nullptr || !device_.file->is_on_tmpfs() ||
-      device_.file->get_compact_store() != nullptr)
-    return std::nullopt;
-  return device_.file->get_descriptor();
-}
-
-Bytes DiskExport::get_read_memory(uint64_t offset, uint64_t length) {
-  return device_.volatile_cache != nullptr ? Bytes() : device_.file->get_mapped_bytes(offset, length);
+NbdDirectRead DiskExport::locate_read(uint64_t offset, uint64_t length) {
+  return device_.volatile_cache != nullptr ? NbdDirectRead() : device_.file->locate_read(offset, length);
 }
 
 Task<Status> DiskExport::prepare_direct_read(uint64_t offset, uint64_t length) {

@@ -39,8 +39,7 @@ class DiskExport final : public NbdExport {
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) override;
   Task<Status> flush_writes() override;
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
-  std::optional<int> get_read_descriptor(uint64_t offset, uint64_t length) override;
-  Bytes get_read_memory(uint64_t offset, uint64_t length) override;
+  NbdDirectRead locate_read(uint64_t offset, uint64_t length) override;
   Task<Status> prepare_direct_read(uint64_t offset, uint64_t length) override;
 
  private:
