@@ -12,8 +12,7 @@ constexpr size_t kMaxRunningBatchCount = 4;
 constexpr size_t kMaxHelpedBatchCount = 6;
 constexpr size_t kMaxBatchBlockCount = 640;
 constexpr Duration kRetryDelay = 10ms;
-constexpr Duration kUtilizationSampleInterval = 5ms;
-constexpr double kSaturatedUtilization = 0.9;
+
 
 // Two intents fit the journal's window of records in flight.
 size_t get_max_row_count(const Context& context) {
@@ -25,7 +24,7 @@ size_t get_max_row_count(const Context& context) {
 }  // namespace
 
 Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-                   WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor,
+                   WriteQueue& write_queue, DestageThreadSelector thread_selector, Executor& executor,
                    JournalFloors floors, uint32_t lane, uint64_t intent_tail)
     : array_(array),
       context_(array.context),
@@ -34,7 +33,7 @@ Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, B
       cache_(cache),
       budget_(budget),
       write_queue_(write_queue),
-      helper_channels_(std::move(helper_channels)),
+      thread_selector_(std::move(thread_selector)),
       executor_(executor),
       floors_(floors),
       lane_(lane),
@@ -51,21 +50,9 @@ bool Destager::is_urgent() const {
          budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
 }
 
-// The intent's thread has the parity in its cache, so the others only help a lane that is behind.
+// The rebuild threads only help a lane that is behind.
 bool Destager::should_offload() const {
   return budget_.is_overloaded(context_.options) || cache_.is_dominant();
-}
-
-// The destage threads then need all their time for the intents and the home writes, and helpers take every batch.
-// Unsettled writes may also be waiting for the disks, and an idle destage thread must then keep its batches.
-bool Destager::are_home_writers_behind() {
-  if (const Duration elapsed = get_time() - sample_time_; elapsed >= kUtilizationSampleInterval) {
-    const Duration total = intent_journal_.get_executor().get_occupied_duration();
-    is_thread_saturated_ = total - std::exchange(occupied_duration_, total) > kSaturatedUtilization * elapsed;
-    sample_time_ += elapsed;
-  }
-  return is_thread_saturated_ && budget_.is_overloaded(context_.options) &&
-         budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 4;
 }
 
 TimePoint Destager::get_due_time() const {
@@ -148,10 +135,9 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   const bool may_postpone_rows =
       lane_ != 0 && cache_.get_undestageable_block_count() <
                         std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count());
-  const bool is_helped = are_home_writers_behind() || own_count_ == kMaxRunningBatchCount;
+  Channels& channels = thread_selector_.select_channels(own_count_ < kMaxRunningBatchCount, should_offload());
+  const bool is_helped = &channels != &intent_journal_.get_channels();
   if (!is_helped) ++own_count_;
-  Channels& channels = is_helped ? *helper_channels_[(lane_ + ++helped_count_) % helper_channels_.size()]
-                                 : intent_journal_.get_channels();
   co_await switch_to(channels.get_executor());
   // The catalog's rows are few, and a takeover needs them whatever their members are.
   const bool allows_witnesses = lane_ != 0 && context_.layout.parity_count <= kMaxWitnessedParityCount;

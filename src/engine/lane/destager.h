@@ -6,6 +6,7 @@
 #include <set>
 
 #include "engine/array/array.h"
+#include "engine/lane/destage_thread_selector.h"
 #include "engine/lane/parity_recovery.h"
 #include "engine/lane/rejournaler.h"
 #include "engine/lane/replay.h"
@@ -13,13 +14,13 @@
 
 namespace ecvol {
 
-// Belongs to the lane's executor; reads and parity run on the intent's executor or a helper's. A batch locks its rows,
+// Belongs to the lane's executor; reads and parity run on the thread that the selector chooses. A batch locks its rows,
 // computes their parity, commits an intent, publishes the rows and unlocks them. It is trimmed when its home writes are
 // settled.
 class Destager {
  public:
   Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-           WriteQueue& write_queue, std::vector<Channels*> helper_channels, Executor& executor, JournalFloors floors,
+           WriteQueue& write_queue, DestageThreadSelector thread_selector, Executor& executor, JournalFloors floors,
            uint32_t lane, uint64_t intent_tail);
   Task<> run();
 
@@ -49,7 +50,6 @@ class Destager {
 
   bool is_urgent() const;
   bool should_offload() const;
-  bool are_home_writers_behind();
   TimePoint get_due_time() const;
   bool try_reserve_intent(uint64_t block_count);
   bool try_start_batch(TimePoint now);
@@ -84,13 +84,9 @@ class Destager {
   BlockCache& cache_;
   CacheBudget& budget_;
   WriteQueue& write_queue_;
-  const std::vector<Channels*> helper_channels_;
+  DestageThreadSelector thread_selector_;
   Executor& executor_;
   const JournalFloors floors_;
-  // The last sample of the intent's executor.
-  TimePoint sample_time_;
-  Duration occupied_duration_{};
-  bool is_thread_saturated_ = false;
   const uint32_t lane_;
   const size_t max_row_count_;
   const uint64_t reserved_block_count_;  // For one intent.
@@ -106,7 +102,6 @@ class Destager {
   bool is_blocked_ = false;     // The lane counts in blocked_lane_count.
   size_t running_count_ = 0;
   size_t own_count_ = 0;  // Of those, on the intent's thread.
-  size_t helped_count_ = 0;
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;
   Notifier wake_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/rebuild/window_worker.h"
+#include "engine/session/utilization_sampler.h"
 
 namespace ecvol {
 
@@ -26,15 +27,7 @@ class WorkerSelector {
   WindowWorker& select_worker(std::span<const std::unique_ptr<WindowWorker>> workers, bool is_destage_behind);
 
  private:
-  struct Usage {
-    Duration occupied_duration{};  // At `sample_time_`.
-    double utilization = 0;        // By anything except windows.
-  };
-
-  void sample_usages(std::span<const std::unique_ptr<WindowWorker>> workers);
-
-  std::vector<Usage> usages_;
-  TimePoint sample_time_;
+  UtilizationSampler sampler_;
 };
 
 }  // namespace ecvol
