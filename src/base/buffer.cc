@@ -38,19 +38,21 @@ class SharedPool {
         return list;
       }
     }
-    return allocate_chunk();
+    return list_blocks(allocate_chunks(1));
   }
 
-  FreeList allocate_chunk() {
-    AlignedBuffer buffer = AlignedBuffer::allocate_huge(Block::kChunkSize);
-    uint8_t* const chunk = buffer.data();
+  uint8_t* allocate_chunks(uint64_t chunk_count) {
+    AlignedBuffer buffer = AlignedBuffer::allocate_huge(chunk_count * Block::kChunkSize);
+    const std::lock_guard lock(mutex_);
+    return chunks_.emplace_back(std::move(buffer)).data();
+  }
+
+  static FreeList list_blocks(uint8_t* chunk) {
     FreeList list;
     for (uint64_t offset = Block::kChunkSize - kBlockSize;
          offset >= Block::kChunkSize / kBlockSize * Block::kMetadataSize; offset -= kBlockSize) {
       list.push_back(chunk + offset);
     }
-    const std::lock_guard lock(mutex_);
-    chunks_.push_back(std::move(buffer));
     return list;
   }
 
@@ -124,8 +126,10 @@ const Block& Block::get_zero_block() {
 
 void Block::reserve_pool(uint64_t byte_count) {
   SharedPool& pool = SharedPool::get_instance();
-  for (uint64_t reserved = 0; reserved < byte_count; reserved += kChunkSize) {
-    FreeList list = pool.allocate_chunk();
+  const uint64_t chunk_count = divide_rounding_up(byte_count, kChunkSize);
+  uint8_t* const chunks = pool.allocate_chunks(chunk_count);
+  for (uint64_t index = 0; index < chunk_count; ++index) {
+    FreeList list = SharedPool::list_blocks(chunks + index * kChunkSize);
     for (uint8_t* data : list) *data = 0;
     pool.put_list(std::move(list));
   }

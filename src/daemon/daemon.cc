@@ -115,6 +115,7 @@ class Daemon {
   HookRunner hook_runner_{configuration_.hook, event_log_};
   HealthMonitor health_monitor_{event_log_, hook_runner_, std::filesystem::absolute(configuration_.socket_path)};
   KnownSetFile known_set_file_{get_known_set_path(configuration_), configuration_.disks};
+  PoolReserve checksum_cache_reserve_;
   DaemonThreads threads_;
   SystemDiskConnector connector_;
   TaskGroup background_tasks_;
@@ -146,7 +147,9 @@ Status Daemon::start_services() {
   }
   ECVOL_RETURN_IF_ERROR(threads_.start_threads(configuration_.resources));
   const ControllerExecutors& executors = threads_.get_executors();
-  controller_.emplace(configuration_.engine, executors, connector_, configuration_.disks,
+  EngineOptions engine_options = configuration_.engine;
+  engine_options.checksum_cache_reserve = &checksum_cache_reserve_;
+  controller_.emplace(engine_options, executors, connector_, configuration_.disks,
                       [this](const Event& event) { handle_event(event); });
   export_provider_.emplace(
       ExportServices{.controller = *controller_,
@@ -171,7 +174,8 @@ Status Daemon::start_services() {
            ECVOL_VERSION, format_address(nbd_address), configuration_.socket_path,
            monitoring_listener->socket ? "HTTP on " + format_address(monitoring_listener->address) + ", " : "",
            executors.foreground.size(), executors.commit.size(), executors.destage.size(), executors.rebuild.size())});
-  pool_reserver_ = std::jthread(Block::reserve_pool, configuration_.resources.reserved_pool_bytes);
+  pool_reserver_ = std::jthread(maintain_block_pool, configuration_.resources.reserved_pool_bytes,
+                                std::ref(checksum_cache_reserve_));
   controller_->start(known_set_file_.load());
   limit_connection_count(controller_->get_status());
   nbd_server_->add_listener(*std::move(nbd_listener));

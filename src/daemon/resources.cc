@@ -1,5 +1,6 @@
 #include "daemon/resources.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,6 +33,15 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
 
 ResourceOptions choose_resources_for_machine() {
   return choose_resources(get_allowed_cpus().size(), sysconf(_SC_AVPHYS_PAGES) * sysconf(_SC_PAGESIZE));
+}
+
+void maintain_block_pool(const std::stop_token& stop_token, uint64_t initial_bytes, PoolReserve& reserve) {
+  // The cache then grows by at most 16 GB a minute. Filling it at that rate takes a third of a core.
+  constexpr Duration kGrowthInterval = 60ms;
+  Block::reserve_pool(initial_bytes);
+  const sched_param parameters{};
+  pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
+  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kGrowthInterval)) reserve.grow_if_requested();
 }
 
 Status DaemonThreads::start_threads(const ResourceOptions& options) {

@@ -94,8 +94,8 @@ NbdDirectRead BackingFile::locate_read(uint64_t offset, uint64_t length) const {
   return read;
 }
 
-// Zero blocks are sent from the zero area. As with a plain file, this process then copies nothing, and the client copies
-// cold memory.
+// Zero blocks are sent from the zero area. As with a plain file, this process then copies nothing, and the client
+// copies cold memory.
 NbdDirectRead BackingFile::locate_compact_read(uint64_t offset, uint64_t length) const {
   if (offset % kBlockSize != 0 || length % kBlockSize != 0 || length >= zero_area_size_) return {};
   const std::vector<uint64_t> data_offsets = compact_store_->list_nonzero_blocks(offset, length);
@@ -106,7 +106,8 @@ NbdDirectRead BackingFile::locate_compact_read(uint64_t offset, uint64_t length)
   uint64_t position = offset;
   const auto append_zeros = [&](uint64_t end) {
     if (position != end)
-      read.parts.emplace_back(NbdDirectRead::FileRange{get_descriptor(), zero_offset + position - offset, end - position});
+      read.parts.emplace_back(
+          NbdDirectRead::FileRange{get_descriptor(), zero_offset + position - offset, end - position});
   };
   for (const uint64_t data_offset : data_offsets) {
     append_zeros(data_offset);

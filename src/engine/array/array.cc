@@ -26,7 +26,8 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
       validity(shared_validity),
       checkpointer(shared_checkpointer),
       overlay(context.layout, validity),
-      checksums(context.layout, context.hash, validity, context.options.checksum_cache_size),
+      checksums(context.layout, context.hash, validity, context.options.checksum_cache_size,
+                context.options.checksum_cache_reserve),
       extent_states_(context.layout.extent_count) {
   context.scope.watch(zeroed_);
   context.scope.watch(checksum_queue.changed);
@@ -60,6 +61,9 @@ bool Array::try_omit_parity(uint64_t row, uint32_t member) {
 
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled) {
   const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
+  for (const RowUpdate& update : updates) {
+    if (checksums.exists() && !update.blocks.empty()) checksums.prefetch_entry({update.row, update.blocks[0].position});
+  }
   publish_blocks(updates, is_replayed, *batch);
   // The entries change after the versions, so a reader that gets a new entry for an old block reads again.
   std::vector<LogRecord> records;

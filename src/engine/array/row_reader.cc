@@ -355,6 +355,7 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
                              TableBlocks& blocks) {
   std::ranges::sort(ids, {}, [](const TableBlockId& id) { return id.location.row; });
   std::vector<RowRead> rows;
+  rows.reserve(ids.size());
   for (const TableBlockId& id : ids) {
     if (rows.empty() || rows.back().row != id.location.row) rows.emplace_back().row = id.location.row;
     rows.back().first_choice.insert(id.location.position);
@@ -375,7 +376,9 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
     } else if (row->is_successful || row->is_damaged) {
       // The read has not checked the blocks of a discarded row.
       const Block& block = row->blocks[id.location.position];
-      const bool is_intact = row->is_successful && verify_stamp(id.location, block.data()) == id.stamp;
+      const bool is_checked = row->verified.contains(id.location.position);
+      const bool is_intact = row->is_successful && (is_checked ? read_stamp(block.data())
+                                                               : verify_stamp(id.location, block.data())) == id.stamp;
       blocks[id.index] = {id.stamp, is_intact ? block : Block()};
     } else {
       is_complete = false;

@@ -44,15 +44,11 @@ uint32_t compute_crc_entry(const uint8_t* block) {
   return compute_crc32c({block, kBlockSize}) ^ zero_crc;
 }
 
-Block encode_stamped_block(BlockLocation location, Stamp stamp, Bytes payload) {
-  ECVOL_CHECK(payload.size() <= kBlockSize - kChecksumHeaderSize);
-  Block block = Block::allocate();
+void write_block_header(BlockLocation location, Stamp stamp, uint8_t* block) {
   BlockHeader header{0, stamp.term, stamp.serial};
-  std::memcpy(block.data(), &header, sizeof(header));
-  std::fill(std::ranges::copy(payload, block.data() + sizeof(header)).out, block.data() + kBlockSize, 0);
-  header.crc = compute_stamped_crc(location, block.data());
-  std::memcpy(block.data(), &header, sizeof(header));
-  return block;
+  std::memcpy(block, &header, sizeof(header));
+  header.crc = compute_stamped_crc(location, block);
+  std::memcpy(block, &header, sizeof(header));
 }
 
 Stamp read_stamp(const uint8_t* block) {
@@ -74,9 +70,8 @@ bool RowChecksums::matches_entry(BlockLocation location, const uint8_t* block) c
 bool RowChecksums::verify_block(BlockLocation location, const uint8_t* block) const {
   if (check == RowCheck::kEntries) return matches_entry(location, block);
   ECVOL_CHECK(check == RowCheck::kStamp);
-  const BlockHeader header = read_header(block);
-  return header.serial == stamp.serial && (stamp.is_empty() || header.term == stamp.term) &&
-         header.crc == compute_stamped_crc(location, block);
+  const std::optional<Stamp> found = verify_stamp(location, block);
+  return found && found->serial == stamp.serial && (stamp.is_empty() || found->term == stamp.term);
 }
 
 }  // namespace ecvol

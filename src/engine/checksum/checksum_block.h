@@ -73,8 +73,8 @@ uint32_t compute_crc_entry(const uint8_t* block);
 // The entry of a block whose value is unknown, so that its check fails even without its lost mark (M8).
 inline constexpr uint32_t kLostEntry = UINT32_MAX;
 
-// A block of the table or the log, with a header that binds `payload` to its location and its stamp.
-Block encode_stamped_block(BlockLocation location, Stamp stamp, Bytes payload);
+// Binds the payload of a block of the table or the log to its location and its stamp.
+void write_block_header(BlockLocation location, Stamp stamp, uint8_t* block);
 Stamp read_stamp(const uint8_t* block);
 // The same, or nothing if the block fails its CRC.
 std::optional<Stamp> verify_stamp(BlockLocation location, const uint8_t* block);
@@ -82,6 +82,11 @@ template <typename Element>
 std::span<const Element> get_stamped_payload(const Block& block) {
   return {reinterpret_cast<const Element*>(block.data() + kChecksumHeaderSize),
           (kBlockSize - kChecksumHeaderSize) / sizeof(Element)};
+}
+
+// The same for a table block that is not shared.
+inline std::span<uint32_t> get_table_entries(const Block& block) {
+  return {reinterpret_cast<uint32_t*>(block.data() + kChecksumHeaderSize), kMaxTableBlockEntryCount};
 }
 
 // What tells whether the data blocks of a row are right.

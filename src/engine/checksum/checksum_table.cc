@@ -75,18 +75,22 @@ bool ChecksumTable::CacheSlot::record_miss(uint64_t index) {
   return miss_count >= kFillMissCount;
 }
 
+bool ChecksumTable::should_fill_slot(CacheSlot& slot, uint64_t block_index) const {
+  // A region that has never been stored needs no read.
+  const bool is_stored = !regions_[block_index / region_block_count_].stamp.is_empty();
+  return slot.record_miss(block_index) ||
+         (is_stored && !slot.block && cache_reserve_ != nullptr && cache_reserve_->request_block(get_cached_bytes()));
+}
+
 void ChecksumTable::fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored) {
-  if (slot.entries == nullptr) {
-    slot.entries = std::make_unique<std::array<uint32_t, kMaxTableBlockEntryCount>>();
-    ++cached_block_count_;
-  }
+  if (!slot.block) ++cached_block_count_;
   slot.block_index = block_index;
-  std::ranges::copy(get_stamped_payload<uint32_t>(stored), slot.entries->begin());
+  slot.block = Block::copy_from(stored.data());
   const Region& region = regions_[block_index / region_block_count_];
   const uint32_t first_index = get_index({block_index * geometry_.block_row_count, 0});
-  const auto entries = std::span(*slot.entries).first(geometry_.block_row_count * layout_.data_count);
-  if (region.frozen_changes) region.frozen_changes->apply_to(first_index, entries);
-  region.changes.apply_to(first_index, entries);
+  const std::array parts = {slot.get_entries().first(geometry_.block_row_count * layout_.data_count)};
+  if (region.frozen_changes) region.frozen_changes->apply_to(first_index, parts);
+  region.changes.apply_to(first_index, parts);
 }
 
 void ChecksumTable::find_stamp(uint64_t table_row, RowChecksums& checksums) const {
@@ -149,7 +153,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
       if (block == blocks.end() || block->second.stamp != region.stamp) return get_block_id(block_index, region.stamp);
       stored = &block->second.block;
     }
-    if (slot == nullptr || !*stored || !slot->record_miss(block_index)) {
+    if (slot == nullptr || !*stored || !should_fill_slot(*slot, block_index)) {
       for (const uint32_t position : positions& layout_.get_data_positions()) {
         std::optional<uint32_t> entry = region.changes.find_entry(get_index({row, position}));
         if (!entry && region.frozen_changes) entry = region.frozen_changes->find_entry(get_index({row, position}));
@@ -162,8 +166,14 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
     fill_slot(*slot, block_index, *stored);
   }
   slot->miss_count = 0;
-  std::copy_n(slot->entries->begin() + first_entry, layout_.data_count, checksums.entries.begin());
+  std::copy_n(slot->get_entries().begin() + first_entry, layout_.data_count, checksums.entries.begin());
   return accept_entries();
+}
+
+void ChecksumTable::prefetch_entry(BlockLocation location) const {
+  const uint64_t region = location.row / region_span_;
+  const std::lock_guard lock(get_shard(region).mutex);
+  regions_[region].changes.get_entries().prefetch(get_index(location));
 }
 
 void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {
@@ -173,7 +183,7 @@ void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vecto
   const std::lock_guard lock(get_shard(region).mutex);
   regions_[region].changes.set_entry(get_index(location), entry);
   if (CacheSlot* const slot = find_slot(block_index); slot != nullptr && slot->block_index == block_index)
-    (*slot->entries)[location.row % geometry_.block_row_count * layout_.data_count + location.position] = entry;
+    slot->get_entries()[location.row % geometry_.block_row_count * layout_.data_count + location.position] = entry;
 }
 
 void ChecksumTable::clear_rows(RowRange rows, std::vector<LogRecord>& records) {
@@ -188,7 +198,7 @@ void ChecksumTable::clear_rows(RowRange rows, std::vector<LogRecord>& records) {
       const uint64_t block_index = row / geometry_.block_row_count;
       const uint64_t end = std::min(part.end, (block_index + 1) * geometry_.block_row_count);
       if (CacheSlot* const slot = find_slot(block_index); slot != nullptr && slot->block_index == block_index) {
-        std::fill_n(slot->entries->begin() + row % geometry_.block_row_count * layout_.data_count,
+        std::fill_n(slot->get_entries().begin() + row % geometry_.block_row_count * layout_.data_count,
                     (end - row) * layout_.data_count, 0);
       }
       row = end;
@@ -275,9 +285,13 @@ std::optional<uint32_t> ChecksumTable::find_unfrozen_entry(BlockLocation locatio
   return regions_[region].changes.find_entry(get_index(location));
 }
 
-void ChecksumTable::apply_frozen_changes(uint64_t region, std::span<uint32_t> entries) const {
+void ChecksumTable::apply_frozen_changes(uint64_t region, std::span<const Block> blocks) const {
+  std::vector<std::span<uint32_t>> parts;
+  parts.reserve(blocks.size());
+  for (const Block& block : blocks)
+    parts.push_back(get_table_entries(block).first(geometry_.block_row_count * layout_.data_count));
   // Only the merging task changes them, so it needs no lock.
-  regions_[region].frozen_changes->apply_to(0, entries);
+  regions_[region].frozen_changes->apply_to(0, parts);
 }
 
 void ChecksumTable::finish_merge(uint64_t region, Stamp stamp) {

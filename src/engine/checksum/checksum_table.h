@@ -31,8 +31,9 @@ using TableBlocks = absl::flat_hash_map<uint64_t, TableBlock>;
 // Thread-safe. It does no I/O. A method that changes entries appends the change to `records`, which the caller logs.
 class ChecksumTable {
  public:
-  ChecksumTable(const Layout& layout, const KeyedHash& hash, Validity& validity, uint64_t cache_size)
-      : layout_(layout), hash_(hash), validity_(validity), cache_size_(cache_size) {}
+  ChecksumTable(const Layout& layout, const KeyedHash& hash, Validity& validity, uint64_t cache_size,
+                PoolReserve* cache_reserve = nullptr)
+      : layout_(layout), hash_(hash), validity_(validity), cache_size_(cache_size), cache_reserve_(cache_reserve) {}
   // Precedes every other method but exists() and find_checksums(). The table is loading until finish_load().
   void create(const ChecksumRecord& record);
   bool exists() const { return exists_.load(); }
@@ -45,6 +46,8 @@ class ChecksumTable {
   uint32_t compute_entry(BlockLocation location, const uint8_t* block) const {
     return ecvol::compute_entry(hash_, layout_.get_address(location), block);
   }
+  // An entry misses the processor's cache several times, so a batch prefetches all of its entries first.
+  void prefetch_entry(BlockLocation location) const;
   // The caller holds the rows.
   void set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records);
   void clear_rows(RowRange rows, std::vector<LogRecord>& records);
@@ -71,8 +74,8 @@ class ChecksumTable {
   // Otherwise it sets the changes aside for a merge.
   std::optional<std::vector<BlockLocation>> list_or_freeze_changes(uint64_t region, size_t max_count);
   std::optional<uint32_t> find_unfrozen_entry(BlockLocation location) const;
-  // `entries` has all of the region.
-  void apply_frozen_changes(uint64_t region, std::span<uint32_t> entries) const;
+  // `blocks` are all those of the region, and are not shared.
+  void apply_frozen_changes(uint64_t region, std::span<const Block> blocks) const;
   void finish_merge(uint64_t region, Stamp stamp);
   TableBlockId get_block_id(uint64_t block_index, Stamp stamp) const;
 
@@ -119,14 +122,15 @@ class ChecksumTable {
     std::unique_ptr<RegionChanges> frozen_changes;  // Older. They are being merged.
   };
   struct CacheSlot {
-    // Whether a miss of the block `index` should fill the slot. That costs more than a lookup and gains little
+    // Whether the block `index` is needed repeatedly. Replacing a block costs more than a lookup and gains nothing
     // under a uniform load, so it takes several misses without any other use of the slot between them.
     bool record_miss(uint64_t index);
+    std::span<uint32_t> get_entries() const { return get_table_entries(block); }
 
     uint64_t block_index = UINT64_MAX;
     uint32_t missed_index = 0;  // Its low bits.
     uint32_t miss_count = 0;
-    std::unique_ptr<std::array<uint32_t, kMaxTableBlockEntryCount>> entries;  // With all changes.
+    Block block;  // With all changes.
   };
   // Guards every kShardCount-th region, and caches their blocks by direct mapping.
   struct alignas(64) Shard {
@@ -140,8 +144,9 @@ class ChecksumTable {
   }
   void load_record(const LogRecord& record, uint64_t region_index);
   static void insert_loaded_entries(Region& region);
-  // Null without a cache. The shard's mutex is held for these two.
+  // Null without a cache. The shard's mutex is held for these three.
   CacheSlot* find_slot(uint64_t block_index);
+  bool should_fill_slot(CacheSlot& slot, uint64_t block_index) const;
   void fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored);
   bool is_uncovered(uint64_t row) const;
   // `mutex_` is held.
@@ -152,6 +157,7 @@ class ChecksumTable {
   const KeyedHash& hash_;
   Validity& validity_;
   const uint64_t cache_size_;
+  PoolReserve* const cache_reserve_;
   ChecksumGeometry geometry_;
   uint64_t region_span_ = 0;
   uint64_t region_block_count_ = 0;

@@ -14,21 +14,23 @@ std::optional<uint32_t> RegionChanges::find_entry(uint32_t index) const {
   return is_cleared(index) ? std::optional(0U) : std::nullopt;
 }
 
-void RegionChanges::apply_to(uint32_t first_index, std::span<uint32_t> entries) const {
-  const auto clamp_index = [&](uint32_t index) {
-    return std::min<size_t>(index - std::min(index, first_index), entries.size());
-  };
-  for (const IndexRange& range : cleared_ranges_)
-    std::fill(entries.begin() + clamp_index(range.begin), entries.begin() + clamp_index(range.end), 0);
-  if (entries_.size() < 4 * entries.size()) {
+void RegionChanges::apply_to(uint32_t first_index, std::span<const std::span<uint32_t>> parts) const {
+  const auto part_size = static_cast<uint32_t>(parts.front().size());
+  const auto entry_count = static_cast<uint32_t>(parts.size() * part_size);
+  const auto get_entry = [&](uint32_t offset) -> uint32_t& { return parts[offset / part_size][offset % part_size]; };
+  for (const IndexRange& range : cleared_ranges_) {
+    const uint32_t end = std::min(range.end, first_index + entry_count);
+    for (uint32_t index = std::max(range.begin, first_index); index < end; ++index) get_entry(index - first_index) = 0;
+  }
+  if (entries_.size() < size_t{4} * entry_count) {
     for (const auto& [index, entry] : entries_) {
-      if (index - first_index < entries.size()) entries[index - first_index] = entry;
+      if (index - first_index < entry_count) get_entry(index - first_index) = entry;
     }
     return;
   }
-  for (uint32_t offset = 0; offset < entries.size(); ++offset) {
+  for (uint32_t offset = 0; offset < entry_count; ++offset) {
     if (const auto entry = entries_.find(first_index + offset); entry != entries_.end())
-      entries[offset] = entry->second;
+      get_entry(offset) = entry->second;
   }
 }
 

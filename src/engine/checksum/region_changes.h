@@ -15,8 +15,8 @@ class RegionChanges {
   bool has_cleared_ranges() const { return !cleared_ranges_.empty(); }
   const absl::flat_hash_map<uint32_t, uint32_t>& get_entries() const { return entries_; }
   std::optional<uint32_t> find_entry(uint32_t index) const;
-  // Applies the changes to the entries from `first_index` on.
-  void apply_to(uint32_t first_index, std::span<uint32_t> entries) const;
+  // Applies the changes to the entries from `first_index` on, which are divided into `parts` of equal size.
+  void apply_to(uint32_t first_index, std::span<const std::span<uint32_t>> parts) const;
 
   void set_entry(uint32_t index, uint32_t entry) { entries_[index] = entry; }
   void clear_range(uint32_t begin, uint32_t end);

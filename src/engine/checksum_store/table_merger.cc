@@ -179,27 +179,30 @@ Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
   TableBlocks blocks;
   if (!co_await read_old_blocks(channels, ids, blocks)) co_return;
 
-  std::vector<uint32_t> entries(block_count * block_entry_count, old_stamp.is_empty() ? 0 : kLostEntry);
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (const Block& block = blocks.at(ids[index].index).block; block) {
-      std::ranges::copy(get_stamped_payload<uint32_t>(block).first(block_entry_count),
-                        entries.begin() + index * block_entry_count);
-    } else {
-      const uint64_t first_row = ids[index].index * geometry_.block_row_count;
-      table_.uncover_rows({first_row, first_row + geometry_.block_row_count});
+  std::vector<Block> new_blocks(block_count);
+  for (size_t index = 0; index < block_count; ++index) {
+    Block& block = new_blocks[index];
+    if (!ids.empty()) block = std::move(blocks.at(ids[index].index).block);
+    if (block) {
+      if (!block.is_unique()) block = Block::copy_from(block.data());
+      continue;
     }
+    block = Block::copy_from(Block::get_zero_block().data());
+    if (ids.empty()) continue;
+    std::ranges::fill(get_table_entries(block).first(block_entry_count), kLostEntry);
+    const uint64_t first_row = ids[index].index * geometry_.block_row_count;
+    table_.uncover_rows({first_row, first_row + geometry_.block_row_count});
   }
-  table_.apply_frozen_changes(region, entries);
+  table_.apply_frozen_changes(region, new_blocks);
 
-  const Stamp stamp = merge.stamp;
-  const size_t block_payload_size = block_entry_count * sizeof(uint32_t);
-  const Bytes payload(reinterpret_cast<const uint8_t*>(entries.data()), entries.size() * sizeof(uint32_t));
   std::vector<RowUpdate> updates;
-  for (const uint64_t row : list_copy_rows(region, stamp.get_copy())) {
-    updates.push_back(encode_table_row(context, row, stamp,
-                                       payload.subspan(updates.size() * layout_.data_count * block_payload_size),
-                                       block_payload_size));
+  for (const uint64_t row : list_copy_rows(region, merge.stamp.get_copy())) {
+    // A disk may share this thread's CPU.
+    co_await yield_execution();
+    const auto row_blocks = std::span(new_blocks).subspan(updates.size() * layout_.data_count, layout_.data_count);
+    updates.push_back(complete_table_row(context, row, merge.stamp, row_blocks));
   }
+  if (context.scope.is_stopped()) co_return;
   mark_region_allocated(region);
   co_await merge.writes.publish_rows(std::move(updates));
 }

@@ -7,21 +7,34 @@ namespace {
 constexpr Duration kFencePollInterval = 2ms;
 }  // namespace
 
-RowUpdate encode_table_row(const Context& context, uint64_t row, Stamp stamp, Bytes payload,
-                           size_t block_payload_size) {
+RowUpdate complete_table_row(const Context& context, uint64_t row, Stamp stamp, std::span<Block> data_blocks) {
   const Layout& layout = context.layout;
+  ECVOL_CHECK(data_blocks.size() == layout.data_count);
   RowUpdate update{.row = row};
+  update.blocks.reserve(layout.get_member_count());
   CodewordBuffers buffers;
   for (const uint32_t position : layout.get_all_members()) {
-    const Bytes part = payload.first(std::min(payload.size(), block_payload_size));
-    payload = payload.subspan(part.size());
-    update.blocks.push_back({position, position < layout.data_count ? encode_stamped_block({row, position}, stamp, part)
-                                                                    : Block::allocate()});
+    const bool is_data = position < layout.data_count;
+    if (is_data) write_block_header({row, position}, stamp, data_blocks[position].data());
+    update.blocks.push_back({position, is_data ? std::move(data_blocks[position]) : Block::allocate()});
     buffers[position] = update.blocks.back().block.data();
   }
   context.code.compute_positions(kBlockSize, layout.get_data_positions(), buffers, layout.get_parity_positions(),
                                  buffers);
   return update;
+}
+
+RowUpdate encode_table_row(const Context& context, uint64_t row, Stamp stamp, Bytes payload,
+                           size_t block_payload_size) {
+  ECVOL_CHECK(block_payload_size <= kBlockSize - kChecksumHeaderSize);
+  std::vector<Block> blocks(context.layout.data_count);
+  for (Block& block : blocks) {
+    const Bytes part = payload.first(std::min(payload.size(), block_payload_size));
+    payload = payload.subspan(part.size());
+    block = Block::allocate();
+    std::fill(std::ranges::copy(part, block.data() + kChecksumHeaderSize).out, block.data() + kBlockSize, 0);
+  }
+  return complete_table_row(context, row, stamp, blocks);
 }
 
 RowUpdate make_zero_row(const Layout& layout, uint64_t row) {

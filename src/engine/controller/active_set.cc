@@ -234,7 +234,9 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
                           foreground_channels_,
                           index == 0 ? nullptr : &read_balancer_,
                           thread,
-                          destage_channels_[index % destage_channels_.size()], destage_channels_, helper_channels_,
+                          destage_channels_[index % destage_channels_.size()],
+                          destage_channels_,
+                          helper_channels_,
                           large_write_channels_,
                           index == 0 ? std::vector<GroupCommitter*>() : committers};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);

@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "base/executor.h"
+#include "base/pool_reserve.h"
 
 namespace ecvol {
 
@@ -55,6 +56,8 @@ struct EngineOptions {
   uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
   uint64_t rebuild_window_size = 512 * kKiB;  // The most bytes of one member in a window.
   uint64_t checksum_cache_size = kGiB;        // The daemon derives its default from the memory limit.
+  // Without it, the checksum cache takes only blocks that are needed repeatedly.
+  PoolReserve* checksum_cache_reserve = nullptr;
   // For a set without a table. Tests remove it to make sets like those of format version 1.
   std::optional<ChecksumTableOptions> added_checksum_table = ChecksumTableOptions{};
   PacerOptions pacer;

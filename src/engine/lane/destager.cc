@@ -13,7 +13,6 @@ constexpr size_t kMaxHelpedBatchCount = 6;
 constexpr size_t kMaxBatchBlockCount = 640;
 constexpr Duration kRetryDelay = 10ms;
 
-
 // Two intents fit the journal's window of records in flight.
 size_t get_max_row_count(const Context& context) {
   const size_t fitting_count = (context.layout.segment_block_count / 2 - 1) / context.layout.parity_count;

@@ -36,8 +36,9 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
                    committers_.empty() ? nullptr : committers_[setup.index % committers_.size()],
                    JournalFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
-      destager_(array, space, intent_journal_, cache_, budget, write_queue_, DestageThreadSelector(*setup.intent_channels, setup.destage_channels, setup.helper_channels), get_executor(),
-                JournalFloors(setup.lane_count), setup.index, intent_state.tail),
+      destager_(array, space, intent_journal_, cache_, budget, write_queue_,
+                DestageThreadSelector(*setup.intent_channels, setup.destage_channels, setup.helper_channels),
+                get_executor(), JournalFloors(setup.lane_count), setup.index, intent_state.tail),
       recovered_intent_end_(intent_state.complete_sequence) {}
 
 Task<bool> Lane::copy_records(Journal& journal, const RecoveredJournal& recovered) {

@@ -26,8 +26,8 @@ WorkerCost get_worker_cost(ThreadRole role, size_t window_count, double utilizat
 WindowWorker& WorkerSelector::select_worker(std::span<const std::unique_ptr<WindowWorker>> workers,
                                             bool is_destage_behind) {
   const auto get_cost = [&](size_t index) {
-    return get_worker_cost(workers[index]->role, workers[index]->window_count, sampler_.measure_utilization(index, workers[index]->get_executor()),
-                           is_destage_behind);
+    return get_worker_cost(workers[index]->role, workers[index]->window_count,
+                           sampler_.measure_utilization(index, workers[index]->get_executor()), is_destage_behind);
   };
   std::pair best(get_cost(0), size_t{0});
   for (size_t index = 1; index < workers.size(); ++index) best = std::min(best, std::pair(get_cost(index), index));
