@@ -209,13 +209,17 @@ class UnreadableTableTest : public UnreadableBlockTest {
     set.wait_until_destaged();
   }
 
+  uint64_t count_events(const std::string& name) { return set.get_scheduler().get_counters()["event." + name]; }
+  void add_table_faults() {
+    const uint64_t table_row = geometry.get_array_row(layout, 0);
+    for (const uint32_t member : layout.get_all_members())
+      set.get_disk(member).add_read_fault(get_disk_block(table_row), layout.get_row_count() - table_row, {});
+  }
   void restart_without_entries() {
     set.run_for(50ms);
     set.crash_controller();
     clear_read_faults();
-    const uint64_t table_row = geometry.get_array_row(layout, 0);
-    for (const uint32_t member : layout.get_all_members())
-      set.get_disk(member).add_read_fault(get_disk_block(table_row), layout.get_row_count() - table_row, {});
+    add_table_faults();
     set.restart_controller();
   }
 
@@ -291,6 +295,95 @@ TEST_F(UnreadableTableTest, TakeoverLoadsALogWhoseMediaErrorsHaveEnded) {
   set.restart_controller();
   set.run_for(1s);
   EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  expect_no_loss();
+}
+
+TEST_F(UnreadableTableTest, TakeoverLoadsALogWhoseMediaErrorsEndDuringTheLoad) {
+  set.crash_controller();
+  for (const uint32_t member : {0, 1, 2})
+    set.get_disk(member).add_read_fault(get_disk_block(geometry.get_array_row(layout, 0)), geometry.log_row_count, {});
+  set.start_controller();
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return count_events("media_error") == 3; }, 1s));
+  set.run_for(20ms);
+  clear_read_faults();
+  set.run_for(1s);
+  EXPECT_EQ(count_events("checksums_lost"), 0);
+  expect_no_loss();
+}
+
+// Two parities that encode a placeholder confirm each other. The tenant fails the run at a wrong answer.
+TEST_F(UnreadableTableTest, DestageWithPlaceholdersWaitsUntilTheLostMarksAreDurable) {
+  const auto add_media_error = [&](uint32_t position) {
+    set.get_disk(layout.get_member(first_row, position)).add_read_fault(get_disk_block(first_row), 1, {});
+  };
+  for (const uint32_t position : {0, 4, 5}) add_media_error(position);
+  const uint64_t journal_block = set.get_cluster().get_layout().journal_offset / kBlockSize;
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && operation.first_block < journal_block ? Duration(1min) : Duration();
+  });
+  set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return count_events("data_lost") != 0; }, 20ms));
+  set.require_ok(set.write_blocks(volume, layout.strip_block_count));
+  set.run_for(30ms);
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+    disk.power_off();
+    disk.power_on();
+  }
+  clear_read_faults();
+  add_media_error(0);
+  add_table_faults();
+  set.restart_controller();
+  set.require_ok(set.read_blocks(volume, 0));
+  clear_read_faults();
+  expect_no_loss();
+}
+
+// Member 0 has returned wrong bytes in several rows.
+class DistrustTest : public UnreadableTableTest {
+ protected:
+  DistrustTest() {
+    for (uint64_t row = first_row; row < first_row + kRowCount; ++row)
+      set.get_disk(0).get_media().corrupt_block(get_disk_block(row));
+  }
+
+  // Returns the number of bad blocks after a rebuild that has neither entries nor a spare parity.
+  uint64_t rebuild_without_entries() {
+    for (const uint32_t member : {1, 2}) set.remove_member(member);
+    add_table_faults();
+    for (const uint32_t member : {1, 2}) set.replace_member(member);
+    set.run_for(2s);
+    clear_read_faults();
+    set.wait_for_state(SetState::kHealthy);
+    return set.get_status().bad_block_count;
+  }
+};
+
+TEST_F(DistrustTest, EndsWhenAScrubHasRepairedTheMember) {
+  set.complete_scrub();
+  EXPECT_EQ(rebuild_without_entries(), 0);
+  EXPECT_EQ(count_events("data_lost"), 0);
+  expect_no_loss();
+}
+
+// The tenant fails the run at a wrong answer.
+TEST_F(DistrustTest, OutlastsAScrubWhoseRepairsTheDiskLoses) {
+  set.get_disk(0).set_write_fault_function([&](const OperationInfo& operation, uint64_t) {
+    return set.is_in_volume_area(operation) ? WriteFault{WriteFault::Kind::kLost} : WriteFault{};
+  });
+  set.complete_scrub();
+  EXPECT_GT(rebuild_without_entries(), 0);
+  EXPECT_GT(count_failed_reads(), 0);
+}
+
+TEST_F(DistrustTest, TakeoverDoesNotCountMediaErrorsAsWrongBlocks) {
+  set.complete_scrub();
+  add_read_faults(0);
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 2 * kRowCount; });
+  restart_without_entries();
   expect_no_loss();
 }
 

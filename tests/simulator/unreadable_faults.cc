@@ -86,12 +86,7 @@ Task<> FaultInjector::add_transient_media_errors() {
   if (disks.empty()) co_return;
   record_fault("add_transient_media_errors", disks);
   monitor_.begin_unreadable_rows();
-  BlockRange range = draw_unreadable_range();
-  // Without their entries, the blocks of a member that has returned wrong bytes count as a permanent loss (K5).
-  if (std::ranges::any_of(monitor_.get_status().members, &MemberStatus::checksum_error_count)) {
-    const uint64_t table_block = cluster_.get_options().format.checksum_table ? get_volume_area_end(cluster_) : 0;
-    range.block_count = std::min(range.block_count, table_block - std::min(table_block, range.first_block));
-  }
+  const BlockRange range = draw_unreadable_range();
   const ReadFault fault{.delay = random_.draw_choice<Duration>({0ms, 0ms, options_.absence_timeout / 10}),
                         .duration = random_.draw_duration(1ms, options_.io_timeout),
                         .is_cleared_by_write = random_.draw_one_in(2)};

@@ -76,6 +76,7 @@ class Array {
   SharedRowSet expired_losses{context.layout.get_row_count()};
   // When a window last wrote a placeholder, or else the start of the term.
   std::atomic<TimePoint> placeholder_time = get_time();
+  std::atomic<uint64_t> committed_loss_count = 0;  // A value of Validity::get_loss_count() that a checkpoint covers.
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.

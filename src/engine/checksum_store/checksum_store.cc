@@ -21,12 +21,17 @@ void ChecksumStore::open_table() {
   if (!record_.geometry.exists()) return;
   is_loaded_ = false;
   array_.checksums.create(record_);
-  // Wrong blocks that an earlier term has marked are not read again, so they count here.
+  // Wrong blocks that an earlier term has marked are not read again, so they count here. Media errors do not.
   for (const uint32_t member : context_.layout.get_all_members()) {
     if (array_.sessions.get_statistics(member).checksum_error_count < 2) continue;
-    for (const uint64_t row :
-         array_.validity.list_marks(member, RowMark::kRepairable, {0, context_.layout.get_row_count()}, 2))
+    const Validity& validity = array_.validity;
+    const uint64_t unreadable_count = validity.count_marks(member, RowMark::kUnreadable);
+    const uint64_t wrong_count =
+        std::max(validity.count_marks(member, RowMark::kRepairable), unreadable_count) - unreadable_count;
+    for (const uint64_t row : validity.list_marks(member, RowMark::kRepairable, {0, context_.layout.get_row_count()},
+                                                  std::min<uint64_t>(wrong_count, 2))) {
       array_.checksums.suspect_member(member, row);
+    }
   }
   log_.emplace(array_, record_,
                [this](ChecksumRecord record) { return run_on(control_executor_, store_record(std::move(record))); });

@@ -50,7 +50,7 @@ class LogLoader {
   Task<bool> read_chunk(Channels& channels, uint64_t begin, uint64_t end, Chunk& chunk) {
     std::vector<RowRead> rows(end - begin);
     for (uint64_t sequence = begin; sequence < end; ++sequence) rows[sequence - begin] = make_read(sequence);
-    for (const RowRead& row : rows) remove_repairable_marks(row.row);
+    for (const RowRead& row : rows) remove_repairable_marks(row.row, RowMark::kRepairable);
     rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
@@ -60,6 +60,7 @@ class LogLoader {
       bool has_term = false;
       while (!row.is_successful || !record_term(sequence, row)) {
         if (array_.context.scope.is_stopped()) co_return false;
+        remove_repairable_marks(row.row, RowMark::kUnreadable);
         const std::vector<RowRead> again = co_await read_rows(
             array_, channels, {make_read(sequence)},
             {.deadline = array_.context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
@@ -133,12 +134,12 @@ class LogLoader {
   }
 
   // No window runs during the load, so the loader itself reads the blocks again without which a row is undecodable.
-  // Their stamps reveal the wrong ones.
-  void remove_repairable_marks(uint64_t row) {
+  // Their stamps reveal the wrong ones. Only the blocks that have `required_mark` become valid.
+  void remove_repairable_marks(uint64_t row, RowMark required_mark) {
     const BitMask invalid_members = array_.validity.get_invalid_members(row);
     if ((array_.sessions.get_connected_members() - invalid_members).get_count() >= layout_.data_count) return;
     for (const uint32_t member : invalid_members) {
-      if (array_.validity.has_mark(member, RowMark::kRepairable, row))
+      if (array_.validity.has_mark(member, required_mark, row))
         array_.validity.remove_mark(member, RowMark::kRepairable, row);
     }
   }

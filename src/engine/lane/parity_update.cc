@@ -79,6 +79,21 @@ bool makes_loss_final(const Array& array, uint64_t row, BitMask changed) {
   return !unreadable.is_empty() && !unreadable.contains_all(lost);
 }
 
+// The new parity of a row with lost blocks may encode a placeholder or a corrupt block for them. Without their marks, a
+// check by parity would confirm that value after a crash (A9).
+Task<> commit_lost_marks(Array& array, std::vector<RowRead>& reads) {
+  const uint64_t loss_count = array.validity.get_loss_count();
+  const auto has_lost_block = [&](const RowRead& read) {
+    return read.is_successful && !array.get_marked_positions(read.row, *read.second_choice, RowMark::kLost).is_empty();
+  };
+  if (loss_count == array.committed_loss_count || std::ranges::none_of(reads, has_lost_block)) co_return;
+  if ((co_await array.checkpointer.commit_checkpoint(array.context.get_io_deadline())).ok()) {
+    array.committed_loss_count = loss_count;
+    co_return;
+  }
+  for (RowRead& read : reads) read.is_successful &= !has_lost_block(read);
+}
+
 }  // namespace
 
 void compute_full_row_parity(const Context& context, RowUpdate& update) {
@@ -132,6 +147,7 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
   }
 
   reads = co_await read_rows(array, channels, std::move(reads), {.deadline = context.get_io_deadline()});
+  co_await commit_lost_marks(array, reads);
   std::vector<uint64_t> failed_rows = damaged_rows;
   uint64_t modified_count = 0;
   uint64_t reconstructed_count = 0;

@@ -1,6 +1,7 @@
 #include "engine/metadata/validity.h"
 
 #include <algorithm>
+#include <set>
 
 namespace ecvol {
 namespace {
@@ -84,6 +85,7 @@ void Validity::set_codeword_intact(uint64_t row, bool is_intact) {
 
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
+  if (mark == RowMark::kLost) ++loss_count_;
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
   if (mark == RowMark::kUnreadable) {
     if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
@@ -181,6 +183,34 @@ void Validity::suspect_member(uint32_t member, uint64_t row) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(slots_[member].suspected_row, row).value_or(row) != row)
     distrusted_members_ |= BitMask::make_single(member).bits;
+  slots_[member].is_scrub_outdated |= row < scrub_cursor_;
+}
+
+void Validity::set_scrub_cursor(uint64_t cursor) {
+  const std::lock_guard lock(mutex_);
+  scrub_cursor_ = cursor;
+  for (Slot& slot : slots_) slot.is_scrub_outdated &= cursor != 0;
+}
+
+std::vector<uint64_t> Validity::list_suspected_rows() {
+  const std::lock_guard lock(mutex_);
+  std::set<uint64_t> rows;
+  for (const uint32_t member : layout_.get_all_members()) {
+    if (const std::optional<uint64_t> row = slots_[member].suspected_row) rows.insert(*row);
+  }
+  return {rows.begin(), rows.end()};
+}
+
+void Validity::trust_scrubbed_members() {
+  const std::lock_guard lock(mutex_);
+  for (const uint32_t member : layout_.get_all_members()) {
+    if (slots_[member].is_scrub_outdated ||
+        count_marks(member, RowMark::kRepairable) != count_marks(member, RowMark::kUnreadable)) {
+      continue;
+    }
+    slots_[member].suspected_row.reset();
+    assign_bit(distrusted_members_, member, false);
+  }
 }
 
 void Validity::set_connected(uint32_t slot, bool is_connected) {
@@ -227,6 +257,7 @@ void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
   const RowRange all_rows{0, layout_.get_row_count()};
   for (const uint32_t slot : {first_slot, second_slot}) {
     ++slots_[slot].generation;
+    slots_[slot].is_scrub_outdated = true;
     if (slot < layout_.get_member_count()) slots_[slot].was_distrusted = get_distrusted_members().contains(slot);
     for (const uint64_t row : list_marks(slot, RowMark::kContradicted, all_rows, SIZE_MAX))
       mark_dirty(slot, {row, row + 1});
@@ -403,6 +434,8 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     slots_[alternate.member].tracking_slot = slot;
   }
   distrusted_members_ = checkpoint.checksums.distrusted_members.bits;
+  for (const uint32_t member : get_distrusted_members() & layout_.get_all_members())
+    slots_[member].is_scrub_outdated = true;
   return decoder.is_ok();
 }
 

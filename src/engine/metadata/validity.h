@@ -60,6 +60,8 @@ class Validity {
   uint64_t count_marks(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows.get_count(); }
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
   uint64_t count_bad_blocks() const;
+  // Rises before each new kLost mark is visible. A checkpoint that is requested after this call has all counted marks.
+  uint64_t get_loss_count() const { return loss_count_.load(); }
   std::vector<uint64_t> list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const;
   uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
   // The rows behind the cursor that are not dirty.
@@ -89,10 +91,16 @@ class Validity {
   void complete_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows);
   void complete_repair(uint32_t slot, uint64_t generation, RowRange range);
 
-  // A member that has returned wrong bytes in two rows is distrusted until its slot is reset: where neither an entry
-  // nor a spare parity can check its blocks, they count as wrong. One such row may be the very damage that has cost the
-  // entries.
+  // A member that has returned wrong bytes in two rows is distrusted: where neither an entry nor a spare parity can
+  // check its blocks, they count as wrong. One such row may be the very damage that has cost the entries.
   void suspect_member(uint32_t member, uint64_t row);
+  // The running scrub has verified the rows below `cursor`. It is 0 when a scrub starts.
+  void set_scrub_cursor(uint64_t cursor);
+  // The row of each member's latest wrong block, in ascending order and without duplicates.
+  std::vector<uint64_t> list_suspected_rows();
+  // Ends the distrust of each member that has no unrepaired wrong block, and has returned none below the scrub's
+  // cursor.
+  void trust_scrubbed_members();
   BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
 
   // For the membership.
@@ -143,6 +151,7 @@ class Validity {
     bool is_invalidatable = false;
     bool was_distrusted = false;  // When the disk last was a member.
     std::optional<uint64_t> suspected_row;
+    bool is_scrub_outdated = false;  // The disk may have wrong blocks below `scrub_cursor_`.
   };
   static constexpr uint32_t kNoSlot = UINT32_MAX;
 
@@ -163,8 +172,10 @@ class Validity {
   std::vector<Slot> slots_;
   std::atomic<uint64_t> partly_invalid_members_ = 0;
   std::atomic<uint64_t> distrusted_members_ = 0;
+  std::atomic<uint64_t> loss_count_ = 0;
   bool has_omitted_marks_ = false;
   alignas(64) std::mutex mutex_;  // Serializes the changes.
+  uint64_t scrub_cursor_ = 0;
 };
 
 }  // namespace ecvol

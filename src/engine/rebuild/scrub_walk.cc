@@ -39,10 +39,26 @@ Task<std::optional<uint64_t>> Walker::zero_free_rows(uint64_t first_row, ZeroRan
   co_return end;
 }
 
+Task<bool> Walker::verify_suspected_rows() {
+  const std::vector<uint64_t> rows = validity_.list_suspected_rows();
+  size_t verified_count = 0;
+  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
+    handle_findings(window.result);
+    verified_count += window.result.is_successful && !window.result.has_unreachable_member ? 1 : 0;
+    return true;
+  });
+  for (const uint64_t row : rows) {
+    if (!co_await add_reading_window(pipeline, {row, row + 1})) break;
+  }
+  co_await pipeline.finish();
+  co_return verified_count == rows.size() && membership_.get_lost_members().is_empty();
+}
+
 Task<bool> Walker::advance_scrub() {
   const uint64_t row_count = context_.layout.get_row_count();
   ScrubRecord& scrub = membership_.get_scrub_record();
   const uint64_t first_row = scrub.cursor;
+  validity_.set_scrub_cursor(first_row);
   const auto is_cancelled = [this, count = cancelled_scrub_count_] { return cancelled_scrub_count_ != count; };
   WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
     handle_findings(window.result);
@@ -55,6 +71,7 @@ Task<bool> Walker::advance_scrub() {
       return false;
     }
     scrub.cursor = window.fence->get_range().end;
+    validity_.set_scrub_cursor(scrub.cursor);
     context_.counters.scrubbed_rows.add(window.result.decoded_row_count);
     array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
     return true;
@@ -96,6 +113,7 @@ Task<bool> Walker::advance_scrub() {
   while (has_pending_repairs() && !is_cancelled() && get_time() < deadline) {
     if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) co_return false;
   }
+  if (scrub.corrupt_row_count == 0 && co_await verify_suspected_rows()) validity_.trust_scrubbed_members();
   if (is_cancelled()) co_return true;
   scrub.is_started = false;
   scrub.is_paused = false;

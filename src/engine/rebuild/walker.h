@@ -65,6 +65,9 @@ class Walker {
   // scrub_walk.cc
   bool can_scrub() const;
   Task<bool> advance_scrub();
+  // Reads one repaired block of each suspected member again, which reveals a disk that loses its repairs too. Returns
+  // whether every member was read.
+  Task<bool> verify_suspected_rows();
   // Zeroes the free extents from `first_row` on again, and returns their end. A scrub does not read them, but damage in
   // one would stay there after its allocation.
   Task<std::optional<uint64_t>> zero_free_rows(uint64_t first_row, ZeroRangeSizer& sizer);
