@@ -41,14 +41,15 @@ void AdmissionPool::add_request(uint64_t& volume_cost, uint64_t cost) {
   running_cost_ += cost;
 }
 
-void AdmissionPool::remove_request(uint64_t& volume_cost, uint64_t cost, Duration latency) {
+void AdmissionPool::remove_request(uint64_t& volume_cost, uint64_t cost, Duration latency, const Limits& limits) {
   ECVOL_CHECK(cost <= volume_cost);
   // In one round trip, the capacity at most doubles or halves.
-  if (latency > kLatencyGoal) {
-    capacity_ -= std::min(cost / 2, capacity_ - min_capacity_);
+  if (latency > limits.latency_goal) {
+    capacity_ -= std::min(cost / 2, capacity_);
   } else if (running_cost_ >= capacity_) {
-    capacity_ = std::min(capacity_ + cost, max_capacity_);
+    capacity_ += cost;
   }
+  capacity_ = std::clamp(capacity_, limits.min_capacity, limits.max_capacity);
   running_cost_ -= cost;
   volume_cost -= cost;
   if (volume_cost == 0) --busy_volume_count_;
@@ -67,41 +68,64 @@ void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, boo
   statistics_->requests[static_cast<size_t>(demand.kind)].record_request(demand.length, latency, is_successful);
   const uint64_t cost = get_cost(demand);
   const auto part_count = static_cast<int64_t>(std::max<uint64_t>(demand.length / cost, 1));
-  get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count);
-  if (!waiters_.empty() && !has_timer_ && !is_resuming_) resume_waiters();
+  const AdmissionPool::Limits& limits = demand.is_write() ? AdmissionPool::kWriteLimits
+      : get_read_scheduler().has_recent_write() ? AdmissionPool::kReadLimitsWithWrites : AdmissionPool::kReadLimits;
+  get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count, limits);
+  if (has_waiters() && !has_timer_ && !is_resuming_) resume_waiters();
+}
+
+VolumeAdmission::Queue* VolumeAdmission::find_startable_queue() {
+  Queue* oldest = nullptr;
+  for (Queue& queue : queues_) {
+    if (queue.empty() || !can_start(queue.front().demand)) continue;
+    if (oldest == nullptr || queue.front().serial < oldest->front().serial) oldest = &queue;
+  }
+  return oldest;
 }
 
 void VolumeAdmission::add_waiter(Waiter waiter) {
-  waiters_.push_back(waiter);
-  if (waiters_.size() == 1 && !has_timer_ && !is_resuming_) schedule_retry();
+  Queue& queue = get_queue(waiter.demand);
+  const bool needs_retry = queue.empty() && !has_timer_ && !is_resuming_;
+  if (needs_retry && has_waiters()) record_wait_time();
+  waiter.serial = ++last_serial_;
+  queue.push_back(waiter);
+  if (needs_retry) schedule_retry();
 }
 
 void VolumeAdmission::cancel_wait(const void* owner) {
-  const auto waiter = std::ranges::find(waiters_, owner, &Waiter::owner);
-  if (waiter == waiters_.end()) return;
-  Executor::get_current().post(waiter->handle);
-  waiters_.erase(waiter);
-  if (!waiters_.empty() && !has_timer_ && !is_resuming_) schedule_retry();
+  for (Queue& queue : queues_) {
+    const auto waiter = std::ranges::find(queue, owner, &Waiter::owner);
+    if (waiter == queue.end()) continue;
+    Executor::get_current().post(waiter->handle);
+    queue.erase(waiter);
+  }
+  if (has_waiters() && !has_timer_ && !is_resuming_) schedule_retry();
+}
+
+void VolumeAdmission::record_wait_time() {
+  (has_timer_ ? statistics_->limited_nanoseconds : statistics_->overloaded_nanoseconds)
+      .add_amount((get_time() - wait_start_time_).count());
 }
 
 void VolumeAdmission::resume_waiters() {
-  (std::exchange(has_timer_, false) ? statistics_->limited_nanoseconds : statistics_->overloaded_nanoseconds)
-      .add_amount((get_time() - wait_start_time_).count());
+  record_wait_time();
+  has_timer_ = false;
   is_resuming_ = true;
-  while (!waiters_.empty() && can_start(waiters_.front().demand) && try_take_tokens(waiters_.front().demand)) {
-    const Waiter waiter = waiters_.front();
-    waiters_.pop_front();
+  while (Queue* const queue = find_startable_queue()) {
+    const Waiter waiter = queue->front();
+    if (!try_take_tokens(waiter.demand)) break;
+    queue->pop_front();
     statistics_->requests[static_cast<size_t>(waiter.demand.kind)].wait_microseconds.add_amount(
         (get_time() - waiter.arrival_time) / 1us);
     waiter.handle.resume();
   }
   is_resuming_ = false;
-  if (!waiters_.empty()) schedule_retry();
+  if (has_waiters()) schedule_retry();
 }
 
 void VolumeAdmission::schedule_retry() {
   wait_start_time_ = get_time();
-  has_timer_ = can_start(waiters_.front().demand);
+  has_timer_ = find_startable_queue() != nullptr;
   if (!has_timer_) return;
   Executor::get_current().start_timer(wait_start_time_ + limiter_.get_delay(),
                                       [self = shared_from_this()] { self->resume_waiters(); });

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "admission/rate_limiter.h"
+#include "admission/read_scheduler.h"
 #include "admission/volume_statistics.h"
 #include "base/buffer.h"
 
@@ -23,21 +24,26 @@ struct RequestDemand {
 // an equal share may, so a light tenant never waits for a heavy one.
 class AdmissionPool {
  public:
-  // The capacity follows the disks' speed between these bounds, so that a request spends about this long in their
-  // queues, which is far from every timeout.
-  static constexpr Duration kLatencyGoal = 100ms;
+  // The capacity follows the disks' speed between the bounds, so that a request takes about `latency_goal`.
+  struct Limits {
+    uint64_t min_capacity = 0;
+    uint64_t max_capacity = 0;
+    Duration latency_goal{};
+  };
+  // This goal is far from every timeout.
+  static constexpr Limits kReadLimits{4 * kMiB, 32 * kMiB, 100ms};
+  // Writes wait in the queues that reads build on the disks and the threads (journal/read-bursts.md).
+  static constexpr Limits kReadLimitsWithWrites{kMiB, 32 * kMiB, 1ms};
+  static constexpr Limits kWriteLimits{128 * kMiB, 128 * kMiB, Duration::max()};
 
-  AdmissionPool(uint64_t min_capacity, uint64_t max_capacity)
-      : min_capacity_(min_capacity), max_capacity_(max_capacity), capacity_(min_capacity) {}
+  explicit AdmissionPool(const Limits& limits) : capacity_(limits.min_capacity) {}
 
   // `volume_cost` is the cost of one volume's running requests.
   bool can_start(uint64_t volume_cost) const;
   void add_request(uint64_t& volume_cost, uint64_t cost);
-  void remove_request(uint64_t& volume_cost, uint64_t cost, Duration latency);
+  void remove_request(uint64_t& volume_cost, uint64_t cost, Duration latency, const Limits& limits);
 
  private:
-  const uint64_t min_capacity_;
-  const uint64_t max_capacity_;
   uint64_t capacity_;
   uint64_t running_cost_ = 0;
   uint64_t busy_volume_count_ = 0;
@@ -46,12 +52,14 @@ class AdmissionPool {
 // Separate pools, because writes that wait for the destage must not hold up reads. Their capacity is fixed, since the
 // journal has a fair queue of its own in front of the disks.
 struct ExecutorAdmission {
-  AdmissionPool reads{4 * kMiB, 32 * kMiB};
-  AdmissionPool writes{128 * kMiB, 128 * kMiB};
+  AdmissionPool reads{AdmissionPool::kReadLimits};
+  AdmissionPool writes{AdmissionPool::kWriteLimits};
+  std::shared_ptr<ReadScheduler> read_scheduler = std::make_shared<ReadScheduler>();
 };
 
-// One queue for all connections of a volume. Only set_limits() may be called from outside the volume's executor. Must
-// be owned by a std::shared_ptr.
+// One queue of reads and one of writes for all connections of a volume. They take the tokens of the rate limits in
+// arrival order, and otherwise do not wait for each other. Only set_limits() may be called from outside the volume's
+// executor. Must be owned by a std::shared_ptr.
 class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
  public:
   VolumeAdmission(std::shared_ptr<ExecutorAdmission> pools, std::shared_ptr<VolumeStatistics> statistics)
@@ -59,7 +67,11 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
 
   void set_limits(RateLimits limits) { limiter_.set_limits(limits); }
 
-  bool try_admit(RequestDemand demand) { return waiters_.empty() && can_start(demand) && try_take_tokens(demand); }
+  ReadScheduler& get_read_scheduler() const { return *pools_->read_scheduler; }
+
+  bool try_admit(RequestDemand demand) {
+    return get_queue(demand).empty() && find_startable_queue() == nullptr && can_start(demand) && try_take_tokens(demand);
+  }
   // `owner` identifies the caller for cancel_wait().
   auto wait_for_admission(RequestDemand demand, const void* owner) {
     struct Awaiter : std::suspend_always {
@@ -71,7 +83,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
     };
     return Awaiter{{}, this, demand, owner};
   }
-  // Resumes the waiting request of `owner`, if there is one, without admitting it.
+  // Resumes the waiting requests of `owner` without admitting them.
   void cancel_wait(const void* owner);
 
   // An admitted request counts from here on, so one that is never started needs no release.
@@ -85,13 +97,20 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
     RequestDemand demand;
     const void* owner = nullptr;
     TimePoint arrival_time = get_time();
+    uint64_t serial = 0;
   };
+  using Queue = std::deque<Waiter>;
 
+  Queue& get_queue(RequestDemand demand) { return queues_[demand.is_write() ? 1 : 0]; }
+  bool has_waiters() const { return !queues_[0].empty() || !queues_[1].empty(); }
+  // The queue with the oldest first waiter that needs nothing but tokens, or null.
+  Queue* find_startable_queue();
   AdmissionPool& get_pool(RequestDemand demand) { return demand.is_write() ? pools_->writes : pools_->reads; }
   uint64_t& get_running_cost(RequestDemand demand) { return demand.is_write() ? write_cost_ : read_cost_; }
   bool can_start(RequestDemand demand) { return get_pool(demand).can_start(get_running_cost(demand)); }
   bool try_take_tokens(RequestDemand demand);
   void add_waiter(Waiter waiter);
+  void record_wait_time();
   void resume_waiters();
   void schedule_retry();
 
@@ -100,9 +119,10 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   RateLimiter limiter_;
   uint64_t read_cost_ = 0;
   uint64_t write_cost_ = 0;
-  std::deque<Waiter> waiters_;
+  std::array<Queue, 2> queues_;
+  uint64_t last_serial_ = 0;
   TimePoint wait_start_time_;
-  bool has_timer_ = false;  // The first waiter needs tokens. Otherwise it needs the end of a running request.
+  bool has_timer_ = false;  // A waiter needs tokens. Otherwise all need the end of a running request.
   bool is_resuming_ = false;
 };
 

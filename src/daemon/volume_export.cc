@@ -22,13 +22,14 @@ OrderedClient VolumeExport::describe_client() const {
 }
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
-  return (!demand.is_write() || grant_->may_write) && request_path_.admission->try_admit(demand);
+  return (demand.is_write() ? grant_->may_write.load() : read_scheduler_.can_start_read()) && request_path_.admission->try_admit(demand);
 }
 
 Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   if (demand.is_write() && !grant_->may_write)
     ECVOL_CO_RETURN_IF_ERROR(co_await exported_volume_->acquire_write_access(grant_));
+  if (!demand.is_write()) co_await read_scheduler_.wait_for_turn();
   if (!grant_->is_admission_cancelled) co_await request_path_.admission->wait_for_admission(demand, this);
   co_return Status();
 }
@@ -49,6 +50,11 @@ Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
   if (demand.is_write() && !grant_->may_write) co_return absl::PermissionDeniedError("the client is fenced");
   const TimePoint start_time = get_time();
   request_path_.admission->start_request(demand);
+  if (demand.is_write()) {
+    read_scheduler_.record_write();
+  } else {
+    read_scheduler_.record_read(demand.kind == RequestKind::kRead ? demand.length : 0);
+  }
   T result = co_await request;
   request_path_.admission->finish_request(demand, get_time() - start_time, result.ok());
   co_return result;

@@ -45,6 +45,7 @@ class VolumeExport final : public NbdExport {
   const std::shared_ptr<ExportedVolume> exported_volume_;
   const std::shared_ptr<AccessGrant> grant_;
   const ExportedVolume::RequestPath request_path_;
+  ReadScheduler& read_scheduler_ = request_path_.admission->get_read_scheduler();
   std::optional<NbdCloseCause> close_cause_;
 };
 

@@ -60,7 +60,7 @@ struct NbdDirectRead {
 };
 
 // One connection's handle. get_size(), get_executor() and get_properties() may be called on any executor. Requests
-// start on get_executor(), in arrival order, and must finish there. The server has checked their range and access
+// start on get_executor(), and must finish there. Reads start in arrival order, and so do writes. The server has checked their range and access
 // rights, and their length is not zero. It releases the handle after the last request, on any executor.
 //
 // Errors: kAborted closes the connection without a reply. kResourceExhausted is ENOSPC, kPermissionDenied is EPERM,
@@ -83,10 +83,10 @@ class NbdExport {
   virtual void handle_close(NbdCloseCause /*cause*/) {}
   virtual OrderedClient describe_client() const { return {}; }
 
-  // Every request but a flush passes one of these two before it starts. The connection is not read while it waits.
+  // Every request but a flush passes one of these two before it starts. One request that modifies the export and one that does not may wait at a time. The connection is not read while the former waits.
   virtual bool try_admit_request(RequestDemand /*demand*/) { return true; }
   virtual Task<Status> wait_for_admission(RequestDemand /*demand*/) { co_return Status(); }
-  // The waiting request will not start, and no other follows, so the wait may end at once.
+  // The waiting requests will not start, and no other follows, so the waits may end at once.
   virtual void cancel_admission() {}
 
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;

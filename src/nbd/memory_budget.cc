@@ -54,12 +54,12 @@ void MemoryBudget::release(const std::string& export_name, uint64_t byte_count) 
   remove_usage(export_name, byte_count);
 }
 
-bool MemoryBudget::is_delaying_others(const Waiter& own_waiter) {
+bool MemoryBudget::is_delaying_others(const Waiter& read_waiter, const Waiter& write_waiter) {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(waiting_exports_, [&](const Export* usage) {
     const Waiter& first = *usage->waiters.front();
-    if (first.export_name != own_waiter.export_name) return fits_export_limit(*usage, first.byte_count);
-    return usage->waiters.size() > (own_waiter.is_queued ? 1 : 0);
+    if (first.export_name != read_waiter.export_name) return fits_export_limit(*usage, first.byte_count);
+    return usage->waiters.size() > (read_waiter.is_queued ? 1U : 0U) + (write_waiter.is_queued ? 1U : 0U);
   });
 }
 

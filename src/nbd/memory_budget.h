@@ -35,8 +35,8 @@ class MemoryBudget {
   // Dequeues `waiter`, or releases the bytes that it was granted and has not collected.
   void cancel_wait(Waiter& waiter);
   void release(const std::string& export_name, uint64_t byte_count);
-  // Whether a connection other than `own_waiter`'s waits for memory that a release by that connection would free.
-  bool is_delaying_others(const Waiter& own_waiter);
+  // Whether another connection waits for memory that a release by the one with these two waiters would free.
+  bool is_delaying_others(const Waiter& read_waiter, const Waiter& write_waiter);
 
  private:
   struct Export {

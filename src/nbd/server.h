@@ -24,7 +24,8 @@ struct NbdServerOptions {
   Duration stall_timeout = 2s;
   // A connection yields its event loop after it has received or sent this much. A request of one block counts as 1 KiB.
   uint64_t max_bytes_per_turn = 128 * kKiB;
-  // A connection at one of the following limits is not read until requests finish.
+  // The limits of a connection apply to its reads and to its other requests separately. It is not read while it is at
+  // this one, or while a write waits for memory.
   size_t max_requests_per_connection = 1024;
   // Payload memory. Each connection may always use guaranteed_bytes_per_connection, whatever the others hold; what it
   // uses beyond that counts toward its export name's limit and the total. Each limit is at least kNbdMaxPayloadSize.

@@ -13,6 +13,8 @@ class ServerRequest {
 
   // A rejected request needs no execution; its reply is an error.
   bool is_rejected() const { return error_ != 0; }
+  // Includes block status requests.
+  bool is_read() const { return header_.get_command() == Command::kRead || header_.get_command() == Command::kBlockStatus; }
   // Empty for a flush, and for a request of no bytes.
   RequestRange get_range() const;
   RequestDemand get_demand() const;
@@ -22,6 +24,7 @@ class ServerRequest {
   }
   size_t get_buffer_size() const;
   void allocate_buffer();
+  void release_buffer() { allocation_ = {}; }
   MutableBytes get_buffer() const { return buffer_; }
   // If the export copies this request's payload when it starts, hands over the memory, to be held until then.
   PayloadBuffer take_short_lived_buffer();

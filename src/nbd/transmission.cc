@@ -18,6 +18,13 @@ size_t get_payload_turn_cost(size_t length) {
   return length <= kBlockSize ? kRequestTurnCost : length;
 }
 
+template <typename T>
+T take_front(std::deque<T>& queue) {
+  T front = std::move(queue.front());
+  queue.pop_front();
+  return front;
+}
+
 }  // namespace
 
 Transmission::Transmission(Channel& channel, const Session& session, TransmissionContext context)
@@ -25,7 +32,8 @@ Transmission::Transmission(Channel& channel, const Session& session, Transmissio
       channel_(channel),
       session_(session),
       context_(std::move(context)),
-      memory_waiter_{.export_name = session.export_name, .on_granted = context_.post_notification} {
+      reads_{.memory_waiter = {.export_name = session.export_name, .on_granted = context_.post_notification}},
+ writes_{.memory_waiter = {.export_name = session.export_name, .on_granted = context_.post_notification}} {
   channel_.set_watcher(*this);
 }
 
@@ -44,15 +52,24 @@ Task<> Transmission::run() {
 
 void Transmission::stop_receiving() {
   if (!std::exchange(is_receiving_, false)) return;
-  if (is_waiting_for_memory_) context_.memory_budget.cancel_wait(memory_waiter_);
+  cancel_memory_wait(writes_);
   if (incoming_request_ != nullptr) release_request(std::move(incoming_request_));
   loop_.schedule_batch(*this);
+}
+
+void Transmission::cancel_memory_wait(Direction& direction) {
+  if (std::exchange(direction.is_waiting_for_memory, false)) context_.memory_budget.cancel_wait(direction.memory_waiter);
+}
+
+void Transmission::discard_waiting_reads() {
+  cancel_memory_wait(reads_);
+  release_requests(waiting_reads_);
 }
 
 void Transmission::close() {
   if (is_closed_) return;
   stop_receiving();
-  abandon_pending_request();
+  abandon_pending_requests();
   is_closed_ = true;
   const bool is_lost = channel_.has_peer_closed() || !channel_.is_open();
   if (is_lost && close_cause_ == NbdCloseCause::kServer) {
@@ -62,8 +79,8 @@ void Transmission::close() {
   channel_.close();
   release_backlog_memory();
   output_.clear();
-  for (std::unique_ptr<Request>& request : replying_requests_) release_request(std::move(request));
-  replying_requests_.clear();
+  release_requests(finished_reads_);
+  release_requests(replying_requests_);
   loop_.cancel_batch(*this);
   if (transfer_timer_) loop_.cancel_timer(*transfer_timer_);
   if (drain_timer_) loop_.cancel_timer(*drain_timer_);
@@ -72,7 +89,7 @@ void Transmission::close() {
 
 void Transmission::handle_events(uint32_t events) {
   if (is_closed_) return;
-  if ((events & (EPOLLERR | EPOLLHUP)) != 0) abandon_pending_request();
+  if ((events & (EPOLLERR | EPOLLHUP)) != 0) abandon_pending_requests();
   is_blocked_ = false;
   check_peer_closed();
   if (!is_background()) {
@@ -89,11 +106,12 @@ void Transmission::process_batch() {
 }
 
 void Transmission::finish_turn() {
+  start_reads();
   if (is_closed_) return;
   release_backlog_memory();
   if (channel_.is_input_finished()) stop_receiving();
   const bool has_output = !output_.is_empty() || channel_.has_unsent_ciphertext();
-  if (!channel_.is_open() || (!is_receiving_ && running_operation_count_ == 0 && !has_output)) {
+  if (!channel_.is_open() || (!is_receiving_ && running_operation_count_ == 0 && waiting_reads_.empty() && !has_output)) {
     close();
     return;
   }
@@ -114,7 +132,7 @@ void Transmission::check_peer_closed() {
   channel_.buffer_input(channel_.query_input_capacity());
   if (find_input_end() == InputEnd::kDisconnectCommand) return;
   stop_receiving();
-  abandon_pending_request();
+  abandon_pending_requests();
 }
 
 // The buffered input continues the header or the payload that is being received.
@@ -176,6 +194,11 @@ void Transmission::receive_requests() {
       if (received_length_ == 0) cost += get_payload_turn_cost(incoming_request_->get_buffer_size());
       received_length_ = 0;
       ++started_request_count_;
+      if (incoming_request_->is_read()) {
+        waiting_reads_.push_back(std::move(incoming_request_));
+        if (waiting_reads_.size() == 1) start_reads();
+        continue;
+      }
       const PayloadBuffer payload = incoming_request_->take_short_lived_buffer();
       execute_request(std::move(incoming_request_));
     }
@@ -201,30 +224,35 @@ void Transmission::receive_header() {
 }
 
 bool Transmission::admit_request(Request& request) {
-  if (admitted_request_count_ >= options_.max_requests_per_connection || !reserve_memory(request)) return false;
-  ++admitted_request_count_;
+  Direction& direction = get_direction(request);
+  if (direction.request_count >= options_.max_requests_per_connection) return false;
+  if (!request.is_read()) {
+    if (!reserve_memory(request)) return false;
+    request.allocate_buffer();
+  }
+  ++direction.request_count;
   request.is_admitted = true;
-  request.allocate_buffer();
   return true;
 }
 
-// If this fails, release_request() or the budget's notification leads to another attempt.
+// If this fails, release_memory() or the budget's notification leads to another attempt.
 bool Transmission::reserve_memory(Request& request) {
+  Direction& direction = get_direction(request);
   const uint64_t byte_count = PayloadBuffer::get_allocation_size(request.get_buffer_size());
-  if (guaranteed_bytes_ + byte_count <= options_.guaranteed_bytes_per_connection) {
-    guaranteed_bytes_ += request.guaranteed_bytes = byte_count;
+  if (direction.guaranteed_bytes + byte_count <= options_.guaranteed_bytes_per_connection) {
+    direction.guaranteed_bytes += request.guaranteed_bytes = byte_count;
     return true;
   }
-  if (shared_bytes_ + byte_count > options_.max_bytes_per_connection) return false;
-  if (!is_waiting_for_memory_ && !context_.memory_budget.try_acquire(session_.export_name, byte_count)) {
+  if (direction.shared_bytes + byte_count > options_.max_bytes_per_connection) return false;
+  if (!direction.is_waiting_for_memory && !context_.memory_budget.try_acquire(session_.export_name, byte_count)) {
     // A request that fits the guarantee waits for this connection's own requests, never for other connections.
     if (byte_count <= options_.guaranteed_bytes_per_connection) return false;
-    memory_waiter_.byte_count = byte_count;
-    is_waiting_for_memory_ = true;
+    direction.memory_waiter.byte_count = byte_count;
+    direction.is_waiting_for_memory = true;
   }
-  if (is_waiting_for_memory_ && !context_.memory_budget.acquire_or_wait(memory_waiter_)) return false;
-  is_waiting_for_memory_ = false;
-  shared_bytes_ += request.shared_bytes = byte_count;
+  if (direction.is_waiting_for_memory && !context_.memory_budget.acquire_or_wait(direction.memory_waiter)) return false;
+  direction.is_waiting_for_memory = false;
+  direction.shared_bytes += request.shared_bytes = byte_count;
   return true;
 }
 
@@ -239,6 +267,13 @@ size_t Transmission::receive_payload() {
   received_length_ += length;
   payload_byte_count_ += length;
   return length;
+}
+
+void Transmission::start_reads() {
+  while (!waiting_reads_.empty() && !reads_.is_start_pending && reserve_memory(*waiting_reads_.front())) {
+    waiting_reads_.front()->allocate_buffer();
+    execute_request(take_front(waiting_reads_));
+  }
 }
 
 DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
@@ -269,15 +304,30 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
     finished_.notify_all();
     co_return;
   }
-  request->append_reply(output_, std::exchange(probe_length_, 0));
-  request->output_end_position = output_.get_end_position();
-  replying_requests_.push_back(std::move(request));
+  if (request->is_read()) {
+    finished_reads_.push_back(std::move(request));
+    append_read_replies();
+  } else {
+    release_memory(*request);
+    append_reply(std::move(request));
+  }
   loop_.schedule_batch(*this);
 }
 
+void Transmission::append_reply(std::unique_ptr<Request> request) {
+  request->append_reply(output_, std::exchange(probe_length_, 0));
+  request->output_end_position = output_.get_end_position();
+  replying_requests_.push_back(std::move(request));
+}
+
+void Transmission::append_read_replies() {
+  while (!finished_reads_.empty() && output_.get_end_position() - output_.get_sent_position() <= get_turn_size())
+    append_reply(take_front(finished_reads_));
+}
+
 Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitted_by_export) {
-  is_start_pending_ = true;
-  read_ahead_length_ = std::min(read_ahead_length_, kShortReadAheadLength);
+  get_direction(request).is_start_pending = true;
+  if (!request.is_read()) read_ahead_length_ = std::min(read_ahead_length_, kShortReadAheadLength);
   Status status;
   if (!is_admitted_by_export) status = co_await session_.export_handle->wait_for_admission(request.get_demand());
   if (status.ok() && order_ &&
@@ -290,14 +340,15 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
     }
     is_abandoned_ = true;
   }
-  is_start_pending_ = false;
+  get_direction(request).is_start_pending = false;
   if (is_abandoned_) co_return Status(ErrorCode::kAborted, "the connection ended before the request could start");
   loop_.schedule_batch(*this);
   co_return status;
 }
 
-void Transmission::abandon_pending_request() {
-  if (!is_start_pending_) return;
+void Transmission::abandon_pending_requests() {
+  discard_waiting_reads();
+  if (count_pending_starts() == 0) return;
   is_abandoned_ = true;
   session_.export_handle->cancel_admission();
   if (order_) order_->cancel_wait();
@@ -317,21 +368,32 @@ bool Transmission::send_probe() {
 
 void Transmission::send_replies() {
   if (order_ && !output_.is_empty()) order_->record_transmission();
+  append_read_replies();
   output_.send_to(channel_, get_turn_size());
   while (!replying_requests_.empty() &&
          replying_requests_.front()->output_end_position <= output_.get_sent_position()) {
-    release_request(std::move(replying_requests_.front()));
-    replying_requests_.pop_front();
+    release_request(take_front(replying_requests_));
   }
+  append_read_replies();
+}
+
+void Transmission::release_memory(Request& request) {
+  Direction& direction = get_direction(request);
+  request.release_buffer();
+  if (request.shared_bytes > 0) context_.memory_budget.release(session_.export_name, request.shared_bytes);
+  direction.guaranteed_bytes -= std::exchange(request.guaranteed_bytes, 0);
+  direction.shared_bytes -= std::exchange(request.shared_bytes, 0);
+  is_blocked_ = false;
 }
 
 void Transmission::release_request(std::unique_ptr<Request> request) {
   if (!request->is_admitted) return;
-  --admitted_request_count_;
-  guaranteed_bytes_ -= request->guaranteed_bytes;
-  shared_bytes_ -= request->shared_bytes;
-  if (request->shared_bytes > 0) context_.memory_budget.release(session_.export_name, request->shared_bytes);
-  is_blocked_ = false;
+  --get_direction(*request).request_count;
+  release_memory(*request);
+}
+
+void Transmission::release_requests(RequestQueue& requests) {
+  while (!requests.empty()) release_request(take_front(requests));
 }
 
 bool Transmission::is_transfer_finished() const {
@@ -356,30 +418,32 @@ void Transmission::start_transfer_timer() {
 
 void Transmission::check_transfer() {
   if (is_transfer_finished() || channel_.is_suspended()) return;
+  const uint64_t shared_bytes = reads_.shared_bytes + writes_.shared_bytes;
   if (get_time() >= transfer_.start_time + options_.transfer_timeout) {
     spdlog::warn("closing the NBD connection of {}: a transfer took more than {} s", session_.client.peer_address,
                  to_seconds(options_.transfer_timeout));
     close();
-  } else if (shared_bytes_ > 0 &&
+  } else if (shared_bytes > 0 &&
              transfer_.byte_count == payload_byte_count_ + channel_.query_acknowledged_position() &&
-             context_.memory_budget.is_delaying_others(memory_waiter_)) {
+             context_.memory_budget.is_delaying_others(reads_.memory_waiter, writes_.memory_waiter)) {
     spdlog::warn(
         "closing the NBD connection of {}: it has transferred nothing for {} s, and holds {} bytes of memory "
         "that other connections wait for",
-        session_.client.peer_address, to_seconds(options_.stall_timeout), shared_bytes_);
+        session_.client.peer_address, to_seconds(options_.stall_timeout), shared_bytes);
     close();
   }
 }
 
 void Transmission::drain() {
   stop_receiving();
+  discard_waiting_reads();
   if (!is_closed_ && !drain_timer_) start_drain_timer();
 }
 
 void Transmission::start_drain_timer() {
   drain_timer_ = loop_.start_timer(get_time() + kDrainReplyTimeout, [this, finished_count = finished_request_count_] {
     drain_timer_.reset();
-    if (finished_count == finished_request_count_ && running_operation_count_ == (is_start_pending_ ? 1 : 0)) {
+    if (finished_count == finished_request_count_ && running_operation_count_ == count_pending_starts()) {
       close();
     } else {
       start_drain_timer();

@@ -21,7 +21,7 @@ struct TransmissionContext {
 };
 
 // Lives on the export's event loop. A request passes through: header, memory reservation, payload, the export's
-// admission, the order between connections, execution, reply.
+// admission, the order between connections, execution, reply. Reads wait in a queue of their own, without a buffer, so that no write waits behind them (C5).
 class Transmission final : private DescriptorWatcher, private BatchHandler, private PeerTransport {
  public:
   Transmission(Channel& channel, const Session& session, TransmissionContext context);
@@ -46,6 +46,17 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
     OrderedRequest order;
   };
 
+  // The resources of the connection's reads, or of its other requests.
+  struct Direction {
+    MemoryBudget::Waiter memory_waiter;
+    size_t request_count = 0;
+    uint64_t guaranteed_bytes = 0;
+    uint64_t shared_bytes = 0;
+    bool is_waiting_for_memory = false;
+    bool is_start_pending = false;  // A request is in wait_for_start().
+  };
+  using RequestQueue = std::deque<std::unique_ptr<Request>>;
+
   enum class InputEnd : uint8_t { kWithinRequest, kAfterRequest, kDisconnectCommand };
   // The payload and the reply that were in transfer at `start_time`, and the bytes moved until the last check.
   struct TransferProgress {
@@ -66,7 +77,9 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool is_input_complete(bool may_buffer) override;
   void finish_turn();
   void stop_receiving();
-  void abandon_pending_request();
+  void cancel_memory_wait(Direction& direction);
+  void discard_waiting_reads();
+  void abandon_pending_requests();
   void check_peer_closed();
   InputEnd find_input_end() const;
   void release_backlog_memory();
@@ -74,16 +87,23 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   size_t get_turn_size() const {
     return is_background() ? loop_.get_background_turn_size() : options_.max_bytes_per_turn;
   }
-  bool can_receive() const { return is_receiving_ && !is_blocked_ && !is_start_pending_ && !channel_.is_suspended(); }
+  bool can_receive() const { return is_receiving_ && !is_blocked_ && !writes_.is_start_pending && !channel_.is_suspended(); }
   bool is_receiving_payload() const { return incoming_request_ != nullptr && incoming_request_->is_admitted; }
+  Direction& get_direction(const Request& request) { return request.is_read() ? reads_ : writes_; }
+  size_t count_pending_starts() const { return (reads_.is_start_pending ? 1 : 0) + (writes_.is_start_pending ? 1 : 0); }
   void receive_requests();
   void receive_header();
   bool admit_request(Request& request);
   bool reserve_memory(Request& request);
   size_t receive_payload();
+  void start_reads();
   DetachedTask execute_request(std::unique_ptr<Request> request);
   Task<Status> wait_for_start(const Request& request, bool is_admitted_by_export);
+  void append_reply(std::unique_ptr<Request> request);
+  void append_read_replies();
   void send_replies();
+  void release_memory(Request& request);
+  void release_requests(RequestQueue& requests);
   void release_request(std::unique_ptr<Request> request);
   bool is_transfer_finished() const;
   void start_transfer_timer();
@@ -101,8 +121,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool is_closed_ = false;
   bool has_received_this_turn_ = false;
   bool has_checked_peer_close_ = false;
-  bool is_start_pending_ = false;  // A complete request is in wait_for_start().
-  bool is_abandoned_ = false;      // That request must not start.
+  bool is_abandoned_ = false;      // The requests in wait_for_start() must not start.
   NbdCloseCause close_cause_ = NbdCloseCause::kServer;
   std::optional<OrderedConnection> order_;
 
@@ -114,16 +133,15 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   uint64_t started_request_count_ = 0;
   uint64_t finished_request_count_ = 0;
 
-  size_t admitted_request_count_ = 0;
+  Direction reads_;
+  Direction writes_;
+  RequestQueue waiting_reads_;
   size_t running_operation_count_ = 0;
-  uint64_t guaranteed_bytes_ = 0;
-  uint64_t shared_bytes_ = 0;
   uint64_t backlog_bytes_ = 0;
-  MemoryBudget::Waiter memory_waiter_;
-  bool is_waiting_for_memory_ = false;
 
   OutputQueue output_;
-  std::deque<std::unique_ptr<Request>> replying_requests_;
+  RequestQueue finished_reads_;  // Their replies are not in output_ yet, so that others can overtake them.
+  RequestQueue replying_requests_;
   size_t probe_length_ = 0;  // Of the next reply.
   std::optional<TimerId> transfer_timer_;
   TransferProgress transfer_;

@@ -103,6 +103,24 @@ TEST_F(VolumeAdmissionTest, NewLimitDoesNotChargeForEarlierRequests) {
   EXPECT_EQ(volume.started_indexes.size(), 2U);
 }
 
+TEST_F(VolumeAdmissionTest, WriteDoesNotWaitBehindTheReadsOfItsVolume) {
+  latency = 1s;
+  submit_requests(volume, 1000, kSmallRead);
+  submit_requests(volume, 1);
+  EXPECT_EQ(volume.started_indexes.size(), 257U);
+  EXPECT_EQ(volume.started_indexes.back(), 1000U);
+}
+
+TEST_F(VolumeAdmissionTest, ReadsAndWritesTakeTokensInArrivalOrder) {
+  volume.admission->set_limits({.max_iops = 1});
+  for (int round = 0; round < 2; ++round) {
+    submit_requests(volume, 2, kSmallRead);
+    submit_requests(volume, 2);
+  }
+  executor.advance_time(10s);
+  EXPECT_THAT(volume.started_indexes, testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
+}
+
 TEST_F(VolumeAdmissionTest, LightVolumeDoesNotWaitForAHeavyOne) {
   latency = 1s;
   submit_requests(volume, 10'000, kSmallRead);
@@ -129,6 +147,16 @@ TEST_F(VolumeAdmissionTest, ReadCapacityFollowsTheLatency) {
   latency = 1s;
   executor.advance_time(10s);
   EXPECT_EQ(volume.running_count, 256U);
+}
+
+TEST_F(VolumeAdmissionTest, RecentWriteShortensTheQueueOfReads) {
+  latency = 5ms;
+  pools->read_scheduler->record_write();
+  submit_requests(volume, 50'000, kSmallRead);
+  executor.advance_time(ReadScheduler::kRecentWriteDuration / 2);
+  EXPECT_EQ(volume.running_count, 64U);
+  executor.advance_time(ReadScheduler::kRecentWriteDuration);
+  EXPECT_EQ(volume.running_count, 2048U);
 }
 
 TEST_F(VolumeAdmissionTest, TrimsAreBoundedAndDoNotDelayReads) {

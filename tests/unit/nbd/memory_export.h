@@ -19,6 +19,11 @@ class MemoryExport final : public NbdExport {
   NbdExportProperties get_properties() const override { return properties_; }
   bool is_revoked() const override { return has_lost_access; }
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return order_; }
+  bool try_admit_request(RequestDemand demand) override { return demand.is_write() || admits_reads_; }
+  Task<Status> wait_for_admission(RequestDemand demand) override {
+    co_await released_.wait_until([&] { return try_admit_request(demand); });
+    co_return Status();
+  }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
     ECVOL_CO_RETURN_IF_ERROR(co_await start_request(offset, buffer.size()));
@@ -57,6 +62,11 @@ class MemoryExport final : public NbdExport {
     released_.notify_all();
   }
 
+  void set_read_admission(bool admits_reads) {
+    admits_reads_ = admits_reads;
+    released_.notify_all();
+  }
+
   std::atomic<size_t> started_count = 0;
   std::atomic<size_t> sync_count = 0;
   std::atomic<ErrorCode> result_code = ErrorCode::kOk;
@@ -76,6 +86,7 @@ class MemoryExport final : public NbdExport {
   const std::shared_ptr<RequestOrder> order_ = std::make_shared<RequestOrder>();
   std::vector<uint8_t> content_;
   std::atomic<bool> is_held_ = false;
+  std::atomic<bool> admits_reads_ = true;
   Notifier released_;
 };
 
