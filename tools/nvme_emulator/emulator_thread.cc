@@ -14,8 +14,9 @@ namespace ecvol {
 namespace {
 
 constexpr uint32_t kRingEntryCount = 1024;
-// A submission is divided among the threads in parts of this size, and a thread polls after transferring as much.
+// A command of this size is large, and a thread polls after transferring as much.
 constexpr uint64_t kBatchSize = 64 * kKiB;
+constexpr size_t kMaxUrgentSubmissionLength = 16;
 constexpr Duration kMaxLateness = 100us;
 constexpr Duration kPollDuration = 20ms;
 constexpr Duration kSleepDuration = 50us;
@@ -82,7 +83,7 @@ class EmulatorThread {
     for (TimePoint active_time;;) {
       receive_commands();
       release_throttled_commands();
-      const bool has_transferred = transfer_batch(small_commands_.empty() ? large_commands_ : small_commands_);
+      const bool has_transferred = transfer_batch(urgent_commands_) || transfer_batch(small_commands_) || transfer_batch(large_commands_);
       if (!completions_.empty()) active_time = read_clock();
       post_completions();
       if (has_transferred) continue;
@@ -137,7 +138,8 @@ class EmulatorThread {
     command.time =
         occupy_timeline(state.busy_until, command.time, limits.get_occupancy(command.length)) + limits.latency;
     state.command_count.fetch_add(1, std::memory_order_relaxed);
-    (command.length < kBatchSize ? small_commands_ : large_commands_).push_back(std::move(command));
+    auto& commands = command.length < kBatchSize ? small_commands_ : large_commands_;
+    (command.is_urgent ? urgent_commands_ : commands).push_back(std::move(command));
   }
 
   bool transfer_batch(std::deque<EmulatedCommand>& commands) {
@@ -176,7 +178,8 @@ class EmulatorThread {
   std::vector<EmulatedCommand> received_commands_;
   std::vector<EmulatedCommand> throttled_commands_;
   TimePoint throttle_check_time_;
-  // Small commands go first, because the timeline already holds their wait behind large ones of the same drive.
+  // In the order of priority, because the timeline already holds a command's wait behind others of the same drive.
+  std::deque<EmulatedCommand> urgent_commands_;
   std::deque<EmulatedCommand> small_commands_;
   std::deque<EmulatedCommand> large_commands_;
   std::priority_queue<Completion, std::vector<Completion>, std::greater<>> completions_;
@@ -200,9 +203,12 @@ void start_emulated_commands(std::vector<EmulatedCommand>& commands) {
     const auto first = command;
     for (uint64_t byte_count = 0; command != commands.end() && byte_count < kBatchSize; ++command) {
       command->time = now;
+      command->is_urgent = commands.size() <= kMaxUrgentSubmissionLength && command->length < kBatchSize;
       byte_count += command->length;
     }
-    threads[batch_count++ % threads.size()]->add_commands({first, command});
+    // Threads that post many completions to one ring would contend for its locks in the kernel.
+    const size_t thread_index = first->length < kBatchSize ? sched_getcpu() : batch_count++;
+    threads[thread_index % threads.size()]->add_commands({first, command});
   }
   commands.clear();
 }

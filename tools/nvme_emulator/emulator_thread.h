@@ -20,6 +20,7 @@ struct EmulatedCommand {
   int ring_descriptor = -1;
   uint64_t user_data = 0;
   TimePoint time;  // Of the submission, and later of the completion.
+  bool is_urgent = false;  // It is small, and was submitted with few others.
 };
 
 // Thread-safe. Takes the commands, and leaves the vector empty.
