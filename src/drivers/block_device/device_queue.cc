@@ -2,7 +2,11 @@
 
 #include <liburing.h>
 #include <sanitizer/lsan_interface.h>
+#include <sched.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
+
+#include "drivers/block_device/worker_pool.h"
 
 namespace ecvol {
 namespace {
@@ -13,8 +17,9 @@ struct SlotGroup {
 };
 
 // By SlotKind. Commands beyond the tags of a device, of which a loop device has 128, would all go to the helper. The
-// kernel zeroes one range of a device at a time.
-constexpr std::array<SlotGroup, 4> kSlotGroups{{{64, kBlockSize}, {32, DeviceQueue::kMaxTransferSize}, {8, 0}, {1, 0}}};
+// kernel zeroes one range of a device at a time. A drive has about two connections for each CPU, each with these 1.25 MiB of
+// buffers.
+constexpr std::array<SlotGroup, 4> kSlotGroups{{{64, kBlockSize}, {8, DeviceQueue::kMaxTransferSize}, {8, 0}, {1, 0}}};
 
 static_assert(kSlotGroups[0].slot_count * kBlockSize % DeviceQueue::kMaxTransferSize == 0,
               "No buffer spans two chunks");
@@ -27,6 +32,20 @@ constexpr uint64_t get_memory_size() {
   uint64_t size = 0;
   for (const SlotGroup& group : kSlotGroups) size += group.slot_count * group.buffer_size;
   return size;
+}
+
+// Unmapping used pages holds the process's address space lock for up to milliseconds, and all event loops close their
+// connections to a lost drive at once. So another thread does it, and releases the lock after each part.
+void unmap_in_background(SharedMemory memory) {
+  static WorkerPool& pool = *new WorkerPool(1);
+  pool.post([memory = std::move(memory)] {
+    // The pool's thread has inherited the one CPU of an event loop.
+    cpu_set_t main_thread_cpus;
+    if (sched_getaffinity(getpid(), sizeof(main_thread_cpus), &main_thread_cpus) == 0)
+      sched_setaffinity(0, sizeof(main_thread_cpus), &main_thread_cpus);
+    for (uint64_t offset = 0; offset < get_memory_size(); offset += DeviceQueue::kMaxTransferSize)
+      madvise(memory.data() + offset, DeviceQueue::kMaxTransferSize, MADV_DONTNEED);
+  });
 }
 
 }  // namespace
@@ -73,6 +92,7 @@ DeviceQueue::~DeviceQueue() {
   for (const Chunk& chunk : chunks_) {
     if (chunk.buffer_index) loop_.unregister_buffer(*chunk.buffer_index);
   }
+  unmap_in_background(std::move(memory_));
   if (is_draining_) drive_->remove_draining_connection();
 }
 

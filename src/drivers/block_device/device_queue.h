@@ -91,7 +91,7 @@ class DeviceQueue final : private DescriptorWatcher {
   const FileDescriptor socket_;
   const std::shared_ptr<OpenDevice> device_;
   const uint64_t generation_;
-  const SharedMemory memory_;
+  SharedMemory memory_;
   Listener* listener_ = nullptr;  // Null once the queue is closed.
   std::vector<Chunk> chunks_;
   std::vector<Slot> slots_;
