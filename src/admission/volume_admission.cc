@@ -68,8 +68,9 @@ void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, boo
   statistics_->requests[static_cast<size_t>(demand.kind)].record_request(demand.length, latency, is_successful);
   const uint64_t cost = get_cost(demand);
   const auto part_count = static_cast<int64_t>(std::max<uint64_t>(demand.length / cost, 1));
-  const AdmissionPool::Limits& limits = demand.is_write() ? AdmissionPool::kWriteLimits
-      : get_read_scheduler().has_recent_write() ? AdmissionPool::kReadLimitsWithWrites : AdmissionPool::kReadLimits;
+  const AdmissionPool::Limits& limits = demand.is_write()                         ? AdmissionPool::kWriteLimits
+                                        : get_read_scheduler().has_recent_write() ? AdmissionPool::kReadLimitsWithWrites
+                                                                                  : AdmissionPool::kReadLimits;
   get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count, limits);
   if (has_waiters() && !has_timer_ && !is_resuming_) resume_waiters();
 }

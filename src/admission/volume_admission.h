@@ -70,7 +70,8 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   ReadScheduler& get_read_scheduler() const { return *pools_->read_scheduler; }
 
   bool try_admit(RequestDemand demand) {
-    return get_queue(demand).empty() && find_startable_queue() == nullptr && can_start(demand) && try_take_tokens(demand);
+    return get_queue(demand).empty() && find_startable_queue() == nullptr && can_start(demand) &&
+           try_take_tokens(demand);
   }
   // `owner` identifies the caller for cancel_wait().
   auto wait_for_admission(RequestDemand demand, const void* owner) {

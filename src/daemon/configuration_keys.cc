@@ -63,7 +63,6 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.max_journal_bytes", engine.max_journal_bytes, make_size_codec(kMiB)),
 
       bind_setting("resources.foreground_thread_count", resources.foreground_thread_count, thread_count),
-      bind_setting("resources.commit_thread_count", resources.commit_thread_count, make_count_codec(0, 8)),
       bind_setting("resources.destage_thread_count", resources.destage_thread_count, thread_count),
       bind_setting("resources.rebuild_thread_count", resources.rebuild_thread_count, thread_count),
       bind_setting("resources.pin_threads", resources.pins_threads, make_boolean_codec()),

@@ -18,10 +18,6 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
   const bool has_many_cpus = cpu_count >= 8;
   return {
       .foreground_thread_count = scale_count(8),
-      // Two commit threads, in place of two foreground threads, save 30% of the written bytes and a fifth of the
-      // packets. They are off because they raise the write latency. Turn them on where the drives' endurance or the
-      // link matters more (journal/shared-group-commit.md, journal/spending-saved-cores.md).
-      .commit_thread_count = 0,
       .destage_thread_count = scale_count(6),
       .rebuild_thread_count = has_many_cpus ? scale_count(26) - scale_count(8) - scale_count(6) : scale_count(12),
       .pins_threads = has_many_cpus,
@@ -46,7 +42,7 @@ void maintain_block_pool(const std::stop_token& stop_token, uint64_t initial_byt
 
 Status DaemonThreads::start_threads(const ResourceOptions& options) {
   const std::vector<int> cpus = get_allowed_cpus();
-  const size_t destage_begin = options.foreground_thread_count + options.commit_thread_count;
+  const size_t destage_begin = options.foreground_thread_count;
   const size_t destage_end = destage_begin + options.destage_thread_count;
   const bool is_pinned = options.pins_threads && destage_end + options.rebuild_thread_count <= cpus.size();
   // Everything else runs beside the destage, where a preemption delays no tenant.
@@ -70,8 +66,6 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
   ECVOL_RETURN_IF_ERROR(add_role(options.foreground_thread_count,
                                  {.name = "foreground", .loop = {options.foreground_poll_duration}},
                                  executors_.foreground));
-  ECVOL_RETURN_IF_ERROR(add_role(options.commit_thread_count,
-                                 {.name = "commit", .loop = {options.foreground_poll_duration}}, executors_.commit));
   ECVOL_RETURN_IF_ERROR(
       add_role(options.destage_thread_count, {.name = "destage", .loop = {poll_duration}}, executors_.destage));
   return add_role(options.rebuild_thread_count, {.name = "rebuild", .loop = {poll_duration, is_pinned}},

@@ -11,7 +11,6 @@ namespace ecvol {
 
 struct ResourceOptions {
   uint32_t foreground_thread_count = 1;
-  uint32_t commit_thread_count = 0;
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
   // Gives each thread one CPU, in the order of the roles above, and makes the rebuild threads cooperative. It needs as

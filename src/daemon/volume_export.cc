@@ -22,7 +22,8 @@ OrderedClient VolumeExport::describe_client() const {
 }
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
-  return (demand.is_write() ? grant_->may_write.load() : read_scheduler_.can_start_read()) && request_path_.admission->try_admit(demand);
+  return (demand.is_write() ? grant_->may_write.load() : read_scheduler_.can_start_read()) &&
+         request_path_.admission->try_admit(demand);
 }
 
 Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {

@@ -60,8 +60,9 @@ struct NbdDirectRead {
 };
 
 // One connection's handle. get_size(), get_executor() and get_properties() may be called on any executor. Requests
-// start on get_executor(), and must finish there. Reads start in arrival order, and so do writes. The server has checked their range and access
-// rights, and their length is not zero. It releases the handle after the last request, on any executor.
+// start on get_executor(), and must finish there. Reads start in arrival order, and so do writes. The server has
+// checked their range and access rights, and their length is not zero. It releases the handle after the last request,
+// on any executor.
 //
 // Errors: kAborted closes the connection without a reply. kResourceExhausted is ENOSPC, kPermissionDenied is EPERM,
 // kInvalidArgument and kOutOfRange are EINVAL, and all others are EIO.
@@ -83,7 +84,8 @@ class NbdExport {
   virtual void handle_close(NbdCloseCause /*cause*/) {}
   virtual OrderedClient describe_client() const { return {}; }
 
-  // Every request but a flush passes one of these two before it starts. One request that modifies the export and one that does not may wait at a time. The connection is not read while the former waits.
+  // Every request but a flush passes one of these two before it starts. One request that modifies the export and one
+  // that does not may wait at a time. The connection is not read while the former waits.
   virtual bool try_admit_request(RequestDemand /*demand*/) { return true; }
   virtual Task<Status> wait_for_admission(RequestDemand /*demand*/) { co_return Status(); }
   // The waiting requests will not start, and no other follows, so the waits may end at once.

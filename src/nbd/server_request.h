@@ -14,7 +14,9 @@ class ServerRequest {
   // A rejected request needs no execution; its reply is an error.
   bool is_rejected() const { return error_ != 0; }
   // Includes block status requests.
-  bool is_read() const { return header_.get_command() == Command::kRead || header_.get_command() == Command::kBlockStatus; }
+  bool is_read() const {
+    return header_.get_command() == Command::kRead || header_.get_command() == Command::kBlockStatus;
+  }
   // Empty for a flush, and for a request of no bytes.
   RequestRange get_range() const;
   RequestDemand get_demand() const;

@@ -33,7 +33,7 @@ Transmission::Transmission(Channel& channel, const Session& session, Transmissio
       session_(session),
       context_(std::move(context)),
       reads_{.memory_waiter = {.export_name = session.export_name, .on_granted = context_.post_notification}},
- writes_{.memory_waiter = {.export_name = session.export_name, .on_granted = context_.post_notification}} {
+      writes_{.memory_waiter = {.export_name = session.export_name, .on_granted = context_.post_notification}} {
   channel_.set_watcher(*this);
 }
 
@@ -58,7 +58,8 @@ void Transmission::stop_receiving() {
 }
 
 void Transmission::cancel_memory_wait(Direction& direction) {
-  if (std::exchange(direction.is_waiting_for_memory, false)) context_.memory_budget.cancel_wait(direction.memory_waiter);
+  if (std::exchange(direction.is_waiting_for_memory, false))
+    context_.memory_budget.cancel_wait(direction.memory_waiter);
 }
 
 void Transmission::discard_waiting_reads() {
@@ -111,7 +112,8 @@ void Transmission::finish_turn() {
   release_backlog_memory();
   if (channel_.is_input_finished()) stop_receiving();
   const bool has_output = !output_.is_empty() || channel_.has_unsent_ciphertext();
-  if (!channel_.is_open() || (!is_receiving_ && running_operation_count_ == 0 && waiting_reads_.empty() && !has_output)) {
+  if (!channel_.is_open() ||
+      (!is_receiving_ && running_operation_count_ == 0 && waiting_reads_.empty() && !has_output)) {
     close();
     return;
   }
@@ -423,8 +425,7 @@ void Transmission::check_transfer() {
     spdlog::warn("closing the NBD connection of {}: a transfer took more than {} s", session_.client.peer_address,
                  to_seconds(options_.transfer_timeout));
     close();
-  } else if (shared_bytes > 0 &&
-             transfer_.byte_count == payload_byte_count_ + channel_.query_acknowledged_position() &&
+  } else if (shared_bytes > 0 && transfer_.byte_count == payload_byte_count_ + channel_.query_acknowledged_position() &&
              context_.memory_budget.is_delaying_others(reads_.memory_waiter, writes_.memory_waiter)) {
     spdlog::warn(
         "closing the NBD connection of {}: it has transferred nothing for {} s, and holds {} bytes of memory "

@@ -21,7 +21,8 @@ struct TransmissionContext {
 };
 
 // Lives on the export's event loop. A request passes through: header, memory reservation, payload, the export's
-// admission, the order between connections, execution, reply. Reads wait in a queue of their own, without a buffer, so that no write waits behind them (C5).
+// admission, the order between connections, execution, reply. Reads wait in a queue of their own, without a buffer, so
+// that no write waits behind them (C5).
 class Transmission final : private DescriptorWatcher, private BatchHandler, private PeerTransport {
  public:
   Transmission(Channel& channel, const Session& session, TransmissionContext context);
@@ -87,7 +88,9 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   size_t get_turn_size() const {
     return is_background() ? loop_.get_background_turn_size() : options_.max_bytes_per_turn;
   }
-  bool can_receive() const { return is_receiving_ && !is_blocked_ && !writes_.is_start_pending && !channel_.is_suspended(); }
+  bool can_receive() const {
+    return is_receiving_ && !is_blocked_ && !writes_.is_start_pending && !channel_.is_suspended();
+  }
   bool is_receiving_payload() const { return incoming_request_ != nullptr && incoming_request_->is_admitted; }
   Direction& get_direction(const Request& request) { return request.is_read() ? reads_ : writes_; }
   size_t count_pending_starts() const { return (reads_.is_start_pending ? 1 : 0) + (writes_.is_start_pending ? 1 : 0); }
@@ -121,7 +124,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool is_closed_ = false;
   bool has_received_this_turn_ = false;
   bool has_checked_peer_close_ = false;
-  bool is_abandoned_ = false;      // The requests in wait_for_start() must not start.
+  bool is_abandoned_ = false;  // The requests in wait_for_start() must not start.
   NbdCloseCause close_cause_ = NbdCloseCause::kServer;
   std::optional<OrderedConnection> order_;
 

@@ -51,6 +51,7 @@ std::string Cluster::add_disk(uint64_t size) {
   const std::string name = fmt::format("disk{}", disks_.size());
   SimulatedDisk& disk =
       disks_.emplace_back(scheduler_, name, size == 0 ? get_disk_size() : size, options_.disk_latency);
+  disk.set_local(options_.has_local_disks);
   disk.set_observer([this](SimulatedDisk& source, const OperationInfo& operation) {
     check_checkpoint(source, operation);
     for (const SimulatedDisk::Observer& observer : observers_) observer(source, operation);
@@ -119,11 +120,10 @@ void Cluster::format_disks() {
 }
 
 ControllerExecutors Cluster::create_executors(Node& node) {
-  if (options_.commit_thread_count) {
-    while (node.executors.size() < 5 + *options_.commit_thread_count)
-      node.executors.push_back(&scheduler_.create_executor());
+  if (options_.has_four_foreground_threads) {
+    while (node.executors.size() < 5) node.executors.push_back(&scheduler_.create_executor());
     const auto first = node.executors.begin();
-    return {*first, {first + 1, first + 5}, {*first}, {*first}, {first + 5, node.executors.end()}};
+    return {*first, {first + 1, first + 5}, {*first}, {*first}};
   }
   if (options_.separate_destage_thread_count != 0) {
     while (node.executors.size() < 2 + options_.separate_destage_thread_count)
@@ -143,11 +143,7 @@ ControllerExecutors Cluster::create_executors(Node& node) {
     executors.resize(random.draw_between(1, std::min<uint64_t>(executors.size(), 3)));
     return executors;
   };
-  ControllerExecutors executors{node.executors.front(), draw_executors(), draw_executors(), draw_executors()};
-  // Three in four controllers have commit threads.
-  const size_t commit_count = std::min<size_t>((options_.seed + node.host) % 4, node.executors.size());
-  executors.commit.assign(node.executors.rbegin(), node.executors.rbegin() + commit_count);
-  return executors;
+  return {node.executors.front(), draw_executors(), draw_executors(), draw_executors()};
 }
 
 Node& Cluster::start_controller(std::vector<std::string> addresses, KnownSet known_set) {

@@ -23,10 +23,11 @@ struct ClusterOptions {
   EngineOptions engine;
   uint64_t stripe_area_size = 512 * kKiB;  // Bytes of one member, without the checksum table.
   Duration disk_latency = 80us;
+  bool has_local_disks = false;
   // Instead of a random arrangement: one thread each for control and rebuild, foreground, and this many for destage.
   uint32_t separate_destage_thread_count = 0;
-  // Instead of a random arrangement: four foreground threads, and this many commit threads.
-  std::optional<uint32_t> commit_thread_count;
+  // Instead of a random arrangement: four foreground threads, and one for everything else.
+  bool has_four_foreground_threads = false;
 };
 
 // A small set whose timeouts are a tenth of the defaults.

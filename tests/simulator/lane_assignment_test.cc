@@ -16,7 +16,7 @@ class LaneAssignmentTest : public testing::Test {
     ClusterOptions options = make_cluster_options(4, 2);
     options.format.segment_count = 160;
     options.engine.destage_delay = 10s;
-    options.commit_thread_count = 0;
+    options.has_four_foreground_threads = true;
     return options;
   }
   // Returns the lanes that have records after a write to each of the volumes.

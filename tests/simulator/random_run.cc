@@ -20,6 +20,7 @@ ClusterOptions draw_options(uint64_t seed) {
   ClusterOptions options = make_cluster_options(data_count, parity_count, seed);
   options.stripe_area_size = random.draw_choice<uint64_t>({256, 512, 1024}) * kKiB;
   options.disk_latency = random.draw_choice<Duration>({20us, 80us, 250us});
+  options.has_local_disks = seed % 2 == 0;
 
   FormatOptions& format = options.format;
   format.strip_size = random.draw_choice<uint64_t>({4, 8, 16}) * kKiB;

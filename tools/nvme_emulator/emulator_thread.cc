@@ -83,7 +83,8 @@ class EmulatorThread {
     for (TimePoint active_time;;) {
       receive_commands();
       release_throttled_commands();
-      const bool has_transferred = transfer_batch(urgent_commands_) || transfer_batch(small_commands_) || transfer_batch(large_commands_);
+      const bool has_transferred =
+          transfer_batch(urgent_commands_) || transfer_batch(small_commands_) || transfer_batch(large_commands_);
       if (!completions_.empty()) active_time = read_clock();
       post_completions();
       if (has_transferred) continue;

@@ -19,7 +19,7 @@ struct EmulatedCommand {
   // The completion goes to this io_uring.
   int ring_descriptor = -1;
   uint64_t user_data = 0;
-  TimePoint time;  // Of the submission, and later of the completion.
+  TimePoint time;          // Of the submission, and later of the completion.
   bool is_urgent = false;  // It is small, and was submitted with few others.
 };
 

@@ -57,6 +57,7 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
   DriveIdentity get_drive_identity() const override { return identity_; }
   bool can_stream_reads() const override { return true; }
   bool can_scatter() const override { return true; }
+  bool is_local() const override { return true; }
   bool is_lost() const override { return is_lost_; }
   void submit(DiskRequest& request) override;
   void close() override {

@@ -17,8 +17,8 @@ struct SlotGroup {
 };
 
 // By SlotKind. Commands beyond the tags of a device, of which a loop device has 128, would all go to the helper. The
-// kernel zeroes one range of a device at a time. A drive has about two connections for each CPU, each with these 1.25 MiB of
-// buffers.
+// kernel zeroes one range of a device at a time. A drive has about two connections for each CPU, each with these 1.25
+// MiB of buffers.
 constexpr std::array<SlotGroup, 4> kSlotGroups{{{64, kBlockSize}, {8, DeviceQueue::kMaxTransferSize}, {8, 0}, {1, 0}}};
 
 static_assert(kSlotGroups[0].slot_count * kBlockSize % DeviceQueue::kMaxTransferSize == 0,

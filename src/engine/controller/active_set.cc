@@ -53,7 +53,6 @@ ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, E
                   status_handler_),
       control_channels_(add_channels({resources.executors.control}, TrafficClass::kForeground)),
       foreground_channels_(add_channels(resources.executors.foreground, TrafficClass::kForeground)),
-      commit_channels_(add_channels(resources.executors.commit, TrafficClass::kForeground)),
       destage_channels_(add_channels(resources.executors.destage, TrafficClass::kDestage)),
       helper_channels_(add_channels(resources.executors.rebuild, TrafficClass::kDestage)),
       large_write_channels_(add_channels(get_large_write_executors(resources.executors), TrafficClass::kForeground)),
@@ -190,24 +189,6 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
   }
 }
 
-std::vector<GroupCommitter*> ActiveSet::start_committers(uint32_t lane_count) {
-  const Layout& layout = context_.layout;
-  const size_t count = commit_channels_.size();
-  std::vector<GroupCommitter*> committers;
-  for (uint32_t index = 0; index < count; ++index) {
-    BitMask members;
-    for (uint32_t member = index; member < layout.get_member_count(); member += count) members.insert(member);
-    // Fewer members would allow only groups that are narrower than 4.
-    if (members.get_count() < layout.parity_count + 4) members = layout.get_all_members();
-    GroupCommitter& committer = committers_.emplace_back(
-        context_, sessions_, space_, *commit_channels_[index], 2 * lane_count + index,
-        WriteOptions{.segment_floor = JournalFloors(lane_count).placement, .home_members = members});
-    context_.scope.get_tasks().spawn_on(commit_channels_[index]->get_executor(), committer.run());
-    committers.push_back(&committer);
-  }
-  return committers;
-}
-
 Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); })) {
     // One lane for each foreground thread gives the largest group commits.
@@ -223,7 +204,6 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
     context_.scope.get_tasks().spawn(recovery_.follow_member(member, states));
 
   const auto lane_count = static_cast<uint32_t>(journals.size() / 2);
-  const std::vector<GroupCommitter*> committers = start_committers(lane_count);
   std::vector<VolumeLane> volume_lanes;
   std::vector<Task<Status>> recoveries;
   for (uint32_t index = 0; index < lane_count; ++index) {
@@ -238,7 +218,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
                           destage_channels_,
                           helper_channels_,
                           large_write_channels_,
-                          index == 0 ? std::vector<GroupCommitter*>() : committers};
+                          {bulk_channels_.begin(), bulk_channels_.begin() + std::ssize(resources_.executors.rebuild)}};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(

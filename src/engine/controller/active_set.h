@@ -62,7 +62,6 @@ class ActiveSet {
   Task<Status> recover(TakeoverResult takeover);
   bool is_ready_to_scan(BitMask slow_members) const;
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);
-  std::vector<GroupCommitter*> start_committers(uint32_t lane_count);
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
   Task<Status> load_catalog(bool has_slow_members);
   Task<> start_walker();
@@ -84,7 +83,6 @@ class ActiveSet {
   std::deque<Channels> channels_;
   const std::vector<Channels*> control_channels_;
   const std::vector<Channels*> foreground_channels_;
-  const std::vector<Channels*> commit_channels_;
   const std::vector<Channels*> destage_channels_;
   const std::vector<Channels*> helper_channels_;       // Destage on the rebuild threads.
   const std::vector<Channels*> large_write_channels_;  // Journal fragments on some rebuild threads.
@@ -95,7 +93,6 @@ class ActiveSet {
   ChecksumStore checksum_store_;
   CacheBudget budget_;
   ReadBalancer read_balancer_{foreground_channels_.size()};
-  std::deque<GroupCommitter> committers_;
   std::deque<Lane> lanes_;
   std::unique_ptr<Catalog> catalog_;
   Pacer pacer_;

@@ -70,6 +70,8 @@ class DiskConnection {
   virtual DriveIdentity get_drive_identity() const { return {}; }
   virtual bool can_stream_reads() const { return false; }
   virtual bool can_scatter() const { return false; }
+  // Whether a request costs about as much as one block that it transfers. A message on a network costs far more.
+  virtual bool is_local() const { return false; }
   // Whether the connection is known to be lost, which needs no outstanding request.
   virtual bool is_lost() const { return false; }
   // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.

@@ -2,6 +2,7 @@
 //
 // Terms: a `group` is one or more records that are erasure-coded together; a `stream` is the groups of one writer. A
 // stream whose index is below the journal count holds only the journal of that index, and any other is shared by lanes.
+// Only version 2.0.0 wrote shared streams and groups of several records, and recovery still reads them (J11).
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPlacementInterval = 8ms;
 // From this size on, the bytes of a group cost more than its messages, and it takes the largest width.
 constexpr uint32_t kMinFullWidthBlockCount = 48;
+// A write waits for the slowest fragment, so a small group on local drives is no wider than this.
+constexpr uint32_t kMaxLocalWidth = 4;
 constexpr Duration kMaxRetryInterval = 20ms;
 
 BitMask get_responsive_members(const Channels& channels, TimePoint now) {
@@ -85,21 +87,20 @@ void FragmentWriter::end_term_if_refused(Duration interval) {
   context_.scope.stop();
 }
 
-void FragmentWriter::write_group(Records records, std::vector<Block> payload, WriteOptions options,
+void FragmentWriter::write_group(RecordHeader record, std::vector<Block> payload, WriteOptions options,
                                  Callback on_durable) {
   const uint64_t serial = first_group_ + groups_.size();
-  groups_.push_back(
-      {.header = {.term = context_.term, .stream = stream_, .group = serial, .records = std::move(records)},
-       .blocks = std::move(payload),
-       .options = options,
-       .on_durable = std::move(on_durable)});
+  groups_.push_back({.header = {.term = context_.term, .stream = stream_, .group = serial},
+                     .blocks = std::move(payload),
+                     .options = options,
+                     .on_durable = std::move(on_durable)});
   Group& group = groups_.back();
+  group.header.records.push_back(std::move(record));
   ECVOL_CHECK(group.blocks.size() == group.header.get_group_block_count() &&
               group.blocks.size() <= context_.layout.get_max_record_block_count());
   const TimePoint now = get_time();
   const BitMask responsive = get_responsive_members(channels_, now);
-  group.header.width =
-      options.home_members.is_empty() ? choose_width(group, responsive) : choose_shared_width(group, responsive);
+  group.header.width = choose_width(group, responsive);
   (group.header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
   if (options.helper_channels != nullptr) {
     context_.scope.get_tasks().spawn(encode_on_helper(group));
@@ -114,12 +115,15 @@ void FragmentWriter::write_group(Records records, std::vector<Block> payload, Wr
 uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) const {
   const Layout& layout = context_.layout;
   const uint32_t block_count = group.blocks.size();
-  if (block_count <= (group.options.is_wide ? 0 : context_.options.max_mirrored_block_count)) return 1;
+  const bool is_local = !responsive.is_empty() && sessions_.local_slots.load().contains_all(responsive);
+  const uint32_t max_mirrored_count = is_local ? 1 : context_.options.max_mirrored_block_count;
+  if (block_count <= (group.options.is_wide ? 0 : max_mirrored_count)) return 1;
   // One responsive member stays unused, for a fragment that is late.
   const uint32_t preferred_count = (responsive - sessions_.avoided_members.load()).get_count();
   uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
                                   layout.get_min_wide_record_width(), layout.get_max_record_width());
   if (!group.options.is_wide && block_count < kMinFullWidthBlockCount) {
+    if (is_local) return choose_local_width(group, std::min(max_width, kMaxLocalWidth));
     // The width that minimizes the cost of messages and bytes grows with the square root of the size.
     const double size_ratio = block_count / std::max(1.0, 1.0 * context_.options.max_mirrored_block_count);
     max_width = std::min(max_width, static_cast<uint32_t>(std::ceil(std::sqrt(size_ratio))));
@@ -127,14 +131,10 @@ uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) co
   return divide_rounding_up(block_count, divide_rounding_up(block_count, max_width));
 }
 
-// The width with the fewest blocks written, where a message counts as one block.
-uint32_t FragmentWriter::choose_shared_width(const Group& group, BitMask responsive) const {
+// The width with the fewest blocks written, where a command counts as one block (journal/local-drives.md).
+uint32_t FragmentWriter::choose_local_width(const Group& group, uint32_t max_width) const {
   const Layout& layout = context_.layout;
   const uint32_t block_count = group.blocks.size();
-  const uint32_t member_count =
-      ((responsive - sessions_.avoided_members.load()) & group.options.home_members).get_count();
-  const uint32_t max_width = std::min({std::max(member_count, layout.parity_count + 1) - layout.parity_count,
-                                       layout.get_max_record_width(), std::max(block_count, 1U)});
   return std::ranges::min(std::views::iota(1U, max_width + 1), {}, [&](uint32_t width) {
     const uint64_t column_count =
         can_slice(group.header, block_count, width) ? block_count / width : divide_rounding_up(block_count, width);
@@ -186,8 +186,7 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
     // hung.
     const bool may_use_slow_member = !is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay();
     const bool is_sent =
-        try_send_fragment(group, index, preferred & group.options.home_members, now) ||
-        try_send_fragment(group, index, preferred - group.options.home_members, now) ||
+        try_send_fragment(group, index, preferred, now) ||
         try_send_fragment(group, index, responsive - preferred, now) ||
         (may_use_slow_member && try_send_fragment(group, index, sessions_.get_connected_members() - responsive, now));
     if (is_sent && is_resend) context_.counters.resent_fragments.add();
@@ -199,7 +198,7 @@ bool FragmentWriter::try_send_fragment(Group& group, uint32_t index, BitMask can
   FragmentHeader& header = group.header;
   candidates = candidates - group.used_members;
   if (candidates.is_empty()) return false;
-  const bool is_narrow = group.options.home_members.is_empty() && 2 * group.fragments.size() <= member_count;
+  const bool is_narrow = 2 * group.fragments.size() <= member_count;
   const uint32_t first_member =
       is_narrow ? (now.time_since_epoch() / kPlacementInterval + stream_ / 2) * group.fragments.size() % member_count
                 : next_member_;

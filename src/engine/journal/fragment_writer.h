@@ -1,4 +1,4 @@
-// Encodes groups of records, and makes each of their fragments durable on a member of its own.
+// Encodes each record as a group, and makes each of its fragments durable on a member of its own.
 #pragma once
 
 #include <deque>
@@ -14,22 +14,18 @@ struct WriteOptions {
   bool is_wide = false;  // Even if the group is small enough to be mirrored.
   // Of another executor, which encodes the group and makes the first attempt for each fragment.
   Channels* helper_channels = nullptr;
-  // For a shared stream: the members that get its fragments while enough of them are responsive.
-  BitMask home_members;
 };
 
 // Belongs to the executor of its channels. Writes one stream. A fragment is retried until it is durable, or until the
 // scope stops (J8).
 class FragmentWriter {
  public:
-  using Records = decltype(FragmentHeader::records);
-
   FragmentWriter(Context& context, Sessions& sessions, JournalSpace& space, Channels& channels, uint32_t stream);
   Channels& get_channels() const { return channels_; }
   // Sends late and failed fragments again, until the scope stops.
   Task<> run();
   // Calls `on_durable` when all fragments are, in any order of the groups and never inside write_group().
-  void write_group(Records records, std::vector<Block> payload, WriteOptions options, Callback on_durable);
+  void write_group(RecordHeader record, std::vector<Block> payload, WriteOptions options, Callback on_durable);
 
  private:
   struct Fragment {
@@ -66,7 +62,7 @@ class FragmentWriter {
   };
 
   uint32_t choose_width(const Group& group, BitMask responsive) const;
-  uint32_t choose_shared_width(const Group& group, BitMask responsive) const;
+  uint32_t choose_local_width(const Group& group, uint32_t max_width) const;
   void encode_group(Group& group) const;
   Task<> encode_on_helper(Group& group);
   void send_fragments(Group& group, BitMask responsive, TimePoint now);

@@ -16,22 +16,12 @@ Journal::Journal(Context& context, Sessions& sessions, JournalSpace& space, Chan
 }
 
 uint64_t Journal::append_record(RecordContent content, AppendOptions options, Callback on_commit) {
-  return add_record({.content = std::move(content), .options = options, .on_commit = std::move(on_commit)});
-}
-
-uint64_t Journal::append_shared_record(RecordContent content, GroupCommitter& committer, Callback on_commit) {
-  ECVOL_CHECK(GroupCommitter::can_share(content), content.payload.size(), content.descriptor.size());
-  return add_record({.content = std::move(content), .on_commit = std::move(on_commit), .committer = &committer});
-}
-
-uint64_t Journal::add_record(Record record) {
-  const RecordContent& content = record.content;
   ECVOL_CHECK(content.payload.size() <= context_.layout.get_max_record_block_count() &&
                   content.descriptor.size() <= kMaxDescriptorSize,
               content.payload.size(), content.descriptor.size());
   const uint64_t sequence = get_next_sequence();
-  record.copy_block_count = context_.layout.get_wide_fragment_block_count(content.payload.size());
-  records_.push_back(std::move(record));
+  const uint32_t copy_block_count = context_.layout.get_wide_fragment_block_count(content.payload.size());
+  records_.push_back({std::move(content), options, std::move(on_commit), copy_block_count});
   dispatch_records();
   return sequence;
 }
@@ -58,19 +48,7 @@ void Journal::dispatch_records() {
                         .complete_sequence = committed_sequence_,
                         .block_count = static_cast<uint32_t>(record.content.payload.size()),
                         .descriptor = std::move(record.content.descriptor)};
-    if (record.committer != nullptr) {
-      scope_entry_.add_user();
-      record.committer->submit_record(
-          {std::move(header), std::move(record.content.payload), &get_executor(), [this, &record](bool is_durable) {
-             record.is_durable = is_durable;
-             commit_records();
-             scope_entry_.remove_user();
-           }});
-      continue;
-    }
-    FragmentWriter::Records headers;
-    headers.push_back(std::move(header));
-    writer_.write_group(std::move(headers), std::move(record.content.payload), record.options, [this, &record] {
+    writer_.write_group(std::move(header), std::move(record.content.payload), record.options, [this, &record] {
       record.is_durable = true;
       commit_records();
     });

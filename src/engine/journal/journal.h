@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "engine/journal/group_committer.h"
+#include "engine/journal/fragment_writer.h"
 
 namespace ecvol {
 
@@ -22,8 +22,6 @@ class Journal {
 
   // Calls `on_commit` in sequence order, never inside append_record().
   uint64_t append_record(RecordContent content, AppendOptions options, Callback on_commit);
-  // The same, but `committer` writes the record.
-  uint64_t append_shared_record(RecordContent content, GroupCommitter& committer, Callback on_commit);
   // Returns the sequence, or nothing if the scope stops.
   Task<std::optional<uint64_t>> commit_record(RecordContent content, AppendOptions options);
   uint64_t get_next_sequence() const { return committed_sequence_ + records_.size(); }
@@ -39,12 +37,10 @@ class Journal {
     RecordContent content;  // Until it is dispatched.
     AppendOptions options;
     Callback on_commit;
-    GroupCommitter* committer = nullptr;
     uint32_t copy_block_count = 0;  // What recovery's copy would take on a member.
     bool is_durable = false;
   };
 
-  uint64_t add_record(Record record);
   void dispatch_records();
   void commit_records();
 
@@ -59,7 +55,6 @@ class Journal {
   size_t dispatched_count_ = 0;
   uint64_t dispatched_block_count_ = 0;  // The sum of their copy_block_count.
   Notifier committed_;
-  SharedEntry scope_entry_{context_.scope.get_tasks()};  // While a committer has a record.
 };
 
 }  // namespace ecvol

@@ -9,14 +9,15 @@ namespace ecvol {
 namespace {
 
 constexpr size_t kMaxSharedReadBlockCount = 16;
+// The blocks that a lane may be reading on foreground threads, whose disk connections also carry the journal (C5).
+constexpr size_t kMaxForegroundReadCost = 512;
+constexpr size_t kMaxForegroundReadCostWithWrites = 32;
+// Reads of one block may exceed that by this much, so that large reads do not displace them.
+constexpr size_t kSingleBlockReadAllowance = 8;
+// Consecutive surplus reads of this cost go to one thread, which gets them in one wake-up.
+constexpr size_t kSurplusReadBatchCost = 16;
 // Above this fraction of max_dirty_bytes in undestageable blocks, the writes of every volume are checked.
 constexpr uint64_t kUndestageableBudgetDivisor = 8;
-
-Task<std::vector<RowRead>> read_with_group(Array& array, GroupCommitter& committer, std::vector<RowRead> rows,
-                                           RowReadOptions options) {
-  co_await committer.wait_for_group();
-  co_return co_await read_rows(array, committer.get_channels(), std::move(rows), options);
-}
 
 }  // namespace
 
@@ -27,14 +28,13 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       channels_(*setup.channels),
       budget_(budget),
       foreground_channels_(setup.foreground_channels),
-      committers_(setup.committers),
+      surplus_read_channels_(setup.surplus_read_channels),
       read_balancer_(setup.read_balancer),
       thread_index_(setup.thread_index),
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
       intent_journal_(context_, array.sessions, space, *setup.intent_channels, 2 * setup.index + 1, intent_state),
       cache_(context_.layout, budget, data_state.tail),
       write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
-                   committers_.empty() ? nullptr : committers_[setup.index % committers_.size()],
                    JournalFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
       destager_(array, space, intent_journal_, cache_, budget, write_queue_,
                 DestageThreadSelector(*setup.intent_channels, setup.destage_channels, setup.helper_channels),
@@ -81,33 +81,49 @@ void Lane::handle_commit() {
   destager_.notify_commit();
 }
 
-GroupCommitter* Lane::choose_read_committer(BlockLocation location) {
-  const uint32_t member = context_.layout.get_member(location.row, location.position);
-  // Decoding would delay the writes of several lanes.
-  if (committers_.empty() || !array_.sessions.get_connected_members().contains(member) ||
-      array_.sessions.avoided_members.load().contains(member) || !write_queue_.try_share_read()) {
-    return nullptr;
-  }
-  return committers_[member % committers_.size()];
+size_t Lane::estimate_read_cost(const CacheMisses& misses) const {
+  const BitMask out_of_sync_members = array_.sessions.out_of_sync_members.load();
+  if (out_of_sync_members.is_empty()) return misses.size();
+  const size_t decoded_count = std::ranges::count_if(misses, [&](const auto& miss) {
+    const uint32_t member = context_.layout.get_member(miss.first.row, miss.first.position);
+    return out_of_sync_members.contains(member) &&
+           (!array_.sessions.get_connected_members().contains(member) ||
+            array_.validity.get_invalid_members(miss.first.row).contains(member));
+  });
+  return misses.size() + decoded_count * (context_.layout.data_count - 1);
 }
 
-Channels& Lane::choose_read_channels(size_t block_count) {
-  if (read_balancer_ == nullptr || block_count > kMaxSharedReadBlockCount) return channels_;
+bool Lane::is_surplus_read(size_t cost) const {
+  if (read_balancer_ == nullptr) return false;
+  const size_t max_cost =
+      write_queue_.has_recent_small_write() ? kMaxForegroundReadCostWithWrites : kMaxForegroundReadCost;
+  return foreground_read_cost_ + cost > max_cost + (cost == 1 ? kSingleBlockReadAllowance : 0);
+}
+
+Channels& Lane::choose_surplus_channels(size_t cost) {
+  context_.counters.surplus_reads.add();
+  surplus_read_cost_ += std::min(cost, kSurplusReadBatchCost);
+  return *surplus_read_channels_[(thread_index_ + surplus_read_cost_ / kSurplusReadBatchCost) %
+                                 surplus_read_channels_.size()];
+}
+
+Channels& Lane::choose_foreground_channels(size_t cost) {
+  if (read_balancer_ == nullptr || cost > kMaxSharedReadBlockCount) return channels_;
   return *foreground_channels_[read_balancer_->choose_thread(thread_index_, scope_entry_.get_user_count())];
 }
 
-Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoint deadline, bool is_rewritten) {
+Task<Status> Lane::read_blocks(std::span<const uint64_t> addresses, BlockConsumer consumer, TimePoint deadline,
+                               bool is_rewritten) {
   const Layout& layout = context_.layout;
-  BlockReads result{.blocks = std::vector<Block>(addresses.size())};
-  absl::InlinedVector<std::pair<BlockLocation, size_t>, 1> misses;
+  CacheMisses misses;
   for (size_t index = 0; index < addresses.size(); ++index) {
     if (const Block* const block = cache_.find_block(addresses[index])) {
-      result.blocks[index] = *block;
+      consumer(index, *block);
     } else {
       misses.emplace_back(layout.locate_block(addresses[index]), index);
     }
   }
-  if (misses.empty()) co_return result;
+  if (misses.empty()) co_return Status{};
 
   std::ranges::sort(misses, {}, [](const auto& miss) { return miss.first.row; });
   std::vector<RowRead> rows;
@@ -117,25 +133,29 @@ Task<BlockReads> Lane::read_blocks(std::span<const uint64_t> addresses, TimePoin
     rows.back().is_rewritten = is_rewritten;
   }
   const RowReadOptions options{.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true};
-  if (GroupCommitter* const committer = misses.size() == 1 ? choose_read_committer(misses[0].first) : nullptr) {
-    rows = co_await run_on(committer->get_channels().get_executor(),
-                           read_with_group(array_, *committer, std::move(rows), options));
-  } else {
-    Channels& channels = choose_read_channels(misses.size());
-    rows = co_await run_on(channels.get_executor(), read_rows(array_, channels, std::move(rows), options));
-  }
+  const size_t cost = estimate_read_cost(misses);
+  const bool is_surplus = is_surplus_read(cost);
+  Channels& channels = is_surplus ? choose_surplus_channels(cost) : choose_foreground_channels(cost);
+  if (!is_surplus) foreground_read_cost_ += cost;
+  const bool changes_thread = &channels.get_executor() != &get_executor();
+  if (changes_thread) co_await switch_to(channels.get_executor());
+  rows = co_await read_rows(array_, channels, std::move(rows), options);
+  Status status;
   auto row = rows.begin();
   for (const auto& [location, index] : misses) {
     if (row->row != location.row) ++row;
     if (row->lost.contains(location.position)) {
-      result.status.Update(make_error(ErrorCode::kDataLoss, "the block at array address {} is bad", addresses[index]));
+      status.Update(make_error(ErrorCode::kDataLoss, "the block at array address {} is bad", addresses[index]));
     } else if (row->is_successful) {
-      result.blocks[index] = std::move(row->blocks[location.position]);
-    } else if (result.status.ok() || absl::IsDataLoss(result.status)) {
-      result.status = context_.make_wait_error("enough members to read a block");
+      consumer(index, row->blocks[location.position]);
+    } else if (status.ok() || absl::IsDataLoss(status)) {
+      status = context_.make_wait_error("enough members to read a block");
     }
   }
-  co_return result;
+  rows.clear();  // The blocks return to the pool of the thread that read them.
+  if (changes_thread) co_await switch_to(get_executor());
+  if (!is_surplus) foreground_read_cost_ -= cost;
+  co_return status;
 }
 
 bool Lane::needs_destage_check(const DirtyAccount& account) const {

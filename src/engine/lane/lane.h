@@ -1,6 +1,8 @@
 // A data journal, an intent journal and a cache, which serve a group of volumes on one thread.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "engine/lane/destager.h"
@@ -17,16 +19,14 @@ struct LaneSetup {
   ReadBalancer* read_balancer = nullptr;       // Null for the catalog's lane, which has no foreground thread.
   size_t thread_index = 0;                     // In foreground_channels.
   Channels* intent_channels = nullptr;
-  std::vector<Channels*> destage_channels;      // Of all destage threads.
-  std::vector<Channels*> helper_channels;       // For the destage, when it is behind.
-  std::vector<Channels*> large_write_channels;  // Of the threads that help with a stream of large writes.
-  std::vector<GroupCommitter*> committers;      // Member m belongs to committer m modulo their count. May be empty.
+  std::vector<Channels*> destage_channels;       // Of all destage threads.
+  std::vector<Channels*> helper_channels;        // For the destage, when it is behind.
+  std::vector<Channels*> large_write_channels;   // Of the threads that help with a stream of large writes.
+  std::vector<Channels*> surplus_read_channels;  // Of the rebuild threads.
 };
 
-struct BlockReads {
-  std::vector<Block> blocks;  // Null where the read failed.
-  Status status;              // kDataLoss only if every failure is a bad block.
-};
+// Gets each block of a read with its index, in any order and possibly on another thread.
+using BlockConsumer = absl::FunctionRef<void(size_t index, const Block& block)>;
 
 // Belongs to its executor.
 class Lane {
@@ -40,8 +40,10 @@ class Lane {
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
 
-  // `is_rewritten` says that a partial write stores the blocks' bytes again.
-  Task<BlockReads> read_blocks(std::span<const uint64_t> addresses, TimePoint deadline, bool is_rewritten = false);
+  // `is_rewritten` says that a partial write stores the blocks' bytes again. The error is kDataLoss only if every
+  // failure is a bad block.
+  Task<Status> read_blocks(std::span<const uint64_t> addresses, BlockConsumer consumer, TimePoint deadline,
+                           bool is_rewritten = false);
   // Whether a write of this account has to pass check_destage() before it is queued. That bounds the undestageable
   // blocks, and costs no read in a set without them.
   bool needs_destage_check(const DirtyAccount& account) const;
@@ -61,9 +63,12 @@ class Lane {
 
  private:
   void handle_commit();
-  // The committer whose messages should carry a read of only this block, or null.
-  GroupCommitter* choose_read_committer(BlockLocation location);
-  Channels& choose_read_channels(size_t block_count);
+  using CacheMisses = absl::InlinedVector<std::pair<BlockLocation, size_t>, 1>;  // With each block's index.
+  // The blocks that the disks transfer for `misses`.
+  size_t estimate_read_cost(const CacheMisses& misses) const;
+  bool is_surplus_read(size_t cost) const;
+  Channels& choose_surplus_channels(size_t cost);
+  Channels& choose_foreground_channels(size_t cost);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 
   Array& array_;
@@ -71,7 +76,7 @@ class Lane {
   Channels& channels_;
   const CacheBudget& budget_;
   const std::vector<Channels*> foreground_channels_;
-  const std::vector<GroupCommitter*> committers_;
+  const std::vector<Channels*> surplus_read_channels_;
   ReadBalancer* const read_balancer_;
   const size_t thread_index_;
   Journal data_journal_;
@@ -81,6 +86,8 @@ class Lane {
   Destager destager_;
   const uint64_t recovered_intent_end_;
   SharedEntry scope_entry_{context_.scope.get_tasks()};
+  size_t foreground_read_cost_ = 0;  // Of its reads in flight on foreground threads.
+  size_t surplus_read_cost_ = 0;     // A running sum, which selects the next thread.
   LaneReplay replay_;
   std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
   DirtyAccount recovered_account_;

@@ -16,27 +16,20 @@ constexpr size_t kMinHelpedPartCount = 2;
 // Under overload writes wait for the destage anyway, and larger records leave it more CPU time.
 constexpr int kOverloadDelayFactor = 4;
 constexpr Duration kThrottlePollInterval = 1ms;
-// The committer does the batching, so a lane sends it smaller records more often.
-constexpr int kSharedDelayDivisor = 4;
-constexpr size_t kMaxSharedRecordCount = 12;
-constexpr double kMinSharedOverlapRatio = 2.0 / 3;
-constexpr double kOverlapSampleCount = 32;
-constexpr size_t kMaxSharedReadCredit = 32;
 // A request that has waited for this fraction of the I/O timeout takes precedence.
 constexpr int kOverdueTimeoutDivisor = 8;
 
 }  // namespace
 
 WriteQueue::WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-                       std::vector<Channels*> helper_channels, GroupCommitter* committer, JournalFloors floors,
-                       bool is_catalog, std::function<void()> on_commit)
+                       std::vector<Channels*> helper_channels, JournalFloors floors, bool is_catalog,
+                       std::function<void()> on_commit)
     : context_(context),
       space_(space),
       journal_(journal),
       cache_(cache),
       budget_(budget),
       helper_channels_(std::move(helper_channels)),
-      committer_(committer),
       floors_(floors),
       is_catalog_(is_catalog),
       on_commit_(std::move(on_commit)),
@@ -51,7 +44,6 @@ void WriteQueue::enqueue_request(WriteStream& stream, std::shared_ptr<WriteReque
     request->state = WriteRequest::State::kAborted;
     return;
   }
-  overlap_ratio_ += ((whole_record_count_ > 0 ? 1 : 0) - overlap_ratio_) / kOverlapSampleCount;
   stream.requests.push_back(std::move(request));
   if (!std::exchange(stream.is_listed, true)) {
     stream.turn_time = get_time();
@@ -76,13 +68,12 @@ Task<> WriteQueue::run() {
       co_await wake_.wait(ticket);
       continue;
     }
-    const Duration delay = context_.options.group_commit_delay / (is_sharing() ? kSharedDelayDivisor : 1);
-    const size_t max_record_count = is_sharing() ? kMaxSharedRecordCount : kMaxWholeRecordCount;
+    const Duration delay = context_.options.group_commit_delay;
     const TimePoint next_record_time =
         whole_record_time_ + delay * (budget_.is_overloaded(context_.options) ? kOverloadDelayFactor : 1);
     const bool is_too_early = whole_record_count_ > 0 && now < next_record_time;
     is_waiting_for_space_ = false;
-    bool has_appended = whole_record_count_ < max_record_count && !is_too_early && append_whole_record();
+    bool has_appended = whole_record_count_ < kMaxWholeRecordCount && !is_too_early && append_whole_record();
     if (has_appended) whole_record_time_ = now;
     // One part for each round trip of a slow network would take seconds (P4).
     const bool is_late = large_request_ && now > large_request_->start_time + context_.options.io_timeout / 10;
@@ -115,14 +106,8 @@ bool WriteQueue::is_blocked_by_damage() const {
          (stall_time_ && get_time() > *stall_time_ + context_.options.absence_timeout);
 }
 
-bool WriteQueue::is_sharing() const {
-  return committer_ != nullptr && overlap_ratio_ >= kMinSharedOverlapRatio;
-}
-
-bool WriteQueue::try_share_read() {
-  if (shared_read_credit_ == 0) return false;
-  --shared_read_credit_;
-  return true;
+bool WriteQueue::has_recent_small_write() const {
+  return get_time() < whole_record_time_ + kSharingTime;
 }
 
 bool WriteQueue::can_admit(const WriteStream& stream) const {
@@ -320,7 +305,7 @@ bool WriteQueue::append_request_part() {
 
 // Small writes would wait for the helper's part, and if many lanes are busy, no thread has time to spare.
 Channels* WriteQueue::choose_helper() {
-  if (part_count_ < kMinHelpedPartCount || get_time() < whole_record_time_ + kSharingTime || !cache_.is_dominant()) {
+  if (part_count_ < kMinHelpedPartCount || has_recent_small_write() || !cache_.is_dominant()) {
     return nullptr;
   }
   return helper_channels_[++helped_count_ % helper_channels_.size()];
@@ -333,12 +318,6 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
   ++(is_part ? part_count_ : whole_record_count_);
   cache_.update_budget();
   RecordContent content = encode_data_record(record);
-  const bool is_shared = !is_part && !is_compaction && is_sharing() && GroupCommitter::can_share(content);
-  if (is_shared) {
-    const uint64_t required_count = 1 + content.payload.size();
-    space_.release_reservation(std::exchange(reserved_count, required_count) - required_count);
-    shared_read_credit_ = std::min(shared_read_credit_ + request_count, kMaxSharedReadCredit);
-  }
   Callback on_commit = [this, record = std::move(record), accounts = std::move(accounts), request_count, reserved_count,
                         is_part, purpose]() mutable {
     --(is_part ? part_count_ : whole_record_count_);
@@ -354,9 +333,7 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
     if (!streams_.empty() || is_draining_) wake_.notify_all();
     on_commit_();
   };
-  if (is_shared) {
-    journal_.append_shared_record(std::move(content), *committer_, std::move(on_commit));
-  } else if (is_compaction) {
+  if (is_compaction) {
     context_.counters.compaction_records.add();
     journal_.append_record(std::move(content), {.is_wide = true}, std::move(on_commit));
   } else {

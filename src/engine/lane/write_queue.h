@@ -34,9 +34,9 @@ struct WriteStream {
 // journal space before the small ones, which need less.
 class WriteQueue {
  public:
-  // `on_commit` is called after each record has entered the cache. `committer` may be null.
+  // `on_commit` is called after each record has entered the cache.
   WriteQueue(Context& context, JournalSpace& space, Journal& journal, BlockCache& cache, CacheBudget& budget,
-             std::vector<Channels*> helper_channels, GroupCommitter* committer, JournalFloors floors, bool is_catalog,
+             std::vector<Channels*> helper_channels, JournalFloors floors, bool is_catalog,
              std::function<void()> on_commit);
   // Until the scope stops; then it aborts every request.
   Task<> run();
@@ -51,8 +51,7 @@ class WriteQueue {
   const std::vector<uint64_t>& get_rejournaled_rows() const { return rejournaled_rows_; }
   // Another thread for the per-byte work of a large request, or null if this one should do it.
   Channels* choose_helper();
-  // Succeeds once for each recent request that the committer wrote, so that reads never outnumber its writes.
-  bool try_share_read();
+  bool has_recent_small_write() const;
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
   // Whether rows that wait for a lost member or a repair hold the space that the queued requests need.
   bool is_blocked_by_damage() const;
@@ -66,8 +65,6 @@ class WriteQueue {
     TimePoint start_time = get_time();
   };
 
-  // Whether the lane is so busy that its records go to the committer. A change of threads only delays a lone write.
-  bool is_sharing() const;
   bool can_admit(const WriteStream& stream) const;
   uint32_t get_admission_floor(uint64_t block_count) const;
   bool try_reserve(uint64_t block_count, uint32_t floor);
@@ -96,7 +93,6 @@ class WriteQueue {
   BlockCache& cache_;
   CacheBudget& budget_;
   const std::vector<Channels*> helper_channels_;
-  GroupCommitter* const committer_;
   const JournalFloors floors_;
   const bool is_catalog_;
   const std::function<void()> on_commit_;
@@ -112,8 +108,6 @@ class WriteQueue {
   size_t whole_record_count_ = 0;         // In flight.
   size_t part_count_ = 0;                 // In flight.
   size_t helped_count_ = 0;
-  double overlap_ratio_ = 0;  // The fraction of recent requests that arrived while a whole record was in flight.
-  size_t shared_read_credit_ = 0;
   TimePoint whole_record_time_ = TimePoint::min();
   std::optional<TimePoint> large_refusal_time_;  // Since when a large request has found no journal space.
   std::optional<TimePoint>

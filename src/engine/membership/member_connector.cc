@@ -299,6 +299,8 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
   }
   table_.slots[slot].absence_timer.update_absence(/*is_absent=*/false, get_time(), sessions_.pause_detector);
   table_.get_member(slot).start_session(disk.get_drive_identity());
+  const BitMask other_local_slots = sessions_.local_slots.load() - BitMask::make_single(slot);
+  sessions_.local_slots = disk.is_local() ? other_local_slots | BitMask::make_single(slot) : other_local_slots;
   const SessionId session_id = sessions_.start_session(
       slot, {.reservation_key = disk.get_reservation_key(), .address = address, .disk_uuid = superblock.disk_uuid});
   disk.share_activity(sessions_.get_activity(slot), context_.timeouts.stuck_request_timeout);

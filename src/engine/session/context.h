@@ -18,7 +18,7 @@ namespace ecvol {
   COUNTER(takeovers) COUNTER(depositions) COUNTER(checkpoints) COUNTER(disconnects) COUNTER(absences)                  \
   COUNTER(stale_disks) COUNTER(empty_disks) COUNTER(moved_disks) COUNTER(replacements) COUNTER(spare_activations)      \
   COUNTER(completed_copies) COUNTER(resynchronizations) COUNTER(state_log_compactions) COUNTER(state_log_overflows)    \
-  COUNTER(mirrored_records) COUNTER(wide_records) COUNTER(shared_records) COUNTER(offloaded_records) COUNTER(resent_fragments) COUNTER(journal_space_waits)               \
+  COUNTER(mirrored_records) COUNTER(wide_records) COUNTER(surplus_reads) COUNTER(offloaded_records) COUNTER(resent_fragments) COUNTER(journal_space_waits)               \
   COUNTER(recovery_waits) COUNTER(recovered_records) COUNTER(decoded_records) COUNTER(copied_records)                  \
   COUNTER(replayed_intents) COUNTER(discarded_partial_requests) COUNTER(throttled_writes) COUNTER(partial_block_writes) \
   COUNTER(request_timeouts) COUNTER(hedged_reads) COUNTER(decoded_reads) COUNTER(media_errors)                         \

@@ -132,6 +132,8 @@ class Sessions {
   std::atomic<BitMask> avoided_members;
   // Members whose latency estimate is so high that reads decode their blocks if they can.
   std::atomic<BitMask> slow_members;
+  // Slots whose last session was on a local drive.
+  std::atomic<BitMask> local_slots;
   std::atomic<IncomingCopy> incoming_copy;
   // Gets its heartbeats from Channels::run().
   PauseDetector pause_detector;

@@ -125,10 +125,8 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
       copy_block(block, Block::get_zero_block());
     }
   }
-  const BlockReads reads = co_await lane_.read_blocks(addresses, deadline);
-  ECVOL_CO_RETURN_IF_ERROR(reads.status);
-  for (size_t index = 0; index < blocks.size(); ++index) copy_block(blocks[index], reads.blocks[index]);
-  co_return Status{};
+  const auto consume_block = [&](size_t index, const Block& content) { copy_block(blocks[index], content); };
+  co_return co_await lane_.read_blocks(addresses, consume_block, deadline);
 }
 
 Task<> VolumeState::wait_for_earlier_reads() {

@@ -150,9 +150,10 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
       writes.push_back({address, source.data != nullptr ? Block::copy_from(data) : Block::get_zero_block()});
     } else {
       context_.counters.partial_block_writes.add();
-      const BlockReads old = co_await lane_.read_blocks({&address, 1}, deadline, /*is_rewritten=*/true);
-      ECVOL_CO_RETURN_IF_ERROR(old.status);
-      writes.push_back({address, Block::copy_from(old.blocks.front().data())});
+      const auto add_write = [&](size_t, const Block& old) {
+        writes.push_back({address, Block::copy_from(old.data())});
+      };
+      ECVOL_CO_RETURN_IF_ERROR(co_await lane_.read_blocks({&address, 1}, add_write, deadline, /*is_rewritten=*/true));
       std::memcpy(writes.back().block.data() + begin % kBlockSize, data, byte_count);
     }
   }

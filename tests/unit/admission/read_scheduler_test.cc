@@ -42,7 +42,8 @@ class ReadSchedulerTest : public testing::Test {
 };
 
 TEST_F(ReadSchedulerTest, StartsOneQuantumOfSmallReadsInEachIteration) {
-  EXPECT_THAT(run_reads(2 * kSmallReadCount + 1, kBlockSize, 0), testing::ElementsAre(kSmallReadCount, kSmallReadCount, 1));
+  EXPECT_THAT(run_reads(2 * kSmallReadCount + 1, kBlockSize, 0),
+              testing::ElementsAre(kSmallReadCount, kSmallReadCount, 1));
 }
 
 TEST_F(ReadSchedulerTest, LargeReadUsesTheQuantaOfSeveralIterations) {
@@ -51,7 +52,8 @@ TEST_F(ReadSchedulerTest, LargeReadUsesTheQuantaOfSeveralIterations) {
 
 TEST_F(ReadSchedulerTest, WritesReduceTheQuantumAndEachAdmitsASmallRead) {
   constexpr size_t kReadCount = ReadScheduler::kQuantumWithWrites / ReadScheduler::kMinCost + 100;
-  EXPECT_THAT(run_reads(kSmallReadCount + kReadCount + 1, kBlockSize, 100), testing::ElementsAre(kSmallReadCount, kReadCount, 1));
+  EXPECT_THAT(run_reads(kSmallReadCount + kReadCount + 1, kBlockSize, 100),
+              testing::ElementsAre(kSmallReadCount, kReadCount, 1));
 }
 
 }  // namespace

@@ -1,16 +1,18 @@
-// The group commit that busy lanes share.
+// Small journal records are erasure-coded on local drives.
 #include <gtest/gtest.h>
 
+#include "engine/journal/fragment.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
 namespace {
 
-ClusterOptions make_options(uint32_t commit_thread_count, uint64_t seed = 1) {
+ClusterOptions make_options(bool has_local_disks, uint64_t seed = 1) {
   ClusterOptions options = make_cluster_options(10, 2, seed);
   options.format.segment_size = 256 * kKiB;
   options.format.segment_count = 160;
-  options.commit_thread_count = commit_thread_count;
+  options.has_local_disks = has_local_disks;
+  options.has_four_foreground_threads = true;
   return options;
 }
 
@@ -20,20 +22,20 @@ void create_volumes(TestSet& set) {
   set.wait_until_destaged();
 }
 
-uint64_t count_shared_records(TestSet& set) {
-  return set.get_status().counters.at("shared_records");
+uint64_t count_wide_records(TestSet& set) {
+  return set.get_status().counters.at("wide_records");
 }
 
-TEST(SharedCommitTest, WritesFewerJournalBlocksForEachRequest) {
+TEST(RecordWidthTest, WritesFewerJournalBlocksForEachRequest) {
   std::vector<double> block_counts;
-  for (const uint32_t commit_thread_count : {0, 2}) {
-    TestSet set(make_options(commit_thread_count));
+  for (const bool has_local_disks : {false, true}) {
+    TestSet set(make_options(has_local_disks));
     create_volumes(set);
     uint64_t block_count = 0;
     set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
       if (set.is_data_record_write(operation)) block_count += operation.block_count;
     });
-    set.start_load(48, 20us);
+    set.start_load(32, 20us);
     set.run_for(30ms);
     block_counts.push_back(static_cast<double>(block_count) / static_cast<double>(set.stop_load().success_count));
     set.get_cluster().remove_last_observer();
@@ -41,23 +43,23 @@ TEST(SharedCommitTest, WritesFewerJournalBlocksForEachRequest) {
   EXPECT_LT(block_counts[1], 0.8 * block_counts[0]);
 }
 
-TEST(SharedCommitTest, LoneWritesStayOnTheirThread) {
-  TestSet set(make_options(2));
-  create_volumes(set);
-  set.start_load(1, 1us);
-  set.run_for(50ms);
-  EXPECT_GT(set.stop_load().success_count, 100);
-  EXPECT_EQ(count_shared_records(set), 0);
+// Version 2.0.0 wrote such segments.
+TEST(SharedSegmentTest, IsTrimmedOnlyWithAllOfItsJournals) {
+  JournalEnds ends;
+  for (const uint32_t journal : {0, 1}) ends.raise_end(journal, 5);
+  EXPECT_FALSE(ends.is_trimmed(std::array{JournalState{.tail = 5}, JournalState{.tail = 4}}));
+  EXPECT_TRUE(ends.is_trimmed(std::array{JournalState{.tail = 5}, JournalState{.tail = 5}}));
 }
 
-TEST(SharedCommitTest, AcknowledgedWritesSurviveACrashWithTwoLostDisks) {
+TEST(RecordWidthTest, AcknowledgedWritesSurviveACrashWithTwoLostDisks) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    TestSet set(make_options(1 + seed % 2, seed));
+    TestSet set(make_options(true, seed));
     create_volumes(set);
     Random& random = set.get_scheduler().get_random();
+    const uint64_t wide_count = count_wide_records(set);
     set.start_load(32, 20us);
     set.run_for(random.draw_duration(10ms, 50ms));
-    ASSERT_GT(count_shared_records(set), 50);
+    ASSERT_GT(count_wide_records(set), wide_count + 50);
     set.crash_and_discard_caches();
     set.stop_load();
     for (const uint64_t index : {seed, seed + 2}) set.get_disk(index).power_off();
@@ -66,19 +68,19 @@ TEST(SharedCommitTest, AcknowledgedWritesSurviveACrashWithTwoLostDisks) {
   }
 }
 
-TEST(SharedCommitTest, LateFragmentsGoToOtherMembers) {
-  const ClusterOptions options = make_options(2);
+TEST(RecordWidthTest, LateFragmentsGoToOtherMembers) {
+  const ClusterOptions options = make_options(true);
   TestSet set(options);
   create_volumes(set);
   set.start_load(32, 20us);
   set.run_for(10ms);
-  const uint64_t shared_count = count_shared_records(set);
+  const uint64_t wide_count = count_wide_records(set);
   for (const uint32_t index : {0, 2}) set.get_disk(index).set_paused(true);
   set.run_for(options.engine.absence_timeout / 2);
   const TestSet::LoadReport report = set.stop_load();
   EXPECT_EQ(report.error_count, 0);
   EXPECT_LT(report.max_latency, options.engine.absence_timeout / 4);
-  EXPECT_GT(count_shared_records(set), shared_count + 100);
+  EXPECT_GT(count_wide_records(set), wide_count + 100);
   for (const uint32_t index : {0, 2}) set.get_disk(index).set_paused(false);
   set.verify_set();
 }

@@ -1,0 +1,34 @@
+// A burst of reads leaves the disk connections of the journal to the writes (C5).
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+TEST(SurplusReadTest, BurstUsesTheConnectionsOfTheRebuildThreads) {
+  constexpr uint64_t kReadCount = 24;
+  constexpr uint64_t kReadSize = 16 * kBlockSize;
+  for (const bool is_degraded : {false, true}) {
+    TestSet set(4, 2);
+    VolumeModel& volume = set.create_full_volume();
+    if (is_degraded) set.remove_member(1);
+    set.require_ok(set.write_blocks(volume, 0));
+    uint64_t foreground_block_count = 0;
+    set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+      if (operation.traffic_class == TrafficClass::kForeground && set.is_in_volume_area(operation))
+        foreground_block_count += operation.block_count;
+    });
+    std::vector<std::shared_ptr<std::optional<Status>>> results(kReadCount);
+    for (uint64_t index = 0; index < kReadCount; ++index)
+      results[index] = set.start_request(volume, {RequestType::kRead, (index + 1) * kReadSize, kReadSize});
+    set.run_for(100ms);
+    set.get_cluster().remove_last_observer();
+    for (const auto& result : results) EXPECT_EQ(*result, Status());
+    EXPECT_GT(foreground_block_count, 0);
+    EXPECT_LE(foreground_block_count * kBlockSize, kReadCount * kReadSize / 8);
+  }
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
