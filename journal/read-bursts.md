@@ -1,0 +1,29 @@
+# Writes behind reads
+
+## Problem
+
+In `boot_storm`, 180 volumes each keep 128 reads of 4 to 128 KiB outstanding beside the main load. The write p99 was 1,309 ms while healthy and 1,577 ms in a rebuild.
+A write waited behind reads in four queues:
+
+| Queue | Change |
+|---|---|
+| The socket: a read that waited for admission or memory stopped its connection | Reads wait in a list of headers. The connection and the volume count reads and writes separately. |
+| The replies: a write's reply followed all finished reads | A read's reply enters the output only when that is nearly empty |
+| The event loop: one iteration started and answered every admitted read | `ReadScheduler` gives each iteration a quantum of reads |
+| The disks' foreground connections, which also carry the journal | A lane with writes has at most 40 blocks in flight there. The others run on the rebuild threads. |
+
+## Measurements
+
+One run each of `ecvol-bench run --duration 2s --scenarios boot_storm`, with disks of 1 or 2 GiB. The four changes were not measured separately, but their parameters were.
+
+| Variant | Write p99, ms: healthy; rebuilding | Reads, GB/s: healthy; rebuilding | Rebuild, GB/s |
+|---|---|---|---|
+| 5169a23 | 1,309; 1,577 | 2.2; 1.5 | 0.43 |
+| All four, with a quantum of 256 KiB, and surplus reads on the destage connections | 319; 856 | 3.3; 2.9 | 0.19 |
+| Surplus reads on the bulk connections | 352; 302 | 2.5; 2.5 | 0.19 |
+| That, and 1 MiB of running reads for each thread in place of up to 32 | 8.9; 47 | 3.3; 1.8 | 0.69 |
+| The bulk connections, and a quantum of 64 KiB | 3.5; 113 | 2.6; 2.2 | 0.24 |
+| **The bulk connections, and both bounds** | 3.0; 4.9 | 2.6; 1.8 | 0.76 |
+
+The first guess was that removing the queues would be enough. But reads that were allowed to take 100 ms saturated the disks' CPUs, the destage backlog doubled,
+and the iterations were still long. The two smaller bounds apply only to a thread that has had a write in the last 100 ms, and the first one rises again while reads take under 1 ms.
