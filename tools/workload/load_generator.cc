@@ -176,7 +176,7 @@ Status LoadGenerator::start_load(std::vector<Workload> workloads, uint32_t phase
   state.is_running = true;
   state.phase_count = phase_count;
   set_phase(0);
-  state.visit_workers([&](LoadWorker& worker) { worker.prepare_load(phase_count); });
+  state.visit_workers([&](LoadWorker& worker) { worker.prepare_load(workloads, phase_count); });
   const LoadPlan plan{std::move(workloads), state.volume_sizes, state.seed_source.draw_bits(),
                       std::chrono::steady_clock::now() + kStartDelay};
   state.visit_workers([&](LoadWorker& worker) { worker.start_load(plan); });

@@ -114,12 +114,34 @@ Task<> LoadWorker::sweep_volumes(Sweep sweep) {
   co_await wait_until_idle();
 }
 
-void LoadWorker::prepare_load(uint32_t phase_count) {
+void LoadWorker::prepare_load(std::span<const Workload> workloads, uint32_t phase_count) {
   for (const auto& volume : volumes_) {
     volume->phase_statistics.assign(phase_count, {});
     volume->has_reconnected = false;
   }
   first_write_time_after_reconnect_.reset();
+  // Faulting in the buffers of a deep closed loop takes long, and would count as the latency of other requests.
+  for (const Workload& workload : workloads) {
+    const size_t volume_count = std::ranges::count_if(volumes_, [&](const auto& volume) {
+      return volume->index >= workload.first_volume_index &&
+             (workload.volume_count == 0 || volume->index < workload.first_volume_index + workload.volume_count);
+    });
+    double total_weight = 0;
+    for (const RequestSize& size : workload.sizes) total_weight += size.weight;
+    for (const RequestSize& size : workload.sizes) {
+      const double request_count =
+          static_cast<double>(volume_count * workload.queue_depth) * size.weight / total_weight;
+      for (auto count = static_cast<size_t>(request_count); count > 0; --count)
+        std::ranges::fill(add_free_request(get_size_class(size.byte_count)).buffer.get_bytes(), 0);
+    }
+  }
+}
+
+LoadWorker::Request& LoadWorker::add_free_request(size_t size_class) {
+  Request& request = *requests_.emplace_back(std::make_unique<Request>());
+  request.buffer = AlignedBuffer(size_t{1} << size_class);
+  free_requests_[size_class].push_back(&request);
+  return request;
 }
 
 void LoadWorker::start_load(const LoadPlan& plan) {
@@ -283,10 +305,7 @@ void LoadWorker::send_request(VolumeState& volume, const ScheduledRequest& sched
   const ByteRange range = scheduled.request.range;
   const size_t size_class = get_size_class(range.length);
   std::vector<Request*>& free_list = free_requests_[size_class];
-  if (free_list.empty()) {
-    free_list.push_back(requests_.emplace_back(std::make_unique<Request>()).get());
-    free_list.back()->buffer = AlignedBuffer(size_t{1} << size_class);
-  }
+  if (free_list.empty()) add_free_request(size_class);
   Request& request = *free_list.back();
   free_list.pop_back();
   request.worker = this;

@@ -50,7 +50,7 @@ class LoadWorker {
 
   Task<> sweep_volumes(Sweep sweep);
   // Allocates the statistics, which takes too long for the timed part.
-  void prepare_load(uint32_t phase_count);
+  void prepare_load(std::span<const Workload> workloads, uint32_t phase_count);
   void start_load(const LoadPlan& plan);
   Task<> stop_load();
 
@@ -82,6 +82,7 @@ class LoadWorker {
   ByteRange take_sweep_range(VolumeState& volume) const;
   void send_sweep_requests();
   uint64_t get_export_offset(const VolumeState& volume, uint64_t offset) const;
+  Request& add_free_request(size_t size_class);
   void send_request(VolumeState& volume, const ScheduledRequest& scheduled);
   void submit_request(Request& request);
   void handle_reply(Request& request, const Status& status);
