@@ -28,3 +28,12 @@ less than 20 ms. The member is evicted after a lag of 0.2 s while the journal is
 
 The sampled disk wait missed one interval of each round, which understated the wait of disks with short rounds. Counting that interval lowered the
 evictions of a disk at half speed from 5 of 12 seeds to 1.
+
+## On real processes
+
+`slow_disk` on 4 GiB disks stalled writes for 226 ms, because the early eviction never applied. The simulator's threads had always reported that they were idle.
+
+| Cause | Change |
+|---|---|
+| A destage thread is about 75% busy under the main load, and that time was subtracted from the disk's wait | An interval counts whole if the thread was idle for a sixteenth of it, because it has then read every answer |
+| A round of 349 blocks counted as nearly complete within the last 100 ms, for 1.4 s (seen in the simulator) | The rate is also bounded over three quarters of the lag |

@@ -12,6 +12,10 @@ TimePoint SimulatedExecutor::get_time() {
   return scheduler_.get_time() - suspended_duration_;
 }
 
+Duration SimulatedExecutor::get_occupied_duration() const {
+  return std::chrono::duration_cast<Duration>(scheduler_.get_time().time_since_epoch() * utilization_);
+}
+
 BootTime SimulatedExecutor::get_boot_time() {
   return BootTime(scheduler_.get_time().time_since_epoch());
 }

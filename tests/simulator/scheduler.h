@@ -33,6 +33,9 @@ class SimulatedExecutor final : public Executor {
 
   // A paused executor runs nothing while time passes, like a thread of a stopped process.
   void set_paused(bool is_paused);
+  // The share of the time that the thread reports as occupied. It delays nothing.
+  void set_utilization(double utilization) { utilization_ = utilization; }
+  Duration get_occupied_duration() const override;
   // Makes get_time() and the timers omit `duration` of the current pause, as on a machine that was suspended.
   void add_suspended_duration(Duration duration) { suspended_duration_ += duration; }
   // Delays the callbacks of post() by `delay`, in their order, so that timers and disk completions run before them.
@@ -48,6 +51,7 @@ class SimulatedExecutor final : public Executor {
   std::deque<Callback> callbacks_;
   std::deque<Callback> delayed_callbacks_;
   Duration post_delay_{};
+  double utilization_ = 0;
   Duration suspended_duration_{};
   TimerQueue timers_;
   TimePoint work_time_ = kNoDeadline;  // When the work that the pending wakeup serves became ready.

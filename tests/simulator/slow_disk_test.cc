@@ -159,6 +159,16 @@ TEST_P(SlowDiskWriteTest, CrawlingDiskIsRecordedBeforeTheJournalFills) {
   set.verify_set();
 }
 
+TEST_P(SlowDiskWriteTest, BusyThreadsDoNotHideACrawlingDisk) {
+  for (SimulatedExecutor* executor : set.get_node().executors) executor->set_utilization(0.9);
+  set.start_writes();
+  set.run_for(200ms);
+  set.throttle_disk();
+  set.run_for(2s);
+  set.set_delay_function(nullptr);
+  expect_fast_replies(set.stop_load());
+}
+
 TEST_P(SlowDiskWriteTest, PauseThatTheJournalCanAbsorbEvictsNoMember) {
   set.start_load(2, 2ms);
   set.get_disk(kSlowMember).set_paused(true);

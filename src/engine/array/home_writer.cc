@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMinRoundBlockCount = 32;
 constexpr size_t kRoundBlocksPerQueuedItem = 4;
 constexpr size_t kMaxRoundBlockCount = 512;
+// A thread that is idle for this fraction of an interval has handled every answer in time.
+constexpr int kResponsiveIdleDivisor = 16;
 
 }  // namespace
 
@@ -115,8 +117,9 @@ void HomeWriter::publish_lag() {
   sessions_.get_statistics(slot_).oldest_unsettled_time = items.empty() ? kNoDeadline : items.front().start_time;
 }
 
-// An interval counts if the writer waited for one answer throughout, less the time in which the thread was busy or got
-// no CPU. So the total includes neither a queue in the controller nor an answer that waited to be read.
+// An interval counts if the writer waited for one answer throughout, less the time in which the thread got no CPU, and
+// not if it was saturated. So the total includes neither a queue in the controller nor an answer that waited to be
+// read.
 Task<> HomeWriter::measure_disk_wait() {
   const Duration interval = context_.timeouts.disk_wait_sample_interval;
   std::atomic<Duration>& total = sessions_.get_statistics(slot_).disk_wait;
@@ -129,11 +132,12 @@ Task<> HomeWriter::measure_disk_wait() {
     if (!co_await context_.scope.sleep_for(interval)) co_return;
     if (!is_waiting_for_disk(start_time, committed_sequence)) continue;
     const Duration lateness = get_time() - (start_time + interval);
-    const Duration busy_duration = std::max(lateness, get_executor().get_occupied_duration() - occupied_duration);
+    const Duration idle_duration = interval - (get_executor().get_occupied_duration() - occupied_duration);
+    const Duration wait = std::min(interval - lateness, kResponsiveIdleDivisor * idle_duration);
     // On average, a round also overlaps half of the interval before its first and after its last complete one.
     const uint64_t round_bytes = sessions_.get_statistics(slot_).submitted_home_bytes;
     const int interval_count = std::exchange(counted_round_bytes, round_bytes) == round_bytes ? 1 : 2;
-    total = total.load() + interval_count * std::max(interval - busy_duration, Duration::zero());
+    total = total.load() + interval_count * std::max(wait, Duration::zero());
   }
 }
 

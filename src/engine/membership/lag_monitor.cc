@@ -58,7 +58,13 @@ Duration LagMonitor::get_disk_wait(uint32_t slot, const Sample& start) const {
 bool LagMonitor::is_stalled(uint32_t slot, TimePoint now) const {
   const Duration lag = get_lag(slot, now);
   if (lag <= context_.timeouts.urgent_eviction_lag) return false;
-  const Sample& sample = find_sample(now - context_.timeouts.urgent_eviction_lag / 2);
+  // A large round in flight bounds the disk's rate only over a long interval.
+  return is_stalled_since(slot, find_sample(now - context_.timeouts.urgent_eviction_lag / 2), now) ||
+         is_stalled_since(slot, find_sample(now - 3 * lag / 4), now);
+}
+
+bool LagMonitor::is_stalled_since(uint32_t slot, const Sample& sample, TimePoint now) const {
+  const Duration lag = get_lag(slot, now);
   const Duration wait = get_disk_wait(slot, sample);
   if (wait <= (now - sample.time) / 4) return false;
   // The round in flight may be nearly complete.

@@ -43,6 +43,7 @@ class LagMonitor {
   bool is_slow(uint32_t slot, TimePoint now) const;
   // Whether the disk has recently needed far more time for each byte than k others.
   bool is_stalled(uint32_t slot, TimePoint now) const;
+  bool is_stalled_since(uint32_t slot, const Sample& sample, TimePoint now) const;
 
   const Context& context_;
   const Sessions& sessions_;
