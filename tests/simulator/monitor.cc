@@ -100,7 +100,7 @@ void Monitor::check_resumption(bool is_serving_now) {
 
 void Monitor::check_status() {
   if (status_.bad_block_count > 0 && !are_bad_blocks_expected_ && !is_data_loss_permitted_ &&
-      !were_rows_unreadable_since(get_time())) {
+      get_time() > bad_block_deadline_) {
     scheduler_.fail("A5: {} blocks are bad without a cause: {}", status_.bad_block_count, describe_status(status_));
   }
   for (const MemberStatus& member : status_.members) {

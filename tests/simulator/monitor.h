@@ -49,14 +49,15 @@ class Monitor {
   // The disk has lost a write of a superblock, or has a corrupt one.
   void record_superblock_fault(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_superblock_fault = true; }
 
-  // Between the first two calls, more than p members have transient media errors. That is an outage, which must end
-  // within `repair_timeout` and the reply bound. The third call can only shorten it.
-  void begin_unreadable_rows() { unreadable_rows_end_time_ = kNoDeadline; }
+  // Between the first two calls, more than p members have transient media errors, which is an outage. Blocks that no
+  // tenant reads may stay bad for `repair_timeout` longer. The third call can only shorten that time.
+  void begin_unreadable_rows() { unreadable_rows_end_time_ = bad_block_deadline_ = kNoDeadline; }
   void end_unreadable_rows(Duration repair_timeout) {
-    unreadable_rows_end_time_ = get_time() + repair_timeout + cluster_.get_reply_bound();
+    unreadable_rows_end_time_ = get_time() + cluster_.get_reply_bound();
+    bad_block_deadline_ = unreadable_rows_end_time_ + repair_timeout;
   }
-  void record_readable_rows() { unreadable_rows_end_time_ = std::min(unreadable_rows_end_time_, get_time()); }
-  // Whether such an outage permitted kDataLoss and bad blocks at any time since `start_time`.
+  void record_readable_rows() { bad_block_deadline_ = std::min(bad_block_deadline_, get_time()); }
+  // Whether such an outage, or the reply bound after it, permitted kDataLoss at any time since `start_time`.
   bool were_rows_unreadable_since(TimePoint start_time) const { return unreadable_rows_end_time_ >= start_time; }
   void set_bad_blocks_expected(bool is_expected) { are_bad_blocks_expected_ = is_expected; }
   // From now on the faults exceed promise P1. Any request may fail, but none may get a wrong answer.
@@ -106,6 +107,7 @@ class Monitor {
   uint32_t controller_fault_count_ = 0;
   TimePoint outage_end_time_;  // Includes the time in which service must resume.
   TimePoint unreadable_rows_end_time_;
+  TimePoint bad_block_deadline_;
   TimePoint poll_time_;
   TimePoint disturbance_update_time_;
   PromiseRead failed_promise_read_;  // The last read of a promise that a failed takeover has left.

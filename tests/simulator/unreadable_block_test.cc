@@ -66,13 +66,11 @@ TEST_F(UnreadableBlockTest, BlocksOfThreeMembersReturnAfterARestart) {
   expect_no_loss();
 }
 
-TEST_F(UnreadableBlockTest, ReadOfABadBlockDoesNotWaitForTheNextRetry) {
+TEST_F(UnreadableBlockTest, FirstReadAfterTheMediaErrorsSucceeds) {
   for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
   EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
   set.run_for(4s);
   clear_read_faults();
-  count_failed_reads();
-  set.run_for(150ms);
   EXPECT_EQ(count_failed_reads(), 0);
 }
 
@@ -190,6 +188,29 @@ TEST_F(UnreadableBlockWithoutChecksumsTest, BadBlocksReturnAfterALongFault) {
   set.complete_scrub();
   ASSERT_EQ(set.get_status().bad_block_count, 2 * kRowCount);
   clear_read_faults();
+  expect_no_loss();
+}
+
+// The replay computes the unreadable parity from the other one, and no entry could verify it later.
+TEST_F(UnreadableBlockWithoutChecksumsTest, UnreadableParityIsValidAfterTheReplayHasWrittenIt) {
+  const auto get_disk = [&](uint32_t position) { return &set.get_disk(layout.get_member(first_row, position)); };
+  bool is_data_released = false;
+  get_disk(0)->set_delay_function([&](const OperationInfo& operation) {
+    is_data_released |= operation.is_write() && operation.first_block == get_disk_block(first_row);
+    return Duration();
+  });
+  set.require_ok(set.write_blocks(volume, 0));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_data_released; }, 1s));
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  for (const uint32_t position : {0, 1}) get_disk(position)->power_off();
+  get_disk(5)->add_read_fault(get_disk_block(first_row), 1, {.is_cleared_by_write = false});
+  set.restart_controller();
+  ASSERT_EQ(set.get_status().counters.at("recovered_witnessed_rows"), 1);
+  set.run_for(100ms);
+  clear_read_faults();
+  for (const uint32_t position : {0, 1}) set.replace_member(layout.get_member(first_row, position));
+  set.wait_for_state(SetState::kHealthy);
   expect_no_loss();
 }
 
@@ -385,6 +406,34 @@ TEST_F(DistrustTest, TakeoverDoesNotCountMediaErrorsAsWrongBlocks) {
   set.wait_until([](const SetStatus& status) { return status.bad_block_count == 2 * kRowCount; });
   restart_without_entries();
   expect_no_loss();
+}
+
+// The rebuilt disks hold placeholders that agree with every parity. The tenant fails the run at a wrong answer.
+TEST(OmittedMarkTest, ReadDuringTheLoadOfTheLogReturnsNoPlaceholder) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.stripe_area_size = 16 * kMiB;
+  options.format.state_log_size = kBlockSize;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const uint64_t first_block = set.find_home(volume, 0).disk_block;
+  const uint64_t block_count = volume.size / kBlockSize;
+  for (uint64_t row = 0; row < block_count / layout.data_count; row += 2)
+    set.get_disk(0).get_media().set_media_error(first_block + row);
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_for_state(SetState::kHealthy);
+  ASSERT_GT(set.get_scheduler().get_counters()["event.state_log_overflow"], 0);
+  set.crash_controller();
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return !operation.is_write() && set.is_in_stripe_area(operation) && !set.is_in_volume_area(operation) ? 80ms : 0ms;
+  });
+  set.restart_controller();
+  ASSERT_EQ(set.get_status().checksums.state, ChecksumState::kLoading);
+  uint64_t failed_count = 0;
+  for (uint64_t block = block_count - 48; block < block_count; ++block)
+    failed_count += !set.read_blocks(volume, block).ok();
+  EXPECT_EQ(failed_count, 12);
 }
 
 TEST(RowVerifierTest, StaleParitiesDoNotOutvoteADataBlock) {

@@ -270,22 +270,6 @@ bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uin
   return true;
 }
 
-void Array::queue_row_verification(uint64_t row) {
-  const std::lock_guard lock(queued_rows_mutex_);
-  if (queued_rows_.size() < kMaxQueuedRowCount && queued_rows_.insert(row).second) damage_marked.notify_all();
-}
-
-bool Array::has_queued_rows() const {
-  const std::lock_guard lock(queued_rows_mutex_);
-  return !queued_rows_.empty();
-}
-
-std::vector<uint64_t> Array::take_queued_rows() {
-  const std::lock_guard lock(queued_rows_mutex_);
-  const std::set<uint64_t> rows = std::exchange(queued_rows_, {});
-  return {rows.begin(), rows.end()};
-}
-
 BitMask Array::get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const {
   BitMask marked;
   for (const uint32_t position : positions) {

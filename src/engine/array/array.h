@@ -2,8 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
-#include <set>
 #include <vector>
 
 #include "engine/array/checksum_queue.h"
@@ -11,6 +9,7 @@
 #include "engine/array/row_locks.h"
 #include "engine/array/shared_row_set.h"
 #include "engine/array/undetermined_rows.h"
+#include "engine/array/verification_queue.h"
 #include "engine/checksum/checksum_table.h"
 
 namespace ecvol {
@@ -48,8 +47,6 @@ class Array {
   // read-modify-write carries an error of the old parity into the new one.
   bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published,
                          const uint8_t* stored_block = nullptr);
-  // Has a window verify a row whose blocks disagree, if the reader cannot tell which of them is wrong.
-  void queue_row_verification(uint64_t row);
   void record_placeholders(uint64_t row) {
     validity.set_codeword_intact(row, false);
     expired_losses.set_row(row, false);
@@ -58,8 +55,6 @@ class Array {
   bool is_loss_provisional(uint64_t row) const {
     return validity.is_codeword_intact(row) && !expired_losses.contains(row);
   }
-  bool has_queued_rows() const;
-  std::vector<uint64_t> take_queued_rows();
   // The positions among `positions` that have `mark`.
   BitMask get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const;
 
@@ -80,11 +75,11 @@ class Array {
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.
+  VerificationQueue verification_queue{damage_marked};
   Notifier checksums_loaded;
   std::atomic<size_t> early_row_count = 0;  // Rows of the reads that do not wait for that.
 
  private:
-  static constexpr size_t kMaxQueuedRowCount = 65536;  // The next reader queues a further row again.
   struct WriteBatch;
   using BatchPointer = std::shared_ptr<WriteBatch>;
 
@@ -103,8 +98,6 @@ class Array {
   std::vector<std::unique_ptr<HomeWriter>> writers_;
   std::atomic<uint64_t> last_batch_id_ = 0;
   Notifier zeroed_;
-  mutable std::mutex queued_rows_mutex_;
-  std::set<uint64_t> queued_rows_;
 };
 
 }  // namespace ecvol

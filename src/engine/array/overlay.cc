@@ -53,8 +53,9 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
   for (const PositionBlock& content : update.blocks) {
     if (is_replayed) {
       const uint32_t member = layout_.get_member(update.row, content.position);
+      // An unreadable block becomes valid if the replay writes it, and is stale otherwise.
       if (validity_.has_mark(member, RowMark::kUnreadable, update.row))
-        validity_.remove_mark(member, RowMark::kUnreadable, update.row);
+        validity_.remove_mark(member, content.block ? RowMark::kRepairable : RowMark::kUnreadable, update.row);
     }
     ++bucket.get_version(content.position);
     if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);

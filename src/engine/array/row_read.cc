@@ -141,7 +141,7 @@ bool try_complete_by_verdict(Array& array, const RowChecksums& checksums, RowRea
   evidence.published = row.published & row.present;
   const RowVerdict verdict = verify_row(layout, array.context.code, checksums, evidence);
   const BitMask usable = verdict.known | evidence.lost;
-  if (!verdict.differing.is_empty() || usable != layout.get_data_positions()) array.queue_row_verification(row.row);
+  if (!verdict.differing.is_empty() || usable != layout.get_data_positions()) array.verification_queue.add_row(row.row);
   if (!row.has_choice(usable)) return false;
   const BitMask decoded = (layout.get_all_members() - row.present) | verdict.differing;
   for (const uint32_t position : decoded) row.blocks[position] = Block::copy_from(verdict.codeword[position]);

@@ -21,6 +21,7 @@ struct RowRead : RowSnapshot {
   BitMask answered;    // Go to a tenant, so a lost mark that appears after the refresh does not waive their check.
   BitMask verified;    // Present data blocks that have passed their check.
   BitMask distrusted;  // Present blocks that may serve a decoding, and not a read-modify-write.
+  VerificationTicket verification;  // For the lost blocks of the first choice.
   bool needs_every_block = false;  // The fewest blocks have not given a verified result.
 
   bool has_choice(BitMask positions) const {

@@ -117,7 +117,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     for (uint32_t index = 0; index < rows_.size(); ++index) {
       RowRead& row = rows_[index];
       if (row.is_successful) continue;
-      refresh_row(row);
+      if (!try_refresh_row(row, now)) {
+        has_blocked_row_ = true;
+        outcome = std::max(outcome, Outcome::kBlocked);
+        continue;
+      }
       BitMask invalid = array_.validity.get_invalid_members(row.row);
       for (const uint32_t position : array_.undetermined_rows.get_unknown_positions(row.row))
         invalid.insert(layout_.get_member(row.row, position));
@@ -141,7 +145,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       // With its checksums, a row that has no plan may still be completed with placeholders.
       if (!plan && row.second_choice && !requested_table_blocks_.empty()) plan = BitMask{};
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
-      if (row.is_damaged && options_.waits_for_members) array_.queue_row_verification(row.row);
+      if (row.is_damaged && options_.waits_for_members) array_.verification_queue.add_row(row.row);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
       has_blocked_row_ |= !plan && !is_waiting_for_checksums();
       outcome = std::max(outcome, plan ? Outcome::kReading : Outcome::kBlocked);
@@ -158,16 +162,31 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return outcome;
   }
 
-  void refresh_row(RowRead& row) {
-    // Before the refresh: a write that clears the mark has then changed the version, too.
-    if (options_.skips_lost_blocks)
-      row.lost = row.lost | array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost);
-    // A window reads the row's unreadable blocks again, which may have returned since its last retry.
-    if (!(row.first_choice & row.lost).is_empty()) array_.queue_row_verification(row.row);
-    row.first_choice = row.first_choice - row.lost;
-    if (options_.skips_lost_blocks) row.answered = row.first_choice;
+  // Has a window read the suspect blocks of a row with lost ones again. Returns whether to wait for that window,
+  // because media errors may have ended since the last retry (A10).
+  bool request_verification(RowRead& row, TimePoint now) {
+    if (!row.verification || *row.verification == VerificationState::kSkipped)
+      row.verification = array_.verification_queue.add_row(row.row);
+    return (!row.verification || *row.verification != VerificationState::kFinished) &&
+           now < start_time_ + array_.context.timeouts.bad_block_retry_timeout && !array_.sessions.is_failing_fast() &&
+           !array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kUnreadable).is_empty();
+  }
+
+  // Returns false while the row waits for a window.
+  bool try_refresh_row(RowRead& row, TimePoint now) {
+    if (options_.skips_lost_blocks) {
+      // Before the refresh: a write that clears the mark has then changed the version, too.
+      const auto get_lost_positions = [&] {
+        return array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost);
+      };
+      if (!get_lost_positions().is_empty()) {
+        if (request_verification(row, now)) return false;
+        row.lost = row.lost | get_lost_positions();
+      }
+      row.answered = row.first_choice = row.first_choice - row.lost;
+    }
     array_.overlay.refresh_snapshot(row);
-    if (!row.second_choice) return;
+    if (!row.second_choice) return true;
     row.distrusted = array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost) |
                      array_.get_marked_positions(row.row, row.first_choice & row.present, RowMark::kRepairable);
     // A read-modify-write would carry an error of the copied member's parity to the incoming disk (P6).
@@ -175,6 +194,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.distrusted = row.distrusted | (layout_.get_positions(row.row, BitMask::make_single(copy.member)) &
                                          layout_.get_parity_positions());
     }
+    return true;
   }
 
   // Returns kReading if more blocks may complete the row.
@@ -205,6 +225,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
   // A few reads of tenants need not wait for the checksum log.
   bool try_read_early() {
+    // The parity confirms a placeholder, so only its entry reveals one whose lost mark the state log has omitted (A9).
+    if (array_.validity.has_omitted_marks()) return false;
     if (is_early_ || !options_.waits_for_members || array_.early_row_count >= kMaxEarlyRowCount) return is_early_;
     array_.early_row_count += rows_.size();
     return is_early_ = true;

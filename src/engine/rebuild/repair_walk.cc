@@ -7,6 +7,7 @@ namespace ecvol {
 namespace {
 // The control thread must keep renewing the lease, so a search yields after this many extents.
 constexpr uint64_t kMaxSearchedExtentCount = 256;
+constexpr size_t kMaxVerifiedRowCount = 32;  // In one window of verify_queued_rows().
 }  // namespace
 
 uint64_t Walker::count_marked_rows(uint32_t slot) const {
@@ -140,28 +141,37 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
   co_return has_progressed;
 }
 
+// Tenants wait for these windows, so they bypass the pacer, and run one at a time instead.
 Task<bool> Walker::verify_queued_rows() {
-  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [this](const WindowPipeline::Window& window) {
+  const auto handle_window = [this](const WindowPipeline::Window& window) {
     handle_findings(window.result);
     for (const uint64_t row : window.result.restored_rows) {
       for (const uint32_t member : validity_.get_invalid_members(row)) waiting_rows_[member].add_urgent_row(row);
     }
     return true;
-  });
-  const size_t max_count = pacer_.get_window_row_count();
-  const std::vector<uint64_t> rows = array_.take_queued_rows();
-  for (std::span<const uint64_t> rest = rows; !rest.empty(); rest = rest.subspan(std::min(rest.size(), max_count))) {
-    std::vector<uint64_t> part(rest.begin(), rest.begin() + std::min(rest.size(), max_count));
-    // The pacer would take the wait for another fence for a queue on the disks.
-    array_.locks.erase_fenced_rows(part);
-    if (part.empty()) continue;
-    if (!co_await pipeline.wait_for_turn(part.size() * kBlockSize)) break;
-    pipeline.add_window(std::make_unique<RowLocks::Fence>(array_.locks, RowRange{part.front(), part.back() + 1}, part),
-                        part, false);
+  };
+  const VerificationQueue::Tickets tickets = array_.verification_queue.take_rows();
+  bool has_waiting_reader = false;
+  for (auto next = tickets.begin(); next != tickets.end() && !context_.scope.is_stopped();) {
+    std::vector<uint64_t> queued_rows;
+    for (; next != tickets.end() && queued_rows.size() < kMaxVerifiedRowCount; ++next) {
+      queued_rows.push_back(next->first);
+      has_waiting_reader |= next->second.use_count() > 1;
+    }
+    std::vector<uint64_t> rows = queued_rows;
+    // The wait for another fence would delay all further rows.
+    array_.locks.erase_fenced_rows(rows);
+    WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, handle_window);
+    if (!rows.empty()) {
+      auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
+      pipeline.add_window(std::move(fence), rows, false);
+    }
+    co_await pipeline.finish();
+    for (const uint64_t row : queued_rows)
+      *tickets.at(row) = std::ranges::binary_search(rows, row) ? VerificationState::kFinished : VerificationState::kSkipped;
   }
-  co_await pipeline.finish();
-  // A reader queues an undecided row again at once, so a delay follows each pass.
-  co_return false;
+  // A reader that keeps no ticket queues an undecided row again at once, so a delay follows a pass for such readers.
+  co_return has_waiting_reader;
 }
 
 }  // namespace ecvol

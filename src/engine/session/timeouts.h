@@ -46,6 +46,7 @@ struct Timeouts {
         late_request_duration(options.io_timeout / 10),
         zero_admission_timeout(options.io_timeout / 4),
         max_zeroing_step_duration(options.absence_timeout / 8),
+        bad_block_retry_timeout(options.io_timeout / 2),
         placeholder_delay(2 * options.io_timeout),
         irreversible_loss_delay(std::max(placeholder_delay, 5 * options.spare_timeout)),
         max_repair_retry_interval(16 * options.absence_timeout),
@@ -100,6 +101,7 @@ struct Timeouts {
   Duration late_request_duration;   // A large request that is older runs more of its parts at once.
   Duration zero_admission_timeout;  // Then zeros no longer wait for their budget.
   Duration max_zeroing_step_duration;
+  Duration bad_block_retry_timeout;  // A read of a bad block waits this long for a window to read its row again.
   Duration placeholder_delay;          // An undecodable row waits this long for its unreadable blocks.
   Duration irreversible_loss_delay;    // It waits this long if no checksum entry can undo the loss.
   Duration max_repair_retry_interval;  // They are still read again this often.

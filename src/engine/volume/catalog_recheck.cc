@@ -16,7 +16,7 @@ uint64_t queue_marked_rows(Array& array) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
       mark_count += array.validity.count_marks(member, mark, rows);
       for (const uint64_t row : array.validity.list_marks(member, mark, rows, kMaxQueuedRowCount))
-        array.queue_row_verification(row);
+        array.verification_queue.add_row(row);
     }
   }
   return mark_count;
