@@ -90,6 +90,20 @@ class JournalSpaceTest : public testing::TestWithParam<uint64_t> {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, JournalSpaceTest, testing::Values(1, 2, 3));
 
+TEST_P(JournalSpaceTest, TenantsLeaveTheFloorFreeWhileNothingIsTrimmed) {
+  set_.set_delay_function(
+      [this](const OperationInfo& operation) { return set_.is_in_volume_area(operation) ? 900ms : 0ms; });
+  for (uint64_t count = 0; count < 2000; ++count) {
+    set_.start_request(damaged_volume_, {RequestType::kWrite, count % 32 * kStripeBlockCount * kBlockSize, kBlockSize});
+    set_.run_for(200us);
+  }
+  EXPECT_GT(get_counter(set_, "journal_space_waits"), 0);
+  cut_power(set_);
+  expect_free_floor(set_);
+  set_.restart_controller();
+  restore_and_verify();
+}
+
 // Admission tests any k members, so the two fast ones fill up to the floor. The crash then makes both necessary.
 TEST_P(JournalSpaceTest, UndeterminedRowStopsNoWriteWhenTwoMembersAreFull) {
   for (const uint32_t position : {0, 1, 4, 5}) {

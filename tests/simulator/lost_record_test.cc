@@ -7,10 +7,10 @@ namespace ecvol::simulator {
 namespace {
 
 // The last record of a 4+2 set is mirrored on three members.
-class LostRecordTest : public testing::Test {
+class LostRecordTest : public testing::TestWithParam<uint64_t> {
  protected:
   static ClusterOptions make_options() {
-    ClusterOptions options = make_cluster_options(4, 2);
+    ClusterOptions options = make_cluster_options(4, 2, GetParam());
     options.engine.destage_delay = 30ms;
     options.engine.min_hedge_delay = 50ms;
     return options;
@@ -31,6 +31,7 @@ class LostRecordTest : public testing::Test {
     set_.crash_controller();
     set_.set_delay_function(nullptr);
     for (SimulatedDisk& disk : set_.get_cluster().get_disks()) {
+      disk.discard_pending_writes();
       disk.power_off();
       disk.power_on();
     }
@@ -53,14 +54,16 @@ class LostRecordTest : public testing::Test {
   std::vector<StoredFragment> fragments_;
 };
 
-TEST_F(LostRecordTest, CheckpointProvesTheCommit) {
+INSTANTIATE_TEST_SUITE_P(Seeds, LostRecordTest, testing::Range<uint64_t>(1, 9));
+
+TEST_P(LostRecordTest, CheckpointProvesTheCommit) {
   write_record(/*are_checkpoints_written=*/true);
   set_.run_for(set_.get_cluster().get_options().engine.checkpoint_interval + 2ms);
   lose_record();
   expect_wait_for_member();
 }
 
-TEST_F(LostRecordTest, IntentProvesTheCommit) {
+TEST_P(LostRecordTest, IntentProvesTheCommit) {
   write_record(/*are_checkpoints_written=*/false);
   set_.run_for(50ms);
   lose_record();
@@ -68,7 +71,7 @@ TEST_F(LostRecordTest, IntentProvesTheCommit) {
 }
 
 // A power loss that tears the only reachable fragment of an unacknowledged write leaves the same bytes (P7).
-TEST_F(LostRecordTest, RecordWithoutAProofCountsAsTorn) {
+TEST_P(LostRecordTest, RecordWithoutAProofCountsAsTorn) {
   write_record(/*are_checkpoints_written=*/false);
   lose_record();
   EXPECT_EQ(set_.get_status().state, SetState::kDegraded);

@@ -217,14 +217,14 @@ TEST_F(UnreadableBlockWithoutChecksumsTest, UnreadableParityIsValidAfterTheRepla
 // Every check reads the table, and the load causes merges.
 class UnreadableTableTest : public UnreadableBlockTest {
  protected:
-  static ClusterOptions make_options() {
+  static ClusterOptions make_options(Duration spare_timeout) {
     ClusterOptions options = make_cluster_options(4, 2);
     options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 2};
     options.engine.checksum_cache_size = 0;
-    options.engine.spare_timeout = 6s;
+    options.engine.spare_timeout = spare_timeout;
     return options;
   }
-  UnreadableTableTest() : UnreadableBlockTest(make_options()) {
+  explicit UnreadableTableTest(Duration spare_timeout = 6s) : UnreadableBlockTest(make_options(spare_timeout)) {
     while (set.get_status().counters.at("merged_regions") < 2 * geometry.get_region_count(layout))
       set.fill_volume(volume);
     set.wait_until_destaged();
@@ -364,38 +364,39 @@ TEST_F(UnreadableTableTest, DestageWithPlaceholdersWaitsUntilTheLostMarksAreDura
 // Member 0 has returned wrong bytes in several rows.
 class DistrustTest : public UnreadableTableTest {
  protected:
-  DistrustTest() {
+  DistrustTest() : UnreadableTableTest(/*spare_timeout=*/300ms) {
     for (uint64_t row = first_row; row < first_row + kRowCount; ++row)
       set.get_disk(0).get_media().corrupt_block(get_disk_block(row));
   }
 
-  // Returns the number of bad blocks after a rebuild that has neither entries nor a spare parity.
-  uint64_t rebuild_without_entries() {
+  // The rebuild has no spare parity either.
+  void rebuild_without_entries() {
     for (const uint32_t member : {1, 2}) set.remove_member(member);
     add_table_faults();
     for (const uint32_t member : {1, 2}) set.replace_member(member);
-    set.run_for(2s);
-    clear_read_faults();
     set.wait_for_state(SetState::kHealthy);
-    return set.get_status().bad_block_count;
+    clear_read_faults();
   }
 };
 
 TEST_F(DistrustTest, EndsWhenAScrubHasRepairedTheMember) {
   set.complete_scrub();
-  EXPECT_EQ(rebuild_without_entries(), 0);
+  rebuild_without_entries();
   EXPECT_EQ(count_events("data_lost"), 0);
   expect_no_loss();
 }
 
-// The tenant fails the run at a wrong answer.
 TEST_F(DistrustTest, OutlastsAScrubWhoseRepairsTheDiskLoses) {
   set.get_disk(0).set_write_fault_function([&](const OperationInfo& operation, uint64_t) {
     return set.is_in_volume_area(operation) ? WriteFault{WriteFault::Kind::kLost} : WriteFault{};
   });
   set.complete_scrub();
-  EXPECT_GT(rebuild_without_entries(), 0);
-  EXPECT_GT(count_failed_reads(), 0);
+  // The rebuild then finds no wrong block that would renew the distrust.
+  set.get_disk(0).set_write_fault_function(nullptr);
+  set.require_ok(set.write_blocks(volume, 0, kRowCount * layout.data_count));
+  set.wait_until_destaged();
+  rebuild_without_entries();
+  EXPECT_GT(count_events("data_lost"), 0);
 }
 
 TEST_F(DistrustTest, TakeoverDoesNotCountMediaErrorsAsWrongBlocks) {

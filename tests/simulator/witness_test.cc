@@ -44,6 +44,7 @@ class RowSet : public TestSet {
     crash_and_discard_caches();
     set_delay_function(nullptr);
     for (uint32_t position = 0; position < kMemberCount; ++position) {
+      get_row_disk(position).discard_pending_writes();
       get_row_disk(position).power_off();
       get_row_disk(position).power_on();
     }

@@ -22,7 +22,7 @@ struct RowRead : RowSnapshot {
   BitMask verified;    // Present data blocks that have passed their check.
   BitMask distrusted;  // Present blocks that may serve a decoding, and not a read-modify-write.
   VerificationTicket verification;  // For the lost blocks of the first choice.
-  bool needs_every_block = false;  // The fewest blocks have not given a verified result.
+  bool needs_every_block = false;   // The fewest blocks have not given a verified result.
 
   bool has_choice(BitMask positions) const {
     return positions.contains_all(first_choice) || (second_choice && positions.contains_all(*second_choice));

@@ -168,7 +168,8 @@ Task<bool> Walker::verify_queued_rows() {
     }
     co_await pipeline.finish();
     for (const uint64_t row : queued_rows)
-      *tickets.at(row) = std::ranges::binary_search(rows, row) ? VerificationState::kFinished : VerificationState::kSkipped;
+      *tickets.at(row) =
+          std::ranges::binary_search(rows, row) ? VerificationState::kFinished : VerificationState::kSkipped;
   }
   // A reader that keeps no ticket queues an undecided row again at once, so a delay follows a pass for such readers.
   co_return has_waiting_reader;

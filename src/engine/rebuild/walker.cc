@@ -56,7 +56,8 @@ void Walker::start() {
   tasks.spawn(run_passes(changed, [this] { return can_scrub(); }, [this] { return advance_scrub(); }));
   tasks.spawn(run_passes(changed, [this] { return can_compute_checksums(); }, [this] { return compute_checksums(); }));
   tasks.spawn(run_passes(
-      array_.damage_marked, [this] { return array_.verification_queue.has_rows(); }, [this] { return verify_queued_rows(); }));
+      array_.damage_marked, [this] { return array_.verification_queue.has_rows(); },
+      [this] { return verify_queued_rows(); }));
   tasks.spawn(follow_membership());
 }
 

@@ -101,7 +101,7 @@ struct Timeouts {
   Duration late_request_duration;   // A large request that is older runs more of its parts at once.
   Duration zero_admission_timeout;  // Then zeros no longer wait for their budget.
   Duration max_zeroing_step_duration;
-  Duration bad_block_retry_timeout;  // A read of a bad block waits this long for a window to read its row again.
+  Duration bad_block_retry_timeout;    // A read of a bad block waits this long for a window to read its row again.
   Duration placeholder_delay;          // An undecodable row waits this long for its unreadable blocks.
   Duration irreversible_loss_delay;    // It waits this long if no checksum entry can undo the loss.
   Duration max_repair_retry_interval;  // They are still read again this often.
