@@ -169,11 +169,10 @@ Status Daemon::start_services() {
   const SocketAddress nbd_address = nbd_listener->address;
   event_log_.record_event(
       {EventSeverity::kInfo, "daemon_started",
-       fmt::format(
-           "ecvold {}: NBD on {}, admin socket {}, {}{} foreground, {} commit, {} destage and {} rebuild threads",
-           ECVOL_VERSION, format_address(nbd_address), configuration_.socket_path,
-           monitoring_listener->socket ? "HTTP on " + format_address(monitoring_listener->address) + ", " : "",
-           executors.foreground.size(), executors.commit.size(), executors.destage.size(), executors.rebuild.size())});
+       fmt::format("ecvold {}: NBD on {}, admin socket {}, {}{} foreground, {} destage and {} rebuild threads",
+                   ECVOL_VERSION, format_address(nbd_address), configuration_.socket_path,
+                   monitoring_listener->socket ? "HTTP on " + format_address(monitoring_listener->address) + ", " : "",
+                   executors.foreground.size(), executors.destage.size(), executors.rebuild.size())});
   pool_reserver_ = std::jthread(maintain_block_pool, configuration_.resources.reserved_pool_bytes,
                                 std::ref(checksum_cache_reserve_));
   controller_->start(known_set_file_.load());
@@ -187,7 +186,6 @@ Status Daemon::start_services() {
   start_admin_server(*std::move(admin_listener), nbd_address);
 
   std::vector<Executor*> watched_executors = executors.foreground;
-  watched_executors.insert(watched_executors.end(), executors.commit.begin(), executors.commit.end());
   watched_executors.push_back(executors.control);
   notifier_.emplace(std::move(watched_executors), 4 * configuration_.engine.lease_duration);
   return {};
@@ -308,8 +306,7 @@ void Daemon::limit_connection_count(const SetStatus& status) {
   constexpr size_t kOtherDescriptorCount = 64;
   constexpr size_t kDescriptorsPerThread = 4;
   const ControllerExecutors& executors = threads_.get_executors();
-  const size_t thread_count =
-      executors.foreground.size() + executors.commit.size() + executors.destage.size() + executors.rebuild.size() + 2;
+  const size_t thread_count = executors.foreground.size() + executors.destage.size() + executors.rebuild.size() + 2;
   // One for each thread and class of traffic, the reservation and a probe.
   const size_t descriptors_per_disk = 2 * thread_count + executors.rebuild.size();
   // The members and the incoming disk of a copy.

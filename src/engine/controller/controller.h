@@ -19,7 +19,6 @@ struct ControllerExecutors {
   std::vector<Executor*> foreground;  // Tenant requests, data journals and caches.
   std::vector<Executor*> destage;
   std::vector<Executor*> rebuild;
-  std::vector<Executor*> commit = {};  // The shared group commit of busy lanes.
 };
 
 enum class StopMode : uint8_t {
