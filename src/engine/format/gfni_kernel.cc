@@ -12,7 +12,10 @@ __attribute__((target("avx512f,avx512bw,gfni"))) void multiply_range(size_t begi
                                                                      size_t matrix_width,
                                                                      std::span<const uint8_t* const> inputs,
                                                                      uint8_t* const* outputs, bool accumulates) {
+  // Inputs that a drive has written are in no cache, and the processor's own prefetch stops at each page.
+  const size_t prefetch_distance = inputs.size() == 1 ? 4096 : 1024;
   for (size_t offset = begin; offset < end; offset += kVectorCount * kGfniVectorSize) {
+    const bool prefetches = offset + prefetch_distance < end;
     __m512i sums[kOutputCount][kVectorCount];
     for (size_t output = 0; output < kOutputCount; ++output) {
       for (size_t index = 0; index < kVectorCount; ++index) {
@@ -22,6 +25,7 @@ __attribute__((target("avx512f,avx512bw,gfni"))) void multiply_range(size_t begi
     }
     for (size_t input = 0; input < inputs.size(); ++input) {
       for (size_t index = 0; index < kVectorCount; ++index) {
+        if (prefetches) __builtin_prefetch(inputs[input] + offset + index * kGfniVectorSize + prefetch_distance);
         const __m512i data = _mm512_loadu_si512(inputs[input] + offset + index * kGfniVectorSize);
         for (size_t output = 0; output < kOutputCount; ++output) {
           __m512i matrix = _mm512_set1_epi64(static_cast<int64_t>(matrices[output * matrix_width + input]));
