@@ -190,6 +190,12 @@ Result<Configuration> load_configuration(const ConfigurationSource& source) {
       has_client_credentials(configuration.nbd.tls)) {
     configuration.access.anonymous = AnonymousAccess::kNone;
   }
+  // On local drives, that polling takes 3 us for each request and lowers no latency (journal/local-drives.md).
+  const auto is_local = [](const std::string& address) { return address.starts_with('/'); };
+  if (std::ranges::count(assignments, kBackgroundPollKey, &Assignment::key) == 0 && !configuration.disks.empty() &&
+      std::ranges::all_of(configuration.disks, is_local)) {
+    configuration.resources.background_poll_duration = {};
+  }
   ECVOL_RETURN_IF_ERROR(validate_configuration(configuration));
   return configuration;
 }

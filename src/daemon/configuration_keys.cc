@@ -67,7 +67,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("resources.rebuild_thread_count", resources.rebuild_thread_count, thread_count),
       bind_setting("resources.pin_threads", resources.pins_threads, make_boolean_codec()),
       bind_setting("resources.foreground_poll_duration", resources.foreground_poll_duration, delay),
-      bind_setting("resources.background_poll_duration", resources.background_poll_duration, delay),
+      bind_setting(std::string(kBackgroundPollKey), resources.background_poll_duration, delay),
       bind_setting("resources.reserved_pool_bytes", resources.reserved_pool_bytes, make_size_codec(0, 16 * kGiB)),
 
       bind_setting("nbd.max_connection_count", nbd.max_connection_count, make_count_codec(1, 1'000'000)),

@@ -7,6 +7,7 @@
 namespace ecvol {
 
 inline constexpr std::string_view kAnonymousKey = "access.anonymous";
+inline constexpr std::string_view kBackgroundPollKey = "resources.background_poll_duration";
 
 // The settings that take effect only at the start.
 std::vector<Setting> bind_fixed_settings(Configuration& configuration);

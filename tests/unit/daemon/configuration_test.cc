@@ -35,6 +35,19 @@ volumes = ["vm-*"]
 max_iops = 1_000
 )";
 
+TEST(ConfigurationTest, BackgroundThreadsDoNotPollForLocalDrivesByDefault) {
+  const auto get_poll_duration = [](std::vector<std::string> disks, std::vector<std::string> overrides) {
+    return load_configuration({.overrides = std::move(overrides),
+                               .disks = std::move(disks),
+                               .default_resources = choose_resources(26, kGiB)})
+        .value()
+        .resources.background_poll_duration;
+  };
+  EXPECT_EQ(get_poll_duration({"/dev/a", "/dev/b"}, {}), 0us);
+  EXPECT_EQ(get_poll_duration({"/dev/a", "nbd://127.0.0.1:1"}, {}), 200us);
+  EXPECT_EQ(get_poll_duration({"/dev/a"}, {"resources.background_poll_duration=50us"}), 50us);
+}
+
 TEST(ConfigurationTest, ReadsUnitsListsAndRules) {
   const Result<Configuration> configuration = load_text(kExampleText);
   ASSERT_TRUE(configuration.ok()) << configuration.status();
