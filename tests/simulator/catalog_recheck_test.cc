@@ -29,5 +29,24 @@ TEST(CatalogRecheckTest, VolumesReturnWhenTheCatalogIsReadableAgain) {
   }
 }
 
+TEST(CatalogRecheckTest, TakeoverLoadsACatalogWhoseMediaErrorsHaveEnded) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    set.get_disk(index).add_read_fault(layout.get_row_offset(0) / kBlockSize,
+                                       layout.get_first_volume_extent() * layout.get_extent_row_count(), {});
+  }
+  set.restart_controller();
+  set.run_for(200ms);
+  ASSERT_TRUE(set.get_status().is_catalog_damaged);
+  set.crash_controller();
+  for (const uint32_t index : {0, 1, 2, 3}) set.get_disk(index).clear_read_faults();
+  set.restart_controller();
+  EXPECT_FALSE(set.get_status().is_catalog_damaged);
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -133,6 +133,8 @@ void Monitor::update_disk_states(bool is_status_current) {
     state.in_sync_time = std::min(state.in_sync_time, get_time());
     if (get_time() - state.in_sync_time >= kSettleTime) {
       disturbances_[cluster_.get_disk(member.address).get_name()].duration = {};
+      // The scrub that ends a silent fault has repaired the superblocks.
+      state.has_superblock_fault = false;
       state.is_lost = state.may_be_behind = state.is_reported_lost = state.is_in_failover = state.has_lost_content =
           false;
     }

@@ -399,6 +399,23 @@ TEST_F(DistrustTest, OutlastsAScrubWhoseRepairsTheDiskLoses) {
   EXPECT_GT(count_events("data_lost"), 0);
 }
 
+TEST_F(DistrustTest, ReturnedBlocksConfirmThoseOfADistrustedMember) {
+  set.verify_volumes();
+  set.run_for(200ms);
+  set.require_ok(set.write_blocks(volume, 0, kRowCount * layout.data_count));
+  set.wait_until_destaged();
+  add_table_faults();
+  for (const uint32_t member : {1, 2})
+    set.get_disk(member).add_read_fault(get_disk_block(0), geometry.get_array_row(layout, 0), {});
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  set.run_for(300ms);
+  for (const uint32_t member : {1, 2}) set.get_disk(member).clear_read_faults();
+  set.run_for(1s);
+  EXPECT_EQ(count_events("data_lost"), 0);
+  clear_read_faults();
+  expect_no_loss();
+}
+
 TEST_F(DistrustTest, TakeoverDoesNotCountMediaErrorsAsWrongBlocks) {
   set.complete_scrub();
   add_read_faults(0);

@@ -127,6 +127,11 @@ RowVerdict Window::compute_verdict(const RowChecksums& checksums, const RowEvide
   RowEvidence sources = evidence;
   if (sources.available.get_count() > layout_.data_count) sources.available = sources.available - sources.suspect;
   if (checksums.check != RowCheck::kParity || sources.available.get_count() != layout_.data_count) return verdict;
+  // Suspect blocks that agree are spare ones. As in verify_row(), the doubtful ones confirm only a complete row.
+  if (verdict.differing.is_empty() && (evidence.available == layout_.get_all_members() ||
+                                       (evidence.available - evidence.doubtful).get_count() > layout_.data_count)) {
+    return verdict;
+  }
   // The row has lost its entries, and has no spare parity.
   const BitMask distrusted = layout_.get_positions(evidence.row, array_.checksums.get_distrusted_members());
   const BitMask unconfirmed =

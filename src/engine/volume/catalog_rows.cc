@@ -12,7 +12,11 @@ constexpr Duration kMemberPollInterval = 10ms;
 class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
  public:
   CatalogRowReader(Array& array, Channels& channels, const std::vector<uint64_t>& rows)
-      : array_(array), layout_(array.context.layout), channels_(channels), rows_(rows.size()) {
+      : array_(array),
+        layout_(array.context.layout),
+        channels_(channels),
+        rows_(rows.size()),
+        failed_positions_(rows.size()) {
     for (size_t index = 0; index < rows.size(); ++index) rows_[index].row = rows[index];
   }
 
@@ -47,11 +51,23 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
     for (CatalogRow& row : rows_) {
       row.lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
       array_.overlay.refresh_snapshot(row);
+      // No placeholder has entered these k blocks.
+      if (row.present.get_count() >= layout_.data_count && array_.validity.is_codeword_intact(row.row)) row.lost = {};
       const BitMask valid_members = layout_.get_all_members() - array_.validity.get_invalid_members(row.row);
       row.unreachable = layout_.get_positions(row.row, valid_members) - row.present;
       is_decodable &= row.present.get_count() >= layout_.data_count || row.unreachable.is_empty();
     }
     return is_decodable;
+  }
+
+  // Whether an undecodable row needs a block whose media error may have ended since an earlier term marked it (V9).
+  bool should_retry_block(size_t row_index, uint32_t member) const {
+    const CatalogRow& row = rows_[row_index];
+    const Validity& validity = array_.validity;
+    return (row.present | row.unreachable).get_count() < layout_.data_count &&
+           !(row.present | failed_positions_[row_index]).contains(layout_.get_position(row.row, member)) &&
+           validity.has_mark(member, RowMark::kUnreadable, row.row) &&
+           !validity.has_mark(member, RowMark::kDirty, row.row);
   }
 
   void submit_reads(uint32_t member) {
@@ -62,7 +78,7 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
     for (size_t index = 0; index < rows_.size(); ++index) {
       const CatalogRow& row = rows_[index];
       const uint32_t position = layout_.get_position(row.row, member);
-      if (!row.unreachable.contains(position)) continue;
+      if (!row.unreachable.contains(position) && !should_retry_block(index, member)) continue;
       io.add_range(layout_.get_row_offset(row.row), kBlockSize);
       io.add_block(Block::allocate());
       targets.push_back({index, row.versions[position]});
@@ -86,8 +102,10 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
     for (size_t index = 0; index < targets.size(); ++index) {
       CatalogRow& row = rows_[targets[index].row_index];
       const uint32_t position = layout_.get_position(row.row, member);
-      if (absl::IsDataLoss(status) && targets.size() == 1)
+      if (absl::IsDataLoss(status) && targets.size() == 1) {
+        failed_positions_[targets[index].row_index].insert(position);
         array_.report_media_error(row.row, member, targets[index].version, session_id);
+      }
       if (!status.ok() || row.present.contains(position)) continue;
       row.present.insert(position);
       row.blocks[position] = std::move(io.blocks[index]);
@@ -99,7 +117,8 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
   Array& array_;
   const Layout& layout_;
   Channels& channels_;
-  std::vector<CatalogRow> rows_;  // Empty once the read has ended.
+  std::vector<CatalogRow> rows_;           // Empty once the read has ended.
+  std::vector<BitMask> failed_positions_;  // By row index. They have had a media error in this read.
   std::array<SessionId, kMaxMemberCount> session_ids_{};
   std::array<size_t, kMaxMemberCount> request_counts_{};  // Outstanding, by member.
   BitMask failed_members_;  // After a media error a member is read block by block, to find the unreadable ones.
