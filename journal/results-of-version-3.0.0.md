@@ -71,7 +71,7 @@ and the cause has not been isolated. Its merge also falls behind, at 205 to 237 
 
 ## The simulator
 
-Seeds 2,000,001 to 2,007,000 at 15246b2 gave no wrong answer. Seed 2005902 ends with one bad block without a cause, and is not diagnosed.
+Seeds 2,000,001 to 2,007,000 at 15246b2 gave no wrong answer. Seed 2005902 ends with one bad block without a cause, which 5caee9e has fixed.
 
-The random runs keep transient media errors off the checksum table while a member has checksum errors. That hides a fault: without the exclusion, and with more frequent
-transient errors, 1 of 503 seeds (5300367) kept five bad blocks. The member's distrust probably outlasts its repair.
+Those runs kept transient media errors off the checksum table while a member had checksum errors. Without that exclusion, and with more frequent transient errors,
+later runs found a wrong answer and several ways to keep bad blocks. [Unreadable blocks](unreadable-blocks.md#more-frequent-transient-errors) has their causes and fixes.

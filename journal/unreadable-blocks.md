@@ -53,3 +53,45 @@ to need a very late member now starts as a general one.
 Two survivors failed every read for two seconds of a rebuild, on real processes under load, which left up to 120,000 bad blocks. They returned at a few
 hundred rows each second, because the pacer took the tenants' wait for those rows for harm that the repairs did. Ignoring the latency while rows are
 restored was not enough while each row that a reader needed got a window of its own. With full windows, the rate was above 14,000 rows each second in three runs.
+
+## More frequent transient errors
+
+A random run starts transient media errors before one fault in 24. These faults appeared in a few thousand seeds with one in two to four, in some runs
+right after a silent corruption and its scrub, and without the exclusion of the checksum table. Each has a directed test and a mutation.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A wrong answer (seed 5300334) | A destage encoded a placeholder 7 ms after a window had marked its block as lost, and the controller crashed before the next checkpoint. The parities then confirmed each other in a check without entries. | The destage commits a checkpoint first, as a window does (A9) |
+| A wrong answer, found by reading | The same check, after a state log that had omitted the lost marks | Such a term has no reads during the load of the checksum log |
+| All entries were lost, although the media errors had ended 100 ms earlier | The load repeated the row's read, but not of the blocks that it had marked | It reads them again |
+| Bad blocks beside a member that a scrub had repaired | Its distrust never ended. A takeover also counted its media errors as wrong blocks. | A scrub ends it, and a takeover counts only wrong blocks |
+| Bad blocks in a complete and consistent row (seed 5600571) | The distrust applied when exactly k blocks were valid, whatever the returned blocks said | They count as spare blocks |
+| A bad block after a replay without checksums (seed 5301491) | The replay wrote an unreadable parity, and left it marked as possibly wrong | It is valid |
+| A second failover (seeds 5700365 and 5700722) | A takeover declared the catalog damaged for the marks of an earlier term | It reads those blocks again |
+
+The last one appeared only when the runs stopped excusing errors until the background retry. A read of a bad block used to fail at once and only queued its row.
+Letting the reader check the suspect blocks itself would need entries, and letting it wait like a blocked request would delay every read of a really lost block by 3.4 s.
+So it waits for one window, and only if the row has a media error.
+
+A scrub that finds nothing would be better evidence against a distrust than one that repairs, but operators rarely run two. A restart already ends the distrust of a repaired
+member. The scrub therefore reads one repair back, which reveals a disk that loses every write.
+
+Seed 2005902 of 15246b2 is the replay that 5caee9e has fixed: it gave up a parity for unreadable blocks, and overwrote the old data that a dead member's block needed.
+With only that change applied to 15246b2, the trace is the same up to the replay, and the seed passes.
+
+## Two limits that stay
+
+A write to a row with placeholders is postponed for five spare timeouts, and then makes the loss final. Refusing it instead would let one dead sector, after a double rebuild,
+fail the writes of up to k - 1 intact blocks for ever, against P7. Postponing it for ever would make each write of that volume read its row first (J15), and no stop would be clean.
+
+The merge gives up the entries of a table block that needs an absent member. Waiting for that member would fill the log and stop all writes, and the entries are recomputed
+from the parity when it returns.
+
+## Tests that depended on their seed
+
+`LostRecordTest.RecordWithoutAProofCountsAsTorn` failed for 6 of 24 seeds, through its own fault. It assumed that a power loss drops a delayed checkpoint, but the simulated disk
+completes a third of such writes, and the checkpoint then proved the commit. The witness tests made the same assumption.
+
+`EvictionTest.BacklogAtTheSlowestOfSimilarDisksEvictsNoMember` failed for 5 of 24 seeds, through the engine's fault. A round of home writes that is shorter than the sample interval
+counts as no wait. Nearly saturated disks with short rounds then look idle beside one of half their speed, which is left out for one absence timeout. An interval of a hundredth
+of the absence timeout in place of a fortieth left 1 of 60 seeds, but two other directed tests then failed, so this is not fixed.
