@@ -215,8 +215,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
                           index == 0 ? nullptr : &read_balancer_,
                           thread,
                           destage_channels_[index % destage_channels_.size()],
-                          destage_channels_,
-                          helper_channels_,
+                          &destage_thread_selector_,
                           large_write_channels_,
                           {bulk_channels_.begin(), bulk_channels_.begin() + std::ssize(resources_.executors.rebuild)}};
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
@@ -337,7 +336,6 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
       inputs.tenant_disk_bytes += channels.get_transferred_bytes();
   }
   inputs.is_checksum_log_nearly_full = array_.checksum_queue.is_log_nearly_full;
-  inputs.is_saturated = budget_.is_overloaded(context_.options);
   inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes / 3;
   inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
   return inputs;

@@ -84,7 +84,8 @@ class ActiveSet {
   const std::vector<Channels*> control_channels_;
   const std::vector<Channels*> foreground_channels_;
   const std::vector<Channels*> destage_channels_;
-  const std::vector<Channels*> helper_channels_;       // Destage on the rebuild threads.
+  const std::vector<Channels*> helper_channels_;  // Destage on the rebuild threads.
+  DestageThreadSelector destage_thread_selector_{destage_channels_, helper_channels_};
   const std::vector<Channels*> large_write_channels_;  // Journal fragments on some rebuild threads.
   const std::vector<Channels*> bulk_channels_;         // On the rebuild, destage and foreground threads.
   JournalRecovery recovery_;

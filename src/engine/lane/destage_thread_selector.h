@@ -1,29 +1,35 @@
 // Chooses the thread that reads the rows of a destage batch and computes their parity.
 //
-// Lanes are not spread evenly over the destage threads, and neither is the load over the lanes. So a lane whose own
-// thread is busy uses the other destage threads. The rebuild threads come last, because they may share their CPUs with
-// disks, whose replies a batch would delay (journal/real-size-rebuild.md).
+// Lanes are not spread evenly over the destage threads, and neither is the load over the lanes. So a batch goes to the
+// thread with the fewest batches. The rebuild threads come last, because they may share their CPUs with disks, whose
+// replies a batch would delay (journal/real-size-rebuild.md).
 #pragma once
 
+#include <atomic>
+#include <deque>
+
 #include "engine/session/channels.h"
-#include "engine/session/utilization_sampler.h"
 
 namespace ecvol {
 
-// Belongs to the lane's executor.
+// Thread-safe, and shared by all lanes.
 class DestageThreadSelector {
  public:
-  // `own_channels` are those of the lane's intent journal, and one of `destage_channels`.
-  DestageThreadSelector(const Channels& own_channels, std::vector<Channels*> destage_channels,
-                        std::vector<Channels*> helper_channels);
-  Channels& select_channels(bool prefers_own_thread, bool may_use_helpers);
+  struct alignas(64) Thread {
+    Channels& channels;
+    const bool is_helper;
+    std::atomic<uint32_t> batch_count = 0;
+  };
+
+  // `helper_channels` are those of the rebuild threads.
+  DestageThreadSelector(const std::vector<Channels*>& destage_channels, const std::vector<Channels*>& helper_channels);
+  // Counts a batch on the result, until the caller decrements its batch_count. `own_channels` are those of the lane's
+  // intent journal.
+  Thread& acquire_thread(const Channels& own_channels);
 
  private:
-  const std::vector<Channels*> destage_channels_;
-  const std::vector<Channels*> helper_channels_;
-  const size_t own_index_;
-  size_t helper_index_ = own_index_;
-  UtilizationSampler sampler_;
+  std::deque<Thread> threads_;
+  std::atomic<size_t> first_index_ = 0;
 };
 
 }  // namespace ecvol

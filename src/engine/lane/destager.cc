@@ -7,9 +7,9 @@
 namespace ecvol {
 namespace {
 
-// More batches in flight only push each other out of the processor's cache, unless other threads help.
+// More batches in flight only push each other out of the processor's cache, unless they spread over threads.
 constexpr size_t kMaxRunningBatchCount = 4;
-constexpr size_t kMaxHelpedBatchCount = 6;
+constexpr size_t kMaxBatchCountWhenBehind = 6;
 constexpr size_t kMaxBatchBlockCount = 640;
 constexpr Duration kRetryDelay = 10ms;
 
@@ -23,7 +23,7 @@ size_t get_max_row_count(const Context& context) {
 }  // namespace
 
 Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-                   WriteQueue& write_queue, DestageThreadSelector thread_selector, Executor& executor,
+                   WriteQueue& write_queue, DestageThreadSelector& thread_selector, Executor& executor,
                    JournalFloors floors, uint32_t lane, uint64_t intent_tail)
     : array_(array),
       context_(array.context),
@@ -32,7 +32,7 @@ Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, B
       cache_(cache),
       budget_(budget),
       write_queue_(write_queue),
-      thread_selector_(std::move(thread_selector)),
+      thread_selector_(thread_selector),
       executor_(executor),
       floors_(floors),
       lane_(lane),
@@ -49,9 +49,9 @@ bool Destager::is_urgent() const {
          budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
 }
 
-// The rebuild threads only help a lane that is behind.
-bool Destager::should_offload() const {
-  return budget_.is_overloaded(context_.options) || cache_.is_dominant();
+size_t Destager::get_max_batch_count() const {
+  return budget_.is_overloaded(context_.options) || cache_.is_dominant() ? kMaxBatchCountWhenBehind
+                                                                         : kMaxRunningBatchCount;
 }
 
 TimePoint Destager::get_due_time() const {
@@ -70,7 +70,7 @@ Task<> Destager::run() {
     trim_journals();
     const TimePoint now = get_time();
     const TimePoint due_time = get_due_time();
-    if (running_count_ < (should_offload() ? kMaxHelpedBatchCount : kMaxRunningBatchCount) && due_time <= now) {
+    if (running_count_ < get_max_batch_count() && due_time <= now) {
       if (try_start_batch(now)) {
         co_await yield_execution();
       } else {
@@ -134,15 +134,15 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   const bool may_postpone_rows =
       lane_ != 0 && cache_.get_undestageable_block_count() <
                         std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count());
-  Channels& channels = thread_selector_.select_channels(own_count_ < kMaxRunningBatchCount, should_offload());
-  const bool is_helped = &channels != &intent_journal_.get_channels();
-  if (!is_helped) ++own_count_;
+  DestageThreadSelector::Thread& thread = thread_selector_.acquire_thread(intent_journal_.get_channels());
+  Channels& channels = thread.channels;
   co_await switch_to(channels.get_executor());
   // The catalog's rows are few, and a takeover needs them whatever their members are.
   const bool allows_witnesses = lane_ != 0 && context_.layout.parity_count <= kMaxWitnessedParityCount;
   std::vector<ParityWitness> witnesses;
   const UnreadRows unread =
       co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr, may_postpone_rows);
+  --thread.batch_count;
   std::optional<uint64_t> sequence;
   if (!batch->updates.empty()) {
     RecordContent intent = encode_intent(data_sequence, batch->updates, context_.layout, witnesses,
@@ -179,7 +179,6 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   }
   --running_count_;
   if (is_compaction) is_compacting_ = false;
-  if (!is_helped) --own_count_;
   wake_.notify_all();
 }
 

@@ -20,7 +20,7 @@ namespace ecvol {
 class Destager {
  public:
   Destager(Array& array, JournalSpace& space, Journal& intent_journal, BlockCache& cache, CacheBudget& budget,
-           WriteQueue& write_queue, DestageThreadSelector thread_selector, Executor& executor, JournalFloors floors,
+           WriteQueue& write_queue, DestageThreadSelector& thread_selector, Executor& executor, JournalFloors floors,
            uint32_t lane, uint64_t intent_tail);
   Task<> run();
 
@@ -49,7 +49,7 @@ class Destager {
   };
 
   bool is_urgent() const;
-  bool should_offload() const;
+  size_t get_max_batch_count() const;
   TimePoint get_due_time() const;
   bool try_reserve_intent(uint64_t block_count);
   bool try_start_batch(TimePoint now);
@@ -84,7 +84,7 @@ class Destager {
   BlockCache& cache_;
   CacheBudget& budget_;
   WriteQueue& write_queue_;
-  DestageThreadSelector thread_selector_;
+  DestageThreadSelector& thread_selector_;
   Executor& executor_;
   const JournalFloors floors_;
   const uint32_t lane_;
@@ -101,7 +101,6 @@ class Destager {
   bool is_resolving_ = false;   // resolve_undetermined_rows() does so, or waits for that batch.
   bool is_blocked_ = false;     // The lane counts in blocked_lane_count.
   size_t running_count_ = 0;
-  size_t own_count_ = 0;  // Of those, on the intent's thread.
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;
   Notifier wake_;

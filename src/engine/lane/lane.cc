@@ -36,8 +36,7 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       cache_(context_.layout, budget, data_state.tail),
       write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
                    JournalFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
-      destager_(array, space, intent_journal_, cache_, budget, write_queue_,
-                DestageThreadSelector(*setup.intent_channels, setup.destage_channels, setup.helper_channels),
+      destager_(array, space, intent_journal_, cache_, budget, write_queue_, *setup.destage_thread_selector,
                 get_executor(), JournalFloors(setup.lane_count), setup.index, intent_state.tail),
       recovered_intent_end_(intent_state.complete_sequence) {}
 

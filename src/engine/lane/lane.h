@@ -19,8 +19,7 @@ struct LaneSetup {
   ReadBalancer* read_balancer = nullptr;       // Null for the catalog's lane, which has no foreground thread.
   size_t thread_index = 0;                     // In foreground_channels.
   Channels* intent_channels = nullptr;
-  std::vector<Channels*> destage_channels;       // Of all destage threads.
-  std::vector<Channels*> helper_channels;        // For the destage, when it is behind.
+  DestageThreadSelector* destage_thread_selector = nullptr;
   std::vector<Channels*> large_write_channels;   // Of the threads that help with a stream of large writes.
   std::vector<Channels*> surplus_read_channels;  // Of the rebuild threads.
 };

@@ -38,7 +38,7 @@ constexpr uint64_t kEfficientWindowSize = 128 * kKiB;
 // needs more. The lease is renewed five times in its duration.
 constexpr int kMaxDelayDivisor = 10;
 // The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants', and twice
-// as many on a set without redundancy or a saturated one, whose small requests cost far more for each byte.
+// as many on a set without redundancy.
 constexpr double kShareRatio = 0.5;
 // The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
 // leave a third of the scarce resource to the rebuild.
@@ -236,7 +236,6 @@ Pacer::Interval Pacer::end_interval() {
     are_requests_overdue_ = monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal;
   is_destage_behind_ = inputs.is_destage_behind;
   is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
-  is_saturated_ = inputs.is_saturated;
   has_redundancy_ = inputs.has_redundancy;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
   return std::exchange(interval_, {.start_time = now});
@@ -349,8 +348,8 @@ void Pacer::adapt_limit(const Interval& interval) {
   // The rate is about proportional to the limit. A window transfers its size on k + 1 disks.
   const double floor_bytes = static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
   const double share_ratio = interval.has_only_scrub ? 0 : kShareRatio;
-  const double share_bytes = recent_tenant_bytes_ * share_ratio * (has_redundancy_ && !is_saturated_ ? 1 : 2) /
-                             (context_.layout.data_count + 1);
+  const double share_bytes =
+      recent_tenant_bytes_ * share_ratio * (has_redundancy_ ? 1 : 2) / (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
   const double safe_factor = get_delay_factor(max_delay);
   // The sums and the durations lag behind the limit, so it approaches both bounds in steps.

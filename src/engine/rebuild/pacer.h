@@ -45,7 +45,6 @@ struct PacerInputs {
   uint64_t tenant_disk_bytes = 0;  // Read from and written to the disks by everything except windows.
   bool is_checksum_log_nearly_full = false;
   bool is_destage_behind = false;
-  bool is_saturated = false;  // The destage is so far behind that it sets the tenants' write rate.
   bool has_redundancy = true;
 };
 
@@ -153,7 +152,6 @@ class Pacer {
   bool are_requests_overdue_ = false;
   bool is_checksum_log_nearly_full_ = false;
   bool is_destage_behind_ = false;
-  bool is_saturated_ = false;
   std::atomic<const char*> limit_ = "disks";
   Notifier served_;
   Notifier changed_;  // A window has finished, or the limit has changed.
