@@ -31,6 +31,13 @@ class Array {
   ExtentState get_extent_state(uint64_t extent) const { return extent_states_[extent].load(); }
   void set_extent_state(uint64_t extent, ExtentState state) { extent_states_[extent] = state; }
 
+  // Starts to load what a read of `row` looks up. Each of these misses the processor's cache in a large set.
+  void prefetch_row(uint64_t row) const {
+    overlay.prefetch_row(row);
+    checksums.prefetch_region(row);
+    __builtin_prefetch(&extent_states_[row / context.layout.get_extent_row_count()]);
+  }
+
   // Whether a destage may leave out the member's block of `row`. If so, the block is invalid afterwards.
   bool try_omit_parity(uint64_t row, uint32_t member);
   // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.

@@ -39,6 +39,13 @@ struct WriteProgress {
 
 // What a reader has of one row.
 struct RowSnapshot {
+  // The processor's own prefetcher stops at the end of a block, and continues from these first lines of the next.
+  void prefetch_blocks(BitMask positions) const {
+    for (const uint32_t position : present& positions) {
+      for (size_t offset = 0; offset < kKiB; offset += 64) __builtin_prefetch(blocks[position].data() + offset);
+    }
+  }
+
   uint64_t row = 0;
   BitMask present;    // Positions.
   BitMask published;  // Those of them that the last refresh took from the overlay.

@@ -101,6 +101,18 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return array_.checksums.exists() && array_.checksums.is_loading() && !array_.sessions.has_excess_loss();
   }
 
+  void prefetch_rows() {
+    for (const RowRead& row : rows_) {
+      if (!row.is_successful) array_.prefetch_row(row.row);
+    }
+    // The first round has no block to check.
+    if (round_ == 1 || rows_.size() == 1) return;
+    for (const RowRead& row : rows_) {
+      if (!row.is_successful && !row.present.is_empty())
+        array_.checksums.prefetch_entry({row.row, *row.present.begin()});
+    }
+  }
+
   Outcome advance_rows(TimePoint now) {
     // The sessions are read before the validity: a disk that is replaced is invalid before its session starts.
     BitMask connected;
@@ -113,10 +125,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     has_blocked_row_ = false;
     runs_.clear();
     if (rows_.size() > 1) runs_.reserve(layout_.get_member_count());
-    for (const RowRead& row : rows_) array_.overlay.prefetch_row(row.row);
+    prefetch_rows();
     for (uint32_t index = 0; index < rows_.size(); ++index) {
       RowRead& row = rows_[index];
       if (row.is_successful) continue;
+      if (index + 1 < rows_.size()) rows_[index + 1].prefetch_blocks(layout_.get_data_positions());
       if (!try_refresh_row(row, now)) {
         has_blocked_row_ = true;
         outcome = std::max(outcome, Outcome::kBlocked);

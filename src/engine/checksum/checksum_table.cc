@@ -170,10 +170,25 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   return accept_entries();
 }
 
-void ChecksumTable::prefetch_entry(BlockLocation location) const {
+void ChecksumTable::prefetch_region(uint64_t row) const {
+  if (!exists()) return;
+  const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, row);
+  const uint64_t region = table_row
+                              ? (*table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size()
+                              : row / region_span_;
+  __builtin_prefetch(&get_shard(region), 1);
+  __builtin_prefetch(&regions_[region].stamp);
+  if (table_row) return;
+  __builtin_prefetch(&regions_[region].changes);
+  __builtin_prefetch(&regions_[region].frozen_changes);
+}
+
+void ChecksumTable::prefetch_entry(BlockLocation location) {
+  if (!exists() || location.position >= layout_.data_count || geometry_.find_table_row(layout_, location.row)) return;
   const uint64_t region = location.row / region_span_;
   const std::lock_guard lock(get_shard(region).mutex);
   regions_[region].changes.get_entries().prefetch(get_index(location));
+  __builtin_prefetch(find_slot(location.row / geometry_.block_row_count), 1);
 }
 
 void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {

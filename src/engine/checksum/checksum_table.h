@@ -34,7 +34,8 @@ class ChecksumTable {
   ChecksumTable(const Layout& layout, const KeyedHash& hash, Validity& validity, uint64_t cache_size,
                 PoolReserve* cache_reserve = nullptr)
       : layout_(layout), hash_(hash), validity_(validity), cache_size_(cache_size), cache_reserve_(cache_reserve) {}
-  // Precedes every other method but exists() and find_checksums(). The table is loading until finish_load().
+  // Precedes every other method but exists(), find_checksums() and the prefetches. The table is loading until
+  // finish_load().
   void create(const ChecksumRecord& record);
   bool exists() const { return exists_.load(); }
   const ChecksumGeometry& get_geometry() const { return geometry_; }
@@ -46,8 +47,9 @@ class ChecksumTable {
   uint32_t compute_entry(BlockLocation location, const uint8_t* block) const {
     return ecvol::compute_entry(hash_, layout_.get_address(location), block);
   }
-  // An entry misses the processor's cache several times, so a batch prefetches all of its entries first.
-  void prefetch_entry(BlockLocation location) const;
+  // A lookup misses the processor's cache twice. So a batch prefetches all its regions, and then all its entries.
+  void prefetch_region(uint64_t row) const;
+  void prefetch_entry(BlockLocation location);
   // The caller holds the rows.
   void set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records);
   void clear_rows(RowRange rows, std::vector<LogRecord>& records);

@@ -153,6 +153,7 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
   uint64_t reconstructed_count = 0;
   uint64_t witnessed_count = 0;
   for (size_t index = 0; index < reads.size(); ++index) {
+    if (index + 1 < reads.size()) reads[index + 1].prefetch_blocks(reads[index + 1].first_choice);
     if (!reads[index].is_successful) {
       failed_rows.push_back(reads[index].row);
       if (reads[index].is_damaged) damaged_rows.push_back(reads[index].row);
