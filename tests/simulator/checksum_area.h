@@ -20,14 +20,20 @@ inline Layout compute_cluster_layout(const ClusterOptions& cluster_options) {
   return layout;
 }
 
-// The disk block at which the table begins in a set that was formatted with one, and otherwise the stripe area's end.
-inline uint64_t get_volume_area_end(const Cluster& cluster) {
-  const FormatOptions& options = cluster.get_options().format;
-  const Layout layout = *compute_layout(options, cluster.get_disk_size());
-  const uint64_t extent_count = options.checksum_table
-                                    ? place_checksum_table(layout, *options.checksum_table)->extents.front().first
-                                    : layout.extent_count;
-  return layout.get_row_offset(extent_count * layout.get_extent_row_count()) / kBlockSize;
-}
+// The disk blocks of the stripe area, without those of a checksum table that the set was formatted with.
+class VolumeArea {
+ public:
+  explicit VolumeArea(const Cluster& cluster)
+      : layout_(*compute_layout(cluster.get_options().format, cluster.get_disk_size())),
+        table_(*place_checksum_table(layout_, cluster.get_options().format)) {}
+  bool contains(uint64_t block) const {
+    const uint64_t row = block - layout_.get_row_offset(0) / kBlockSize;
+    return row < layout_.get_row_count() && !table_.find_table_row(layout_, row);
+  }
+
+ private:
+  Layout layout_;
+  ChecksumGeometry table_;
+};
 
 }  // namespace ecvol::simulator

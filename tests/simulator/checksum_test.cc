@@ -14,6 +14,7 @@ constexpr uint32_t kMemberCount = 6;
 ClusterOptions make_table_options(uint64_t cache_size, uint64_t seed = 1) {
   ClusterOptions options = make_cluster_options(4, 2, seed);
   options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 2};
+  options.format.is_checksum_table_last = false;
   options.engine.checksum_cache_size = cache_size;
   return options;
 }
@@ -25,10 +26,10 @@ uint64_t get_counter(TestSet& set, const std::string& name) {
 // An unused row of the checksum table may keep its garbage, as a part of a valid codeword.
 uint64_t count_damaged_blocks(TestSet& set) {
   uint64_t count = 0;
-  const uint64_t end_block = get_volume_area_end(set.get_cluster());
+  const VolumeArea volume_area(set.get_cluster());
   for (uint32_t index = 0; index < kMemberCount; ++index) {
     count += std::ranges::count_if(set.get_disk(index).get_media().get_damaged_blocks(),
-                                   [&](uint64_t block) { return block < end_block; });
+                                   [&](uint64_t block) { return volume_area.contains(block); });
   }
   return count;
 }

@@ -87,15 +87,15 @@ Task<> FaultInjector::repair_corruption(SimulatedDisk& disk) {
   co_await wait_until_destaged();
   workload_.resume();
   co_await complete_scrub();
-  const DiskDescription& layout = cluster_.get_layout();
   // An unused row of the checksum table may keep its garbage, as a part of a valid codeword.
-  const uint64_t end_block = cluster_.get_options().format.checksum_table ? get_volume_area_end(cluster_) : 0;
+  const bool has_table = cluster_.get_options().format.checksum_table.has_value();
+  const VolumeArea volume_area(cluster_);
   const std::set<uint64_t>& damaged_blocks = disk.get_media().get_damaged_blocks();
   co_await wait_until(
       [&] {
         // A misdirected block of zeros may have made a damaged block right again.
         return !find_member_index(disk) || std::ranges::none_of(damaged_blocks, [&](uint64_t block) {
-          return block * kBlockSize >= layout.stripe_area_offset && block < end_block &&
+          return has_table && volume_area.contains(block) &&
                  !is_all_zero({get_content(disk.get_media().get_block(block)), kBlockSize});
         });
       },

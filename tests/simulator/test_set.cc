@@ -52,7 +52,7 @@ bool TestSet::is_in_stripe_area(const OperationInfo& operation) const {
 }
 
 bool TestSet::is_in_volume_area(const OperationInfo& operation) const {
-  return is_in_stripe_area(operation) && operation.first_block < get_volume_area_end(cluster_);
+  return is_in_stripe_area(operation) && VolumeArea(cluster_).contains(operation.first_block);
 }
 
 bool TestSet::is_data_record_write(const OperationInfo& operation) const {

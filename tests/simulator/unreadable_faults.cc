@@ -28,8 +28,11 @@ Task<> FaultInjector::add_failing_sectors() {
   co_await sleep_for(draw_fault_duration());
   co_await complete_scrub();
   // A scrub reads neither the target of a copy, nor free extents, nor unused rows of the checksum table.
-  const uint64_t end_block = cluster_.get_options().format.checksum_table ? get_volume_area_end(cluster_) : 0;
-  const auto is_unrepaired = [&](uint64_t block) { return block < end_block && disk.has_read_fault(block); };
+  const bool has_table = cluster_.get_options().format.checksum_table.has_value();
+  const VolumeArea volume_area(cluster_);
+  const auto is_unrepaired = [&](uint64_t block) {
+    return has_table && volume_area.contains(block) && disk.has_read_fault(block);
+  };
   co_await wait_until(
       [&] {
         return !was_member || !find_member_index(disk) ||

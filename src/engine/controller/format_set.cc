@@ -97,8 +97,7 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   const DiskHandle& smallest = *std::ranges::min_element(*disks, {}, &DiskHandle::get_size);
   const Result<Layout> layout = compute_layout(options, smallest.get_size());
   if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());
-  const Result<ChecksumGeometry> checksums =
-      options.checksum_table ? place_checksum_table(*layout, *options.checksum_table) : ChecksumGeometry{};
+  const Result<ChecksumGeometry> checksums = place_checksum_table(*layout, options);
   if (!checksums.ok()) co_return add_disk_address(checksums.status(), smallest.get_address());
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
       *disks, [&](DiskHandle& disk) { return check_formattable(connector, disk, options.force); }));

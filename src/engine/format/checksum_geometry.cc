@@ -109,8 +109,9 @@ ChecksumGeometry compute_checksum_geometry(const Layout& layout, const ChecksumT
   return geometry;
 }
 
-Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const ChecksumTableOptions& options) {
-  ChecksumGeometry geometry = compute_checksum_geometry(layout, options);
+Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const FormatOptions& options) {
+  if (!options.checksum_table) return ChecksumGeometry{};
+  ChecksumGeometry geometry = compute_checksum_geometry(layout, *options.checksum_table);
   const auto count = static_cast<uint32_t>(geometry.get_required_extent_count(layout));
   if (layout.get_first_volume_extent() + count >= layout.extent_count) {
     Layout smallest = layout;
@@ -118,7 +119,9 @@ Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const Checks
     return make_error(ErrorCode::kInvalidArgument, "the disk is too small: a {}+{} set needs at least {} bytes",
                       layout.data_count, layout.parity_count, smallest.get_required_disk_size());
   }
-  geometry.extents = {{layout.extent_count - count, count}};
+  const uint64_t first =
+      options.is_checksum_table_last ? layout.extent_count - count : layout.get_first_volume_extent();
+  geometry.extents = {{static_cast<uint32_t>(first), count}};
   return geometry;
 }
 

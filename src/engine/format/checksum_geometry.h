@@ -127,7 +127,8 @@ struct ChecksumRecord {
 
 // The result has no extents yet.
 ChecksumGeometry compute_checksum_geometry(const Layout& layout, const ChecksumTableOptions& options);
-// The same for a new set, with the array's last extents.
-Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const ChecksumTableOptions& options);
+// The same for a new set, with the first extents after the catalog. A rebuild restores those first, so table blocks
+// need no decoding during the rest of it.
+Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const FormatOptions& options);
 
 }  // namespace ecvol

@@ -31,6 +31,7 @@ struct FormatOptions {
   uint64_t max_request_size = 32 * kMiB;
   uint32_t max_volume_count = 4096;
   std::optional<ChecksumTableOptions> checksum_table = ChecksumTableOptions{};  // Without one, the first start adds it.
+  bool is_checksum_table_last = false;                                          // As in the sets of release 2.0.0.
 };
 
 // May be changed while the controller runs.
