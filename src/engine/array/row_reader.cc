@@ -44,8 +44,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         break;
       }
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
+      // The requests started after `now`, and must count as late when this wait ends.
       co_await answered_.wait(answered_.get_ticket(),
-                              std::min(now + delay, array_.sessions.get_wake_time(options_.deadline, now)));
+                              std::min(get_time() + delay, array_.sessions.get_wake_time(options_.deadline, now)));
     }
     if (is_early_) array_.early_row_count -= rows_.size();
     is_finished_ = true;
