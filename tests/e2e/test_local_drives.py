@@ -22,7 +22,10 @@ def test_rebuild_and_disk_faults_on_emulated_drives(memory_directory):
     scenarios = {scenario["name"]: scenario for scenario in report["scenarios"]}
     assert scenarios["rebuild"]["metrics"]["request_cpu_us"]["median"] > 0
     assert scenarios["rebuild"]["runs"][0]["core_counts"]["disks/nvme-emulator"] > 0
-    assert scenarios["disk_outage"]["runs"][0]["counters"]["absences"] > 0
+    # A hung drive is evicted before its absence timeout if the journal fills meanwhile.
+    outage_counters = scenarios["disk_outage"]["runs"][0]["counters"]
+    assert outage_counters["absences"] + outage_counters["evictions"] > 0
+    assert outage_counters["resynchronizations"] > 0
     assert report["read_back_count"] == 2
     assert report["totals"]["wrong_block_count"] == report["totals"]["failed_request_count"] == 0
     check_logs(output_directory.glob("logs/*.log"))
