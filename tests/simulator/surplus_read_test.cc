@@ -30,5 +30,16 @@ TEST(SurplusReadTest, BurstUsesTheConnectionsOfTheRebuildThreads) {
   }
 }
 
+TEST(SurplusReadTest, ReadStaysOnItsLaneIfTheRebuildThreadsGetNoCpu) {
+  for (const bool is_occupied : {false, true}) {
+    TestSet set(4, 2);
+    VolumeModel& volume = set.create_full_volume();
+    for (SimulatedExecutor* executor : set.get_node().executors) executor->set_utilization(is_occupied ? 0.95 : 0.5);
+    set.require_ok(set.write_blocks(volume, 0));
+    set.require_ok(set.read_blocks(volume, 1, 64));
+    EXPECT_EQ(set.get_status().counters.at("surplus_reads"), is_occupied ? 0 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -12,10 +12,8 @@ constexpr size_t kMaxSharedReadBlockCount = 16;
 // The blocks that a lane may be reading on foreground threads, whose disk connections also carry the journal (C5).
 constexpr size_t kMaxForegroundReadCost = 512;
 constexpr size_t kMaxForegroundReadCostWithWrites = 32;
-// Reads of one block may exceed that by this much, so that large reads do not displace them.
-constexpr size_t kSingleBlockReadAllowance = 8;
-// Consecutive surplus reads of this cost go to one thread, which gets them in one wake-up.
-constexpr size_t kSurplusReadBatchCost = 16;
+// Reads of one block may exceed that by this much, because they would wait behind windows on a rebuild thread.
+constexpr size_t kSingleBlockReadAllowance = 96;
 // Above this fraction of max_dirty_bytes in undestageable blocks, the writes of every volume are checked.
 constexpr uint64_t kUndestageableBudgetDivisor = 8;
 
@@ -28,7 +26,7 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       channels_(*setup.channels),
       budget_(budget),
       foreground_channels_(setup.foreground_channels),
-      surplus_read_channels_(setup.surplus_read_channels),
+      surplus_selector_(setup.surplus_read_channels, setup.thread_index),
       read_balancer_(setup.read_balancer),
       thread_index_(setup.thread_index),
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
@@ -92,18 +90,11 @@ size_t Lane::estimate_read_cost(const CacheMisses& misses) const {
   return misses.size() + decoded_count * (context_.layout.data_count - 1);
 }
 
-bool Lane::is_surplus_read(size_t cost) const {
+bool Lane::is_surplus_read(size_t block_count, size_t cost) const {
   if (read_balancer_ == nullptr) return false;
   const size_t max_cost =
       write_queue_.has_recent_small_write() ? kMaxForegroundReadCostWithWrites : kMaxForegroundReadCost;
-  return foreground_read_cost_ + cost > max_cost + (cost == 1 ? kSingleBlockReadAllowance : 0);
-}
-
-Channels& Lane::choose_surplus_channels(size_t cost) {
-  context_.counters.surplus_reads.add();
-  surplus_read_cost_ += std::min(cost, kSurplusReadBatchCost);
-  return *surplus_read_channels_[(thread_index_ + surplus_read_cost_ / kSurplusReadBatchCost) %
-                                 surplus_read_channels_.size()];
+  return foreground_read_cost_ + cost > max_cost + (block_count == 1 ? kSingleBlockReadAllowance : 0);
 }
 
 Channels& Lane::choose_foreground_channels(size_t cost) {
@@ -133,9 +124,15 @@ Task<Status> Lane::read_blocks(std::span<const uint64_t> addresses, BlockConsume
   }
   const RowReadOptions options{.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true};
   const size_t cost = estimate_read_cost(misses);
-  const bool is_surplus = is_surplus_read(cost);
-  Channels& channels = is_surplus ? choose_surplus_channels(cost) : choose_foreground_channels(cost);
-  if (!is_surplus) foreground_read_cost_ += cost;
+  const std::optional<size_t> surplus_index =
+      is_surplus_read(misses.size(), cost) ? surplus_selector_.start_read(cost) : std::nullopt;
+  Channels& channels =
+      surplus_index ? surplus_selector_.get_channels(*surplus_index) : choose_foreground_channels(cost);
+  if (surplus_index) {
+    context_.counters.surplus_reads.add();
+  } else {
+    foreground_read_cost_ += cost;
+  }
   const bool changes_thread = &channels.get_executor() != &get_executor();
   if (changes_thread) co_await switch_to(channels.get_executor());
   rows = co_await read_rows(array_, channels, std::move(rows), options);
@@ -153,7 +150,11 @@ Task<Status> Lane::read_blocks(std::span<const uint64_t> addresses, BlockConsume
   }
   rows.clear();  // The blocks return to the pool of the thread that read them.
   if (changes_thread) co_await switch_to(get_executor());
-  if (!is_surplus) foreground_read_cost_ -= cost;
+  if (surplus_index) {
+    surplus_selector_.finish_read(*surplus_index, cost);
+  } else {
+    foreground_read_cost_ -= cost;
+  }
   co_return status;
 }
 

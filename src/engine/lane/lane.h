@@ -8,6 +8,7 @@
 #include "engine/lane/destager.h"
 #include "engine/lane/read_balancer.h"
 #include "engine/lane/replay.h"
+#include "engine/lane/surplus_read_selector.h"
 
 namespace ecvol {
 
@@ -65,8 +66,7 @@ class Lane {
   using CacheMisses = absl::InlinedVector<std::pair<BlockLocation, size_t>, 1>;  // With each block's index.
   // The blocks that the disks transfer for `misses`.
   size_t estimate_read_cost(const CacheMisses& misses) const;
-  bool is_surplus_read(size_t cost) const;
-  Channels& choose_surplus_channels(size_t cost);
+  bool is_surplus_read(size_t block_count, size_t cost) const;
   Channels& choose_foreground_channels(size_t cost);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 
@@ -75,7 +75,7 @@ class Lane {
   Channels& channels_;
   const CacheBudget& budget_;
   const std::vector<Channels*> foreground_channels_;
-  const std::vector<Channels*> surplus_read_channels_;
+  SurplusReadSelector surplus_selector_;
   ReadBalancer* const read_balancer_;
   const size_t thread_index_;
   Journal data_journal_;
@@ -86,7 +86,6 @@ class Lane {
   const uint64_t recovered_intent_end_;
   SharedEntry scope_entry_{context_.scope.get_tasks()};
   size_t foreground_read_cost_ = 0;  // Of its reads in flight on foreground threads.
-  size_t surplus_read_cost_ = 0;     // A running sum, which selects the next thread.
   LaneReplay replay_;
   std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
   DirtyAccount recovered_account_;
