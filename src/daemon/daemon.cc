@@ -69,8 +69,8 @@ Result<Listener> listen_for_operators(const std::string& socket_path) {
   return listener;
 }
 
-std::filesystem::path get_known_set_path(const Configuration& configuration) {
-  std::filesystem::path path = std::filesystem::path(configuration.socket_path).replace_extension(".members.json");
+std::filesystem::path get_state_path(const Configuration& configuration, const char* extension) {
+  std::filesystem::path path = std::filesystem::path(configuration.socket_path).replace_extension(extension);
   if (configuration.state_directory.empty()) return path;
   return configuration.state_directory / path.filename();
 }
@@ -111,10 +111,10 @@ class Daemon {
   size_t connection_limit_ = 0;
   TimePoint volume_load_time_;
 
-  EventLog event_log_;
+  EventLog event_log_{get_state_path(configuration_, ".events.jsonl")};
   HookRunner hook_runner_{configuration_.hook, event_log_};
   HealthMonitor health_monitor_{event_log_, hook_runner_, std::filesystem::absolute(configuration_.socket_path)};
-  KnownSetFile known_set_file_{get_known_set_path(configuration_), configuration_.disks};
+  KnownSetFile known_set_file_{get_state_path(configuration_, ".members.json"), configuration_.disks};
   PoolReserve checksum_cache_reserve_;
   DaemonThreads threads_;
   SystemDiskConnector connector_;

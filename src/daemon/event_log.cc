@@ -13,7 +13,13 @@ spdlog::level::level_enum get_log_level(EventSeverity severity) {
 
 }  // namespace
 
-EventLog::EventLog() : writer_([this] { write_lines(); }) {}
+EventLog::EventLog(const std::filesystem::path& path) {
+  if (!path.empty()) records_ = file_.emplace(path, kCapacity).load_records();
+  // list_events() needs consecutive sequences, and the file may lack some.
+  if (!records_.empty()) last_sequence_ = std::max(records_.back().sequence, records_.size()) - records_.size();
+  for (EventRecord& record : records_) record.sequence = ++last_sequence_;
+  writer_ = std::thread([this, sequence = last_sequence_] { write_lines(sequence); });
+}
 
 EventLog::~EventLog() {
   {
@@ -42,8 +48,8 @@ std::vector<EventRecord> EventLog::list_events(uint64_t after_sequence, size_t m
   return {records_.end() - count, records_.end()};
 }
 
-void EventLog::write_lines() {
-  uint64_t written_sequence = 0;
+void EventLog::write_lines(uint64_t written_sequence) {
+  bool is_file_writable = true;
   while (true) {
     {
       std::unique_lock lock(mutex_);
@@ -56,6 +62,9 @@ void EventLog::write_lines() {
       }
       spdlog::log(get_log_level(record.severity), "{}: {}", record.type, escape_control_characters(record.message));
       written_sequence = record.sequence;
+      const Status status = file_ ? file_->append_record(record) : Status();
+      if (std::exchange(is_file_writable, status.ok()) && !status.ok())
+        spdlog::warn("{}; a restart will lose the events", get_message(status));
     }
   }
 }

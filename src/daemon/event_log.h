@@ -1,4 +1,4 @@
-// The recent events in memory, and their lines in the process's log.
+// The recent events in memory and in a file, and their lines in the process's log.
 #pragma once
 
 #include <condition_variable>
@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "admin/json.h"
+#include "daemon/event_file.h"
 
 namespace ecvol {
 
@@ -15,7 +15,8 @@ class EventLog {
  public:
   static constexpr size_t kCapacity = 4096;
 
-  EventLog();
+  // Begins with the events in the file at `path`, and appends to it. An empty path stores nothing.
+  explicit EventLog(const std::filesystem::path& path = {});
   // Writes the remaining lines.
   ~EventLog();
 
@@ -24,13 +25,14 @@ class EventLog {
   std::vector<EventRecord> list_events(uint64_t after_sequence, size_t max_count) const;
 
  private:
-  void write_lines();
+  void write_lines(uint64_t written_sequence);
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<EventRecord> records_;
   uint64_t last_sequence_ = 0;
   bool is_stopping_ = false;
+  std::optional<EventFile> file_;  // Used by the writer.
   std::thread writer_;
 };
 
