@@ -309,6 +309,8 @@ Task<> ExportedVolume::fence_if_duplicate(std::shared_ptr<ExportedVolume> self, 
                     name, grant->client.peer_address));
     return {};
   };
+  // A closed socket sends packets for as long as it has unsent data, but answers data with a reset.
+  if (grant->transport != nullptr) grant->transport->send_probe();
   while (co_await self->detect_live_client(get_time(), get_activity)) {
     if (!absl::IsUnavailable(co_await self->update_record(fence_name))) break;
   }
