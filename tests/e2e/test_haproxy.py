@@ -61,9 +61,10 @@ def test_health_checks_that_time_out_close_no_session(cluster):
             wait_until(lambda: run_program("nbdinfo", uri, expected_status=None).returncode == 0, "HAProxy")
             handle.connect_uri(uri)
             HealthCheckHandler.is_congested = True
-            wait_until(lambda: HealthCheckHandler.lost_count >= 4, "lost checks")
+            wait_until(lambda: HealthCheckHandler.lost_count >= 8, "lost checks")
             handle.pwrite(b"a" * 4096, 0)
-            wait_until(lambda: run_program("nbdinfo", uri, expected_status=None).returncode == 0, "a new connection")
+            for _ in range(16):
+                run_program("nbdinfo", "--size", uri)
             HealthCheckHandler.is_congested, HealthCheckHandler.answered_count = False, 0
             wait_until(lambda: HealthCheckHandler.answered_count >= 4, "answered checks")
             assert handle.pread(4096, 0) == b"a" * 4096
