@@ -135,14 +135,15 @@ Task<> StreamedWindow::read_sources(bool is_streamed) {
   const TimePoint start_time = get_time();
   pending_sources_ = sources_;
   for (const uint32_t member : sources_) {
-    MemberIo io{.offset = layout_.get_row_offset(rows_.begin)};
+    MemberIo io{.offset = layout_.get_row_offset(rows_.begin), .length = get_size()};
     if (is_streamed) {
-      io.length = get_size();
       io.consumer = [this, member](uint64_t offset, MutableBytes part) {
         if (!is_abandoned_) add_part(member, offset, part);
       };
     } else {
-      io.add_buffer({get_source_area(member), get_size()});
+      io.consumer = [this, member](uint64_t offset, MutableBytes part) {
+        std::ranges::copy(part, get_source_area(member) + offset);
+      };
     }
     channels_.submit(member, session_ids_[member], std::move(io),
                      [self = shared_from_this(), member](const Status& status, MemberIo&) {

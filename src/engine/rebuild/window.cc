@@ -96,7 +96,9 @@ void Window::accept_row(Row& row) {
   } else {
     report_corruption(row, verdict.differing);
   }
-  if (row.marked_lost.is_empty() && row.checksums && !row.checksums->can_verify())
+  // Until its repair, which is paced, no reader could use a row with fewer than k valid blocks (P7).
+  const bool needs_returned_blocks = (row.evidence.available - row.evidence.suspect).get_count() < layout_.data_count;
+  if (row.marked_lost.is_empty() && row.checksums && (!row.checksums->can_verify() || needs_returned_blocks))
     validate_returned_blocks(row, layout_.get_all_members());
 }
 

@@ -10,6 +10,12 @@ namespace {
 // A member that was late is avoided for this multiple of the latency that it showed.
 constexpr int kPenaltyFactor = 4;
 constexpr uint64_t kMaxUnreportedBytes = 256 * kKiB;
+// A read of this superblock, which no caller reads through these connections, shows whether a connection works.
+constexpr uint64_t kProbeOffset = 0;
+// The timeout of a read of one block, in absence timeouts. It is longer on a disk that has recently answered a hung
+// read, and stays below stuck_request_timeout.
+constexpr int kBlockTimeoutFactor = 2;
+constexpr int kSlowBlockTimeoutFactor = 3;
 
 }  // namespace
 
@@ -38,6 +44,7 @@ Task<> Channels::run() {
     for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
       if (channels_[slot].session_id == kNoSession) continue;
       report_activity(slot, now);
+      check_hung_reads(slot, now);
       if (const std::optional<std::string> failure = find_failure(slot, now))
         end_session(slot, channels_[slot].session_id, *failure);
     }
@@ -110,7 +117,7 @@ void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completi
   request.owner = this;
   request.slot = slot;
   request.session_id = session_id;
-  request.is_sent = request.is_refused = false;
+  request.is_sent = request.is_refused = request.is_hung = false;
   request.io = std::move(io);
   request.completion = std::move(completion);
   if (session_id == kNoSession || session_id != channel.session_id) {
@@ -153,9 +160,10 @@ bool Channels::try_admit_read(Request& request) {
   // Every reader splits a request that has had a media error.
   if (state == FailedReads::State::kUnreadable || request.io.length > kBlockSize) {
     request.is_sent = request.is_refused = true;
-    executor_.post([&request] { request.complete(absl::DataLossError("reads of this range end the disk's session")); });
+    executor_.post([&request] { request.complete(absl::DataLossError("reads of this range hang or end the session")); });
     return false;
   }
+  if (state == FailedReads::State::kSplit) return true;
   const Request*& isolated_read = channels_[request.slot].isolated_read;
   if (isolated_read == nullptr) isolated_read = &request;
   return isolated_read == &request;
@@ -211,6 +219,7 @@ void Channels::fail_request(Request& request) {
 }
 
 void Channels::finish_request(Request& request, const Status& status) {
+  if (request.is_hung) return finish_hung_read(request, status);
   Channel& channel = channels_[request.slot];
   SlotStatistics& statistics = sessions_.get_statistics(request.slot);
   const DiskOperation operation = request.io.operation;
@@ -245,20 +254,86 @@ void Channels::finish_request(Request& request, const Status& status) {
   } else {
     end_session(request.slot, request.session_id, get_message(status));
   }
+  if (request.consumer_buffer.data() != nullptr) {
+    if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));
+    spare_buffers_.put_buffer(std::exchange(request.consumer_buffer, {}));
+  }
+  call_completion(request, status, std::move(request.io), spare_requests_);
+  scope_entry_.remove_user();
+}
+
+void Channels::call_completion(Request& request, const Status& status, MemberIo io, std::list<Request>& next_list) {
+  Channel& channel = channels_[request.slot];
   if (channel.isolated_read == &request) {
     channel.isolated_read = nullptr;
     for (Request& next : channel.requests) {
       if (!next.is_sent && sessions_.get_session_id(next.slot) == next.session_id) send_request(next);
     }
   }
-  if (request.consumer_buffer.data() != nullptr) {
-    if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));
-    spare_buffers_.put_buffer(std::exchange(request.consumer_buffer, {}));
-  }
-  MemberIo io = std::move(request.io);
   Completion completion = std::move(request.completion);
-  spare_requests_.splice(spare_requests_.begin(), channel.requests, request.position);
+  next_list.splice(next_list.begin(), channel.requests, request.position);
   completion(status, io);
+}
+
+// Only an answer on the same connection tells a hung read from a stalled connection (A5).
+void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
+  Channel& channel = channels_[slot];
+  const Timeouts& timeouts = context_.timeouts;
+  const bool has_slow_blocks = now < sessions_.get_activity(slot).slow_read_time.load() + timeouts.failed_read_retry_interval;
+  const Duration block_timeout = (has_slow_blocks ? kSlowBlockTimeoutFactor : kBlockTimeoutFactor) * context_.options.absence_timeout;
+  std::vector<Request*> hung_reads;
+  bool needs_probe = false;
+  for (Request& request : channel.requests) {
+    if (std::exchange(request.has_progress, false)) request.progress_time = now;
+    const MemberIo& io = request.io;
+    const bool is_probe = io.ranges.empty() && io.offset == kProbeOffset;
+    if (io.operation != DiskOperation::kRead || is_probe || !request.is_sent || request.is_refused ||
+        request.session_id != channel.session_id) {
+      continue;
+    }
+    // A larger read is only split, which marks nothing.
+    const Duration timeout = io.length == kBlockSize ? block_timeout : context_.options.absence_timeout / 2;
+    const Duration age = pause_detector_.get_running_duration(request.progress_time, now);
+    const TimePoint overtaking_time = request.progress_time + timeout / 2;
+    if (channel.answered_start_time < overtaking_time) {
+      needs_probe |= age >= timeout / 2 && channel.probe_time < overtaking_time;
+    } else if (age >= timeout) {
+      hung_reads.push_back(&request);
+    }
+  }
+  if (needs_probe) {
+    channel.probe_time = now;
+    submit_probe(slot, kProbeOffset);
+  }
+  for (Request* request : hung_reads) abandon_read(*request, now);
+}
+
+// The request keeps its buffers until the connection completes it.
+void Channels::abandon_read(Request& request, TimePoint now) {
+  MemberIo& io = request.io;
+  ECVOL_CHECK(io.consumer || io.blocks.size() == io.buffers.size());
+  request.is_hung = true;
+  if (io.consumer) io.consumer = [](uint64_t, MutableBytes) {};
+  sessions_.get_activity(request.slot).failed_reads.record_hung_read(request.list_ranges(), now, context_.timeouts.failed_read_retry_interval);
+  if (io.counts_media_error && io.length == kBlockSize) {
+    ++sessions_.get_statistics(request.slot).media_error_count;
+    context_.counters.media_errors.add();
+  }
+  call_completion(request, absl::DataLossError("no answer to a read, although later requests are answered"),
+                  {.offset = io.offset, .length = io.length, .ranges = io.ranges}, channels_[request.slot].hung_reads);
+}
+
+void Channels::finish_hung_read(Request& request, const Status& status) {
+  if (status.ok()) {
+    DiskActivity& activity = sessions_.get_activity(request.slot);
+    if (request.io.length == kBlockSize) activity.slow_read_time = executor_.get_time();
+    for (const ByteRange& range : request.list_ranges()) activity.failed_reads.record_success(range);
+  } else if (!absl::IsDataLoss(status)) {
+    end_session(request.slot, request.session_id, get_message(status));
+  }
+  request.io = {};
+  request.consumer_buffer = {};
+  spare_requests_.splice(spare_requests_.begin(), channels_[request.slot].hung_reads, request.position);
   scope_entry_.remove_user();
 }
 
@@ -326,9 +401,13 @@ void Channels::probe_latency(uint32_t member, uint64_t offset, TimePoint now) {
       now < channel.answer_time + context_.timeouts.silence_check_interval) {
     return;
   }
+  submit_probe(member, offset);
+}
+
+void Channels::submit_probe(uint32_t slot, uint64_t offset) {
   MemberIo io{.counts_media_error = false, .offset = offset};
   io.add_block(Block::allocate());
-  submit(member, channel.session_id, std::move(io), [](const Status&, MemberIo&) {});
+  submit(slot, channels_[slot].session_id, std::move(io), [](const Status&, MemberIo&) {});
 }
 
 void Channels::report_activity(uint32_t slot, TimePoint now) {
@@ -355,8 +434,7 @@ std::optional<std::string> Channels::find_failure(uint32_t slot, TimePoint now) 
 
   // A queue that is served in order overtakes no request, however deep it is.
   const Duration stuck_timeout = context_.timeouts.stuck_request_timeout;
-  Request& oldest = channel.requests.front();
-  if (std::exchange(oldest.has_progress, false)) oldest.progress_time = now;
+  const Request& oldest = channel.requests.front();
   const bool is_request_stuck = channel.answered_start_time > oldest.progress_time + timeout &&
                                 pause_detector_.get_running_duration(oldest.progress_time, now) > stuck_timeout;
   const bool is_connection_stuck =

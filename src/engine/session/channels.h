@@ -44,7 +44,8 @@ struct MemberIo {
 };
 
 // Belongs to one executor. It keeps one connection for each session, so a flush covers the earlier writes of the same
-// session (A3). Any error other than a media error in a read ends the session.
+// session (A3). Any error other than a media error in a read ends the session. A read that hangs while its connection
+// answers later requests completes with a media error (S6). The disk may then still fill its blocks.
 class Channels {
  public:
   using Completion = absl::AnyInvocable<void(const Status&, MemberIo&)>;
@@ -93,6 +94,7 @@ class Channels {
     SessionId session_id = kNoSession;
     bool is_sent = false;
     bool is_refused = false;    // It fails with a media error without reaching the disk (S6).
+    bool is_hung = false;       // Its completion has been called.
     bool has_progress = false;  // A part was answered since `progress_time`.
     TimePoint start_time;
     TimePoint progress_time;
@@ -105,12 +107,14 @@ class Channels {
     SessionId session_id = kNoSession;
     std::unique_ptr<DiskConnection> connection;
     std::list<Request> requests;             // In submission order.
+    std::list<Request> hung_reads;
     const Request* isolated_read = nullptr;  // The outstanding one. Others stay unsent meanwhile.
     TimePoint progress_time;
     bool has_partial_progress = false;  // A part of a request was answered since the last check for silence.
     TimePoint answer_time = TimePoint::min();
     Duration answer_latency{};
     TimePoint answered_start_time = TimePoint::min();  // Of the latest request that the disk has answered.
+    TimePoint probe_time = TimePoint::min();
     LatencySum latencies;
     uint64_t read_bytes = 0;  // Both are not yet in the shared statistics.
     uint64_t written_bytes = 0;
@@ -128,6 +132,11 @@ class Channels {
   void add_penalty(Channel& channel, Duration latency, TimePoint now) const;
   void fail_request(Request& request);
   void finish_request(Request& request, const Status& status);
+  void call_completion(Request& request, const Status& status, MemberIo io, std::list<Request>& next_list);
+  void submit_probe(uint32_t slot, uint64_t offset);
+  void check_hung_reads(uint32_t slot, TimePoint now);
+  void abandon_read(Request& request, TimePoint now);
+  void finish_hung_read(Request& request, const Status& status);
   void report_activity(uint32_t slot, TimePoint now);
   // Returns why the session has to end, if it does.
   std::optional<std::string> find_failure(uint32_t slot, TimePoint now);

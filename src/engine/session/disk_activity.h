@@ -49,6 +49,8 @@ class DiskActivity {
   }
 
   FailedReads failed_reads;
+  // When the disk last supplied a block whose read had already counted as a media error.
+  std::atomic<TimePoint> slow_read_time = TimePoint::min();
 
  private:
   static void raise_time(std::atomic<TimePoint>& time, TimePoint minimum) {

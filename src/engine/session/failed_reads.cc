@@ -25,7 +25,7 @@ FailedReads::State FailedReads::get_state(ByteRange range, TimePoint now) const 
   const std::lock_guard lock(mutex_);
   const auto end = blocks_.lower_bound(range.offset + range.length);
   for (auto block = blocks_.lower_bound(range.offset); block != end; ++block)
-    state = std::max(state, now < block->second.retry_time ? State::kUnreadable : State::kIsolated);
+    state = std::max(state, now < block->second.retry_time ? State::kUnreadable : block->second.state);
   return state;
 }
 
@@ -43,16 +43,30 @@ void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint
   for (const uint64_t offset : failure.offsets) {
     const auto has_offset = [&](const Failure& recent) { return std::ranges::binary_search(recent.offsets, offset); };
     if (const auto entry = blocks_.find(offset); entry != blocks_.end()) {
-      IsolatedBlock& block = entry->second;
-      if (++block.failure_count < kUnreadableFailureCount) continue;
-      block.retry_time =
-          now + retry_interval * (1 << std::min(block.failure_count - kUnreadableFailureCount, kMaxDoublingCount));
+      if (std::exchange(entry->second.state, State::kIsolated) == State::kIsolated)
+        entry->second.add_failure(now, retry_interval);
     } else if (std::ranges::any_of(recent_failures_, has_offset)) {
       blocks_.try_emplace(offset);
     }
   }
   if (recent_failures_.size() == kMaxRecentFailureCount) recent_failures_.pop_front();
   recent_failures_.push_back(std::move(failure));
+  update_bounds();
+}
+
+void FailedReads::IsolatedBlock::add_failure(TimePoint now, Duration retry_interval) {
+  if (++failure_count >= kUnreadableFailureCount)
+    retry_time = now + retry_interval * (1 << std::min(failure_count - kUnreadableFailureCount, kMaxDoublingCount));
+}
+
+void FailedReads::record_hung_read(std::span<const ByteRange> ranges, TimePoint now, Duration retry_interval) {
+  const std::lock_guard lock(mutex_);
+  for (const ByteRange& range : ranges) {
+    for (uint64_t offset = 0; offset < range.length; offset += kBlockSize)
+      blocks_.try_emplace(range.offset + offset, IsolatedBlock{.state = State::kSplit});
+  }
+  if (ranges.size() == 1 && ranges.front().length == kBlockSize)
+    blocks_.at(ranges.front().offset).add_failure(now, retry_interval);
   update_bounds();
 }
 

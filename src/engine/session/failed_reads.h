@@ -1,4 +1,6 @@
-// Finds the blocks whose reads always end a disk's session, by a timeout or by the loss of the connection (S6).
+// Finds the blocks whose reads hang, or always end a disk's session (S6).
+//
+// The blocks of a read that has hung are read one by one. One that hangs then has a media error.
 //
 // The end of a session does not tell which read has caused it, if any. A block that was being read at two recent ends
 // is *isolated*: it is read alone, and a connection has one such read at a time. If two of those fail as well, it has a
@@ -9,6 +11,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/byte_range.h"
@@ -20,7 +23,7 @@ namespace ecvol {
 // Thread-safe. It takes no lock for a request outside the range of the isolated blocks.
 class FailedReads {
  public:
-  enum class State : uint8_t { kNormal, kIsolated, kUnreadable };
+  enum class State : uint8_t { kNormal, kSplit, kIsolated, kUnreadable };
 
   // Forgets the blocks of another disk.
   void set_disk(const Uuid& disk_uuid);
@@ -29,12 +32,17 @@ class FailedReads {
   // `ranges` were being read when the session ended. An unreadable block is isolated again after `retry_interval`,
   // which doubles each time.
   void record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval);
+  // The disk has passed over a read of `ranges`.
+  void record_hung_read(std::span<const ByteRange> ranges, TimePoint now, Duration retry_interval);
   // `range` has been read or written.
   void record_success(ByteRange range);
   bool is_empty() const { return end_offset_.load(std::memory_order_relaxed) == 0; }
 
  private:
   struct IsolatedBlock {
+    void add_failure(TimePoint now, Duration retry_interval);
+
+    State state = State::kIsolated;  // From `retry_time` on.
     uint32_t failure_count = 0;
     TimePoint retry_time = TimePoint::min();
   };
