@@ -9,9 +9,6 @@ namespace {
 constexpr uint64_t kMinCost = 16 * kKiB;
 // The engine reads a large range in parts, about this much at a time.
 constexpr uint64_t kMaxReadCost = 1280 * kKiB;
-// It zeroes at most 32 MiB at a time, with an entry in a record and in the cache for each block, but no payload.
-constexpr uint64_t kMaxZeroLength = 32 * kMiB;
-constexpr uint64_t kZeroedBytesPerCost = 8;
 // A short trim costs the disks as much as a write. The cap lets mkfs discard a large volume under a bandwidth limit.
 constexpr uint64_t kMaxZeroTokenCount = kMiB;
 
@@ -21,9 +18,8 @@ uint64_t get_cost(RequestDemand demand) {
       return std::clamp(demand.length, kMinCost, kMaxReadCost);
     case RequestKind::kWrite:
       return std::max(demand.length, kMinCost);
-    case RequestKind::kZero:
-      return std::max(std::min(demand.length, kMaxZeroLength) / kZeroedBytesPerCost, kMinCost);
     default:
+      // Trims wait in the engine, without memory. One that waited here would hold up the reads on its connection.
       return kMinCost;
   }
 }

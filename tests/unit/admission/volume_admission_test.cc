@@ -161,8 +161,8 @@ TEST_F(VolumeAdmissionTest, RecentWriteShortensTheQueueOfReads) {
 
 TEST_F(VolumeAdmissionTest, TrimsAreBoundedAndDoNotDelayReads) {
   latency = 1s;
-  submit_requests(volume, 100, {RequestKind::kZero, 32 * kMiB});
-  EXPECT_EQ(volume.running_count, 32U);
+  submit_requests(volume, 10'000, {RequestKind::kZero, 32 * kMiB});
+  EXPECT_EQ(volume.running_count, 8192U);
   TestVolume& reader = add_volume();
   submit_requests(reader, 256, kSmallRead);
   EXPECT_EQ(reader.running_count, 256U);
