@@ -71,7 +71,9 @@ TEST(SilenceTest, RequestThatADiskPassesOverEndsTheSession) {
     set.wait_for_state(SetState::kHealthy);
     bool is_delayed = false;
     set.get_disk(home.member_index).set_delay_function([&](const OperationInfo& operation) {
-      return operation.is_write() && set.is_in_stripe_area(operation) && !std::exchange(is_delayed, true) ? Duration(10s) : Duration();
+      return operation.is_write() && set.is_in_stripe_area(operation) && !std::exchange(is_delayed, true)
+                 ? Duration(10s)
+                 : Duration();
     });
     ASSERT_EQ(set.write_blocks(volume, 0), Status());
     set.start_load(is_connection_busy ? 4 : 0);

@@ -160,7 +160,8 @@ bool Channels::try_admit_read(Request& request) {
   // Every reader splits a request that has had a media error.
   if (state == FailedReads::State::kUnreadable || request.io.length > kBlockSize) {
     request.is_sent = request.is_refused = true;
-    executor_.post([&request] { request.complete(absl::DataLossError("reads of this range hang or end the session")); });
+    executor_.post(
+        [&request] { request.complete(absl::DataLossError("reads of this range hang or end the session")); });
     return false;
   }
   if (state == FailedReads::State::kSplit) return true;
@@ -279,8 +280,10 @@ void Channels::call_completion(Request& request, const Status& status, MemberIo 
 void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
   Channel& channel = channels_[slot];
   const Timeouts& timeouts = context_.timeouts;
-  const bool has_slow_blocks = now < sessions_.get_activity(slot).slow_read_time.load() + timeouts.failed_read_retry_interval;
-  const Duration block_timeout = (has_slow_blocks ? kSlowBlockTimeoutFactor : kBlockTimeoutFactor) * context_.options.absence_timeout;
+  const bool has_slow_blocks =
+      now < sessions_.get_activity(slot).slow_read_time.load() + timeouts.failed_read_retry_interval;
+  const Duration block_timeout =
+      (has_slow_blocks ? kSlowBlockTimeoutFactor : kBlockTimeoutFactor) * context_.options.absence_timeout;
   std::vector<Request*> hung_reads;
   bool needs_probe = false;
   for (Request& request : channel.requests) {
@@ -314,7 +317,8 @@ void Channels::abandon_read(Request& request, TimePoint now) {
   ECVOL_CHECK(io.consumer || io.blocks.size() == io.buffers.size());
   request.is_hung = true;
   if (io.consumer) io.consumer = [](uint64_t, MutableBytes) {};
-  sessions_.get_activity(request.slot).failed_reads.record_hung_read(request.list_ranges(), now, context_.timeouts.failed_read_retry_interval);
+  sessions_.get_activity(request.slot)
+      .failed_reads.record_hung_read(request.list_ranges(), now, context_.timeouts.failed_read_retry_interval);
   if (io.counts_media_error && io.length == kBlockSize) {
     ++sessions_.get_statistics(request.slot).media_error_count;
     context_.counters.media_errors.add();

@@ -106,7 +106,7 @@ class Channels {
   struct Channel {
     SessionId session_id = kNoSession;
     std::unique_ptr<DiskConnection> connection;
-    std::list<Request> requests;             // In submission order.
+    std::list<Request> requests;  // In submission order.
     std::list<Request> hung_reads;
     const Request* isolated_read = nullptr;  // The outstanding one. Others stay unsent meanwhile.
     TimePoint progress_time;
