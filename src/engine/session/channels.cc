@@ -230,6 +230,8 @@ void Channels::finish_request(Request& request, const Status& status) {
     add_penalty(channel, now - request.start_time, now);
     channel.answer_time = now;
     channel.answer_latency = now - request.start_time;
+    if (channel.answer_latency > context_.options.absence_timeout)
+      sessions_.get_activity(request.slot).record_late_answer(request.start_time, now);
     channel.answered_start_time = std::max(channel.answered_start_time, request.start_time);
   }
   if (status.ok()) {
@@ -441,8 +443,9 @@ std::optional<std::string> Channels::find_failure(uint32_t slot, TimePoint now) 
   const Request& oldest = channel.requests.front();
   const bool is_request_stuck = channel.answered_start_time > oldest.progress_time + timeout &&
                                 pause_detector_.get_running_duration(oldest.progress_time, now) > stuck_timeout;
+  // A disk may answer writes at once, while this connection waits in a queue of reads behind other connections.
   const bool is_connection_stuck =
-      silence > stuck_timeout && activity.has_answered_request_after(channel.progress_time + timeout);
+      silence > stuck_timeout && activity.has_answered_request_after(channel.progress_time + timeout) && !activity.has_backlog_before(oldest.start_time, now - stuck_timeout);
   if (!is_request_stuck && !is_connection_stuck) return std::nullopt;
   return fmt::format("no answer to a request in {} s, although later ones are answered", to_seconds(stuck_timeout));
 }

@@ -36,6 +36,17 @@ class DiskActivity {
   }
   bool has_answered_since(TimePoint time) const { return answer_time_.load() >= time; }
   bool has_answered_request_after(TimePoint start_time) const { return answered_start_time_.load() > start_time; }
+  // For a request that took longer than the absence timeout.
+  void record_late_answer(TimePoint start_time, TimePoint answer_time) {
+    const std::lock_guard lock(mutex_);
+    late_start_time_ = start_time;
+    late_answer_time_ = answer_time;
+  }
+  // Whether the disk was still answering requests from up to `start_time` at `time` or later.
+  bool has_backlog_before(TimePoint start_time, TimePoint time) const {
+    const std::lock_guard lock(mutex_);
+    return late_start_time_ <= start_time && late_answer_time_ >= time;
+  }
 
   void add_latencies(const LatencySum& sum) {
     const std::lock_guard lock(mutex_);
@@ -60,7 +71,9 @@ class DiskActivity {
 
   std::atomic<TimePoint> answer_time_ = TimePoint::min();
   std::atomic<TimePoint> answered_start_time_ = TimePoint::min();
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  TimePoint late_start_time_;
+  TimePoint late_answer_time_ = TimePoint::min();
   LatencySum latencies_;
 };
 
