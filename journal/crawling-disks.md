@@ -36,4 +36,4 @@ evictions of a disk at half speed from 5 of 12 seeds to 1.
 | Cause | Change |
 |---|---|
 | A destage thread is about 75% busy under the main load, and that time was subtracted from the disk's wait | An interval counts whole if the thread was idle for a sixteenth of it, because it has then read every answer |
-| A round of 349 blocks counted as nearly complete within the last 100 ms, for 1.4 s (seen in the simulator) | The rate is also bounded over three quarters of the lag |
+| A round of 349 blocks counted as nearly complete within the last 100 ms, for 1.4 s (seen in the simulator) | The rate is also bounded over the duration of that round. Three quarters of the lag were tried first, and evicted a disk that had just recovered. |

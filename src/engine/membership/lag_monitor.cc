@@ -58,9 +58,16 @@ Duration LagMonitor::get_disk_wait(uint32_t slot, const Sample& start) const {
 bool LagMonitor::is_stalled(uint32_t slot, TimePoint now) const {
   const Duration lag = get_lag(slot, now);
   if (lag <= context_.timeouts.urgent_eviction_lag) return false;
-  // A large round in flight bounds the disk's rate only over a long interval.
-  return is_stalled_since(slot, find_sample(now - context_.timeouts.urgent_eviction_lag / 2), now) ||
-         is_stalled_since(slot, find_sample(now - 3 * lag / 4), now);
+  if (is_stalled_since(slot, find_sample(now - context_.timeouts.urgent_eviction_lag / 2), now)) return true;
+  // A large round in flight bounds the disk's rate only over its whole duration.
+  const SlotStatistics& statistics = sessions_.get_statistics(slot);
+  const uint64_t answered_bytes = statistics.answered_home_bytes;
+  const auto round_start = std::ranges::find_if(samples_, [&](const Sample& sample) {
+    return sample.slots[slot].answered_bytes != answered_bytes || sample.time < now - lag;
+  });
+  return statistics.submitted_home_bytes != answered_bytes && round_start != samples_.begin() &&
+         std::prev(round_start)->time < now - context_.timeouts.urgent_eviction_lag / 2 &&
+         is_stalled_since(slot, *std::prev(round_start), now);
 }
 
 bool LagMonitor::is_stalled_since(uint32_t slot, const Sample& sample, TimePoint now) const {

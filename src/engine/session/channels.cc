@@ -444,8 +444,9 @@ std::optional<std::string> Channels::find_failure(uint32_t slot, TimePoint now) 
   const bool is_request_stuck = channel.answered_start_time > oldest.progress_time + timeout &&
                                 pause_detector_.get_running_duration(oldest.progress_time, now) > stuck_timeout;
   // A disk may answer writes at once, while this connection waits in a queue of reads behind other connections.
-  const bool is_connection_stuck =
-      silence > stuck_timeout && activity.has_answered_request_after(channel.progress_time + timeout) && !activity.has_backlog_before(oldest.start_time, now - stuck_timeout);
+  const bool is_connection_stuck = silence > stuck_timeout &&
+                                   activity.has_answered_request_after(channel.progress_time + timeout) &&
+                                   !activity.has_backlog_before(oldest.start_time, now - stuck_timeout);
   if (!is_request_stuck && !is_connection_stuck) return std::nullopt;
   return fmt::format("no answer to a request in {} s, although later ones are answered", to_seconds(stuck_timeout));
 }
