@@ -39,6 +39,30 @@ void wait_for_checksums(TestSet& set) {
       [](const SetStatus& status) { return is_serving(status) && status.checksums.state == ChecksumState::kComplete; });
 }
 
+TEST(ChecksumCacheTest, TakesEachBlockAtItsFirstMissWhileMemoryIsReserved) {
+  PoolReserve reserve;
+  ClusterOptions options = make_table_options(kGiB);
+  options.engine.checksum_cache_reserve = &reserve;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  while (get_counter(set, "merged_regions") <
+         superblock.checkpoint.checksums.geometry.get_region_count(superblock.layout))
+    set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.restart_controller();
+  wait_for_checksums(set);
+  set.run_for(1s);
+  const auto count_table_reads = [&](uint64_t block) {
+    const uint64_t first_count = get_counter(set, "table_block_reads");
+    for (int count = 0; count < 3; ++count) EXPECT_TRUE(set.read_blocks(volume, block).ok());
+    return get_counter(set, "table_block_reads") - first_count;
+  };
+  EXPECT_EQ(count_table_reads(kDamagedBlock), 3);
+  reserve.grow_if_requested();
+  EXPECT_EQ(count_table_reads(kDamagedBlock + 100), 1);
+}
+
 // The parameter is the size of the cache.
 class ChecksumTest : public testing::TestWithParam<uint64_t> {
  protected:

@@ -20,6 +20,10 @@ class ChecksumRecordTest : public testing::TestWithParam<uint64_t> {
 INSTANTIATE_TEST_SUITE_P(DiskSizes, ChecksumRecordTest,
                          testing::Values(256 * kMiB, 20 * kGiB, 150 * kGiB, 7'680'000'000'000, 30'720'000'000'000));
 
+TEST_P(ChecksumRecordTest, TableOfANewSetPrecedesTheVolumes) {
+  EXPECT_EQ(geometry.get_array_row(layout, 0), layout.get_first_volume_extent() * layout.get_extent_row_count());
+}
+
 TEST_P(ChecksumRecordTest, FullLogLeavesEveryStepItsRowsAndFreesNoUnmergedChange) {
   std::mt19937_64 random(GetParam());
   std::vector<uint64_t> visit_sequences(step_count);

@@ -1,0 +1,78 @@
+# The rebuild at the real size
+
+## Problem
+
+On 12 × 7.68 TB under the main load, 5169a23 rebuilt at 0.27 to 0.43 GB/s, and within 12 s the destage fell behind until writes took 0.8 s.
+The same host rebuilt a 3 GiB disk at 1.37 GB/s. Every figure here is from one run of 12 to 52 s on a shared host with 0.01 to 0.4 cores of steal,
+so only large differences mean anything. [The results](results-of-version-3.0.0.md) have the alternating runs.
+
+## Where the rate went
+
+| Test bed, 5169a23 or with step 1 below | GB/s |
+|---|---|
+| Plain files of 3 GiB | 1.37 |
+| The same without a checksum cache | 0.93 |
+| Compact stores of 32 GiB, whole table cached, no merge, first quarter of the rebuild | 0.62 to 0.79 |
+| Compact stores of 7.68 TB, first 16 s | 0.27 to 0.43 |
+
+So much of the gap was not the controller's. The compact store cleared and copied every byte of a rebuild's reads, where a plain file uses `sendfile`. And
+the start of a rebuild has every row degraded, where a whole rebuild averages half of them. The rest is table reads: 240,000 a second, of which 44,000 are the merge's.
+
+## The steps, in order
+
+| # | Change | Result |
+|---|---|---|
+| 1 | The table comes first on the disks. A batch leaves its lane's thread only if that is 90% busy. | 0.34 to 0.47 GB/s, still with stalls of 0.7 s. The table takes 15 GB of each disk, so a run of 40 s never got past it. |
+| 2 | The store sends zeros with `sendfile`. The merge works in place and yields between rows. The cache fills from prefaulted memory. A batch goes to the destage thread with the least sampled utilization. | The healthy write p99 fell from 2.3 to 1.6 ms, and to 1.1 to 1.3 without a cache. **The rebuild got worse**: 0.5 GB/s, 124,000 to 155,000 writes/s, p99 4 s, with a fifth of the CPUs idle. |
+| 3 | A backlog no longer doubles the rebuild's share. No cache from here on. | 0.31 GB/s, p99 2 s. The set recovered slowly instead of never. |
+| 4 | 7 + 7 foreground and destage threads in place of 8 + 6 | No better. Not kept. |
+| 5 | 6 + 8 threads | The whole load, at a p99 of 5 to 8 ms and 4.5 ms when healthy. Not kept. |
+| 6 | A batch goes to the shortest queue, rebuild threads included. Lookups and blocks are prefetched. | The whole load in every interval. 0.31 to 0.82 GB/s within the table, and then **0.81 to 1.31 GB/s at a p99 of 1.5 to 2.2 ms**. |
+
+The four changes of step 2 and the two of step 6 were measured only together. Within the last run, passing the table doubled the rate, but the table's rows
+are also the only ones that the compact store must still copy. The catch-up rose from 0.11 to 0.33 GB/s without a change of its own.
+
+## Why step 2 failed
+
+Eight lanes share six destage threads, so two threads saturated first, and spreading the batches was right. The signal was wrong. Timing the stages of a batch gave
+these means, in ms:
+
+| State | Wait for the thread | Reads and parity | Intent |
+|---|---|---|---|
+| Healthy | 0.2 to 0.5 | 2.2 to 3.3 | 0.5 to 1.1 |
+| Throttled | 2.2 to 3.6 | 18 to 25 | 4 to 7 |
+
+No thread was more than 83% busy. A utilization that is 20 ms old makes all lanes choose the same thread, which then works through a queue while the others wait.
+A shared count of the batches on each thread has no such lag.
+
+## The share on a backlog
+
+[The pacer](pacer.md) doubled the rebuild's guaranteed share when the destage was behind, which gave a saturated set 0.61 GB/s in place of 0.30. But the controller
+cannot tell a load that saturates the set from one that it could carry. Any short stall at the real size therefore became permanent. Tenants gain more from
+recovering than from a faster rebuild under a load that never pauses, so the rule is gone, and `saturated` loses that gain.
+
+## The cache
+
+Filling only on reuse left the cache empty under a uniform load. Filling on every miss made requests wait for page faults, which take milliseconds for a huge page
+in a virtual machine. Now a thread of idle priority faults the memory in, and a miss fills an empty slot only if such memory is ready. Under the main load that thread
+gets little time, and the cache grew by 30 to 220 MB/s. Its gain is not measured by itself.
+
+## Prefetching
+
+The profile showed six dependent cache misses for each row, at 334 to 578 ns each: the overlay's bucket, the extent state, the shard, the region, its changes, and the
+table row's region. A microbenchmark of cold 4 KiB blocks, in ns:
+
+| Operation | No prefetch | The whole block, just before | The whole next block | 1 KiB of the next block |
+|---|---|---|---|---|
+| XXH3 | 673 | 600 | 480 | 484 |
+| Copy from the block | 581 | 595 | 501 | |
+| Copy into the block | 218 | 434 | 259 | |
+
+So the reader prefetches 1 KiB of the next row's blocks, and nothing before a copy.
+
+## Wrong guesses, and options that were not built
+
+The dirty rows of the former disk and the mutex of `Validity` were suspects, and are below 1% of the profile.
+
+Keeping 14 bits of every entry would fit the default cache and avoid all the destage's table reads, but one of 16,000 corrupt blocks would then enter the parity.
+Reading only an entry and its stamp, in place of the table block, would help only `nbd://` disks, and would not notice a torn table block. Both weaken P6.
