@@ -71,13 +71,19 @@ right after a silent corruption and its scrub, and without the exclusion of the 
 
 The last one appeared only when the runs stopped excusing errors until the background retry. A read of a bad block used to fail at once and only queued its row.
 Letting the reader check the suspect blocks itself would need entries, and letting it wait like a blocked request would delay every read of a really lost block by 3.4 s.
-So it waits for one window, and only if the row has a media error.
+So it waits for one window. At first it did so only for a media error, but an overflow of the state log omits that fact (seed 6000287).
 
 A scrub that finds nothing would be better evidence against a distrust than one that repairs, but operators rarely run two. A restart already ends the distrust of a repaired
 member. The scrub therefore reads one repair back, which reveals a disk that loses every write.
 
 Seed 2005902 of 15246b2 is the replay that 5caee9e has fixed: it gave up a parity for unreadable blocks, and overwrote the old data that a dead member's block needed.
 With only that change applied to 15246b2, the trace is the same up to the replay, and the seed passes.
+
+## An open fault
+
+Seed 6100461 at 0dce1ab, with transient errors before one fault in two, keeps one bad block. One term discards rows of the table, and writes blocks that it has decoded from
+a placeholder. The next term loses the log, adopts that copy's stamp, and distrusts the member that holds those blocks. An unreadable block of that member then does not return
+with its stored bytes. Excusing all wrong table blocks would also excuse a disk that returns garbage. A discard that writes zeros for every unknown block should fix it, and was not tried.
 
 ## Two limits that stay
 

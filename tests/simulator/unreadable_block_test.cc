@@ -74,6 +74,21 @@ TEST_F(UnreadableBlockTest, FirstReadAfterTheMediaErrorsSucceeds) {
   EXPECT_EQ(count_failed_reads(), 0);
 }
 
+// An overflow of the state log leaves the same marks for media errors.
+TEST_F(UnreadableBlockTest, FirstReadAfterTransientWrongContentSucceeds) {
+  std::vector<DiskImage> images;
+  for (const uint32_t member : {0, 1, 2}) {
+    images.push_back(set.get_disk(member).get_media().copy_image());
+    set.get_disk(member).get_media().corrupt_block(get_disk_block(first_row));
+  }
+  EXPECT_GT(count_failed_reads(), 0);
+  set.run_for(4s);
+  for (const uint32_t member : {0, 1, 2})
+    set.get_disk(member).get_media().overwrite_block(get_disk_block(first_row),
+                                                     images[member][get_disk_block(first_row)]);
+  EXPECT_EQ(count_failed_reads(), 0);
+}
+
 TEST_F(UnreadableBlockTest, WriteBesidePlaceholdersWaitsInTheJournalForAnUnreadableParity) {
   set.get_disk(layout.get_member(first_row, 4)).add_read_fault(get_disk_block(first_row), 1, {});
   for (const uint32_t position : {1, 2}) set.remove_member(layout.get_member(first_row, position));

@@ -183,7 +183,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.verification = array_.verification_queue.add_row(row.row);
     return (!row.verification || *row.verification != VerificationState::kFinished) &&
            now < start_time_ + array_.context.timeouts.bad_block_retry_timeout && !array_.sessions.is_failing_fast() &&
-           !array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kUnreadable).is_empty();
+           !array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable).is_empty();
   }
 
   // Returns false while the row waits for a window.
