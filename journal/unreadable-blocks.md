@@ -67,6 +67,7 @@ right after a silent corruption and its scrub, and without the exclusion of the 
 | Bad blocks beside a member that a scrub had repaired | Its distrust never ended. A takeover also counted its media errors as wrong blocks. | A scrub ends it, and a takeover counts only wrong blocks |
 | Bad blocks in a complete and consistent row (seed 5600571) | The distrust applied when exactly k blocks were valid, whatever the returned blocks said | They count as spare blocks |
 | A bad block after a replay without checksums (seed 5301491) | The replay wrote an unreadable parity, and left it marked as possibly wrong | It is valid |
+| A bad block on a member that had returned no wrong byte (seed 6100461) | A term without the log adopted a copy whose rows an earlier term had discarded. It distrusted members for the blocks and parities that were computed from placeholders. | A discard writes zeros for every unknown block, and their parities are excused like the zeros |
 | A second failover (seeds 5700365 and 5700722) | A takeover declared the catalog damaged for the marks of an earlier term | It reads those blocks again |
 
 The last one appeared only when the runs stopped excusing errors until the background retry. A read of a bad block used to fail at once and only queued its row.
@@ -78,12 +79,6 @@ member. The scrub therefore reads one repair back, which reveals a disk that los
 
 Seed 2005902 of 15246b2 is the replay that 5caee9e has fixed: it gave up a parity for unreadable blocks, and overwrote the old data that a dead member's block needed.
 With only that change applied to 15246b2, the trace is the same up to the replay, and the seed passes.
-
-## An open fault
-
-Seed 6100461 at 0dce1ab, with transient errors before one fault in two, keeps one bad block. One term discards rows of the table, and writes blocks that it has decoded from
-a placeholder. The next term loses the log, adopts that copy's stamp, and distrusts the member that holds those blocks. An unreadable block of that member then does not return
-with its stored bytes. Excusing all wrong table blocks would also excuse a disk that returns garbage. A discard that writes zeros for every unknown block should fix it, and was not tried.
 
 ## Two limits that stay
 

@@ -376,6 +376,57 @@ TEST_F(UnreadableTableTest, DestageWithPlaceholdersWaitsUntilTheLostMarksAreDura
   expect_no_loss();
 }
 
+// The parameter is the first of three members with media errors.
+class DiscardedTableRowTest : public UnreadableTableTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  DiscardedTableRowTest() : UnreadableTableTest(/*spare_timeout=*/300ms) {}
+};
+INSTANTIATE_TEST_SUITE_P(Members, DiscardedTableRowTest, testing::Range<uint32_t>(0, 4));
+
+// The next term loses the log, and adopts the stamps of the copies whose rows have got placeholders.
+TEST_P(DiscardedTableRowTest, LaterTermDistrustsNoMember) {
+  const uint64_t log_block = get_disk_block(geometry.get_array_row(layout, 0));
+  const uint64_t region_block = log_block + geometry.log_row_count;
+  const uint64_t block_count = get_disk_block(layout.get_row_count()) - region_block;
+  for (const uint32_t distance : {0, 1, 2})
+    set.get_disk(GetParam() + distance)
+        .add_read_fault(region_block, block_count, {.is_cleared_by_write = GetParam() % 2 == 1});
+  for (int count = 0; count < 2; ++count) {
+    set.require_ok(set.call(set.get_controller().start_scrub(1)));
+    set.run_for(2s);
+  }
+  ASSERT_GT(count_events("checksums_lost"), 0);
+  set.crash_controller();
+  clear_read_faults();
+  // The newer copy of each region hides its stamp, so the older one is adopted.
+  for (uint64_t region = 0; region < geometry.get_region_count(layout); ++region) {
+    std::map<Stamp, uint64_t> last_rows;
+    for (const uint32_t copy : {0, 1}) {
+      const uint64_t row = geometry.get_array_row(layout, geometry.get_copy_table_row(layout, region, copy) + 1);
+      for (const uint32_t position : layout.get_data_positions()) {
+        DiskMedia& media = set.get_disk(layout.get_member(row, position)).get_media();
+        last_rows[verify_stamp({row, position}, get_content(media.get_block(get_disk_block(row)))).value_or(Stamp{})] =
+            row;
+      }
+    }
+    for (const uint32_t member : layout.get_all_members())
+      set.get_disk(member).add_read_fault(get_disk_block(last_rows.rbegin()->second), 1, {});
+  }
+  for (const uint32_t member : {0, 1, 2}) set.get_disk(member).add_read_fault(log_block, geometry.log_row_count, {});
+  set.restart_controller();
+  set.start_load();
+  BitMask distrusted_members;
+  for (int count = 0; count < 500; ++count) {
+    set.run_for(2ms);
+    distrusted_members = distrusted_members | read_superblock(set.get_disk(5))->checkpoint.checksums.distrusted_members;
+  }
+  set.stop_load();
+  EXPECT_EQ(distrusted_members.bits, 0);
+  clear_read_faults();
+  set.complete_scrub();
+  expect_no_loss();
+}
+
 // Member 0 has returned wrong bytes in several rows.
 class DistrustTest : public UnreadableTableTest {
  protected:

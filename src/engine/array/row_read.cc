@@ -88,6 +88,11 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   const std::optional<BitMask> sources = solve_row(layout, array.context.code, checksums, evidence, decoded.buffers);
   row.needs_every_block = !sources;
   if (!sources) {
+    // The parities of a row that an earlier term has discarded encode its placeholders (K5).
+    bool may_be_discarded = true;
+    for (const uint32_t position : layout.get_data_positions() - row.present)
+      may_be_discarded &= array.checksums.may_be_from_earlier_merge({row.row, position}, decoded.buffers[position]);
+    if (may_be_discarded) return false;
     // A row of the table does not change under its reader, so one of these parities is wrong.
     for (const uint32_t position : checksums.check == RowCheck::kStamp && !checksums.stamp.is_empty()
                                        ? (row.present - row.published) & layout.get_parity_positions()

@@ -162,8 +162,12 @@ class RowVerifier {
   // Any k blocks define a codeword, which protects the known blocks and later writes whatever the other blocks are.
   Codeword complete_codeword() {
     const BitMask fixed = verdict_.known | verdict_.contradicted;
-    const BitMask valid = usable_ - evidence_.suspect - fixed;
+    BitMask valid = usable_ - evidence_.suspect - fixed;
     const uint32_t missing_count = layout_.data_count - fixed.get_count();
+    // A later term may use a discarded row of the table again. It excuses zeros there, but would distrust a member for
+    // a block that was decoded from a placeholder (K5).
+    const bool is_table_row = checksums_.check == RowCheck::kStamp || checksums_.check == RowCheck::kUnused;
+    if (is_table_row && valid.get_count() < missing_count) valid = valid & data_;
     const uint32_t chosen_count = std::min(missing_count, valid.get_count());
     verdict_.placeholders = (data_ - fixed - valid).take_lowest(missing_count - chosen_count);
     CodewordBuffers inputs = evidence_.blocks;
