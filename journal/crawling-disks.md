@@ -37,3 +37,9 @@ evictions of a disk at half speed from 5 of 12 seeds to 1.
 |---|---|
 | A destage thread is about 75% busy under the main load, and that time was subtracted from the disk's wait | An interval counts whole if the thread was idle for a sixteenth of it, because it has then read every answer |
 | A round of 349 blocks counted as nearly complete within the last 100 ms, for 1.4 s (seen in the simulator) | The rate is also bounded over the duration of that round. Three quarters of the lag were tried first, and evicted a disk that had just recovered. |
+
+The longest request of `slow_disk` is now 23 to 31 ms in four runs. Those requests fall in stalls that also occur before the fault, often 0.5 s apart.
+In one such run a CPU took no profiling sample for 10 to 20 ms once a second, so the host may cause them.
+
+A reader's first wait began a few microseconds before its request, which was therefore not yet late when the wait ended. The simulator's clock does not advance between the two.
+With the wait counted from the submission, the longest request fell from 23 to 11 ms in `disk_outage_reads`, and from 16 to 10 ms in `slow_disk_reads`.

@@ -49,3 +49,12 @@ receiving the payload.
 - That an overloaded destage would identify that case. The helpers kept the rate too low for an overload.
 - That the helpers' destage connections would do. Two simulator tests failed, because they recognize a tenant's journal write by its
   traffic class. They were right: the class decides what a request queues behind. The helpers got foreground connections.
+
+## Measured again for version 3.0.0
+
+Three alternating pairs on a set of `ecvol-bench up`, in GB/s. The helpers stay, because on local drives they have CPUs of their own.
+
+| The helpers' CPUs | Without helpers | With helpers |
+|---|---|---|
+| Shared with polling disks in other scheduling groups | 0.63, 0.82, 0.78 | 0.66, 0.62, 0.67 |
+| Their own (four foreground threads) | 0.63, 0.73, 0.77 | 1.23, 1.50, 1.50 |

@@ -10,7 +10,7 @@ A write waited behind reads in four queues:
 | The socket: a read that waited for admission or memory stopped its connection | Reads wait in a list of headers. The connection and the volume count reads and writes separately. |
 | The replies: a write's reply followed all finished reads | A read's reply enters the output only when that is nearly empty |
 | The event loop: one iteration started and answered every admitted read | `ReadScheduler` gives each iteration a quantum of reads |
-| The disks' foreground connections, which also carry the journal | A lane with writes has at most 40 blocks in flight there. The others run on the rebuild threads. |
+| The disks' foreground connections, which also carry the journal | A lane with writes has a bounded number of blocks in flight there. The others run on the rebuild threads. |
 
 ## Measurements
 
@@ -27,3 +27,31 @@ One run each of `ecvol-bench run --duration 2s --scenarios boot_storm`, with dis
 
 The first guess was that removing the queues would be enough. But reads that were allowed to take 100 ms saturated the disks' CPUs, the destage backlog doubled,
 and the iterations were still long. The two smaller bounds apply only to a thread that has had a write in the last 100 ms, and the first one rises again while reads take under 1 ms.
+
+Two faults remained after that:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A healthy p99 of 247 and 319 ms, all in the first 0.6 s | The load generator faulted in 1 GB of buffers | It does so before the load starts: 3.5 and 3.4 ms. The first row above includes that stall, but its median was 856 ms. |
+| A p99 of 12 and 63 ms in the rebuild, and reads of 3 s | Rebuild threads took turns, so the reads in flight probably gathered on one whose CPU a disk saturated | `SurplusReadSelector` weighs each thread's reads and its free CPU time |
+
+Three runs at 25495bc on 4 GiB disks then had 12.1, 3.3 and 3.0 ms while healthy, and 6.3, 4.6 and 4.3 ms in a rebuild of 0.5 GB/s, with 2.1 to 2.4 GB/s of reads.
+In the first 100 ms of a storm, which the warm-up excludes, the write p99 is 32 to 38 ms. In `read_bursts` the write p99 is 3.5 to 4.9 ms, and the reads pay for the smaller
+bounds: their p99 rose from 90 to 99 ms to 168 to 201 ms.
+
+## The read balancer
+
+Three alternating runs of `bursts` for each variant, with the write p99 during the rebuild:
+
+| A lane that is behind | ms |
+|---|---|
+| Keeps its small reads | 88, 41, 11 |
+| Passes them to the rebuild threads | 6.3, 3.4, 29 |
+| **Passes them to less busy foreground threads** | 4.9, 2.9, 9.7 |
+
+So the balancer stays. Decoded reads of one block also stay on the foreground threads up to a larger bound: on rebuild threads, single requests took 50 ms and more.
+
+## Not built
+
+A write that waits for admission still stops its connection. Receiving behind it would hold payloads for a throttled volume, and C1's probes assume one waiting write.
+The volumes' four schedulers were not merged.
