@@ -376,6 +376,23 @@ TEST_F(UnreadableTableTest, DestageWithPlaceholdersWaitsUntilTheLostMarksAreDura
   expect_no_loss();
 }
 
+TEST_F(UnreadableTableTest, PlaceholderInAnUnusedRowIsNoChecksumError) {
+  const uint64_t first_block = get_disk_block(geometry.get_array_row(layout, geometry.log_row_count));
+  for (const uint32_t member : {0, 1, 2, 3})
+    set.get_disk(member).add_read_fault(first_block, get_disk_block(layout.get_row_count()) - first_block, {});
+  bool has_placeholder = false;
+  set.set_delay_function([&](const OperationInfo& operation) {
+    has_placeholder |= operation.operation == DiskOperation::kWrite && operation.first_block >= first_block;
+    return Duration();
+  });
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return has_placeholder; }, 2s));
+  set.set_delay_function(nullptr);
+  clear_read_faults();
+  expect_no_loss();
+  EXPECT_EQ(count_events("checksum_error"), 0);
+}
+
 // The parameter is the first of three members with media errors.
 class DiscardedTableRowTest : public UnreadableTableTest, public testing::WithParamInterface<uint32_t> {
  protected:

@@ -89,6 +89,10 @@ void Window::accept_row(Row& row) {
   if (!row.marked_lost.is_empty()) {
     // The blocks that differ are placeholders, so their members are not to blame.
     row.has_deferred_marks = true;
+  } else if (row.checksums && row.checksums->check == RowCheck::kUnused) {
+    // An unused row of the table gets placeholders without lost marks (K5).
+    mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
+    result_.repaired_block_count += (verdict.differing - row.evidence.suspect).get_count();
   } else if (parities.get_count() > 1 && (verdict.differing - row.evidence.suspect).contains_all(parities)) {
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
     result_.repaired_block_count += parities.get_count();
