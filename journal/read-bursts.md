@@ -51,6 +51,11 @@ Three alternating runs of `bursts` for each variant, with the write p99 during t
 
 So the balancer stays. Decoded reads of one block also stay on the foreground threads up to a larger bound: on rebuild threads, single requests took 50 ms and more.
 
+## Deep queues on several connections
+
+With reads on several connections, `DeepQueueTest` lost all sessions: a connection at the end of a disk's queue of reads was silent while checkpoints were answered.
+A probe that overtook such a queue also made its reads count as hung. Neither verdict applies now while the disk is answering earlier requests.
+
 ## Not built
 
 A write that waits for admission still stops its connection. Receiving behind it would hold payloads for a throttled volume, and C1's probes assume one waiting write.

@@ -230,7 +230,7 @@ void Channels::finish_request(Request& request, const Status& status) {
     add_penalty(channel, now - request.start_time, now);
     channel.answer_time = now;
     channel.answer_latency = now - request.start_time;
-    if (channel.answer_latency > context_.options.absence_timeout)
+    if (status.ok() && channel.answer_latency > context_.options.absence_timeout / 8)
       sessions_.get_activity(request.slot).record_late_answer(request.start_time, now);
     channel.answered_start_time = std::max(channel.answered_start_time, request.start_time);
   }
@@ -299,6 +299,10 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
     // A larger read is only split, which marks nothing.
     const Duration timeout = io.length == kBlockSize ? block_timeout : context_.options.absence_timeout / 2;
     const Duration age = pause_detector_.get_running_duration(request.progress_time, now);
+    // A read is not hung while the disk is answering earlier ones, even if a probe can overtake that queue.
+    if (age >= timeout / 2 &&
+        sessions_.get_activity(slot).has_backlog_before(request.start_time, now - timeouts.stuck_request_timeout))
+      continue;
     const TimePoint overtaking_time = request.progress_time + timeout / 2;
     if (channel.answered_start_time < overtaking_time) {
       needs_probe |= age >= timeout / 2 && channel.probe_time < overtaking_time;
@@ -332,6 +336,7 @@ void Channels::abandon_read(Request& request, TimePoint now) {
 void Channels::finish_hung_read(Request& request, const Status& status) {
   if (status.ok()) {
     DiskActivity& activity = sessions_.get_activity(request.slot);
+    activity.record_late_answer(request.start_time, executor_.get_time());
     if (request.io.length == kBlockSize) activity.slow_read_time = executor_.get_time();
     for (const ByteRange& range : request.list_ranges()) activity.failed_reads.record_success(range);
   } else if (!absl::IsDataLoss(status)) {
@@ -443,11 +448,11 @@ std::optional<std::string> Channels::find_failure(uint32_t slot, TimePoint now) 
   const Request& oldest = channel.requests.front();
   const bool is_request_stuck = channel.answered_start_time > oldest.progress_time + timeout &&
                                 pause_detector_.get_running_duration(oldest.progress_time, now) > stuck_timeout;
-  // A disk may answer writes at once, while this connection waits in a queue of reads behind other connections.
-  const bool is_connection_stuck = silence > stuck_timeout &&
-                                   activity.has_answered_request_after(channel.progress_time + timeout) &&
-                                   !activity.has_backlog_before(oldest.start_time, now - stuck_timeout);
+  const bool is_connection_stuck =
+      silence > stuck_timeout && activity.has_answered_request_after(channel.progress_time + timeout);
   if (!is_request_stuck && !is_connection_stuck) return std::nullopt;
+  // A disk may answer writes and cached blocks at once, while its other reads wait in a long queue.
+  if (activity.has_backlog_before(oldest.start_time, now - stuck_timeout)) return std::nullopt;
   return fmt::format("no answer to a request in {} s, although later ones are answered", to_seconds(stuck_timeout));
 }
 

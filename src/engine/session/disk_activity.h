@@ -36,7 +36,7 @@ class DiskActivity {
   }
   bool has_answered_since(TimePoint time) const { return answer_time_.load() >= time; }
   bool has_answered_request_after(TimePoint start_time) const { return answered_start_time_.load() > start_time; }
-  // For a request that took longer than the absence timeout.
+  // For a successful request that took longer than an eighth of the absence timeout.
   void record_late_answer(TimePoint start_time, TimePoint answer_time) {
     const std::lock_guard lock(mutex_);
     late_start_time_ = start_time;
