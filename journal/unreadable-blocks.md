@@ -69,6 +69,7 @@ right after a silent corruption and its scrub, and without the exclusion of the 
 | A bad block after a replay without checksums (seed 5301491) | The replay wrote an unreadable parity, and left it marked as possibly wrong | It is valid |
 | A bad block on a member that had returned no wrong byte (seed 6100461) | A term without the log adopted a copy whose rows an earlier term had discarded. It distrusted members for the blocks and parities that were computed from placeholders. | A discard writes zeros for every unknown block, and their parities are excused like the zeros |
 | The same, in 3 of about 15,000 ordinary runs (seed 20008669) | Returning blocks outvoted a placeholder in an unused row of the table, which counted as its member's checksum error | A differing block of such a row is repaired without blame |
+| A replaced disk's block stayed bad without entries (seed 20037812) | The copy of a stored parity to an incoming disk counted as a placeholder | The row stays intact |
 | A second failover (seeds 5700365 and 5700722) | A takeover declared the catalog damaged for the marks of an earlier term | It reads those blocks again |
 
 The last one appeared only when the runs stopped excusing errors until the background retry. A read of a bad block used to fail at once and only queued its row.

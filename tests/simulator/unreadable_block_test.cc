@@ -307,6 +307,16 @@ TEST_F(UnreadableTableTest, RebuiltDiskGetsItsBlocksAfterARestartWithoutEntries)
   expect_no_loss();
 }
 
+TEST_F(UnreadableTableTest, CopyOfAParityIsNoPlaceholder) {
+  for (const uint32_t member : {0, 1}) add_read_faults(member);
+  set.remove_member(2);
+  set.replace_member(2);
+  set.replace_member(4);
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 2 * kRowCount; });
+  restart_without_entries();
+  expect_no_loss();
+}
+
 TEST_F(UnreadableTableTest, BlockThatReturnedWithWrongBytesStaysBadWithoutItsEntry) {
   for (const uint32_t position : {0, 1, 2}) {
     SimulatedDisk& disk = set.get_disk(layout.get_member(first_row, position));

@@ -322,7 +322,9 @@ uint8_t* Window::find_target_block(const Row& row, const WindowTarget& target) {
   }
   if (row.is_waiting && row.has_deferred_marks && !row.verdict->known.contains(position)) {
     needs_checkpoint_ = true;
-    array_.record_placeholders(row.row);
+    // The copy of a stored parity adds no placeholder to the codeword.
+    const BitMask copied = (row.evidence.available & layout_.get_parity_positions()) - row.verdict->differing;
+    if (!copied.contains(position)) array_.record_placeholders(row.row);
     array_.placeholder_time = get_time();
   }
   return row.verdict->codeword[position];
