@@ -74,7 +74,7 @@ def test_accepting_data_loss_confines_it_to_listed_blocks(cluster):
     verify_pattern(damaged_uri, 3)
 
 
-def remove_checksum_table(path):
+def remove_checksum_table(path, stripe_area_offset):
     """Makes the disk's superblocks those of a set of format version 1 that has been started once."""
     with open(path, "r+b") as file:
         for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
@@ -86,6 +86,10 @@ def remove_checksum_table(path):
             checked = struct.pack("<3I", len(body), version, flags) + body
             os.pwrite(file.fileno(), (magic + struct.pack("<I", compute_crc(checked)) + checked).ljust(4096, b"\0"),
                       offset)
+        # The table's extents become free, and free extents hold zeros.
+        extent_size = superblock.extent_stripe_count * superblock.strip_block_count * 4096
+        for first, count in superblock.checksums.extents:
+            os.pwrite(file.fileno(), bytes(count * extent_size), stripe_area_offset + first * extent_size)
 
 
 @pytest.mark.parametrize("choice, expected_value", [("decoded", 0x5A), ("stored", 0x11)])
@@ -100,7 +104,7 @@ def test_block_that_is_corrupt_before_it_has_a_checksum_is_listed_and_resolved(c
         disk_file.seek(description["stripe_area_offset"] + block_offset)
         disk_file.write(b"\x11" * 4096)
     for disk in cluster.disks[:6]:
-        remove_checksum_table(disk["file"])
+        remove_checksum_table(disk["file"], description["stripe_area_offset"])
     cluster.run_verb("up")
 
     wait_until(lambda: cluster.get_status()["checksums"]["state"] == "complete", "the checksums")
