@@ -24,4 +24,18 @@ Alternating runs in one controller, in thousand writes/s. Each rule applies only
 | The same from 70% | 280, 368 | The same runs |
 | Use only the rebuild threads from 65% | 261, 313, 255 | 290 |
 
-None lowered the backlog, so the choice of the thread is not the whole cause. The regression remains.
+None lowered the backlog. All of them also required much dirty data, which a set with lagging home writers need not have.
+
+## The cause
+
+Choosing [the shortest queue](real-size-rebuild.md) counted only batches, and not the home writers that saturate the destage threads. The unsettled bytes alone now decide.
+Two runs each, on 2 GiB disks:
+
+| Rule | Thousand writes/s | Bytes written per tenant byte |
+|---|---|---|
+| 5169a23, before the shortest queue | 383, 415 | 4.4, 4.0 |
+| The shortest queue, rebuild threads last | 287, 327 | 4.9, 4.8 |
+| The same, and a merge does not yield (a wrong guess) | 277, 306 | 5.0, 4.8 |
+| **Rebuild threads first from 192 MiB of unsettled writes** | 427, 464 | 4.5, 4.1 |
+| The same from 96 MiB, which the main load can reach | 431, 439 | 4.2, 4.3 |
+| Only rebuild threads from 192 MiB | 458, 404 | 3.9, 4.2 |

@@ -2,8 +2,8 @@
 
 namespace ecvol {
 namespace {
-// A rebuild thread counts as if it had this many more batches.
-constexpr uint32_t kHelperBatchPenalty = 3;
+// A thread of the kind that comes last counts as if it had this many more batches.
+constexpr uint32_t kBatchPenalty = 3;
 }  // namespace
 
 DestageThreadSelector::DestageThreadSelector(const std::vector<Channels*>& destage_channels,
@@ -12,7 +12,8 @@ DestageThreadSelector::DestageThreadSelector(const std::vector<Channels*>& desta
   for (Channels* channels : helper_channels) threads_.emplace_back(*channels, /*is_helper=*/true);
 }
 
-DestageThreadSelector::Thread& DestageThreadSelector::acquire_thread(const Channels& own_channels) {
+DestageThreadSelector::Thread& DestageThreadSelector::acquire_thread(const Channels& own_channels,
+                                                                     bool are_home_writers_behind) {
   Thread* best = &threads_.front();
   uint32_t best_cost = UINT32_MAX;
   // Equal threads take turns.
@@ -20,7 +21,7 @@ DestageThreadSelector::Thread& DestageThreadSelector::acquire_thread(const Chann
   for (size_t offset = 0; offset < threads_.size(); ++offset) {
     Thread& thread = threads_[(first_index + offset) % threads_.size()];
     // The lane's own thread wins a tie, because it commits the intent.
-    const uint32_t cost = 2 * (thread.batch_count + (thread.is_helper ? kHelperBatchPenalty : 0)) +
+    const uint32_t cost = 2 * (thread.batch_count + (thread.is_helper == are_home_writers_behind ? 0 : kBatchPenalty)) +
                           (&thread.channels == &own_channels ? 0 : 1);
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&thread, cost);
   }

@@ -2,7 +2,8 @@
 //
 // Lanes are not spread evenly over the destage threads, and neither is the load over the lanes. So a batch goes to the
 // thread with the fewest batches. The rebuild threads come last, because they may share their CPUs with disks, whose
-// replies a batch would delay (journal/real-size-rebuild.md).
+// replies a batch would delay (journal/real-size-rebuild.md). They come first while the home writers are behind, which
+// run only on the destage threads (journal/sustained-writes.md).
 #pragma once
 
 #include <atomic>
@@ -25,7 +26,7 @@ class DestageThreadSelector {
   DestageThreadSelector(const std::vector<Channels*>& destage_channels, const std::vector<Channels*>& helper_channels);
   // Counts a batch on the result, until the caller decrements its batch_count. `own_channels` are those of the lane's
   // intent journal.
-  Thread& acquire_thread(const Channels& own_channels);
+  Thread& acquire_thread(const Channels& own_channels, bool are_home_writers_behind);
 
  private:
   std::deque<Thread> threads_;

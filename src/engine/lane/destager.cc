@@ -134,7 +134,9 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   const bool may_postpone_rows =
       lane_ != 0 && cache_.get_undestageable_block_count() <
                         std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count());
-  DestageThreadSelector::Thread& thread = thread_selector_.acquire_thread(intent_journal_.get_channels());
+  DestageThreadSelector::Thread& thread = thread_selector_.acquire_thread(
+      intent_journal_.get_channels(),
+      budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 2);
   Channels& channels = thread.channels;
   co_await switch_to(channels.get_executor());
   // The catalog's rows are few, and a takeover needs them whatever their members are.
