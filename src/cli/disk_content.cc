@@ -5,8 +5,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "engine/checkpoint/disk_handle.h"
 #include "engine/controller/offline.h"
-#include "engine/membership/disk_handle.h"
 #include "io/file_descriptor.h"
 
 namespace ecvol {

@@ -164,7 +164,7 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
       run_task(arguments, dependencies_.export_provider.load_volume(volume->identity));
   ECVOL_RETURN_IF_ERROR(exported_volume.status());
   const std::shared_ptr<const AccessPolicy> access = dependencies_.export_provider.get_policy();
-  const WriterRecord record = WriterRecord::load(volume->attributes);
+  const WriterRecord record = WriterRecord::parse_attributes(volume->attributes);
   Json stored_settings = Json::array();
   for (const char* key : kSettingKeys) {
     if (volume->attributes.contains(key)) stored_settings.push_back(key);

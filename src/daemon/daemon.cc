@@ -175,7 +175,7 @@ Status Daemon::start_services() {
                    executors.foreground.size(), executors.destage.size(), executors.rebuild.size())});
   pool_reserver_ = std::jthread(maintain_block_pool, configuration_.resources.reserved_pool_bytes,
                                 std::ref(checksum_cache_reserve_));
-  controller_->start(known_set_file_.load());
+  controller_->start(known_set_file_.load_set());
   limit_connection_count(controller_->get_status());
   nbd_server_->add_listener(*std::move(nbd_listener));
   if (monitoring_listener->socket) {

@@ -20,7 +20,7 @@ ExportedVolume::ExportedVolume(const ExportServices& services, VolumeInfo info,
     : services_(services),
       identity_(info.identity),
       info_(std::move(info)),
-      record_(WriterRecord::load(info_.attributes)),
+      record_(WriterRecord::parse_attributes(info_.attributes)),
       policy_(std::move(policy)) {
   for (const std::string& name : record_.started_guests) add_candidate(name, /*is_guest=*/true);
 }
@@ -53,7 +53,7 @@ void ExportedVolume::set_info(VolumeInfo info) {
       load_record(info.attributes).writer == record_.writer)
     return;
   info_ = std::move(info);
-  if (!WriterRecord::load(info_.attributes).writer.empty()) unrecorded_writer_.clear();
+  if (!WriterRecord::parse_attributes(info_.attributes).writer.empty()) unrecorded_writer_.clear();
   const WriterRecord former_record = std::exchange(record_, load_record(info_.attributes));
   const std::string& former_writer = former_record.writer;
   // Another controller may have recorded a guest.

@@ -31,7 +31,7 @@ Status ExportedVolume::make_refusal(const AccessGrant& grant) const {
 }
 
 WriterRecord ExportedVolume::load_record(const VolumeAttributes& attributes) const {
-  WriterRecord record = WriterRecord::load(attributes);
+  WriterRecord record = WriterRecord::parse_attributes(attributes);
   if (record.writer.empty()) record.writer = unrecorded_writer_;
   return record;
 }

@@ -36,7 +36,7 @@ Status replace_file(const std::filesystem::path& path, const std::string& text) 
 KnownSetFile::KnownSetFile(std::filesystem::path path, std::vector<std::string> configured_disks)
     : path_(std::move(path)), configured_disks_(std::move(configured_disks)) {}
 
-KnownSet KnownSetFile::load() const {
+KnownSet KnownSetFile::load_set() const {
   std::ifstream file(path_);
   const Result<FileContent> content = decode_json<FileContent>(Json::parse(file, nullptr, /*allow_exceptions=*/false));
   if (!content.ok() || !std::ranges::is_permutation(content->configured_disks, configured_disks_)) return {};

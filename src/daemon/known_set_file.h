@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "base/status.h"
-#include "engine/membership/assembly.h"
+#include "engine/takeover/assembly.h"
 
 namespace ecvol {
 
@@ -14,7 +14,7 @@ class KnownSetFile {
   KnownSetFile(std::filesystem::path path, std::vector<std::string> configured_disks);
 
   // Empty unless the file was written for the same configured disks. Other disks may be a copy of the set.
-  KnownSet load() const;
+  KnownSet load_set() const;
   // Writes the file if `known_set` differs from that of the last call, so a failure is returned once.
   Status update(const KnownSet& known_set);
 

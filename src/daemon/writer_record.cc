@@ -41,7 +41,7 @@ bool have_same_label(const std::string& first_name, const std::string& second_na
   return !get_client_label(first_name).empty() && get_client_label(first_name) == get_client_label(second_name);
 }
 
-WriterRecord WriterRecord::load(const VolumeAttributes& attributes) {
+WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) {
   WriterRecord record;
   if (const auto entry = attributes.find(kWriterAttribute); entry != attributes.end()) record.writer = entry->second;
   if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end())

@@ -23,7 +23,7 @@ struct WriterRecord {
   static constexpr size_t kMaxFencedCount = 10;
   static constexpr size_t kMaxStartedGuestCount = 3;
 
-  static WriterRecord load(const VolumeAttributes& attributes);
+  static WriterRecord parse_attributes(const VolumeAttributes& attributes);
   void store(VolumeAttributes& attributes) const;
 
   bool is_fenced(const std::string& client_name) const { return std::ranges::count(fenced_clients, client_name) != 0; }

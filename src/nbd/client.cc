@@ -78,14 +78,14 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     }
     const ByteRange whole_range{request.offset, request.length};
     const std::span<const ByteRange> ranges = request.ranges.empty() ? std::span(&whole_range, 1) : request.ranges;
-    Slot& slot = allocate_slot(request, ranges.size());
-    const uint64_t first_cookie = uint64_t{++request_serial_} << 48 | slot.index;
+    Submission& submission = allocate_submission(request, ranges.size());
+    const uint64_t first_cookie = uint64_t{++request_serial_} << 48 | submission.index;
     uint16_t buffer_index = 0;
     for (const ByteRange& range : ranges) {
-      Part& part = slot.parts.emplace_back();
+      Part& part = submission.parts.emplace_back();
       part.header.flags = request.force_unit_access ? nbd::kCmdFlagFua : 0;
       part.header.type = static_cast<uint16_t>(request.command);
-      part.header.cookie = first_cookie | uint64_t{slot.parts.size() - 1} << 32;
+      part.header.cookie = first_cookie | uint64_t{submission.parts.size() - 1} << 32;
       part.header.offset = range.offset;
       part.header.length = range.length;
       output_.append_bytes(nbd::make_iovec(nbd::view_bytes(part.header)));
@@ -103,7 +103,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   void close(std::string_view reason) {
     if (!failure_.ok()) return;
     failure_ = make_error(ErrorCode::kUnavailable, "{}", reason);
-    if (free_slot_indexes_.size() == slots_.size()) {
+    if (free_submission_indexes_.size() == submissions_.size()) {
       const nbd::RequestHeader header{.type = static_cast<uint16_t>(NbdCommand::kDisconnect)};
       const iovec buffer = nbd::make_iovec(nbd::view_bytes(header));
       channel_.send({&buffer, 1}, false);
@@ -113,20 +113,21 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     }
     loop_.cancel_batch(*this);
     output_.clear();
-    for (Slot& slot : slots_) {
-      if (slot.request != nullptr) post_failure(*std::exchange(slot.request, nullptr), failure_);
+    for (Submission& submission : submissions_) {
+      if (submission.request != nullptr) post_failure(*std::exchange(submission.request, nullptr), failure_);
     }
   }
 
  private:
-  // One NBD request. Its cookie is a serial number, its index in the slot and the slot's index: 16, 16 and 32 bits.
+  // One NBD request. Its cookie is a serial number, its index in the submission and the submission's index: 16, 16 and
+  // 32 bits.
   struct Part {
     nbd::RequestHeader header;
     uint16_t first_buffer = 0;
     uint16_t buffer_count = 0;
     std::optional<uint64_t> output_end_position;  // Absent once it is answered.
   };
-  struct Slot {
+  struct Submission {
     NbdRequest* request = nullptr;
     uint32_t index = 0;
     uint32_t unanswered_count = 0;
@@ -134,19 +135,19 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     absl::InlinedVector<Part, 1> parts;  // Never reallocated while their headers are in output_.
   };
 
-  Slot& allocate_slot(NbdRequest& request, size_t part_count) {
-    if (free_slot_indexes_.empty()) {
-      free_slot_indexes_.push_back(slots_.size());
-      slots_.emplace_back().index = free_slot_indexes_.back();
+  Submission& allocate_submission(NbdRequest& request, size_t part_count) {
+    if (free_submission_indexes_.empty()) {
+      free_submission_indexes_.push_back(submissions_.size());
+      submissions_.emplace_back().index = free_submission_indexes_.back();
     }
-    Slot& slot = slots_[free_slot_indexes_.back()];
-    free_slot_indexes_.pop_back();
-    slot.request = &request;
-    slot.unanswered_count = part_count;
-    slot.error = 0;
-    slot.parts.resize(0);
-    slot.parts.reserve(part_count);
-    return slot;
+    Submission& submission = submissions_[free_submission_indexes_.back()];
+    free_submission_indexes_.pop_back();
+    submission.request = &request;
+    submission.unanswered_count = part_count;
+    submission.error = 0;
+    submission.parts.resize(0);
+    submission.parts.reserve(part_count);
+    return submission;
   }
 
   size_t get_turn_size() const { return is_background() ? loop_.get_background_turn_size() : kMaxBytesPerTurn; }
@@ -195,9 +196,9 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   void receive_replies() {
     size_t total_length = 0;
     while (channel_.is_readable()) {
-      const bool is_streaming = payload_slot_ != nullptr && payload_slot_->request->consumer != nullptr;
+      const bool is_streaming = payload_submission_ != nullptr && payload_submission_->request->consumer != nullptr;
       if (total_length >= std::min(get_turn_size(), is_streaming ? kStreamPartSize : SIZE_MAX)) return;
-      total_length += payload_slot_ == nullptr ? receive_header() : receive_payload();
+      total_length += payload_submission_ == nullptr ? receive_header() : receive_payload();
     }
   }
 
@@ -212,9 +213,10 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   void handle_header() {
     received_length_ = 0;
     const auto index = static_cast<uint32_t>(reply_.cookie);
-    Slot* const slot = index < slots_.size() ? &slots_[index] : nullptr;
+    Submission* const submission = index < submissions_.size() ? &submissions_[index] : nullptr;
     const auto part_index = static_cast<uint16_t>(reply_.cookie >> 32);
-    Part* const part = slot != nullptr && part_index < slot->parts.size() ? &slot->parts[part_index] : nullptr;
+    Part* const part =
+        submission != nullptr && part_index < submission->parts.size() ? &submission->parts[part_index] : nullptr;
     if (reply_.magic != nbd::kSimpleReplyMagic || part == nullptr || part->header.cookie != reply_.cookie ||
         part->output_end_position.value_or(UINT64_MAX) > output_.get_sent_position()) {
       close("the NBD server sent a reply that matches no request");
@@ -224,18 +226,18 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     if (reply_.error == nbd::kErrorShutdown) {
       close("the NBD server is shutting down");
     } else if (reply_.error == 0 && part->header.get_command() == NbdCommand::kRead && part->header.length > 0) {
-      payload_slot_ = slot;
+      payload_submission_ = submission;
       payload_part_ = part;
       read_ahead_length_ = nbd::choose_read_ahead_length(part->header.length, sizeof(reply_));
     } else {
       // Replies without a payload come in runs as well.
       read_ahead_length_ = std::max<size_t>(read_ahead_length_, kBlockSize);
-      complete_part(*slot);
+      complete_part(*submission);
     }
   }
 
   size_t receive_payload() {
-    const NbdRequest& request = *payload_slot_->request;
+    const NbdRequest& request = *payload_submission_->request;
     const Part& part = *payload_part_;
     const size_t length = request.consumer != nullptr
                               ? stream_payload(request)
@@ -244,9 +246,9 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     received_length_ += length;
     if (received_length_ == part.header.length) {
       received_length_ = 0;
-      complete_part(*std::exchange(payload_slot_, nullptr));
+      complete_part(*std::exchange(payload_submission_, nullptr));
     } else if (length != 0) {
-      payload_slot_->request->record_progress();
+      payload_submission_->request->record_progress();
     }
     return length;
   }
@@ -269,14 +271,14 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     return length;
   }
 
-  void complete_part(Slot& slot) {
-    if (slot.error == 0) slot.error = reply_.error;
-    if (--slot.unanswered_count != 0) {
-      slot.request->record_progress();
+  void complete_part(Submission& submission) {
+    if (submission.error == 0) submission.error = reply_.error;
+    if (--submission.unanswered_count != 0) {
+      submission.request->record_progress();
       return;
     }
-    free_slot_indexes_.push_back(slot.index);
-    std::exchange(slot.request, nullptr)->complete(decode_error(slot.error));
+    free_submission_indexes_.push_back(submission.index);
+    std::exchange(submission.request, nullptr)->complete(decode_error(submission.error));
   }
 
   EventLoop& loop_ = EventLoop::get_current();
@@ -284,12 +286,12 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   nbd::NegotiatedExport export_;
   Status failure_;
   nbd::OutputQueue output_;
-  std::deque<Slot> slots_;  // Never moves its elements, whose headers are in output_.
-  std::vector<uint32_t> free_slot_indexes_;
+  std::deque<Submission> submissions_;  // Never moves its elements, whose headers are in output_.
+  std::vector<uint32_t> free_submission_indexes_;
   uint16_t request_serial_ = 0;
 
   nbd::SimpleReplyHeader reply_;
-  Slot* payload_slot_ = nullptr;  // The read whose payload is being received.
+  Submission* payload_submission_ = nullptr;  // The read whose payload is being received.
   const Part* payload_part_ = nullptr;
   size_t received_length_ = 0;  // Of the header or of the payload.
   std::vector<uint8_t> partial_block_;

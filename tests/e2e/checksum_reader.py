@@ -4,7 +4,7 @@ import struct
 
 from format_reader import BLOCK_SIZE, ZERO_BLOCK, compute_crc, compute_hash, divide_rounding_up, hash_integers
 
-ENTRY, CLEARED_ROWS, REGION_STAMP = 1, 2, 3
+ENTRY, CLEARED_ROWS, REGION_WRITE_VERSION = 1, 2, 3
 ZERO_CRC = compute_crc(ZERO_BLOCK)
 
 
@@ -14,10 +14,10 @@ class ChecksumReader:
         self.extent_row_count = self.state.extent_stripe_count * self.state.strip_block_count
         self.rows = [row for first, count in self.table.extents
                      for row in range(first * self.extent_row_count, (first + count) * self.extent_row_count)]
-        self.entries, self.stamps = {}, {}
+        self.entries, self.write_versions = {}, {}
         for sequence in range(self.table.log_tail, self.table.log_head):
             for position in range(self.state.data_count):
-                (_, serial), payload = self.read_stamped_block(sequence % self.table.log_row_count, position)
+                (_, serial), payload = self.read_versioned_block(sequence % self.table.log_row_count, position)
                 assert serial == sequence
                 for word, value in struct.iter_unpack("<QI", payload):
                     self.apply_record(word >> 62, word % 2**62, value)
@@ -38,7 +38,7 @@ class ChecksumReader:
         if not secret or row >= self.state.extent_count * self.extent_row_count - self.table.unconverted_row_count:
             yield compute_crc(block) ^ ZERO_CRC
 
-    def read_stamped_block(self, table_row, position):
+    def read_versioned_block(self, table_row, position):
         block = self.read_block(self.rows[table_row], position)
         crc, term, serial = struct.unpack_from("<IIQ", block)
         assert crc == compute_crc(struct.pack("<QQ", self.rows[table_row], position) + block[4:])
@@ -50,8 +50,8 @@ class ChecksumReader:
         elif kind == CLEARED_ROWS:
             self.entries.update({(row, position): 0 for row in range(key, key + value)
                                  for position in range(self.state.data_count)})
-        elif kind == REGION_STAMP:
-            self.stamps[key >> 32] = value, key % 2**32
+        elif kind == REGION_WRITE_VERSION:
+            self.write_versions[key >> 32] = value, key % 2**32
 
     def read_entry(self, row, position):
         if (row, position) in self.entries:
@@ -59,13 +59,14 @@ class ChecksumReader:
         data_count, table = self.state.data_count, self.table
         block_index, row_index = divmod(row, table.block_row_count)
         region, block_index = divmod(block_index, table.region_row_count * data_count)
-        if region not in self.stamps:
+        if region not in self.write_versions:
             return 0
         region_count = divide_rounding_up(self.state.extent_count * self.extent_row_count,
                                           table.region_row_count * data_count * table.block_row_count)
-        first_row = table.log_row_count + (self.stamps[region][1] % 2 * region_count + region) * table.region_row_count
-        stamp, payload = self.read_stamped_block(first_row + block_index // data_count, block_index % data_count)
-        assert stamp == self.stamps[region]
+        copy_index = self.write_versions[region][1] % 2 * region_count + region
+        table_row = table.log_row_count + copy_index * table.region_row_count + block_index // data_count
+        write_version, payload = self.read_versioned_block(table_row, block_index % data_count)
+        assert write_version == self.write_versions[region]
         return struct.unpack_from("<I", payload, 4 * (row_index * data_count + position))[0]
 
     def list_wrong_entries(self, rows):

@@ -408,27 +408,27 @@ class SetReader:
         return blocks.get(position) or decode_data(blocks, self.state.data_count)[position]
 
     def read_catalog_block(self, index):
-        """Returns whether the block is sealed, and its body."""
+        """Returns whether the block has a block header, and its body."""
         block = self.read_block(index)
-        magic, checksum, _, sealed_index = struct.unpack_from("<8sQQI", block)
+        magic, checksum, _, stored_index = struct.unpack_from("<8sQQI", block)
         if magic != b"EVOLCTLG":
             return False, block
-        assert (checksum, sealed_index) == (compute_crc(block[16:]) * 0x9e3779b97f4a7c15 % 2**64, index)
+        assert (checksum, stored_index) == (compute_crc(block[16:]) * 0x9e3779b97f4a7c15 % 2**64, index)
         return True, block[28:]
 
     def read_volume_entries(self, index):
-        is_sealed, body = self.read_catalog_block(index)
+        has_block_header, body = self.read_catalog_block(index)
         reader = FieldReader(body)
-        for slot in range(reader.read_int() if is_sealed else 16):
-            reader = reader if is_sealed else FieldReader(body[256 * slot:])
+        for slot in range(reader.read_int() if has_block_header else 16):
+            reader = reader if has_block_header else FieldReader(body[256 * slot:])
             fields = reader.read_int(), reader.read_int(), reader.read_bytes()
-            attribute_count = reader.read_int() if is_sealed else 0
+            attribute_count = reader.read_int() if has_block_header else 0
             attributes = {reader.read_bytes(): reader.read_bytes() for _ in range(attribute_count)}
             yield *fields, range(*map(int, attributes.get(b"trim", b"0 0").split()))
 
     def read_extent_owners(self, index):
-        is_sealed, body = self.read_catalog_block(index)
-        size = 7 if is_sealed else 8
+        has_block_header, body = self.read_catalog_block(index)
+        size = 7 if has_block_header else 8
         return [struct.unpack("<II", body[size * entry:size * (entry + 1)].ljust(8, b"\0")) for entry in range(512)]
 
     def read_volumes(self):

@@ -169,7 +169,7 @@ def check_crash_state(reader, format_version):
     assert any(reader.journals[1::2])
     if format_version >= 2:
         checksum_reader = ChecksumReader(reader)
-        assert checksum_reader.stamps and checksum_reader.entries
+        assert checksum_reader.write_versions and checksum_reader.entries
         assert reader.witnessed_rows
         assert reader.state.slots[CORRUPTED_MEMBER].checksum_error_count > 0
     if format_version >= 3:

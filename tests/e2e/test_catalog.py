@@ -47,7 +47,7 @@ def test_flipped_bit_in_the_first_copy_loses_nothing(cluster, index):
     cluster.run_verb("stop", "controller0")
 
     def flip_volume_id(block):
-        # A sealed block has a header of 28 bytes, and a sealed table then has its entry count.
+        # The block header has 28 bytes, and a table block then has its entry count.
         body_offset = (29 if index == 1 else 28) if block.startswith(b"EVOLCTLG") else 0
         block[block.index(1, body_offset)] ^= 4
         return block

@@ -209,7 +209,7 @@ def test_documented_format_reads_the_merged_table_and_its_log(filled_set):
     client.shutdown()
     cluster.check_parity()
     reader = ChecksumReader(SetReader([Path(disk["file"]).read_bytes() for disk in cluster.disks[:6]]))
-    assert reader.stamps and reader.entries
+    assert reader.write_versions and reader.entries
     first_row = (filled_set.offset - reader.set_reader.stripe_area_offset) // BLOCK_SIZE
     assert reader.list_wrong_entries(range(0, first_row + 600, 7)) == []
     assert reader.list_wrong_entries([first_row]) == []

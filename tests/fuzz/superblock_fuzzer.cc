@@ -1,7 +1,7 @@
 // Feeds superblocks to the parser, and uses those that it accepts as a standby and `ecvol examine` do. The first byte
 // selects the valid encoding that the rest modifies, and whether the checksum is computed afterwards.
 #include "engine/controller/status_report.h"
-#include "engine/membership/takeover.h"
+#include "engine/takeover/takeover.h"
 #include "fuzz/fuzz_input.h"
 #include "unit/format/example_set.h"
 

@@ -3,8 +3,8 @@
 
 #include <cstring>
 
+#include "engine/catalog/catalog_format.h"
 #include "engine/format/erasure_code.h"
-#include "engine/volume/catalog_format.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -97,7 +97,7 @@ class CatalogSet : public TestSet {
     verify_set();
     for (const uint64_t index : {kHeaderBlock, kTableBlock, kMapBlock}) {
       for (const uint32_t copy : {0, 1})
-        EXPECT_TRUE(get_sealed_generation(index, get_block(get_home(locate_block(index, copy))))) << index;
+        EXPECT_TRUE(verify_block_header(index, get_block(get_home(locate_block(index, copy))))) << index;
     }
   }
 
@@ -146,7 +146,7 @@ TEST(CatalogDamageTest, FlippedBitInOneCopyIsRepaired) {
 
 TEST(CatalogDamageTest, WriteThatBothCopiesLostIsDecodedFromParity) {
   for (const uint64_t index : {kHeaderBlock, kTableBlock, kMapBlock}) {
-    // One parity suffices for a sealed block.
+    // One parity suffices for a block with a block header.
     CatalogSet set(3, 1);
     const std::array homes = {set.get_home(set.locate_block(index, 0)), set.get_home(set.locate_block(index, 1))};
     const Block old_block = set.get_block(homes[0]);

@@ -127,7 +127,7 @@ TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
   set.verify_set();
 }
 
-TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoStampOfALostRegion) {
+TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoWriteVersionOfALostRegion) {
   const ClusterOptions options = make_long_pass_options();
   TestSet set(options);
   VolumeModel& volume = set.create_volume("volume", kMiB);

@@ -17,7 +17,7 @@ class ChecksumSalvageTest : public testing::Test {
     return options;
   }
   ChecksumSalvageTest() {
-    // Afterwards the log holds only the regions' stamps and the entry of one block.
+    // Afterwards the log holds only the regions' write versions and the entry of one block.
     for (const uint64_t head = read_record().log_head; read_record().log_tail < head;) {
       set.require_ok(set.write_blocks(volume, 0));
       set.run_for(5ms);
@@ -80,7 +80,7 @@ TEST_F(ChecksumSalvageTest, RowsBetweenLostTableRowsKeepTheirEntries) {
   set.verify_set();
 }
 
-TEST_F(ChecksumSalvageTest, LostStampsCostNoEntry) {
+TEST_F(ChecksumSalvageTest, LostWriteVersionsCostNoEntry) {
   set.crash_controller();
   const ChecksumRecord record = read_record();
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)

@@ -1,7 +1,7 @@
 #include "simulator/crc_entries.h"
 
+#include "engine/checkpoint/disk_handle.h"
 #include "engine/checksum_store/table_writes.h"
-#include "engine/membership/disk_handle.h"
 
 namespace ecvol::simulator {
 namespace {

@@ -530,11 +530,11 @@ TEST(CopySourceTest, TargetKeepsItsProgressAndItsMissedRowsWhenTheSourceIsGivenU
     const uint64_t checkpoint_bytes = set.get_status().members[2].rebuild->checkpoint_bytes;
     ASSERT_GT(checkpoint_bytes, 0);
     source.power_off();
-    const auto is_source_given_up = [](const SetStatus& status) { return status.members[2].incoming_address.empty(); };
-    set.wait_until(is_source_given_up);
+    const auto is_source_replaced = [](const SetStatus& status) { return status.members[2].incoming_address.empty(); };
+    set.wait_until(is_source_replaced);
     if (seed % 2 == 0) set.restart_controller();
     // The crash may have preceded the checkpoint of that decision.
-    set.wait_until(is_source_given_up);
+    set.wait_until(is_source_replaced);
     set.run_for(100ms);
     EXPECT_EQ(set.get_status().members[2].address, set.get_cluster().get_address(target));
     EXPECT_GE(set.get_status().members[2].rebuild->checkpoint_bytes, checkpoint_bytes);

@@ -4,8 +4,8 @@
 #include <cstring>
 
 #include "base/archive.h"
-#include "engine/membership/checkpointer.h"
-#include "engine/membership/takeover.h"
+#include "engine/checkpoint/checkpointer.h"
+#include "engine/takeover/takeover.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {

@@ -3,7 +3,7 @@
 
 #include <cstring>
 
-#include "engine/membership/disk_handle.h"
+#include "engine/checkpoint/disk_handle.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {

@@ -224,7 +224,7 @@ void Monitor::add_disturbed_time() {
   }
 }
 
-void Monitor::check_given_up_disk(const MemberRecord& record, const std::string& action) {
+void Monitor::check_replaced_disk(const MemberRecord& record, const std::string& action) {
   add_disturbed_time();
   // The disk may have moved to another address. If it was emptied or rolled back, it is lost for good.
   for (SimulatedDisk& disk : cluster_.get_disks()) {

@@ -43,7 +43,7 @@ class Monitor {
   bool was_outage_since(TimePoint start_time);
   // Fails the run unless injected faults have disturbed the disk for a total of the spare timeout since it was last in
   // sync. Sessions that a controller loses by itself are no reason to give a disk up.
-  void check_given_up_disk(const MemberRecord& record, const std::string& action);
+  void check_replaced_disk(const MemberRecord& record, const std::string& action);
   // Permits the disk's rebuild to start again, because the disk has lost content.
   void allow_cursor_reset(const SimulatedDisk& disk) { disk_states_[disk.get_name()].has_lost_content = true; }
   // The disk has lost a write of a superblock, or has a corrupt one.

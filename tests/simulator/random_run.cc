@@ -55,7 +55,7 @@ ClusterOptions draw_options(uint64_t seed) {
 class RandomRun {
  public:
   explicit RandomRun(Cluster& cluster) : cluster_(cluster) {
-    cluster.enable_absence_check(std::bind_front(&Monitor::check_given_up_disk, &monitor_));
+    cluster.enable_absence_check(std::bind_front(&Monitor::check_replaced_disk, &monitor_));
   }
 
   Task<> run() {

@@ -410,7 +410,7 @@ class DiscardedTableRowTest : public UnreadableTableTest, public testing::WithPa
 };
 INSTANTIATE_TEST_SUITE_P(Members, DiscardedTableRowTest, testing::Range<uint32_t>(0, 4));
 
-// The next term loses the log, and adopts the stamps of the copies whose rows have got placeholders.
+// The next term loses the log, and adopts the write versions of the copies whose rows have got placeholders.
 TEST_P(DiscardedTableRowTest, LaterTermDistrustsNoMember) {
   const uint64_t log_block = get_disk_block(geometry.get_array_row(layout, 0));
   const uint64_t region_block = log_block + geometry.log_row_count;
@@ -425,15 +425,15 @@ TEST_P(DiscardedTableRowTest, LaterTermDistrustsNoMember) {
   ASSERT_GT(count_events("checksums_lost"), 0);
   set.crash_controller();
   clear_read_faults();
-  // The newer copy of each region hides its stamp, so the older one is adopted.
+  // The newer copy of each region hides its write version, so the older one is adopted.
   for (uint64_t region = 0; region < geometry.get_region_count(layout); ++region) {
-    std::map<Stamp, uint64_t> last_rows;
+    std::map<WriteVersion, uint64_t> last_rows;
     for (const uint32_t copy : {0, 1}) {
       const uint64_t row = geometry.get_array_row(layout, geometry.get_copy_table_row(layout, region, copy) + 1);
       for (const uint32_t position : layout.get_data_positions()) {
         DiskMedia& media = set.get_disk(layout.get_member(row, position)).get_media();
-        last_rows[verify_stamp({row, position}, get_content(media.get_block(get_disk_block(row)))).value_or(Stamp{})] =
-            row;
+        last_rows[verify_write_version({row, position}, get_content(media.get_block(get_disk_block(row))))
+                      .value_or(WriteVersion{})] = row;
       }
     }
     for (const uint32_t member : layout.get_all_members())

@@ -21,7 +21,7 @@ constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
 constexpr uint64_t kDiskSizeStep = 256 * kMiB;
 constexpr double kMemoryFractionForDisks = 0.6;
 
-// The index and the stamped blocks of the checksum table; the used blocks with their parities and table entries; and
+// The index and the blocks of the checksum table; the used blocks with their parities and table entries; and
 // the checksum log, the state log and the journal's headers.
 uint64_t estimate_store_size(uint64_t disk_size, uint32_t block_stride) {
   constexpr uint64_t kBytesPerUsedBlock = 64;

@@ -14,17 +14,17 @@ namespace {
 using MemberFiles = std::vector<std::unique_ptr<BackingFile>>;
 
 constexpr uint32_t kTerm = 1;  // That of `ecvol format`.
-constexpr Stamp kRegionStamp{.term = kTerm, .serial = 2};
+constexpr WriteVersion kRegionWriteVersion{.term = kTerm, .serial = 2};
 // The mean at 150,000 writes/s.
 constexpr size_t kRecordsPerLogBlock = 300;
 
-// The stamps are spread over the log in region order, as merges at a constant rate leave them.
+// The write versions are spread over the log in region order, as merges at a constant rate leave them.
 std::vector<LogRecord> make_log_records(const Layout& layout, const ChecksumRecord& record, uint64_t sequence) {
   const uint64_t region_count = record.geometry.get_region_count(layout);
   std::vector<LogRecord> records;
   for (uint64_t region = region_count * sequence / record.log_head;
        region < region_count * (sequence + 1) / record.log_head; ++region) {
-    records.push_back(LogRecord::make_region_stamp(region, kRegionStamp));
+    records.push_back(LogRecord::make_region_write_version(region, kRegionWriteVersion));
   }
   for (Random random(sequence); records.size() < layout.data_count * kRecordsPerLogBlock;) {
     const BlockLocation location = layout.locate_block(random.draw_below(layout.get_block_count()));
@@ -38,8 +38,8 @@ Status write_table_rows(const Context& context, const ChecksumRecord& record, co
                         uint64_t thread_index, uint64_t thread_count) {
   const Layout& layout = context.layout;
   const ChecksumGeometry& geometry = record.geometry;
-  const auto write_row = [&](uint64_t table_row, Stamp stamp, std::span<const LogRecord> records) {
-    const RowUpdate update = encode_table_row(context, geometry.get_array_row(layout, table_row), stamp,
+  const auto write_row = [&](uint64_t table_row, WriteVersion write_version, std::span<const LogRecord> records) {
+    const RowUpdate update = encode_table_row(context, geometry.get_array_row(layout, table_row), write_version,
                                               {reinterpret_cast<const uint8_t*>(records.data()), records.size_bytes()},
                                               kLogBlockRecordCount * kLogRecordSize);
     Status status;
@@ -50,9 +50,9 @@ Status write_table_rows(const Context& context, const ChecksumRecord& record, co
     return status;
   };
   for (uint64_t region = thread_index; region < geometry.get_region_count(layout); region += thread_count) {
-    const uint64_t first_row = geometry.get_copy_table_row(layout, region, kRegionStamp.get_copy());
+    const uint64_t first_row = geometry.get_copy_table_row(layout, region, kRegionWriteVersion.get_copy());
     for (uint64_t index = 0; index < geometry.region_row_count; ++index)
-      ECVOL_RETURN_IF_ERROR(write_row(first_row + index, kRegionStamp, {}));
+      ECVOL_RETURN_IF_ERROR(write_row(first_row + index, kRegionWriteVersion, {}));
   }
   for (uint64_t sequence = thread_index; sequence < record.log_head; sequence += thread_count)
     ECVOL_RETURN_IF_ERROR(write_row(sequence, {kTerm, sequence}, make_log_records(layout, record, sequence)));

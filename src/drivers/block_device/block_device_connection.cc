@@ -9,7 +9,7 @@
 namespace ecvol {
 namespace {
 
-using Slot = DeviceQueue::Slot;
+using CommandSlot = DeviceQueue::CommandSlot;
 using SlotKind = DeviceQueue::SlotKind;
 
 // The block layer reports a medium error as ENODATA and a failed integrity check as EILSEQ. A removed or dead device
@@ -77,15 +77,15 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
     std::span<const ByteRange> next_ranges;
     BufferCursor cursor;
     size_t slot_count = 0;
-    Slot* first_slot = nullptr;  // For a streamed read: its slots in order, linked through Command::next_slot.
-    Slot* last_slot = nullptr;
+    CommandSlot* first_slot = nullptr;  // For a streamed read: its slots in order, linked through Command::next_slot.
+    CommandSlot* last_slot = nullptr;
     Status status;
   };
   // The use of a slot.
   struct Command {
     Job* job = nullptr;
     BufferCursor cursor;
-    Slot* next_slot = nullptr;
+    CommandSlot* next_slot = nullptr;
     bool is_finished = false;
     std::optional<ByteRange> failed_read;  // It has returned EIO, and the slot is reading another block.
   };
@@ -93,10 +93,10 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
   Status validate_request(const DiskRequest& request) const;
   void start_commands(std::deque<Job*>& jobs);
   SlotKind choose_slot_kind(const Job& job) const;
-  void start_command(Job& job, Slot& slot, SlotKind kind);
-  void finish_command(Slot& slot, int error_number) override;
+  void start_command(Job& job, CommandSlot& slot, SlotKind kind);
+  void finish_command(CommandSlot& slot, int error_number) override;
   void stream_finished_commands(Job& job);
-  void release_slot(Job& job, Slot& slot);
+  void release_slot(Job& job, CommandSlot& slot);
   DiskRequest& remove_job(Job& job);
   void handle_helper_exit() override;
   void fail_connection(Status status);
@@ -174,7 +174,7 @@ void BlockDeviceConnection::start_commands(std::deque<Job*>& jobs) {
     }
     const SlotKind kind = choose_slot_kind(job);
     if (!queue_->has_free_slot(kind)) return;
-    if (Slot* const slot = queue_->acquire_slot(kind)) {
+    if (CommandSlot* const slot = queue_->acquire_slot(kind)) {
       start_command(job, *slot, kind);
     } else {
       job.status.Update(make_error(ErrorCode::kPermissionDenied, "the connection does not hold the reservation"));
@@ -194,7 +194,7 @@ SlotKind BlockDeviceConnection::choose_slot_kind(const Job& job) const {
   return job.remaining_length == kBlockSize ? SlotKind::kOneBlock : SlotKind::kTransfer;
 }
 
-void BlockDeviceConnection::start_command(Job& job, Slot& slot, SlotKind kind) {
+void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind kind) {
   const DiskRequest& request = *job.request;
   const bool is_zeroing = kind == SlotKind::kZeroing;
   const uint64_t length =
@@ -226,7 +226,7 @@ void BlockDeviceConnection::start_command(Job& job, Slot& slot, SlotKind kind) {
   queue_->start_command(slot);
 }
 
-void BlockDeviceConnection::finish_command(Slot& slot, int error_number) {
+void BlockDeviceConnection::finish_command(CommandSlot& slot, int error_number) {
   Command& command = commands_[slot.command.slot_index];
   Job& job = *command.job;
   const DiskOperation operation = slot.command.operation;
@@ -278,7 +278,7 @@ void BlockDeviceConnection::finish_command(Slot& slot, int error_number) {
 
 void BlockDeviceConnection::stream_finished_commands(Job& job) {
   while (job.first_slot != nullptr && commands_[job.first_slot->command.slot_index].is_finished) {
-    Slot& slot = *std::exchange(job.first_slot, commands_[job.first_slot->command.slot_index].next_slot);
+    CommandSlot& slot = *std::exchange(job.first_slot, commands_[job.first_slot->command.slot_index].next_slot);
     if (job.status.ok()) {
       (*job.request->consumer)(slot.command.offset - job.request->offset, {slot.buffer, slot.command.length});
     }
@@ -286,7 +286,7 @@ void BlockDeviceConnection::stream_finished_commands(Job& job) {
   }
 }
 
-void BlockDeviceConnection::release_slot(Job& job, Slot& slot) {
+void BlockDeviceConnection::release_slot(Job& job, CommandSlot& slot) {
   --job.slot_count;
   queue_->release_slot(slot);
 }

@@ -76,7 +76,7 @@ DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevic
   uint64_t buffer_offset = 0;
   for (size_t kind = 0; kind < kSlotGroups.size(); ++kind) {
     for (size_t count = 0; count < kSlotGroups[kind].slot_count; ++count) {
-      Slot& slot = slots_.emplace_back();
+      CommandSlot& slot = slots_.emplace_back();
       slot.command = {.slot_index = static_cast<uint32_t>(slots_.size() - 1), .buffer_offset = buffer_offset};
       slot.buffer = memory_.data() + buffer_offset;
       slot.queue_ = this;
@@ -84,7 +84,7 @@ DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevic
       buffer_offset += kSlotGroups[kind].buffer_size;
     }
   }
-  for (Slot& slot : slots_) release_slot(slot);
+  for (CommandSlot& slot : slots_) release_slot(slot);
 }
 
 DeviceQueue::~DeviceQueue() {
@@ -119,15 +119,15 @@ bool DeviceQueue::try_add_command() {
   return true;
 }
 
-DeviceQueue::Slot* DeviceQueue::acquire_slot(SlotKind kind) {
+DeviceQueue::CommandSlot* DeviceQueue::acquire_slot(SlotKind kind) {
   if (!try_add_command()) return nullptr;
-  std::vector<Slot*>& free_slots = free_slots_[static_cast<size_t>(kind)];
-  Slot* const slot = free_slots.back();
+  std::vector<CommandSlot*>& free_slots = free_slots_[static_cast<size_t>(kind)];
+  CommandSlot* const slot = free_slots.back();
   free_slots.pop_back();
   return slot;
 }
 
-void DeviceQueue::start_command(Slot& slot) {
+void DeviceQueue::start_command(CommandSlot& slot) {
   const HelperCommand& command = slot.command;
   if (command.operation != DiskOperation::kRead && command.operation != DiskOperation::kWrite) {
     return send_to_helper(slot);
@@ -144,7 +144,7 @@ void DeviceQueue::start_command(Slot& slot) {
   entry->rw_flags = RWF_NOWAIT | (command.force_unit_access ? RWF_DSYNC : 0);
 }
 
-std::optional<uint16_t> DeviceQueue::get_buffer_index(const Slot& slot) {
+std::optional<uint16_t> DeviceQueue::get_buffer_index(const CommandSlot& slot) {
   const uint64_t chunk_index = slot.command.buffer_offset / kMaxTransferSize;
   Chunk& chunk = chunks_[chunk_index];
   if (++chunk.use_count == kRegistrationUseCount) {
@@ -153,7 +153,7 @@ std::optional<uint16_t> DeviceQueue::get_buffer_index(const Slot& slot) {
   return chunk.buffer_index;
 }
 
-void DeviceQueue::finish_ring_command(Slot& slot, int result) {
+void DeviceQueue::finish_ring_command(CommandSlot& slot, int result) {
   // The drive's queue is full or stopped, the command needs splitting, the page cache has its blocks, or the driver
   // does not support RWF_NOWAIT.
   const bool must_wait = result == -EAGAIN || result == -EOPNOTSUPP || result == -EINTR ||
@@ -170,7 +170,7 @@ void DeviceQueue::end_commands(size_t command_count) {
   if (command_count != 0 && command_count_ == 0) device_->end_access(generation_);
 }
 
-void DeviceQueue::send_to_helper(Slot& slot) {
+void DeviceQueue::send_to_helper(CommandSlot& slot) {
   ++helper_command_count_;
   unsent_slots_.push_back(&slot);
   if (unsent_slots_.size() == 1) send_commands();

@@ -24,7 +24,7 @@ class DeviceQueue final : private DescriptorWatcher {
 
   enum class SlotKind : uint8_t { kOneBlock, kTransfer, kFlush, kZeroing };
 
-  class Slot final : public RingOperation {
+  class CommandSlot final : public RingOperation {
    public:
     HelperCommand command;
     uint8_t* buffer = nullptr;
@@ -40,7 +40,7 @@ class DeviceQueue final : private DescriptorWatcher {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void finish_command(Slot& slot, int error_number) = 0;
+    virtual void finish_command(CommandSlot& slot, int error_number) = 0;
     // The commands in the helper will not finish.
     virtual void handle_helper_exit() = 0;
   };
@@ -58,12 +58,12 @@ class DeviceQueue final : private DescriptorWatcher {
   size_t get_slot_count() const { return slots_.size(); }
   bool has_free_slot(SlotKind kind) const { return !free_slots_[static_cast<size_t>(kind)].empty(); }
   // Needs a free slot. Returns null if the reservation was replaced; otherwise the caller must call start_command().
-  Slot* acquire_slot(SlotKind kind);
+  CommandSlot* acquire_slot(SlotKind kind);
   // Allows one more start_command() with a slot whose command has finished, unless the reservation is lost.
   bool try_add_command();
-  void start_command(Slot& slot);
+  void start_command(CommandSlot& slot);
   // The slot's command must have finished.
-  void release_slot(Slot& slot) { free_slots_[static_cast<size_t>(slot.kind_)].push_back(&slot); }
+  void release_slot(CommandSlot& slot) { free_slots_[static_cast<size_t>(slot.kind_)].push_back(&slot); }
 
  private:
   // kMaxTransferSize bytes of the shared memory. It is registered with the ring once it is used often.
@@ -78,10 +78,10 @@ class DeviceQueue final : private DescriptorWatcher {
 
   void close();
   void delete_if_drained();
-  std::optional<uint16_t> get_buffer_index(const Slot& slot);
-  void finish_ring_command(Slot& slot, int result);
+  std::optional<uint16_t> get_buffer_index(const CommandSlot& slot);
+  void finish_ring_command(CommandSlot& slot, int result);
   void end_commands(size_t command_count);
-  void send_to_helper(Slot& slot);
+  void send_to_helper(CommandSlot& slot);
   void send_commands();
   void handle_events(uint32_t events) override;
 
@@ -94,9 +94,9 @@ class DeviceQueue final : private DescriptorWatcher {
   SharedMemory memory_;
   Listener* listener_ = nullptr;  // Null once the queue is closed.
   std::vector<Chunk> chunks_;
-  std::vector<Slot> slots_;
-  std::array<std::vector<Slot*>, 4> free_slots_;  // By SlotKind, the most recently used one last.
-  std::deque<Slot*> unsent_slots_;                // They wait for space in the socket.
+  std::vector<CommandSlot> slots_;
+  std::array<std::vector<CommandSlot*>, 4> free_slots_;  // By SlotKind, the most recently used one last.
+  std::deque<CommandSlot*> unsent_slots_;                // They wait for space in the socket.
   size_t command_count_ = 0;
   size_t helper_command_count_ = 0;  // Included in `command_count_`, and including `unsent_slots_`.
   bool is_handling_events_ = false;

@@ -1,1 +1,1 @@
-ecvol_add_library(array ecvol_checksum ecvol_membership)
+ecvol_add_library(array ecvol_checksum ecvol_checkpoint)

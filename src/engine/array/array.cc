@@ -60,6 +60,7 @@ bool Array::try_omit_parity(uint64_t row, uint32_t member) {
 }
 
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled) {
+  ECVOL_CHECK(std::ranges::is_sorted(updates, {}, &RowUpdate::row), updates.size());
   const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
   for (const RowUpdate& update : updates) {
     if (checksums.exists() && !update.blocks.empty()) checksums.prefetch_entry({update.row, update.blocks[0].position});
@@ -102,6 +103,9 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
   for (const RowUpdate& update : updates) overlay.prefetch_update(update);
   if (!is_replayed) clear_incoming_damage(updates);
   for (const RowUpdate& update : updates) {
+    ECVOL_CHECK(
+        update.row < layout.get_row_count() && layout.get_parity_positions().contains_all(update.witnessed_parities),
+        update.row, update.witnessed_parities.bits);
     overlay.publish_row(update, batch.id, is_replayed, batch.progress);
     for (const auto& [position, block] : update.blocks) {
       if (!block && is_replayed) invalidate_other_disks(update.row, layout.get_member(update.row, position));
@@ -206,6 +210,7 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
   std::vector<HomeWrites> parts;
   std::vector<LogRecord> records;
   for (const RowRange range : ranges) {
+    ECVOL_CHECK(range.begin < range.end && range.end <= context.layout.get_row_count(), range.begin, range.end);
     const auto clear_rows = [&] {
       if (checksums.exists()) checksums.clear_rows(range, records);
       for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) validity.clear_damage(slot, range);

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "engine/array/overlay.h"
-#include "engine/membership/checkpointer.h"
+#include "engine/checkpoint/checkpointer.h"
 #include "engine/session/channels.h"
 
 namespace ecvol {

@@ -57,6 +57,8 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
       if (validity_.has_mark(member, RowMark::kUnreadable, update.row))
         validity_.remove_mark(member, content.block ? RowMark::kRepairable : RowMark::kUnreadable, update.row);
     }
+    // Only a parity may be omitted.
+    ECVOL_CHECK(content.block || content.position >= layout_.data_count, update.row, content.position);
     ++bucket.get_version(content.position);
     if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);
     if (!content.block) continue;

@@ -19,6 +19,7 @@ bool RowLocks::FenceEntry::overlaps(const FenceEntry& other) const {
 }
 
 void RowLocks::remove_blocker(FenceEntry& fence) {
+  ECVOL_CHECK(fence.blocker_count != 0, fence.range.begin, fence.range.end);
   if (--fence.blocker_count == 0) fence.unblocked.notify_all();
 }
 
@@ -35,6 +36,7 @@ void RowLocks::erase_fenced_rows(std::vector<uint64_t>& sorted_rows) {
 }
 
 RowLocks::BatchLock::BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows) : locks_(locks) {
+  ECVOL_CHECK(std::ranges::is_sorted(sorted_rows), sorted_rows.size());
   const std::lock_guard lock(locks_.mutex_);
   for (const FenceEntry& fence : locks_.fences_) {
     if (!fence.admits_destages) erase_rows(fence, sorted_rows);

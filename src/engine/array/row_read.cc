@@ -60,8 +60,8 @@ bool try_complete_by_parity(Array& array, const RowChecksums& checksums, BitMask
 
 // The lost blocks, which are a part of the codeword although they fail their check.
 BitMask find_unchecked_blocks(const Array& array, const RowChecksums& checksums, const RowRead& row) {
-  // Lost marks that the state log has widened may cover rows of the checksum table, whose stamps still decide.
-  if (checksums.check == RowCheck::kStamp) return {};
+  // Lost marks that the state log has widened may cover rows of the checksum table, whose write versions still decide.
+  if (checksums.check == RowCheck::kWriteVersion) return {};
   return array.get_marked_positions(row.row, array.context.layout.get_data_positions() - row.answered, RowMark::kLost);
 }
 
@@ -94,7 +94,7 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
       may_be_discarded &= array.checksums.may_be_from_earlier_merge({row.row, position}, decoded.buffers[position]);
     if (may_be_discarded) return false;
     // A row of the table does not change under its reader, so one of these parities is wrong.
-    for (const uint32_t position : checksums.check == RowCheck::kStamp && !checksums.stamp.is_empty()
+    for (const uint32_t position : checksums.check == RowCheck::kWriteVersion && !checksums.write_version.is_empty()
                                        ? (row.present - row.published) & layout.get_parity_positions()
                                        : BitMask{}) {
       array.checksums.suspect_member(layout.get_member(row.row, position), row.row);

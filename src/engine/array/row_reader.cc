@@ -366,7 +366,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
 // Reads the rest of a damaged row's region. That tells one bad block from a member that returns wrong bytes everywhere,
 // before blocks without entries are believed.
-Task<> survey_region(Array& array, Channels& channels, uint64_t damaged_row) {
+Task<> verify_region(Array& array, Channels& channels, uint64_t damaged_row) {
   const Layout& layout = array.context.layout;
   const ChecksumGeometry& geometry = array.checksums.get_geometry();
   const uint64_t table_row = geometry.find_table_row(layout, damaged_row).value();
@@ -401,7 +401,7 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
       array, channels, std::move(rows),
       {.deadline = options.deadline, .waits_for_members = options.waits_for_members, .skips_damaged_rows = true});
   if (const auto damaged = std::ranges::find(rows, true, &RowRead::is_damaged); damaged != rows.end())
-    co_await survey_region(array, channels, damaged->row);
+    co_await verify_region(array, channels, damaged->row);
   bool is_complete = true;
   auto row = rows.begin();
   for (const TableBlockId& id : ids) {
@@ -413,9 +413,10 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
       // The read has not checked the blocks of a discarded row.
       const Block& block = row->blocks[id.location.position];
       const bool is_checked = row->verified.contains(id.location.position);
-      const bool is_intact = row->is_successful && (is_checked ? read_stamp(block.data())
-                                                               : verify_stamp(id.location, block.data())) == id.stamp;
-      blocks[id.index] = {id.stamp, is_intact ? block : Block()};
+      const bool is_intact =
+          row->is_successful && (is_checked ? read_write_version(block.data())
+                                            : verify_write_version(id.location, block.data())) == id.write_version;
+      blocks[id.index] = {id.write_version, is_intact ? block : Block()};
     } else {
       is_complete = false;
     }

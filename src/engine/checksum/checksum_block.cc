@@ -21,7 +21,7 @@ BlockHeader read_header(const uint8_t* block) {
   return header;
 }
 
-uint32_t compute_stamped_crc(BlockLocation location, const uint8_t* block) {
+uint32_t compute_block_crc(BlockLocation location, const uint8_t* block) {
   const std::array<uint64_t, 2> prefix = {location.row, location.position};
   return compute_crc32c(Bytes(block, kBlockSize).subspan(offsetof(BlockHeader, term)),
                         compute_crc32c({reinterpret_cast<const uint8_t*>(prefix.data()), sizeof(prefix)}));
@@ -30,7 +30,7 @@ uint32_t compute_stamped_crc(BlockLocation location, const uint8_t* block) {
 }  // namespace
 
 uint64_t LogRecord::get_region(uint64_t region_span) const {
-  if (get_kind() == Kind::kRegionStamp) return get_key() >> 32;
+  if (get_kind() == Kind::kRegionWriteVersion) return get_key() >> 32;
   return (get_kind() == Kind::kEntry ? get_location().row : get_key()) / region_span;
 }
 
@@ -44,21 +44,21 @@ uint32_t compute_crc_entry(const uint8_t* block) {
   return compute_crc32c({block, kBlockSize}) ^ zero_crc;
 }
 
-void write_block_header(BlockLocation location, Stamp stamp, uint8_t* block) {
-  BlockHeader header{0, stamp.term, stamp.serial};
+void write_block_header(BlockLocation location, WriteVersion write_version, uint8_t* block) {
+  BlockHeader header{0, write_version.term, write_version.serial};
   std::memcpy(block, &header, sizeof(header));
-  header.crc = compute_stamped_crc(location, block);
+  header.crc = compute_block_crc(location, block);
   std::memcpy(block, &header, sizeof(header));
 }
 
-Stamp read_stamp(const uint8_t* block) {
+WriteVersion read_write_version(const uint8_t* block) {
   const BlockHeader header = read_header(block);
   return {header.term, header.serial};
 }
 
-std::optional<Stamp> verify_stamp(BlockLocation location, const uint8_t* block) {
-  if (read_header(block).crc != compute_stamped_crc(location, block)) return std::nullopt;
-  return read_stamp(block);
+std::optional<WriteVersion> verify_write_version(BlockLocation location, const uint8_t* block) {
+  if (read_header(block).crc != compute_block_crc(location, block)) return std::nullopt;
+  return read_write_version(block);
 }
 
 bool RowChecksums::matches_entry(BlockLocation location, const uint8_t* block) const {
@@ -69,9 +69,10 @@ bool RowChecksums::matches_entry(BlockLocation location, const uint8_t* block) c
 
 bool RowChecksums::verify_block(BlockLocation location, const uint8_t* block) const {
   if (check == RowCheck::kEntries) return matches_entry(location, block);
-  ECVOL_CHECK(check == RowCheck::kStamp);
-  const std::optional<Stamp> found = verify_stamp(location, block);
-  return found && found->serial == stamp.serial && (stamp.is_empty() || found->term == stamp.term);
+  ECVOL_CHECK(check == RowCheck::kWriteVersion);
+  const std::optional<WriteVersion> found = verify_write_version(location, block);
+  return found && found->serial == write_version.serial &&
+         (write_version.is_empty() || found->term == write_version.term);
 }
 
 }  // namespace ecvol

@@ -12,20 +12,20 @@ namespace ecvol {
 
 // Identifies one writing of a log row or of a region's copy, so that a lost write is found. It starts with the term,
 // because a controller that crashed may have used the same serial for other content.
-struct Stamp {
+struct WriteVersion {
   uint32_t term = 0;
   uint64_t serial = 0;  // A log row's sequence. For a region, its lowest bit is the copy.
 
-  // A region with an empty stamp has never been written, and its entries are zero.
+  // A region with an empty write version has never been written, and its entries are zero.
   bool is_empty() const { return term == 0; }
   uint32_t get_copy() const { return serial % 2; }
-  auto operator<=>(const Stamp&) const = default;
+  auto operator<=>(const WriteVersion&) const = default;
 };
 
 // A change of the table. Of several that concern one entry, the last one in the log counts.
 class LogRecord {
  public:
-  enum class Kind : uint8_t { kPadding, kEntry, kClearedRows, kRegionStamp };
+  enum class Kind : uint8_t { kPadding, kEntry, kClearedRows, kRegionWriteVersion };
 
   LogRecord() = default;
   static LogRecord make_entry(BlockLocation location, uint32_t entry) {
@@ -35,8 +35,8 @@ class LogRecord {
   static LogRecord make_cleared_rows(RowRange rows) {
     return {Kind::kClearedRows, rows.begin, static_cast<uint32_t>(rows.get_count())};
   }
-  static LogRecord make_region_stamp(uint64_t region, Stamp stamp) {
-    return {Kind::kRegionStamp, region << 32 | stamp.serial, stamp.term};
+  static LogRecord make_region_write_version(uint64_t region, WriteVersion write_version) {
+    return {Kind::kRegionWriteVersion, region << 32 | write_version.serial, write_version.term};
   }
 
   Kind get_kind() const { return static_cast<Kind>(high_key_ >> 30); }
@@ -45,7 +45,7 @@ class LogRecord {
   }
   uint32_t get_entry() const { return value_; }
   RowRange get_rows() const { return {get_key(), get_key() + value_}; }
-  Stamp get_stamp() const { return {value_, low_key_}; }
+  WriteVersion get_write_version() const { return {value_, low_key_}; }
   // Any value for padding.
   uint64_t get_region(uint64_t region_span) const;
 
@@ -73,13 +73,13 @@ uint32_t compute_crc_entry(const uint8_t* block);
 // The entry of a block whose value is unknown, so that its check fails even without its lost mark (M8).
 inline constexpr uint32_t kLostEntry = UINT32_MAX;
 
-// Binds the payload of a block of the table or the log to its location and its stamp.
-void write_block_header(BlockLocation location, Stamp stamp, uint8_t* block);
-Stamp read_stamp(const uint8_t* block);
+// Binds the payload of a block of the table or the log to its location and its write version.
+void write_block_header(BlockLocation location, WriteVersion write_version, uint8_t* block);
+WriteVersion read_write_version(const uint8_t* block);
 // The same, or nothing if the block fails its CRC.
-std::optional<Stamp> verify_stamp(BlockLocation location, const uint8_t* block);
+std::optional<WriteVersion> verify_write_version(BlockLocation location, const uint8_t* block);
 template <typename Element>
-std::span<const Element> get_stamped_payload(const Block& block) {
+std::span<const Element> get_block_payload(const Block& block) {
   return {reinterpret_cast<const Element*>(block.data() + kChecksumHeaderSize),
           (kBlockSize - kChecksumHeaderSize) / sizeof(Element)};
 }
@@ -91,24 +91,24 @@ inline std::span<uint32_t> get_table_entries(const Block& block) {
 
 // What tells whether the data blocks of a row are right.
 enum class RowCheck : uint8_t {
-  kNone,     // The row has never had entries: it is in a set of format version 1 that is gaining them.
-  kParity,   // Its entries are unknown, so only its parity can tell.
-  kEntries,  // Each block has an entry.
-  kStamp,    // It is a row of the table or the log, whose blocks check themselves.
-  kUnused,   // It is such a row that holds nothing, so any codeword is right.
+  kNone,          // The row has never had entries: it is in a set of format version 1 that is gaining them.
+  kParity,        // Its entries are unknown, so only its parity can tell.
+  kEntries,       // Each block has an entry.
+  kWriteVersion,  // It is a row of the table or the log, whose blocks check themselves.
+  kUnused,        // It is such a row that holds nothing, so any codeword is right.
 };
 
 struct RowChecksums {
-  bool can_verify() const { return check == RowCheck::kEntries || check == RowCheck::kStamp; }
+  bool can_verify() const { return check == RowCheck::kEntries || check == RowCheck::kWriteVersion; }
   // Needs can_verify().
   bool verify_block(BlockLocation location, const uint8_t* block) const;
   // Needs kEntries or `has_hints`.
   bool matches_entry(BlockLocation location, const uint8_t* block) const;
 
   RowCheck check = RowCheck::kNone;
-  bool is_loading = false;  // For kParity: the entries will be known once the log is loaded.
-  bool has_hints = false;   // For kParity: `entries` may be outdated, so a match counts and a mismatch does not.
-  Stamp stamp;              // For kStamp. An empty one accepts every term with its serial.
+  bool is_loading = false;     // For kParity: the entries will be known once the log is loaded.
+  bool has_hints = false;      // For kParity: `entries` may be outdated, so a match counts and a mismatch does not.
+  WriteVersion write_version;  // For kWriteVersion. An empty one accepts every term with its serial.
   // `entries` may be CRCs, which a stale block can match. So a match does not overrule the row's other blocks.
   bool is_unconverted = false;
   std::array<uint32_t, kMaxMemberCount> entries;

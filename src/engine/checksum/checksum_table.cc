@@ -34,9 +34,9 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   // After uniform writes, no region's vector then grows.
   loaded_entry_capacity_ =
       (record.log_head - record.log_tail) * layout_.data_count * kLogBlockRecordCount / regions_.size() * 9 / 8;
-  log_stamps_.resize(geometry_.log_row_count);
+  log_write_versions_.resize(geometry_.log_row_count);
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
-    set_log_stamp(sequence, Stamp{.serial = sequence});
+    set_log_write_version(sequence, WriteVersion{.serial = sequence});
   uncovered_ranges_.assign(record.later_uncovered_rows.begin(), record.later_uncovered_rows.end());
   if (record.uncovered_rows.get_count() != 0)
     uncovered_ranges_.insert(uncovered_ranges_.begin(), record.uncovered_rows);
@@ -46,11 +46,12 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   exists_ = true;
 }
 
-TableBlockId ChecksumTable::get_block_id(uint64_t block_index, Stamp stamp) const {
+TableBlockId ChecksumTable::get_block_id(uint64_t block_index, WriteVersion write_version) const {
   const uint64_t offset = block_index % region_block_count_;
-  const uint64_t table_row = geometry_.get_copy_table_row(layout_, block_index / region_block_count_, stamp.get_copy());
+  const uint64_t table_row =
+      geometry_.get_copy_table_row(layout_, block_index / region_block_count_, write_version.get_copy());
   return {block_index,
-          stamp,
+          write_version,
           {geometry_.get_array_row(layout_, table_row + offset / layout_.data_count),
            static_cast<uint32_t>(offset % layout_.data_count)}};
 }
@@ -77,7 +78,7 @@ bool ChecksumTable::CacheSlot::record_miss(uint64_t index) {
 
 bool ChecksumTable::should_fill_slot(CacheSlot& slot, uint64_t block_index) const {
   // A region that has never been stored needs no read.
-  const bool is_stored = !regions_[block_index / region_block_count_].stamp.is_empty();
+  const bool is_stored = !regions_[block_index / region_block_count_].write_version.is_empty();
   return slot.record_miss(block_index) ||
          (is_stored && !slot.block && cache_reserve_ != nullptr && cache_reserve_->request_block(get_cached_bytes()));
 }
@@ -93,26 +94,26 @@ void ChecksumTable::fill_slot(CacheSlot& slot, uint64_t block_index, const Block
   region.changes.apply_to(first_index, parts);
 }
 
-void ChecksumTable::find_stamp(uint64_t table_row, RowChecksums& checksums) const {
+void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksums) const {
   checksums.check = RowCheck::kUnused;
-  std::optional<Stamp> stamp;
+  std::optional<WriteVersion> write_version;
   if (table_row < geometry_.log_row_count) {
     const std::lock_guard lock(mutex_);
-    stamp = log_stamps_[table_row];
+    write_version = log_write_versions_[table_row];
   } else {
     const uint64_t copy_index = (table_row - geometry_.log_row_count) / geometry_.region_row_count;
     const uint64_t row_index = (table_row - geometry_.log_row_count) % geometry_.region_row_count;
     const std::lock_guard lock(get_shard(copy_index % regions_.size()).mutex);
     const Region& region = regions_[copy_index % regions_.size()];
-    if (region.stamp.is_empty() || region.stamp.get_copy() != copy_index / regions_.size() ||
+    if (region.write_version.is_empty() || region.write_version.get_copy() != copy_index / regions_.size() ||
         std::ranges::count(region.discarded_rows, row_index) != 0) {
       return;
     }
-    stamp = region.stamp;
+    write_version = region.write_version;
   }
-  if (!stamp) return;
-  checksums.check = RowCheck::kStamp;
-  checksums.stamp = *stamp;
+  if (!write_version) return;
+  checksums.check = RowCheck::kWriteVersion;
+  checksums.write_version = *write_version;
 }
 
 std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
@@ -121,7 +122,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   checksums.is_unconverted = false;
   if (!exists()) return std::nullopt;
   if (const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, row)) {
-    find_stamp(*table_row, checksums);
+    find_write_version(*table_row, checksums);
     return std::nullopt;
   }
   const uint64_t block_index = row / geometry_.block_row_count;
@@ -148,16 +149,17 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   CacheSlot* const slot = find_slot(block_index);
   if (slot == nullptr || slot->block_index != block_index) {
     const Block* stored = &Block::get_zero_block();
-    if (!region.stamp.is_empty()) {
+    if (!region.write_version.is_empty()) {
       const auto block = blocks.find(block_index);
-      if (block == blocks.end() || block->second.stamp != region.stamp) return get_block_id(block_index, region.stamp);
+      if (block == blocks.end() || block->second.write_version != region.write_version)
+        return get_block_id(block_index, region.write_version);
       stored = &block->second.block;
     }
     if (slot == nullptr || !*stored || !should_fill_slot(*slot, block_index)) {
       for (const uint32_t position : positions& layout_.get_data_positions()) {
         std::optional<uint32_t> entry = region.changes.find_entry(get_index({row, position}));
         if (!entry && region.frozen_changes) entry = region.frozen_changes->find_entry(get_index({row, position}));
-        if (!entry && *stored) entry = get_stamped_payload<uint32_t>(*stored)[first_entry + position];
+        if (!entry && *stored) entry = get_block_payload<uint32_t>(*stored)[first_entry + position];
         checksums.entries[position] = entry.value_or(kLostEntry);
       }
       is_row_uncovered |= !*stored;
@@ -177,7 +179,7 @@ void ChecksumTable::prefetch_region(uint64_t row) const {
                               ? (*table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size()
                               : row / region_span_;
   __builtin_prefetch(&get_shard(region), 1);
-  __builtin_prefetch(&regions_[region].stamp);
+  __builtin_prefetch(&regions_[region].write_version);
   if (table_row) return;
   __builtin_prefetch(&regions_[region].changes);
   __builtin_prefetch(&regions_[region].frozen_changes);
@@ -254,8 +256,8 @@ void ChecksumTable::load_record(const LogRecord& record, uint64_t region_index) 
     insert_loaded_entries(region);
     const uint32_t begin = get_index({record.get_rows().begin, 0});
     region.changes.add_older_cleared_range(begin, begin + record.get_rows().get_count() * layout_.data_count);
-  } else if (!std::exchange(region.is_stamp_loaded, true)) {
-    region.stamp = record.get_stamp();
+  } else if (!std::exchange(region.is_write_version_loaded, true)) {
+    region.write_version = record.get_write_version();
   }
 }
 
@@ -264,14 +266,14 @@ void ChecksumTable::finish_load(bool is_complete) {
   is_loading_ = false;
 }
 
-void ChecksumTable::set_log_stamp(uint64_t sequence, std::optional<Stamp> stamp) {
+void ChecksumTable::set_log_write_version(uint64_t sequence, std::optional<WriteVersion> write_version) {
   const std::lock_guard lock(mutex_);
-  log_stamps_[sequence % log_stamps_.size()] = stamp;
+  log_write_versions_[sequence % log_write_versions_.size()] = write_version;
 }
 
-Stamp ChecksumTable::get_region_stamp(uint64_t region) const {
+WriteVersion ChecksumTable::get_region_write_version(uint64_t region) const {
   const std::lock_guard lock(get_shard(region).mutex);
-  return regions_[region].stamp;
+  return regions_[region].write_version;
 }
 
 std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(uint64_t region_index,
@@ -280,7 +282,7 @@ std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(
   const std::lock_guard lock(get_shard(region_index).mutex);
   ECVOL_CHECK(region.frozen_changes == nullptr);
   insert_loaded_entries(region);
-  if (region.stamp.is_empty()) region.changes.forget_cleared_ranges();
+  if (region.write_version.is_empty()) region.changes.forget_cleared_ranges();
   if (!region.discarded_rows.empty() || region.changes.has_cleared_ranges() ||
       region.changes.get_entries().size() > max_count) {
     region.frozen_changes = std::make_unique<RegionChanges>(std::exchange(region.changes, {}));
@@ -309,10 +311,10 @@ void ChecksumTable::apply_frozen_changes(uint64_t region, std::span<const Block>
   regions_[region].frozen_changes->apply_to(0, parts);
 }
 
-void ChecksumTable::finish_merge(uint64_t region, Stamp stamp) {
+void ChecksumTable::finish_merge(uint64_t region, WriteVersion write_version) {
   std::unique_ptr<RegionChanges> merged_changes;
   const std::lock_guard lock(get_shard(region).mutex);
-  regions_[region].stamp = stamp;
+  regions_[region].write_version = write_version;
   regions_[region].discarded_rows.clear();
   merged_changes = std::move(regions_[region].frozen_changes);
 }
@@ -371,22 +373,22 @@ void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
 
 bool ChecksumTable::may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const {
   return exists() && was_damaged_earlier_ && uncovered_end_ != 0 && geometry_.find_table_row(layout_, location.row) &&
-         (is_all_zero({block, kBlockSize}) || verify_stamp(location, block));
+         (is_all_zero({block, kBlockSize}) || verify_write_version(location, block));
 }
 
 void ChecksumTable::discard_table_row(uint64_t row) {
   const uint64_t table_row = geometry_.find_table_row(layout_, row).value();
   RowChecksums checksums;
-  find_stamp(table_row, checksums);
+  find_write_version(table_row, checksums);
   if (checksums.check == RowCheck::kUnused) return;
   record_damage();
   if (table_row < geometry_.log_row_count) {
-    set_log_stamp(table_row, std::nullopt);
+    set_log_write_version(table_row, std::nullopt);
   } else {
     const uint64_t region = (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
 
     const std::lock_guard lock(get_shard(region).mutex);
-    if (regions_[region].stamp == checksums.stamp)
+    if (regions_[region].write_version == checksums.write_version)
       regions_[region].discarded_rows.push_back((table_row - geometry_.log_row_count) % geometry_.region_row_count);
   }
   ++discard_count_;

@@ -1,4 +1,4 @@
-// The checksum table as the controller knows it: each region's stamp and changes, and a cache of its blocks.
+// The checksum table as the controller knows it: each region's write version and changes, and a cache of its blocks.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,13 +17,13 @@ namespace ecvol {
 // A block of a region's current copy.
 struct TableBlockId {
   uint64_t index = 0;  // Counted over all regions.
-  Stamp stamp;
+  WriteVersion write_version;
   BlockLocation location;
 };
 
 // The table blocks that one reader has read, by index. A null block is unreadable.
 struct TableBlock {
-  Stamp stamp;
+  WriteVersion write_version;
   Block block;
 };
 using TableBlocks = absl::flat_hash_map<uint64_t, TableBlock>;
@@ -61,8 +61,8 @@ class ChecksumTable {
   // Without `is_complete` any entry may be outdated.
   void finish_load(bool is_complete);
 
-  // The log. A row without a stamp is unused.
-  void set_log_stamp(uint64_t sequence, std::optional<Stamp> stamp);
+  // The log. A row without a write version is unused.
+  void set_log_write_version(uint64_t sequence, std::optional<WriteVersion> write_version);
   // The log relies on a discarded row until a pass that started later has ended. A restart before that has to
   // recompute the row's checksums again.
   uint64_t get_discard_count() const { return discard_count_.load(); }
@@ -71,15 +71,15 @@ class ChecksumTable {
   void finish_discards(uint64_t discard_count) { replaced_discard_count_ = discard_count; }
 
   // Merging, by one task.
-  Stamp get_region_stamp(uint64_t region) const;
+  WriteVersion get_region_write_version(uint64_t region) const;
   // Returns the locations of the region's changes if there are at most `max_count` and they can be logged again.
   // Otherwise it sets the changes aside for a merge.
   std::optional<std::vector<BlockLocation>> list_or_freeze_changes(uint64_t region, size_t max_count);
   std::optional<uint32_t> find_unfrozen_entry(BlockLocation location) const;
   // `blocks` are all those of the region, and are not shared.
   void apply_frozen_changes(uint64_t region, std::span<const Block> blocks) const;
-  void finish_merge(uint64_t region, Stamp stamp);
-  TableBlockId get_block_id(uint64_t block_index, Stamp stamp) const;
+  void finish_merge(uint64_t region, WriteVersion write_version);
+  TableBlockId get_block_id(uint64_t block_index, WriteVersion write_version) const;
 
   // Rows without entries.
   struct Coverage {
@@ -95,7 +95,7 @@ class ChecksumTable {
   // An unused row of the table may no longer be zero, or a row of the log no longer valid.
   void record_damage() { was_damaged_ = true; }
   // Gives up a row of the table or the log that cannot be decoded, which makes it unused. The blocks of a region that
-  // still have its stamp stay in use, until the next merge has copied their entries.
+  // still have its write version stay in use, until the next merge has copied their entries.
   void discard_table_row(uint64_t row);
 
   // Rows that may have CRC entries. The range ends with the array.
@@ -114,8 +114,8 @@ class ChecksumTable {
 
  private:
   struct Region {
-    Stamp stamp;
-    bool is_stamp_loaded = false;
+    WriteVersion write_version;
+    bool is_write_version_loaded = false;
     std::vector<uint8_t> discarded_rows;  // Indexes in the current copy.
     // The log's entries as (index, entry), the newest first, until the region is first used. Appending costs the load a
     // tenth of an insertion. Only the region's loading thread uses them during the load, and without the lock.
@@ -153,7 +153,7 @@ class ChecksumTable {
   bool is_uncovered(uint64_t row) const;
   // `mutex_` is held.
   void update_uncovered_bounds();
-  void find_stamp(uint64_t table_row, RowChecksums& checksums) const;
+  void find_write_version(uint64_t table_row, RowChecksums& checksums) const;
 
   const Layout& layout_;
   const KeyedHash& hash_;
@@ -173,7 +173,7 @@ class ChecksumTable {
   std::atomic<uint64_t> unconverted_row_count_ = 0;
 
   mutable std::mutex mutex_;  // For what follows. The atomics are read without it.
-  std::vector<std::optional<Stamp>> log_stamps_;
+  std::vector<std::optional<WriteVersion>> log_write_versions_;
   std::atomic<uint64_t> discard_count_ = 0;
   std::atomic<uint64_t> replaced_discard_count_ = 0;
   std::vector<RowRange> uncovered_ranges_;  // In ascending order, and within the next two.

@@ -18,22 +18,16 @@ std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, 
                                  const RowEvidence& evidence, const CodewordBuffers& outputs) {
   if (evidence.available.get_count() < layout.data_count) return std::nullopt;
   const BitMask verified = (evidence.available & layout.get_data_positions()) - evidence.lost;
-  const BitMask candidates = evidence.available - verified;
-  std::array<bool, kMaxMemberCount> choices{};
-  const auto is_chosen = std::span(choices).first(candidates.get_count());
-  std::ranges::fill(is_chosen.first(layout.data_count - verified.get_count()), true);
   const RowEvidence decoded{.row = evidence.row, .blocks = outputs, .lost = evidence.lost};
-  do {
-    BitMask sources = verified;
-    auto choice = is_chosen.begin();
-    for (const uint32_t position : candidates) {
-      if (*choice++) sources.insert(position);
-    }
+  std::optional<BitMask> result;
+  visit_subsets(evidence.available - verified, layout.data_count - verified.get_count(), [&](BitMask subset) {
+    const BitMask sources = verified | subset;
     const BitMask targets = layout.get_all_members() - sources;
     code.compute_positions(kBlockSize, sources, evidence.blocks, targets, outputs);
-    if (find_corrupt_blocks(layout, checksums, decoded, targets).is_empty()) return sources;
-  } while (std::ranges::prev_permutation(is_chosen).found);
-  return std::nullopt;
+    if (find_corrupt_blocks(layout, checksums, decoded, targets).is_empty()) result = sources;
+    return !result;
+  });
+  return result;
 }
 
 BitMask find_unconfirmed_blocks(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,

@@ -37,4 +37,20 @@ BitMask find_unconfirmed_blocks(const Layout& layout, const ErasureCode& code, c
 // The available blocks outside `sources` that differ from `outputs`.
 BitMask find_differing_blocks(const RowEvidence& evidence, BitMask sources, const CodewordBuffers& outputs);
 
+// Calls `visit` with each subset of `count` positions, the lowest first, until it returns false.
+void visit_subsets(BitMask positions, uint32_t count, const auto& visit) {
+  if (positions.get_count() < count) return;
+  std::array<bool, kMaxMemberCount> choices{};
+  const auto is_chosen = std::span(choices).first(positions.get_count());
+  std::ranges::fill(is_chosen.first(count), true);
+  BitMask subset;
+  do {
+    subset = {};
+    auto choice = is_chosen.begin();
+    for (const uint32_t position : positions) {
+      if (*choice++) subset.insert(position);
+    }
+  } while (visit(subset) && std::ranges::prev_permutation(is_chosen).found);
+}
+
 }  // namespace ecvol

@@ -10,22 +10,6 @@ bool are_blocks_equal(const uint8_t* first, const uint8_t* second) {
   return first == second || std::memcmp(first, second, kBlockSize) == 0;
 }
 
-// Calls `visit` with each subset of `count` positions, the lowest first, until it returns false.
-void visit_subsets(BitMask positions, uint32_t count, const auto& visit) {
-  if (positions.get_count() < count) return;
-  std::array<bool, kMaxMemberCount> choices{};
-  const auto is_chosen = std::span(choices).first(positions.get_count());
-  std::ranges::fill(is_chosen.first(count), true);
-  BitMask subset;
-  do {
-    subset = {};
-    auto choice = is_chosen.begin();
-    for (const uint32_t position : positions) {
-      if (*choice++) subset.insert(position);
-    }
-  } while (visit(subset) && std::ranges::prev_permutation(is_chosen).found);
-}
-
 class RowVerifier {
  public:
   RowVerifier(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums, const RowEvidence& evidence)
@@ -166,7 +150,7 @@ class RowVerifier {
     const uint32_t missing_count = layout_.data_count - fixed.get_count();
     // A later term may use a discarded row of the table again. It excuses zeros there, but would distrust a member for
     // a block that was decoded from a placeholder (K5).
-    const bool is_table_row = checksums_.check == RowCheck::kStamp || checksums_.check == RowCheck::kUnused;
+    const bool is_table_row = checksums_.check == RowCheck::kWriteVersion || checksums_.check == RowCheck::kUnused;
     if (is_table_row && valid.get_count() < missing_count) valid = valid & data_;
     const uint32_t chosen_count = std::min(missing_count, valid.get_count());
     verdict_.placeholders = (data_ - fixed - valid).take_lowest(missing_count - chosen_count);

@@ -61,7 +61,7 @@ ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
 }
 
 std::vector<LogRecord> ChecksumLog::list_step_records(const MergeStep& step) const {
-  std::vector<LogRecord> records = step.region_stamps;
+  std::vector<LogRecord> records = step.region_write_versions;
   for (const BlockLocation location : step.locations)
     records.push_back(LogRecord::make_entry(location, array_.checksums.find_unfrozen_entry(location).value()));
   ECVOL_CHECK(records.size() <= geometry_.get_step_log_row_count(layout_) * row_record_count_);
@@ -136,8 +136,8 @@ Task<bool> ChecksumLog::try_start_write() {
 
 void ChecksumLog::advance_record(const Write& write) {
   for (; record_.log_head < write.end_sequence; ++record_.log_head)
-    array_.checksums.set_log_stamp(record_.log_head,
-                                   Stamp{static_cast<uint32_t>(array_.context.term), record_.log_head});
+    array_.checksums.set_log_write_version(record_.log_head,
+                                           WriteVersion{static_cast<uint32_t>(array_.context.term), record_.log_head});
   if (write.step_start_sequence) record_.advance_merge(layout_, *write.step_start_sequence);
   record_ = add_coverage(std::move(record_));
   ECVOL_CHECK(record_.is_valid(layout_), record_.log_tail, record_.log_head, record_.next_region);
@@ -162,7 +162,7 @@ Task<> ChecksumLog::commit_writes() {
     committed_head_ = record_.log_head;
     is_damage_committed_ = record_.was_damaged;
     for (uint64_t sequence = previous_tail; sequence < record_.log_tail; ++sequence)
-      array_.checksums.set_log_stamp(sequence, std::nullopt);
+      array_.checksums.set_log_write_version(sequence, std::nullopt);
     for (; write_count > 0; --write_count, writes_.pop_front())
       committed_step_count_ += writes_.front().step_start_sequence ? 1 : 0;
     array_.checksum_queue.changed.notify_all();

@@ -10,7 +10,7 @@ namespace ecvol {
 
 // What one step of the merge adds to the log.
 struct MergeStep {
-  std::vector<LogRecord> region_stamps;
+  std::vector<LogRecord> region_write_versions;
   // Logged with the entries that they have when they get their position in the log, so that none hides a newer one.
   std::vector<BlockLocation> locations;
 };

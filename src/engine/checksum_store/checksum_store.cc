@@ -81,7 +81,7 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
   if (!context_.scope.is_stopped()) {
     array_.checksums.finish_load(is_complete);
     array_.checksums_loaded.notify_all();
-    // After damage, a region without a stamp may have been written.
+    // After damage, a region without a write version may have been written.
     if (!array_.checksums.get_coverage().was_damaged) merger_->mark_unwritten_extents_free();
     if (!was_stopped_cleanly) co_await zero_rows(merger_->list_step_rows(), *zero_writes);
     is_loaded_ = true;

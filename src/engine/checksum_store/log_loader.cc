@@ -14,7 +14,7 @@ constexpr uint64_t kChunkRowCount = 32;
 // One thread applies this many adjacent regions, because they share cache lines.
 constexpr uint64_t kAdjacentRegionCount = 8;
 
-constexpr uint64_t kStampSearchRegionCount = 256;
+constexpr uint64_t kWriteVersionSearchRegionCount = 256;
 
 // Some consecutive rows' records, the newest first, by the thread that applies them.
 using Chunk = std::vector<std::vector<LogRecord>>;
@@ -42,7 +42,7 @@ class LogLoader {
         applications.spawn_on(channels_[thread]->get_executor(), apply_chunks(chunks, thread));
       co_await applications.join();
     }
-    if (!is_complete_) co_await find_lost_stamps();
+    if (!is_complete_) co_await find_lost_write_versions();
     co_return is_complete_.load();
   }
 
@@ -80,7 +80,7 @@ class LogLoader {
         continue;
       }
       for (uint32_t position = layout_.data_count; position-- > 0;) {
-        for (const LogRecord& record : get_stamped_payload<LogRecord>(row.blocks[position]) | std::views::reverse) {
+        for (const LogRecord& record : get_block_payload<LogRecord>(row.blocks[position]) | std::views::reverse) {
           if (record.get_kind() == LogRecord::Kind::kPadding) continue;
           if (array_.checksums.is_record_valid(record)) {
             chunk[record.get_region(region_span) / kAdjacentRegionCount % chunk.size()].push_back(record);
@@ -93,30 +93,32 @@ class LogLoader {
     co_return true;
   }
 
-  // Gives each region without a stamp that of its newer copy, whose entries then serve as hints (K7).
-  Task<> find_lost_stamps() {
+  // Gives each region without a write version that of its newer copy, whose entries then serve as hints (K7).
+  Task<> find_lost_write_versions() {
     const uint64_t region_count = geometry_.get_region_count(layout_);
     for (uint64_t region = 0; region < region_count && !array_.context.scope.is_stopped();) {
       std::vector<uint64_t> regions;
       std::vector<RowRead> rows;
-      for (; region < region_count && regions.size() < kStampSearchRegionCount; ++region) {
-        if (!array_.checksums.get_region_stamp(region).is_empty()) continue;
+      for (; region < region_count && regions.size() < kWriteVersionSearchRegionCount; ++region) {
+        if (!array_.checksums.get_region_write_version(region).is_empty()) continue;
         regions.push_back(region);
-        for (const uint32_t copy : {0, 1}) rows.push_back(make_stamp_read(region, copy));
+        for (const uint32_t copy : {0, 1}) rows.push_back(make_write_version_read(region, copy));
       }
       rows = co_await read_rows(array_, *channels_.front(), std::move(rows),
                                 {.deadline = array_.context.get_io_deadline()});
       std::vector<LogRecord> records;
       for (size_t index = 0; index < regions.size(); ++index) {
-        const Stamp stamp = std::max(find_newest_stamp(rows[2 * index]), find_newest_stamp(rows[2 * index + 1]));
-        if (!stamp.is_empty()) records.push_back(LogRecord::make_region_stamp(regions[index], stamp));
+        const WriteVersion write_version =
+            std::max(find_newest_write_version(rows[2 * index]), find_newest_write_version(rows[2 * index + 1]));
+        if (!write_version.is_empty())
+          records.push_back(LogRecord::make_region_write_version(regions[index], write_version));
       }
       array_.checksums.load_records(records);
     }
   }
 
   // Two blocks of the copy's last row, which a merge writes last.
-  RowRead make_stamp_read(uint64_t region, uint32_t copy) const {
+  RowRead make_write_version_read(uint64_t region, uint32_t copy) const {
     RowRead row;
     row.row = geometry_.get_array_row(
         layout_, geometry_.get_copy_table_row(layout_, region, copy) + geometry_.region_row_count - 1);
@@ -126,15 +128,17 @@ class LogLoader {
     return row;
   }
 
-  Stamp find_newest_stamp(const RowRead& row) const {
-    Stamp stamp;
+  WriteVersion find_newest_write_version(const RowRead& row) const {
+    WriteVersion write_version;
     for (const uint32_t position : row.present & layout_.get_data_positions())
-      stamp = std::max(stamp, verify_stamp({row.row, position}, row.blocks[position].data()).value_or(Stamp{}));
-    return stamp;
+      write_version =
+          std::max(write_version,
+                   verify_write_version({row.row, position}, row.blocks[position].data()).value_or(WriteVersion{}));
+    return write_version;
   }
 
   // No window runs during the load, so the loader itself reads the blocks again without which a row is undecodable.
-  // Their stamps reveal the wrong ones. Only the blocks that have `required_mark` become valid.
+  // Their write versions reveal the wrong ones. Only the blocks that have `required_mark` become valid.
   void remove_repairable_marks(uint64_t row, RowMark required_mark) {
     const BitMask invalid_members = array_.validity.get_invalid_members(row);
     if ((array_.sessions.get_connected_members() - invalid_members).get_count() >= layout_.data_count) return;
@@ -159,11 +163,11 @@ class LogLoader {
   // The row's term is not recorded, but fewer than k of its blocks can be stale, so the highest one is right. Returns
   // whether all blocks have it.
   bool record_term(uint64_t sequence, const RowRead& row) {
-    std::set<Stamp> stamps;
+    std::set<WriteVersion> write_versions;
     for (const uint32_t position : row.present & layout_.get_data_positions())
-      stamps.insert(read_stamp(row.blocks[position].data()));
-    array_.checksums.set_log_stamp(sequence, *stamps.rbegin());
-    return stamps.size() == 1;
+      write_versions.insert(read_write_version(row.blocks[position].data()));
+    array_.checksums.set_log_write_version(sequence, *write_versions.rbegin());
+    return write_versions.size() == 1;
   }
 
   Task<> apply_chunks(const std::vector<Chunk>& chunks, size_t thread) {

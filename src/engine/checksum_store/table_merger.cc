@@ -12,8 +12,8 @@ constexpr uint64_t kMergedChangesPerBlock = 2;
 // The merge visits one more region at a time for each step that it is behind.
 constexpr uint64_t kMaxConcurrentMergeCount = 16;
 
-uint32_t get_next_copy(Stamp stamp) {
-  return stamp.is_empty() ? 0 : 1 - stamp.get_copy();
+uint32_t get_next_copy(WriteVersion write_version) {
+  return write_version.is_empty() ? 0 : 1 - write_version.get_copy();
 }
 
 std::vector<SessionId> list_session_ids(const Array& array) {
@@ -51,10 +51,10 @@ std::vector<uint64_t> TableMerger::list_step_rows() const {
   uint64_t region = log_.get_record().next_region;
   for (uint64_t step = 0; step < geometry_.get_concurrent_step_count(layout_); ++step) {
     for (const uint64_t end = get_step_end(region); region < end; ++region) {
-      // An empty stamp may have been lost with the log, and then either copy may have been in flight.
-      const Stamp stamp = table_.get_region_stamp(region);
+      // An empty write version may have been lost with the log, and then either copy may have been in flight.
+      const WriteVersion write_version = table_.get_region_write_version(region);
       for (const uint32_t copy : {0, 1}) {
-        if (stamp.is_empty() || copy != stamp.get_copy())
+        if (write_version.is_empty() || copy != write_version.get_copy())
           std::ranges::copy(list_copy_rows(region, copy), std::back_inserter(rows));
       }
     }
@@ -78,7 +78,7 @@ void TableMerger::mark_unwritten_extents_free() {
                             ExtentState::kFree);
   }
   for (uint64_t region = 0; region < geometry_.get_region_count(layout_); ++region) {
-    if (!table_.get_region_stamp(region).is_empty()) mark_region_allocated(region);
+    if (!table_.get_region_write_version(region).is_empty()) mark_region_allocated(region);
   }
 }
 
@@ -123,16 +123,18 @@ Task<> TableMerger::visit_regions(Step& step) {
                                              kMergedChangesPerBlock * geometry_.get_region_block_count(layout_));
   while (step.next_region < step.end_region && !array_.context.scope.is_stopped()) {
     const uint64_t region = step.next_region++;
-    Stamp stamp = table_.get_region_stamp(region);
+    WriteVersion write_version = table_.get_region_write_version(region);
     if (const auto locations = table_.list_or_freeze_changes(region, max_relogged_count)) {
       std::ranges::copy(*locations, std::back_inserter(step.records.locations));
     } else {
       RegionMerge& merge = step.merges.emplace_back(array_, region);
-      merge.stamp = stamp = {static_cast<uint32_t>(array_.context.term), 2 * ++merge_count_ + get_next_copy(stamp)};
+      merge.write_version = write_version = {static_cast<uint32_t>(array_.context.term),
+                                             2 * ++merge_count_ + get_next_copy(write_version)};
       Channels& channels = *channels_[merge_count_ % channels_.size()];
       co_await run_on(channels.get_executor(), merge_region(channels, merge));
     }
-    if (!stamp.is_empty()) step.records.region_stamps.push_back(LogRecord::make_region_stamp(region, stamp));
+    if (!write_version.is_empty())
+      step.records.region_write_versions.push_back(LogRecord::make_region_write_version(region, write_version));
   }
 }
 
@@ -143,7 +145,7 @@ Task<> TableMerger::commit_step(std::unique_ptr<Step> step, std::optional<uint64
   if (!co_await log_.commit_step(std::move(step->records))) co_return;
   array_.context.counters.merged_regions.add(step->merges.size());
   for (; !step->merges.empty(); step->merges.pop_front()) {
-    table_.finish_merge(step->merges.front().region, step->merges.front().stamp);
+    table_.finish_merge(step->merges.front().region, step->merges.front().write_version);
     co_await yield_execution();
   }
   if (discard_count) table_.finish_discards(*discard_count);
@@ -172,10 +174,10 @@ Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
   const Context& context = array_.context;
   const uint64_t block_count = geometry_.get_region_block_count(layout_);
   const size_t block_entry_count = geometry_.block_row_count * layout_.data_count;
-  const Stamp old_stamp = table_.get_region_stamp(region);
+  const WriteVersion old_write_version = table_.get_region_write_version(region);
   std::vector<TableBlockId> ids;
-  while (!old_stamp.is_empty() && ids.size() < block_count)
-    ids.push_back(table_.get_block_id(region * block_count + ids.size(), old_stamp));
+  while (!old_write_version.is_empty() && ids.size() < block_count)
+    ids.push_back(table_.get_block_id(region * block_count + ids.size(), old_write_version));
   TableBlocks blocks;
   if (!co_await read_old_blocks(channels, ids, blocks)) co_return;
 
@@ -196,11 +198,11 @@ Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
   table_.apply_frozen_changes(region, new_blocks);
 
   std::vector<RowUpdate> updates;
-  for (const uint64_t row : list_copy_rows(region, merge.stamp.get_copy())) {
+  for (const uint64_t row : list_copy_rows(region, merge.write_version.get_copy())) {
     // A disk may share this thread's CPU.
     co_await yield_execution();
     const auto row_blocks = std::span(new_blocks).subspan(updates.size() * layout_.data_count, layout_.data_count);
-    updates.push_back(complete_table_row(context, row, merge.stamp, row_blocks));
+    updates.push_back(complete_table_row(context, row, merge.write_version, row_blocks));
   }
   if (context.scope.is_stopped()) co_return;
   mark_region_allocated(region);

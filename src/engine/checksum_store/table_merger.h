@@ -25,7 +25,7 @@ class TableMerger {
   struct RegionMerge {
     RegionMerge(Array& array, uint64_t region_index) : region(region_index), writes(array) {}
     const uint64_t region;
-    Stamp stamp;  // Of the new copy.
+    WriteVersion write_version;  // Of the new copy.
     TableWrites writes;
   };
   struct Step {

@@ -7,7 +7,8 @@ namespace {
 constexpr Duration kFencePollInterval = 2ms;
 }  // namespace
 
-RowUpdate complete_table_row(const Context& context, uint64_t row, Stamp stamp, std::span<Block> data_blocks) {
+RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion write_version,
+                             std::span<Block> data_blocks) {
   const Layout& layout = context.layout;
   ECVOL_CHECK(data_blocks.size() == layout.data_count);
   RowUpdate update{.row = row};
@@ -15,7 +16,7 @@ RowUpdate complete_table_row(const Context& context, uint64_t row, Stamp stamp, 
   CodewordBuffers buffers;
   for (const uint32_t position : layout.get_all_members()) {
     const bool is_data = position < layout.data_count;
-    if (is_data) write_block_header({row, position}, stamp, data_blocks[position].data());
+    if (is_data) write_block_header({row, position}, write_version, data_blocks[position].data());
     update.blocks.push_back({position, is_data ? std::move(data_blocks[position]) : Block::allocate()});
     buffers[position] = update.blocks.back().block.data();
   }
@@ -24,7 +25,7 @@ RowUpdate complete_table_row(const Context& context, uint64_t row, Stamp stamp, 
   return update;
 }
 
-RowUpdate encode_table_row(const Context& context, uint64_t row, Stamp stamp, Bytes payload,
+RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion write_version, Bytes payload,
                            size_t block_payload_size) {
   ECVOL_CHECK(block_payload_size <= kBlockSize - kChecksumHeaderSize);
   std::vector<Block> blocks(context.layout.data_count);
@@ -34,7 +35,7 @@ RowUpdate encode_table_row(const Context& context, uint64_t row, Stamp stamp, By
     block = Block::allocate();
     std::fill(std::ranges::copy(part, block.data() + kChecksumHeaderSize).out, block.data() + kBlockSize, 0);
   }
-  return complete_table_row(context, row, stamp, blocks);
+  return complete_table_row(context, row, write_version, blocks);
 }
 
 RowUpdate make_zero_row(const Layout& layout, uint64_t row) {

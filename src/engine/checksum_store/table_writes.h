@@ -10,9 +10,11 @@
 namespace ecvol {
 
 // Takes the k `data_blocks`, which are not shared, writes their headers, and adds the parity.
-RowUpdate complete_table_row(const Context& context, uint64_t row, Stamp stamp, std::span<Block> data_blocks);
+RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion write_version,
+                             std::span<Block> data_blocks);
 // `payload` is divided among the row's data blocks, `block_payload_size` bytes for each, and padded with zeros.
-RowUpdate encode_table_row(const Context& context, uint64_t row, Stamp stamp, Bytes payload, size_t block_payload_size);
+RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion write_version, Bytes payload,
+                           size_t block_payload_size);
 RowUpdate make_zero_row(const Layout& layout, uint64_t row);
 
 // Belongs to one executor. Its rows are in the overlay until it is destroyed.

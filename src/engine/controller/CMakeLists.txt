@@ -1,1 +1,1 @@
-ecvol_add_library(controller ecvol_checksum_store ecvol_volume ecvol_rebuild)
+ecvol_add_library(controller ecvol_checksum_store ecvol_catalog ecvol_rebuild)

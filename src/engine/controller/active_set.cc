@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/volume/catalog_recheck.h"
+#include "engine/catalog/catalog_recheck.h"
 
 namespace ecvol {
 namespace {
@@ -237,12 +237,13 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
 
 Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
   // After a media error the catalog may need a slow member, which takes several round trips to connect and answer.
-  Status status = co_await catalog_->load(get_time() + (has_slow_members ? 10 : 2) * context_.options.absence_timeout);
+  Status status =
+      co_await catalog_->load_catalog(get_time() + (has_slow_members ? 10 : 2) * context_.options.absence_timeout);
   // The walker waits for the first attempt, which tells it the free extents. It may be what makes the catalog readable.
   context_.scope.get_tasks().spawn(start_walker());
   while (!status.ok() && !context_.scope.is_stopped()) {
     set_recovery_problem("the catalog is unreadable: " + get_message(status));
-    status = co_await catalog_->load(context_.get_io_deadline());
+    status = co_await catalog_->load_catalog(context_.get_io_deadline());
   }
   context_.scope.get_tasks().spawn(end_term_if_catalog_recovers(
       array_, lanes_.front(), [this]() -> bool { return catalog_->get_totals().is_damaged; }));

@@ -5,12 +5,12 @@
 #include <memory>
 #include <mutex>
 
+#include "engine/catalog/catalog.h"
 #include "engine/checksum_store/checksum_store.h"
 #include "engine/controller/controller.h"
 #include "engine/controller/scrub_estimate.h"
 #include "engine/journal/journal_maintenance.h"
 #include "engine/rebuild/walker.h"
-#include "engine/volume/catalog.h"
 
 namespace ecvol {
 

@@ -3,8 +3,8 @@
 
 #include "base/task_group.h"
 #include "engine/controller/offline.h"
-#include "engine/membership/assembly.h"
-#include "engine/membership/disk_usage.h"
+#include "engine/takeover/assembly.h"
+#include "engine/takeover/disk_usage.h"
 
 namespace ecvol {
 namespace {

@@ -5,7 +5,7 @@
 #include "engine/controller/offline.h"
 #include "engine/controller/status_report.h"
 #include "engine/controller/stored_checksums.h"
-#include "engine/membership/takeover.h"
+#include "engine/takeover/takeover.h"
 
 namespace ecvol {
 namespace {

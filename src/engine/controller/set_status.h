@@ -9,7 +9,7 @@
 
 #include "base/latency_histogram.h"
 #include "engine/format/options.h"
-#include "engine/membership/assembly.h"
+#include "engine/takeover/assembly.h"
 
 namespace ecvol {
 

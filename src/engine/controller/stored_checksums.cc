@@ -27,7 +27,7 @@ Task<Status> StoredChecksums::load_log(ChecksumRecord record) {
     is_complete &= !blocks->empty();
     std::vector<LogRecord> records;
     for (const Block& block : *blocks)
-      std::ranges::copy(get_stamped_payload<LogRecord>(block), std::back_inserter(records));
+      std::ranges::copy(get_block_payload<LogRecord>(block), std::back_inserter(records));
     std::erase_if(records, [](const LogRecord& entry) { return entry.get_kind() == LogRecord::Kind::kPadding; });
     is_complete &= std::erase_if(records, [&](const LogRecord& entry) { return !table_.is_record_valid(entry); }) == 0;
     std::ranges::reverse(records);
@@ -44,11 +44,11 @@ Task<Result<std::vector<Block>>> StoredChecksums::read_table_row(uint64_t row) {
   table_.find_checksums(row, {}, {}, checksums);
   RowEvidence evidence{.row = row, .blocks = *stored, .available = layout_.get_all_members()};
   const auto find_corrupt = [&] { return find_corrupt_blocks(layout_, checksums, evidence, evidence.available); };
-  if (checksums.stamp.is_empty()) {
+  if (checksums.write_version.is_empty()) {
     // A log row's term is not recorded, and a stale block has a lower one than the others.
     for (const uint32_t position : layout_.get_data_positions() - find_corrupt())
-      checksums.stamp = std::max(checksums.stamp, read_stamp(evidence.blocks[position]));
-    table_.set_log_stamp(checksums.stamp.serial, checksums.stamp);
+      checksums.write_version = std::max(checksums.write_version, read_write_version(evidence.blocks[position]));
+    table_.set_log_write_version(checksums.write_version.serial, checksums.write_version);
   }
   evidence.available = evidence.available - find_corrupt();
   std::vector<Block> blocks;
@@ -67,7 +67,7 @@ Task<Result<RowChecksums>> StoredChecksums::read_checksums(uint64_t row) {
     if (!blocks.ok()) co_return blocks.status();
     blocks_.clear();
     for (const uint32_t position : layout_.get_data_positions())
-      blocks_[id->index - id->location.position + position] = {id->stamp,
+      blocks_[id->index - id->location.position + position] = {id->write_version,
                                                                blocks->empty() ? Block() : (*blocks)[position]};
   }
   co_return checksums;

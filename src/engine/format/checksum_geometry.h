@@ -87,10 +87,6 @@ struct ChecksumGeometry {
   std::optional<uint64_t> find_table_row(const Layout& layout, uint64_t array_row) const;
 };
 
-struct StoredRowRange : RowRange {
-  static void visit_fields(auto& self, auto& archive) { archive(self.begin, self.end); }
-};
-
 // A part of the checkpoint.
 struct ChecksumRecord {
   ChecksumGeometry geometry;
@@ -98,12 +94,12 @@ struct ChecksumRecord {
   uint64_t log_head = 0;
   // By section: log_head when the merge last began that section. It is 0 or missing if that is unknown.
   std::vector<uint64_t> pass_heads = {0};
-  uint64_t next_region = 0;                          // Of the merge.
-  RowRange uncovered_rows;                           // Their entries are still to be computed.
-  std::vector<StoredRowRange> later_uncovered_rows;  // Further such ranges, in ascending order.
-  bool was_damaged = false;                          // The uncovered rows had entries, which were lost.
-  BitMask distrusted_members;          // While that is so: they have returned wrong bytes in several rows.
-  uint64_t unconverted_row_count = 0;  // The array's last rows, which may have CRC entries of format version 2.
+  uint64_t next_region = 0;                    // Of the merge.
+  RowRange uncovered_rows;                     // Their entries are still to be computed.
+  std::vector<RowRange> later_uncovered_rows;  // Further such ranges, in ascending order.
+  bool was_damaged = false;                    // The uncovered rows had entries, which were lost.
+  BitMask distrusted_members;                  // While that is so: they have returned wrong bytes in several rows.
+  uint64_t unconverted_row_count = 0;          // The array's last rows, which may have CRC entries of format version 2.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.geometry, self.log_tail, self.log_head);

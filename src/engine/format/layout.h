@@ -18,12 +18,18 @@ inline constexpr uint64_t kStateLogOffset = 2 * kSuperblockSlotSize;
 inline constexpr uint64_t kVolumeEntrySize = 256;
 inline constexpr uint64_t kExtentEntriesPerBlock = kBlockSize / sizeof(uint64_t);
 
-struct RowRange {
+// `Unit` only keeps ranges of different things from converting to each other.
+template <typename Unit>
+struct UnitRange {
   uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t get_count() const { return end - begin; }
-  bool overlaps(RowRange other) const { return begin < other.end && other.begin < end; }
+  bool overlaps(UnitRange other) const { return begin < other.end && other.begin < end; }
+  static void visit_fields(auto& self, auto& archive) { archive(self.begin, self.end); }
 };
+using RowRange = UnitRange<struct RowUnit>;
+using VolumeBlockRange = UnitRange<struct VolumeBlockUnit>;
+using VolumeExtentRange = UnitRange<struct VolumeExtentUnit>;
 
 struct ExtentRun {
   uint32_t first = 0;

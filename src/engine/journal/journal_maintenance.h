@@ -4,8 +4,8 @@
 #include <functional>
 #include <vector>
 
+#include "engine/checkpoint/checkpointer.h"
 #include "engine/journal/journal_space.h"
-#include "engine/membership/checkpointer.h"
 #include "engine/session/channels.h"
 
 namespace ecvol {

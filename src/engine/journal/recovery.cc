@@ -58,7 +58,7 @@ Task<bool> JournalRecovery::wait_for_next_session(uint32_t member, Findings& fin
 }
 
 // A disk that only lost its connection, for example to a standby's reservation, is scanned again. It may hold the last
-// copy of a record, if a witness was rolled back unnoticed.
+// copy of a record, if a complete member was rolled back unnoticed.
 Task<> JournalRecovery::record_scan(uint32_t member, Findings& findings) {
   Result<std::unique_ptr<SegmentScan>> scan;
   for (uint32_t scan_count = 1;; ++scan_count) {
@@ -69,7 +69,7 @@ Task<> JournalRecovery::record_scan(uint32_t member, Findings& findings) {
   findings.finished_members.insert(member);
   if (scan.ok()) {
     if (!(*scan)->has_media_errors() && !findings.members_with_lost_fragments.contains(member))
-      findings.witnesses.insert(member);
+      findings.complete_members.insert(member);
     findings.scans[member] = *std::move(scan);
   }
   findings.progressed.notify_all();
@@ -81,7 +81,8 @@ Task<> JournalRecovery::wait_for_scans(Findings& findings) {
   const TimePoint start_time = get_time();
   const auto is_finished = [&] { return findings.finished_members == layout.get_all_members(); };
   co_await findings.progressed.wait_until([&] {
-    return is_finished() || (findings.witnesses - sessions_.avoided_members.load()).get_count() >= layout.data_count;
+    return is_finished() ||
+           (findings.complete_members - sessions_.avoided_members.load()).get_count() >= layout.data_count;
   });
   const Duration scan_duration = get_time() - start_time;
   const Duration absence_timeout = context_.options.absence_timeout;

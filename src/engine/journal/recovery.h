@@ -44,7 +44,7 @@ class JournalRecovery {
     bool is_timed_out = false;                 // No scan starts again.
     BitMask finished_members;
     std::vector<std::unique_ptr<SegmentScan>> scans;  // By member. Null unless the scan succeeded.
-    BitMask witnesses;                                // Showed every fragment that they were sent.
+    BitMask complete_members;                         // Showed every fragment that they were sent.
     Notifier progressed;
     FoundRecords records;
   };

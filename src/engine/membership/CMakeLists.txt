@@ -1,1 +1,1 @@
-ecvol_add_library(membership ecvol_session)
+ecvol_add_library(membership ecvol_takeover)

@@ -1,8 +1,8 @@
 #include "engine/membership/disk_claim.h"
 
 #include "base/units.h"
-#include "engine/membership/disk_usage.h"
 #include "engine/membership/shared_drive.h"
+#include "engine/takeover/disk_usage.h"
 
 namespace ecvol {
 namespace {

@@ -92,7 +92,7 @@ void MemberCopier::update_copy(bool may_switch) {
   const bool has_more_rows = sessions_.has_excess_loss() && table_.state.slots[member].is_out_of_sync &&
                              validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count() &&
                              validity_.count_current_rows(incoming_slot_) > validity_.count_current_rows(member);
-  if (!is_complete && !has_more_rows && !table_.is_given_up(member)) return;
+  if (!is_complete && !has_more_rows && !table_.is_replaceable(member)) return;
   const bool is_drained = table_.journals.try_retire_member(member);
   if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
     // The target may disconnect meanwhile, and must not hold the tails then.
@@ -124,7 +124,7 @@ void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   record.address = copy.address;
   record.confirmed = copy.confirmed;
   record.is_offline = false;
-  MemberTable::Slot& slot = table_.slots[member];
+  MemberTable::SlotEntry& slot = table_.slots[member];
   if (has_lost_fragments) {
     record.has_lost_fragments = true;
     slot.lost_fragment_heads = table_.journals.get_heads();

@@ -77,7 +77,7 @@ bool MemberTable::has_absence_expired(uint32_t slot, Duration timeout) const {
          sessions.has_quorum() && slots[slot].absence_timer.get_absence() >= timeout;
 }
 
-bool MemberTable::is_given_up(uint32_t member) const {
+bool MemberTable::is_replaceable(uint32_t member) const {
   return state.slots[member].is_out_of_sync && check_failure_budget(member).ok() &&
          has_absence_expired(member, context.options.spare_timeout);
 }

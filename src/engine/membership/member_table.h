@@ -1,11 +1,11 @@
 // The state that the parts of the membership share, and the steps that change it.
 #pragma once
 
+#include "engine/checkpoint/checkpointer.h"
 #include "engine/membership/absence_timer.h"
-#include "engine/membership/checkpointer.h"
 #include "engine/membership/failure_detector.h"
 #include "engine/membership/member.h"
-#include "engine/membership/takeover.h"
+#include "engine/takeover/takeover.h"
 
 namespace ecvol {
 
@@ -32,7 +32,7 @@ struct DiskLatency {
 // Belongs to the control thread.
 class MemberTable {
  public:
-  struct Slot {
+  struct SlotEntry {
     Member member;
     AbsenceTimer absence_timer;
     DiskLatency latency;
@@ -70,7 +70,7 @@ class MemberTable {
   // Whether the slot's disk is disconnected, and its absence timer has reached `timeout`.
   bool has_absence_expired(uint32_t slot, Duration timeout) const;
   // Whether another disk may take the member over without the operator.
-  bool is_given_up(uint32_t member) const;
+  bool is_replaceable(uint32_t member) const;
 
   // Fails without a quorum, or after the I/O timeout.
   Task<Result<ChangeLock>> lock_changes();
@@ -107,7 +107,7 @@ class MemberTable {
   const Uuid set_uuid;
 
   Checkpoint state;  // The content of the next checkpoint.
-  std::vector<Slot> slots;
+  std::vector<SlotEntry> slots;
 
  private:
   void publish_out_of_sync_members();

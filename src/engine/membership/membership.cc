@@ -4,7 +4,7 @@
 
 #include "engine/membership/drive_records.h"
 #include "engine/membership/failure_monitor.h"
-#include "engine/membership/latency_monitor.h"
+#include "engine/membership/slow_disk_monitor.h"
 
 namespace ecvol {
 
@@ -148,10 +148,10 @@ void Membership::update_invalidatable_slots() {
     Member& member = table_.get_member(slot);
     if (member.get_sync_state() != SyncState::kOmittable) continue;
     const CheckpointId id{context_.term, member.get_record_sequence()};
-    const auto witness_count = std::ranges::count_if(
+    const auto current_member_count = std::ranges::count_if(
         std::span(table_.state.slots).first(layout_.get_member_count()),
         [&](const MemberRecord& record) { return !record.is_out_of_sync && record.confirmed >= id; });
-    if (witness_count < layout_.data_count && slot != layout_.get_incoming_slot()) continue;
+    if (current_member_count < layout_.data_count && slot != layout_.get_incoming_slot()) continue;
     member.set_sync_state(SyncState::kInvalidatable);
     validity_.set_invalidatable(slot);
     sessions_.changed.notify_all();

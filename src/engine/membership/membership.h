@@ -20,7 +20,7 @@ namespace ecvol {
 struct MembershipView {
   Checkpoint current;
   Checkpoint committed;
-  std::vector<MemberTable::Slot> slots;
+  std::vector<MemberTable::SlotEntry> slots;
   std::map<std::string, std::string> spare_problems;
 };
 

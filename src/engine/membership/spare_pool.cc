@@ -144,12 +144,12 @@ Task<Status> SparePool::remove_spare(std::string address) {
 
 // The target of a copy takes the member over with its progress, whereas a spare would start from zero.
 bool SparePool::needs_spare(uint32_t member) const {
-  return !table_.is_being_copied(member) && table_.is_given_up(member);
+  return !table_.is_being_copied(member) && table_.is_replaceable(member);
 }
 
 bool SparePool::needs_copy(uint32_t member) const {
   const MemberRecord& record = table_.state.slots[member];
-  const MemberTable::Slot& slot = table_.slots[member];
+  const MemberTable::SlotEntry& slot = table_.slots[member];
   if (!slot.failure_detector.get_diagnosis(record.disk_uuid) || slot.declined_copy_source == record.disk_uuid ||
       table_.has_copy() || table_.state.find_alternate(member) != nullptr || record.is_rebuilding ||
       !table_.has_session(member) || table_.sessions.has_excess_loss()) {

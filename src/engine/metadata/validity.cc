@@ -113,7 +113,7 @@ void Validity::clear_damage(uint32_t slot, RowRange range) {
 }
 
 bool Validity::try_omit(uint32_t slot, RowRange range) {
-  Slot& state = slots_[slot];
+  SlotValidity& state = slots_[slot];
   if (!state.is_omittable && state.tracking_slot == kNoSlot) return false;
   const std::lock_guard lock(mutex_);
   track_write(slot, range);
@@ -152,7 +152,7 @@ void Validity::track_codeword_change(uint64_t row) {
 
 bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
                                        std::span<const uint64_t> skipped_rows) {
-  Slot& state = slots_[slot];
+  SlotValidity& state = slots_[slot];
   const std::lock_guard lock(mutex_);
   if (state.generation != generation || state.cursor != range.begin) return false;
   change_marks(slot, RowMark::kDirty, range, false);
@@ -189,7 +189,7 @@ void Validity::suspect_member(uint32_t member, uint64_t row) {
 void Validity::set_scrub_cursor(uint64_t cursor) {
   const std::lock_guard lock(mutex_);
   scrub_cursor_ = cursor;
-  for (Slot& slot : slots_) slot.is_scrub_outdated &= cursor != 0;
+  for (SlotValidity& slot : slots_) slot.is_scrub_outdated &= cursor != 0;
 }
 
 std::vector<uint64_t> Validity::list_suspected_rows() {
@@ -230,7 +230,7 @@ void Validity::set_invalidatable(uint32_t slot) {
 }
 
 bool Validity::try_finish_sync(uint32_t slot) {
-  Slot& state = slots_[slot];
+  SlotValidity& state = slots_[slot];
   const std::lock_guard lock(mutex_);
   if (state.cursor < layout_.get_row_count() || count_marks(slot, RowMark::kDirty) != 0) return false;
   state.is_omittable = false;
@@ -239,7 +239,7 @@ bool Validity::try_finish_sync(uint32_t slot) {
 }
 
 void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
-  Slot& state = slots_[slot];
+  SlotValidity& state = slots_[slot];
   const std::lock_guard lock(mutex_);
   ++state.generation;
   state.suspected_row.reset();
@@ -263,12 +263,12 @@ void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
       mark_dirty(slot, {row, row + 1});
     change_marks(slot, RowMark::kContradicted, all_rows, false);
   }
-  Slot& first = slots_[first_slot];
-  Slot& second = slots_[second_slot];
+  SlotValidity& first = slots_[first_slot];
+  SlotValidity& second = slots_[second_slot];
   first.cursor = second.cursor.exchange(first.cursor);
   for (const RowMark mark : kDiskMarks)
     first.mark_sets[to_index(mark)] = second.mark_sets[to_index(mark)].exchange(first.mark_sets[to_index(mark)]);
-  for (Slot& tracked : slots_) {
+  for (SlotValidity& tracked : slots_) {
     if (tracked.tracking_slot == first_slot) tracked.tracking_slot = second_slot;
   }
   std::swap(first.was_distrusted, second.was_distrusted);

@@ -141,7 +141,7 @@ class Validity {
     const uint8_t log_index;
     std::vector<MarkChange> changes;
   };
-  struct alignas(64) Slot {
+  struct alignas(64) SlotValidity {
     std::atomic<uint64_t> cursor = 0;
     std::atomic<uint64_t> generation = 0;
     std::array<std::atomic<MarkSet*>, kRowMarkCount> mark_sets{};
@@ -169,7 +169,7 @@ class Validity {
 
   const Layout layout_;
   std::deque<MarkSet> mark_sets_;  // By log index, then by mark.
-  std::vector<Slot> slots_;
+  std::vector<SlotValidity> slots_;
   std::atomic<uint64_t> partly_invalid_members_ = 0;
   std::atomic<uint64_t> distrusted_members_ = 0;
   std::atomic<uint64_t> loss_count_ = 0;

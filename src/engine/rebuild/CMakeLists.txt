@@ -1,1 +1,1 @@
-ecvol_add_library(rebuild ecvol_array)
+ecvol_add_library(rebuild ecvol_array ecvol_membership)

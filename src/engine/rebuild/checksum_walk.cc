@@ -73,7 +73,7 @@ Task<bool> Walker::compute_checksums() {
     if (!co_await add_reading_window(pipeline, range)) break;
     row = range.end;
   }
-  co_await pipeline.finish();
+  co_await pipeline.finish_windows();
   if (!co_await context_.scope.wait_until(queue.changed, [&] { return *unlogged_count == 0; })) co_return false;
   if (get_next_rows(table, table.get_coverage()).get_count() == 0)
     context_.emit_event(EventSeverity::kInfo, "checksums_complete", "every block has a checksum");

@@ -79,7 +79,7 @@ Task<bool> Walker::zero_dirty_free_rows(WindowTarget target) {
     if (is_free) pipeline.add_window(std::move(fence), {}, false);
     run.begin = is_free ? range.end : run.end;
   }
-  co_await pipeline.finish();
+  co_await pipeline.finish_windows();
   co_return has_progressed;
 }
 
@@ -136,7 +136,7 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
         next_rows.empty() && validity_.count_marks(slot, RowMark::kDirty) != 0 && !advancing_slots_.contains(slot);
     pipeline.add_window(std::move(fence), std::move(rows), ends_catch_up);
   }
-  co_await pipeline.finish();
+  co_await pipeline.finish_windows();
   waiting.finish_pass(postponed_count == 0);
   co_return has_progressed;
 }
@@ -166,7 +166,7 @@ Task<bool> Walker::verify_queued_rows() {
       auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
       pipeline.add_window(std::move(fence), rows, false);
     }
-    co_await pipeline.finish();
+    co_await pipeline.finish_windows();
     for (const uint64_t row : queued_rows)
       *tickets.at(row) =
           std::ranges::binary_search(rows, row) ? VerificationState::kFinished : VerificationState::kSkipped;

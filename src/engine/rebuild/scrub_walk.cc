@@ -50,7 +50,7 @@ Task<bool> Walker::verify_suspected_rows() {
   for (const uint64_t row : rows) {
     if (!co_await add_reading_window(pipeline, {row, row + 1})) break;
   }
-  co_await pipeline.finish();
+  co_await pipeline.finish_windows();
   co_return verified_count == rows.size() && membership_.get_lost_members().is_empty();
 }
 
@@ -91,7 +91,7 @@ Task<bool> Walker::advance_scrub() {
     if (!co_await add_reading_window(pipeline, range)) break;
     row = range.end;
   }
-  co_await pipeline.finish();
+  co_await pipeline.finish_windows();
   if (is_cancelled()) co_return true;
   if (scrub.cursor < row_count) co_return scrub.cursor != first_row;
   const std::optional<uint64_t> repaired_count = co_await scrub_regions_([this] { return can_scrub(); });

@@ -194,7 +194,7 @@ Task<bool> Walker::advance_cursors(BitMask group) {
     std::vector<uint64_t> rows = is_free ? std::vector<uint64_t>() : list_rows(fence->get_range());
     pipeline.add_window(std::move(fence), std::move(rows), row == end_row);
   }
-  co_await pipeline.finish();
+  co_await pipeline.finish_windows();
   advancing_slots_ = advancing_slots_ - group;
   for (const uint32_t slot : group) {
     if (validity_.get_cursor(slot) < row_count) progress_[slot].bytes_per_second = 0;

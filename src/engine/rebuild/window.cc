@@ -133,7 +133,7 @@ void Window::handle_unknown_blocks(Row& row) {
   // So may an unreadable block. Meanwhile only what an entry can undo is done (A7).
   const bool is_loss_reversible = check == RowCheck::kEntries && can_restore_lost_blocks(row.checksums.value());
   const bool needs_irreversible_step =
-      !is_loss_reversible && (!get_new_losses().is_empty() || check == RowCheck::kStamp);
+      !is_loss_reversible && (!get_new_losses().is_empty() || check == RowCheck::kWriteVersion);
   const bool has_unreadable_block = !row.unreadable.is_empty() && check != RowCheck::kUnused;
   if (has_unreadable_block && needs_irreversible_step && job_.allowed_step < LossStep::kIrreversible) {
     result_.awaited_steps.insert(static_cast<uint32_t>(LossStep::kIrreversible));
@@ -141,19 +141,19 @@ void Window::handle_unknown_blocks(Row& row) {
   }
   const bool is_codeword_intact = has_unreadable_block && is_undecodable &&
                                   (row.marked_lost.is_empty() || array_.validity.is_codeword_intact(row.row)) &&
-                                  check != RowCheck::kStamp;
+                                  check != RowCheck::kWriteVersion;
   const bool is_expired =
       !is_loss_reversible || (!row.marked_lost.is_empty() && array_.expired_losses.contains(row.row));
   array_.validity.set_codeword_intact(row.row, is_codeword_intact);
   array_.expired_losses.set_row(row.row, is_codeword_intact && is_expired);
 
   // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
-  if (check == RowCheck::kStamp) discard_table_row(row);
+  if (check == RowCheck::kWriteVersion) discard_table_row(row);
   if (check == RowCheck::kUnused && !is_undecodable) array_.checksums.record_damage();
   if (!get_new_losses().is_empty())
     (is_undecodable ? array_.context.counters.undecodable_rows : array_.context.counters.corrupt_rows).add();
   row.has_deferred_marks = true;
-  if (check == RowCheck::kStamp || check == RowCheck::kUnused) {
+  if (check == RowCheck::kWriteVersion || check == RowCheck::kUnused) {
     invalidate_codeword(row);
     needs_checkpoint_ = true;
     row.writable = layout_.get_all_members();

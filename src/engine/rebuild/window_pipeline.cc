@@ -93,7 +93,7 @@ Task<> WindowPipeline::complete_windows() {
   }
 }
 
-Task<> WindowPipeline::finish() {
+Task<> WindowPipeline::finish_windows() {
   release_permit();
   is_closed_ = true;
   progressed_.notify_all();

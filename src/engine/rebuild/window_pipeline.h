@@ -35,7 +35,7 @@ class WindowPipeline {
   Task<bool> wait_for_serial_turn(uint64_t byte_count);
   void add_window(std::unique_ptr<RowLocks::Fence> fence, std::vector<uint64_t> rows, bool is_last);
   // Must complete before the pipeline is destroyed.
-  Task<> finish();
+  Task<> finish_windows();
 
  private:
   // For a turn that the caller has not used.

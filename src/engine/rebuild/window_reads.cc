@@ -172,7 +172,8 @@ void Window::accept_returned_blocks(Row& row) const {
   const bool is_refuted =
       array_.validity.is_codeword_intact(row.row) &&
       (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count;
-  if (row.marked_lost.is_empty() || !row.checksums || row.checksums->check == RowCheck::kStamp || is_refuted) return;
+  if (row.marked_lost.is_empty() || !row.checksums || row.checksums->check == RowCheck::kWriteVersion || is_refuted)
+    return;
   const BitMask distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
   for (const uint32_t position :
        (layout_.get_data_positions() & evidence.available & evidence.suspect) - evidence.doubtful - distrusted) {

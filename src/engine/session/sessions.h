@@ -140,7 +140,7 @@ class Sessions {
 
  private:
   enum class OutageState : uint8_t { kNone, kWaiting, kFailingFast, kJournalFull };
-  struct alignas(64) Slot {
+  struct alignas(64) SlotSession {
     std::atomic<SessionId> session_id = kNoSession;
     Session session;
     std::string end_reason;
@@ -159,7 +159,7 @@ class Sessions {
   Context& context_;
   Validity& validity_;
   mutable std::mutex mutex_;
-  std::vector<Slot> slots_;
+  std::vector<SlotSession> slots_;
   std::atomic<uint64_t> connected_slots_ = 0;
   std::atomic<OutageState> outage_state_ = OutageState::kNone;
   std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();

@@ -4,14 +4,14 @@
 
 namespace ecvol {
 
-bool ExtentMap::has_state(RowRange blocks, State state) const {
-  const RowRange extents = get_extents(blocks);
+bool ExtentMap::has_state(VolumeBlockRange blocks, State state) const {
+  const VolumeExtentRange extents = get_extents(blocks);
   return std::any_of(entries_.begin() + extents.begin, entries_.begin() + extents.end,
                      [&](const Entry& entry) { return entry.state == state; });
 }
 
-uint64_t ExtentMap::count_mapped_blocks(RowRange blocks) const {
-  const RowRange extents = get_extents(blocks);
+uint64_t ExtentMap::count_mapped_blocks(VolumeBlockRange blocks) const {
+  const VolumeExtentRange extents = get_extents(blocks);
   uint64_t block_count = 0;
   for (uint64_t index = extents.begin; index < extents.end; ++index) {
     if (get_state(index) != State::kMapped) continue;

@@ -16,15 +16,15 @@ class ExtentMap {
   void resize(uint64_t block_count) { entries_.resize(divide_rounding_up(block_count, extent_block_count_)); }
 
   // The extents that `blocks` overlap.
-  RowRange get_extents(RowRange blocks) const {
+  VolumeExtentRange get_extents(VolumeBlockRange blocks) const {
     return {blocks.begin / extent_block_count_, divide_rounding_up(blocks.end, extent_block_count_)};
   }
-  RowRange get_blocks(uint64_t volume_extent) const {
+  VolumeBlockRange get_blocks(uint64_t volume_extent) const {
     return {volume_extent * extent_block_count_, (volume_extent + 1) * extent_block_count_};
   }
   State get_state(uint64_t volume_extent) const { return entries_[volume_extent].state; }
-  bool has_state(RowRange blocks, State state) const;
-  uint64_t count_mapped_blocks(RowRange blocks) const;
+  bool has_state(VolumeBlockRange blocks, State state) const;
+  uint64_t count_mapped_blocks(VolumeBlockRange blocks) const;
   // Any other block reads as zeros.
   bool is_mapped(uint64_t block) const { return get_state(block / extent_block_count_) == State::kMapped; }
   uint64_t get_address(uint64_t block) const {

@@ -44,10 +44,10 @@ void VolumeState::track_zeroed_extents(const WriteEntry& entry) {
   if (entry.kind == WriteKind::kData && !zeroed_extents_.is_empty())
     zeroed_extents_.forget_zero_blocks(extent_map_.get_extents(entry.blocks));
   if (!entry.zeroed_blocks) return;
-  const RowRange extents = extent_map_.get_extents(entry.blocks);
+  const VolumeExtentRange extents = extent_map_.get_extents(entry.blocks);
   for (uint64_t index = extents.begin; index < extents.end; ++index) {
     if (extent_map_.get_state(index) != ExtentMap::State::kMapped) continue;
-    const RowRange extent_blocks = get_extent_blocks(index);
+    const VolumeBlockRange extent_blocks = get_extent_blocks(index);
     const uint64_t begin = std::clamp(entry.zeroed_blocks->begin, extent_blocks.begin, extent_blocks.end);
     const uint64_t end = entry.is_overwritten ? begin : std::clamp(entry.zeroed_blocks->end, begin, extent_blocks.end);
     zeroed_extents_.add_zero_blocks(index, {begin, end});
@@ -87,7 +87,7 @@ Task<> VolumeState::scan_extent(uint64_t volume_extent, TimePoint end_time) {
   std::vector<uint8_t> buffer;
   // Most extents have data in the first block that is read.
   for (uint64_t max_block_count = 1; is_unchanged() && get_time() < end_time; max_block_count = kScanBlockCount) {
-    RowRange blocks = zeroed_extents_.find_unknown_blocks(volume_extent, get_extent_blocks(volume_extent));
+    VolumeBlockRange blocks = zeroed_extents_.find_unknown_blocks(volume_extent, get_extent_blocks(volume_extent));
     if (blocks.get_count() == 0) co_return;
     blocks.end = std::min(blocks.end, blocks.begin + max_block_count);
     const uint64_t change_count = zeroed_extents_.get_change_count(volume_extent);

@@ -44,7 +44,7 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
     return make_error(ErrorCode::kInvalidArgument, "length={} exceeds max_request_size={}", length, max_length);
   }
   if (services_.is_map_complete) return {};
-  const RowRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
+  const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count() && !trimmed_blocks_.overlaps(blocks)) return {};
   return make_error(ErrorCode::kDataLoss,
                     "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset,
@@ -62,7 +62,7 @@ Task<Status> VolumeState::confirm_error(Status error) {
   co_return error;
 }
 
-Task<Status> VolumeState::wait_for_failed_writes(RowRange blocks, TimePoint deadline) {
+Task<Status> VolumeState::wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline) {
   // The write will commit when the disks return, so the old data is no answer (J8).
   const auto is_resolved = [&] {
     return std::ranges::none_of(
@@ -152,11 +152,11 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t of
   co_return runs;
 }
 
-Task<Status> VolumeState::map_extents(RowRange blocks, TimePoint deadline) {
+Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadline) {
   using State = ExtentMap::State;
   // The caller's entry keeps further releases off these extents.
   for (const State pending_state : {State::kReleasing, State::kAllocating}) {
-    const RowRange extents = extent_map_.get_extents(blocks);
+    const VolumeExtentRange extents = extent_map_.get_extents(blocks);
     for (uint64_t index = extents.begin; pending_state == State::kAllocating && index < extents.end; ++index) {
       if (extent_map_.get_state(index) == State::kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(index));
     }

@@ -31,7 +31,7 @@ struct VolumeServices {
   // Commits that a volume no longer has these extents, and starts to free them (V5).
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
   // Commits the blocks of the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
-  std::function<Task<bool>(uint32_t volume_id, RowRange blocks)> store_trim;
+  std::function<Task<bool>(uint32_t volume_id, VolumeBlockRange blocks)> store_trim;
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
@@ -54,7 +54,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Before the first request.
   void load_mapping(uint32_t volume_extent, uint32_t extent) { extent_map_.map_extent(volume_extent, extent); }
   // After load_mapping() and before the first request. Finishes a trim that an earlier controller has committed.
-  void resume_trim(RowRange blocks);
+  void resume_trim(VolumeBlockRange blocks);
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);
   Task<Status> write_bytes(uint64_t offset, Bytes data);
@@ -80,10 +80,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   };
   // A write from its arrival until it has committed or can no longer commit.
   struct WriteEntry {
-    RowRange blocks;  // Of the volume.
+    VolumeBlockRange blocks;  // Of the volume.
     WriteKind kind = WriteKind::kData;
-    std::optional<RowRange> zeroed_blocks;  // The whole blocks of a zero write that has committed.
-    bool is_overwritten = false;            // A data write overlapped it, and may have committed later.
+    std::optional<VolumeBlockRange> zeroed_blocks;  // The whole blocks of a zero write that has committed.
+    bool is_overwritten = false;                    // A data write overlapped it, and may have committed later.
     bool is_queued = false;
     bool is_failed = false;
   };
@@ -94,7 +94,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> confirm_authority(TimePoint deadline);
   // Returns `error`, unless it may rest on a size or a mapping that another controller has changed.
   Task<Status> confirm_error(Status error);
-  Task<Status> wait_for_failed_writes(RowRange blocks, TimePoint deadline);
+  Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline);
   Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline);
 
   // The write is ordered before the entry at `position`.
@@ -106,7 +106,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<bool> wait_for_writes(Notifier& notifier, Predicate predicate, TimePoint deadline) {
     return services_.sessions.wait_for_request(notifier, predicate, deadline, [this] { return are_writes_blocked(); });
   }
-  Task<Status> map_extents(RowRange blocks, TimePoint deadline);
+  Task<Status> map_extents(VolumeBlockRange blocks, TimePoint deadline);
   Task<> allocate_extent(uint32_t volume_extent);
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
                                                      TimePoint deadline);
@@ -114,14 +114,14 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   void remove_entry(WriteEntries::iterator entry);
 
   // The part of the extent that lies inside the volume.
-  RowRange get_extent_blocks(uint64_t volume_extent) const;
+  VolumeBlockRange get_extent_blocks(uint64_t volume_extent) const;
   // The part of `blocks` that consists of whole extents.
-  RowRange get_whole_extent_blocks(RowRange blocks) const;
+  VolumeBlockRange get_whole_extent_blocks(VolumeBlockRange blocks) const;
   // Zeroes the range atomically. It consists of whole extents, or has at most the maximum request size.
   Task<Status> zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position);
   // `deadline` applies to the first part, and each further part gets a full I/O timeout.
-  Task<Status> journal_zeros(RowRange blocks, WriteEntries::iterator position, TimePoint deadline);
-  Task<Status> trim_blocks(RowRange blocks, WriteEntries::iterator position);
+  Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline);
+  Task<Status> trim_blocks(VolumeBlockRange blocks, WriteEntries::iterator position);
   Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<TrimState> state);
   // Returns false if the controller stops, or the volume is deleted, before the trim has left the catalog.
   Task<bool> apply_trim(WriteEntries::iterator entry);
@@ -146,7 +146,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::atomic<uint64_t> size_ = 0;
   ExtentMap extent_map_;
   ZeroedExtents zeroed_extents_;
-  RowRange trimmed_blocks_;  // As committed in the catalog.
+  VolumeBlockRange trimmed_blocks_;  // As committed in the catalog.
   // The reads in progress, by epoch. Each wait_for_earlier_reads() starts an epoch.
   std::list<size_t> read_counts_{0};
   uint64_t first_read_epoch_ = 0;

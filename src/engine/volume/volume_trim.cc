@@ -21,7 +21,7 @@ Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
   const absl::Cleanup removal = [&] { remove_entry(remainder); };
   while (length != 0) {
     uint64_t part_length = length <= max_length ? length : max_length - offset % kBlockSize;
-    const RowRange whole =
+    const VolumeBlockRange whole =
         get_whole_extent_blocks({divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize});
     if (whole.get_count() != 0) {
       const uint64_t head_length = whole.begin * kBlockSize - offset;
@@ -37,28 +37,28 @@ Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
   co_return Status{};
 }
 
-RowRange VolumeState::get_extent_blocks(uint64_t volume_extent) const {
-  const RowRange blocks = extent_map_.get_blocks(volume_extent);
+VolumeBlockRange VolumeState::get_extent_blocks(uint64_t volume_extent) const {
+  const VolumeBlockRange blocks = extent_map_.get_blocks(volume_extent);
   return {blocks.begin, std::min(blocks.end, get_size() / kBlockSize)};
 }
 
-RowRange VolumeState::get_whole_extent_blocks(RowRange blocks) const {
+VolumeBlockRange VolumeState::get_whole_extent_blocks(VolumeBlockRange blocks) const {
   const uint64_t extent_block_count = context_.layout.get_extent_block_count();
   const uint64_t begin = round_up(blocks.begin, extent_block_count);
   const uint64_t end =
       blocks.end * kBlockSize == get_size() ? blocks.end : blocks.end - blocks.end % extent_block_count;
-  return begin < end ? RowRange{begin, end} : RowRange{};
+  return begin < end ? VolumeBlockRange{begin, end} : VolumeBlockRange{};
 }
 
 Task<Status> VolumeState::zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position) {
-  const RowRange blocks{offset / kBlockSize, (offset + length) / kBlockSize};
+  const VolumeBlockRange blocks{offset / kBlockSize, (offset + length) / kBlockSize};
   // A partial block has to be read, which may fail after the trim has committed.
   const bool is_aligned = offset % kBlockSize == 0 && length % kBlockSize == 0;
   if (is_aligned && get_whole_extent_blocks(blocks).get_count() != 0) return trim_blocks(blocks, position);
   return write_range(offset, length, {}, position);
 }
 
-Task<Status> VolumeState::journal_zeros(RowRange blocks, WriteEntries::iterator position, TimePoint deadline) {
+Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline) {
   while (blocks.get_count() != 0) {
     const uint64_t block_count = std::min<uint64_t>(blocks.get_count(), context_.layout.max_request_block_count);
     const WriteSource source{.deadline = std::exchange(deadline, kNoDeadline)};
@@ -71,7 +71,7 @@ Task<Status> VolumeState::journal_zeros(RowRange blocks, WriteEntries::iterator 
 
 // The extents and the blocks at the ends change in different journals. So one change of the catalog commits the trim,
 // and its blocks read as zeros until both are done. The entry is never queued, so later writes wait until then (V8).
-Task<Status> VolumeState::trim_blocks(RowRange blocks, WriteEntries::iterator position) {
+Task<Status> VolumeState::trim_blocks(VolumeBlockRange blocks, WriteEntries::iterator position) {
   const TimePoint deadline = context_.get_io_deadline();
   const auto entry = entries_.insert(position, {.blocks = blocks, .kind = WriteKind::kTrim});
   ++unqueued_count_;
@@ -99,7 +99,7 @@ Task<Status> VolumeState::trim_blocks(RowRange blocks, WriteEntries::iterator po
   co_return context_.make_wait_error("the journal");
 }
 
-void VolumeState::resume_trim(RowRange blocks) {
+void VolumeState::resume_trim(VolumeBlockRange blocks) {
   trimmed_blocks_ = blocks;
   is_trimming_ = true;
   const auto entry = entries_.insert(entries_.end(), {.blocks = blocks, .kind = WriteKind::kTrim});
@@ -129,7 +129,7 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
   const auto is_padding = [&](const WriteEntry& other) { return other.blocks.end * kBlockSize > get_size(); };
   for (; !is_ending(); co_await context_.scope.sleep_for(kTrimRetryDelay)) {
     if (!services_.is_map_complete || std::ranges::any_of(entries_, is_padding)) continue;
-    const RowRange whole_extents = extent_map_.get_extents(get_whole_extent_blocks(entry->blocks));
+    const VolumeExtentRange whole_extents = extent_map_.get_extents(get_whole_extent_blocks(entry->blocks));
     std::vector<uint64_t> mapped_extents;
     for (uint64_t index = whole_extents.begin; index < whole_extents.end; ++index) {
       if (extent_map_.get_state(index) == ExtentMap::State::kMapped) mapped_extents.push_back(index);

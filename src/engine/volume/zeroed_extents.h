@@ -14,12 +14,12 @@ namespace ecvol {
 class ZeroedExtents {
  public:
   // `blocks` lie within the extent, and may be empty.
-  void add_zero_blocks(uint64_t volume_extent, RowRange blocks);
+  void add_zero_blocks(uint64_t volume_extent, VolumeBlockRange blocks);
   // Does nothing if get_change_count() is no longer `change_count`, because the block may have been zeroed since.
   void add_data_block(uint64_t volume_extent, uint64_t block, uint64_t change_count);
   uint64_t get_change_count(uint64_t volume_extent) const { return extents_.at(volume_extent).change_count; }
   // A write may have stored data anywhere in `volume_extents`.
-  void forget_zero_blocks(RowRange volume_extents);
+  void forget_zero_blocks(VolumeExtentRange volume_extents);
   void erase_extent(uint64_t volume_extent) { extents_.erase(volume_extent); }
   bool is_empty() const { return extents_.empty(); }
 
@@ -28,13 +28,13 @@ class ZeroedExtents {
   // Changes when the extent's zero blocks are forgotten. It is zero unless the extent is a candidate.
   uint64_t get_version(uint64_t volume_extent) const;
   // The next of a candidate's `extent_blocks` that are not known to be zero. Empty if there is none.
-  RowRange find_unknown_blocks(uint64_t volume_extent, RowRange extent_blocks) const;
+  VolumeBlockRange find_unknown_blocks(uint64_t volume_extent, VolumeBlockRange extent_blocks) const;
 
  private:
   struct Extent {
     uint64_t version = 0;
-    uint64_t change_count = 0;            // Of add_zero_blocks().
-    std::vector<RowRange> zero_ranges{};  // Sorted. They neither overlap nor touch.
+    uint64_t change_count = 0;                    // Of add_zero_blocks().
+    std::vector<VolumeBlockRange> zero_ranges{};  // Sorted. They neither overlap nor touch.
     std::optional<uint64_t> data_block{};
   };
 

@@ -1,4 +1,4 @@
-#include "engine/membership/checkpointer.h"
+#include "engine/checkpoint/checkpointer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+ecvol_add_library(catalog ecvol_volume)

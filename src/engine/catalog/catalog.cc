@@ -1,0 +1,476 @@
+// The volume table. catalog_extents.cc allocates and frees extents.
+#include "engine/catalog/catalog.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace ecvol {
+namespace {
+
+// A client's connection closes a moment after its program exits.
+constexpr Duration kCloseGrace = 500ms;
+// Bytes per member. Nobody serves during a drain, so it leaves more zeroing than this to the next controller.
+constexpr uint64_t kMaxDrainedZeroSize = kGiB;
+
+class VolumeHandle final : public Volume {
+ public:
+  VolumeHandle(std::shared_ptr<void> owner, Scope& scope, std::string identity, std::shared_ptr<VolumeState> state,
+               std::shared_ptr<std::atomic<uint32_t>> open_count)
+      : owner_(std::move(owner)),
+        scope_(scope),
+        identity_(std::move(identity)),
+        state_(std::move(state)),
+        open_count_(std::move(open_count)) {
+    ++*open_count_;
+  }
+  ~VolumeHandle() override { --*open_count_; }
+
+  const std::string& get_identity() const override { return identity_; }
+  uint64_t get_size() const override { return state_->get_size(); }
+  Executor& get_executor() const override { return state_->get_executor(); }
+  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
+    return run_request(state_->read_bytes(offset, buffer));
+  }
+  Task<Status> write_bytes(uint64_t offset, Bytes data) override {
+    return run_request(state_->write_bytes(offset, data));
+  }
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length) override {
+    return run_request(state_->write_zeroes(offset, length));
+  }
+  Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
+    return run_request(state_->get_allocation(offset, length));
+  }
+
+ private:
+  template <typename T>
+  Task<T> run_request(Task<T> request) {
+    if (&Executor::get_current() == &get_executor()) {
+      // The request itself fails if the scope is stopped.
+      SharedEntry& scope_entry = state_->get_scope_entry();
+      scope_entry.add_user();
+      const absl::Cleanup leave = [&] { scope_entry.remove_user(); };
+      co_return co_await request;
+    }
+    const auto scope_entry = scope_.get_tasks().enter();
+    if (scope_.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
+    co_return co_await run_on(get_executor(), std::move(request));
+  }
+
+  const std::shared_ptr<void> owner_;
+  Scope& scope_;
+  const std::string identity_;
+  const std::shared_ptr<VolumeState> state_;
+  const std::shared_ptr<std::atomic<uint32_t>> open_count_;
+};
+
+std::string quote_name(const std::string& name) {
+  return "'" + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameLength)) + "'";
+}
+
+Status check_name(const std::string& name) {
+  const auto is_allowed = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxVolumeNameLength && std::ranges::all_of(name, is_allowed) && name != "." &&
+      name != "..") {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "volume name {} is not 1 to {} letters, digits, '.', '_' and '-'",
+                    quote_name(name), kMaxVolumeNameLength);
+}
+
+Status check_size(uint64_t size) {
+  if (size != 0 && size % kBlockSize == 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "volume size {} is not a positive multiple of {}", size, kBlockSize);
+}
+
+}  // namespace
+
+Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes,
+                 const Uuid& set_uuid)
+    : array_(array),
+      journal_space_(journal_space),
+      context_(array.context),
+      layout_(context_.layout),
+      catalog_lane_(catalog_lane),
+      volume_lanes_(std::move(volume_lanes)),
+      zeroing_queues_(volume_lanes_.size()),
+      identity_prefix_(set_uuid.to_string() + ":"),
+      store_(array, catalog_lane),
+      services_{context_,
+                array.sessions,
+                array.checkpointer,
+                [this](uint32_t volume_id, uint32_t volume_extent) {
+                  return run_on(catalog_lane_.get_executor(), allocate_extent(volume_id, volume_extent));
+                },
+                [this](uint32_t volume_id, std::vector<uint32_t> extents) {
+                  return run_on(catalog_lane_.get_executor(), release_extents(volume_id, std::move(extents)));
+                },
+                [this](uint32_t volume_id, VolumeBlockRange blocks) {
+                  return run_on(catalog_lane_.get_executor(), store_.store_trim(volume_id, blocks));
+                }} {
+  for (const VolumeLane& lane : volume_lanes_) drainers_.emplace_back(array_, *lane.lane);
+  context_.scope.watch(changed_);
+}
+
+void Catalog::add_entry(VolumeEntry volume) {
+  // Each round of ids starts one lane later, so every second or third volume still uses all lanes. The lane count and
+  // `rotates_lanes` change only while the journals are empty, so a volume's records are always in one journal.
+  const size_t rotation = journal_space_.get_region_state().rotates_lanes ? (volume.id - 1) / volume_lanes_.size() : 0;
+  const size_t lane_index = (volume.id + rotation) % volume_lanes_.size();
+  const VolumeLane& lane = volume_lanes_[lane_index];
+  volume_ids_[volume.name] = volume.id;
+  Entry& entry = entries_[volume.id];
+  entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, zeroing_queues_[lane_index],
+                                              volume.id, volume.size);
+  entry.volume = std::move(volume);
+}
+
+Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
+  if (const auto found = volume_ids_.find(name); found != volume_ids_.end()) return &entries_.at(found->second);
+  uint32_t volume_id = 0;
+  if (name.starts_with(identity_prefix_) && absl::SimpleAtoi(name.substr(identity_prefix_.size()), &volume_id) &&
+      name == get_identity(volume_id)) {
+    const auto found = entries_.find(volume_id);
+    // A volume loses its name when its deletion starts.
+    if (found != entries_.end() && volume_ids_.contains(found->second.volume.name)) return &found->second;
+  }
+  if (totals_.is_damaged)
+    return make_error(ErrorCode::kDataLoss, "volume {} is not in the intact part of the damaged catalog",
+                      quote_name(name));
+  return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
+}
+
+void Catalog::update_totals() {
+  const uint64_t unreserved_count = totals_.is_damaged ? 0 : count_unreserved_extents();
+  const uint64_t deleted_count = freeing_extent_count_ - trimmed_extents_.size();
+  totals_.free_bytes = (unreserved_count - std::min(unreserved_count, deleted_count)) * layout_.get_extent_size();
+  totals_.freeing_bytes = deleted_count * layout_.get_extent_size();
+  totals_.volume_count = volume_ids_.size();
+  changed_.notify_all();
+}
+
+Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, std::shared_ptr<void> owner) {
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) return entry.status();
+  return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, get_identity((*entry)->volume.id),
+                                        (*entry)->state, (*entry)->open_count);
+}
+
+VolumeInfo Catalog::describe_entry(const Entry& entry) const {
+  const VolumeEntry& volume = entry.volume;
+  std::vector<std::string> former_name_holders;
+  for (const FormerNameHolder& holder : store_.get_former_name_holders()) {
+    if (holder.name == volume.name && holder.volume_id != volume.id) former_name_holders.push_back(holder.client_name);
+  }
+  return {.name = volume.name,
+          .size_bytes = volume.size,
+          .allocated_bytes = std::min(volume.size, entry.allocated_extent_count * layout_.get_extent_size()),
+          .open_count = *entry.open_count,
+          .identity = get_identity(volume.id),
+          .attributes = volume.attributes,
+          .former_name_holders = std::move(former_name_holders)};
+}
+
+std::vector<VolumeInfo> Catalog::list_volumes() const {
+  std::vector<VolumeInfo> volumes;
+  volumes.reserve(volume_ids_.size());
+  for (const auto& [name, id] : volume_ids_) volumes.push_back(describe_entry(entries_.at(id)));
+  return volumes;
+}
+
+Result<VolumeInfo> Catalog::get_volume_info(const std::string& name) {
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) return entry.status();
+  return describe_entry(**entry);
+}
+
+Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline) {
+  if (totals_.is_damaged) co_return absl::DataLossError("the catalog is damaged, so volumes cannot be changed");
+  // A short zeroing ends here. After a long one has begun, first writes to the volume wait for it instead.
+  const auto needs_no_zeroing = [&] {
+    return extent_count <= totals_.free_bytes / layout_.get_extent_size() || extent_count > count_unreserved_extents();
+  };
+  co_await context_.scope.wait_until(changed_, needs_no_zeroing, deadline - context_.timeouts.commit_allowance);
+  co_return co_await wait_for_turn(deadline);
+}
+
+Task<Status> Catalog::wait_for_turn(TimePoint deadline) {
+  const auto has_quorum = [this] { return array_.sessions.has_quorum(); };
+  do {
+    if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }, deadline))
+      co_return context_.make_wait_error("an earlier change of a volume");
+    if (services_.is_closed) co_return absl::AbortedError("the controller is stopping");
+    if (has_quorum()) co_return Status{};
+    // Disks that only lost their connections are back in a moment.
+  } while (co_await context_.scope.wait_until(array_.sessions.changed, has_quorum,
+                                              std::min(deadline, get_time() + context_.options.absence_timeout)) ||
+           context_.scope.is_stopped());
+  co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of a volume needs {}",
+                       array_.sessions.get_connected_members().get_count(), layout_.data_count);
+}
+
+uint64_t Catalog::count_unreserved_extents() const {
+  const uint64_t usable_count = layout_.extent_count - layout_.get_first_volume_extent();
+  return usable_count - std::min(usable_count, reserved_extent_count_);
+}
+
+Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {
+  if (extent_count <= count_unreserved_extents()) return {};
+  const uint64_t extent_size = layout_.get_extent_size();
+  return make_error(ErrorCode::kResourceExhausted, "no space for a volume of {}: {} are free, which is {} too little",
+                    format_size_with_bytes(size), format_size(count_unreserved_extents() * extent_size),
+                    format_size((extent_count - count_unreserved_extents()) * extent_size));
+}
+
+Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
+  const auto is_finished = std::make_shared<bool>(false);
+  context_.scope.get_tasks().spawn(run_change(std::move(change), is_finished));
+  if (co_await context_.scope.wait_until(changed_, [&] { return *is_finished; }, deadline)) co_return Status{};
+  co_return context_.make_wait_error("the journal; the change may still take effect");
+}
+
+Task<> Catalog::run_change(Task<> change, std::shared_ptr<bool> is_finished) {
+  is_changing_ = true;
+  co_await change;
+  is_changing_ = false;
+  *is_finished = true;
+  update_totals();
+}
+
+Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttributes attributes) {
+  ECVOL_CO_RETURN_IF_ERROR(check_name(name));
+  ECVOL_CO_RETURN_IF_ERROR(check_size(size));
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(count_extents(std::min(size, layout_.get_capacity())), deadline));
+  if (volume_ids_.contains(name))
+    co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
+  ECVOL_CO_RETURN_IF_ERROR(check_space(count_extents(size), size));
+  if (volume_ids_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kUnknown) {
+    co_return make_error(ErrorCode::kResourceExhausted, "cannot create volume {}: the set holds at most {} volumes",
+                         quote_name(name), layout_.max_volume_count);
+  }
+  VolumeEntry volume{store_.get_last_volume_id() + 1, size, std::move(name), std::move(attributes)};
+  co_return co_await change_volume(std::move(volume), count_extents(size), deadline);
+}
+
+Status Catalog::check_entry_size(const VolumeEntry& volume) const {
+  if (const size_t size = get_encoded_size(volume.attributes); size > kMaxVolumeAttributesSize) {
+    return make_error(ErrorCode::kInvalidArgument, "the settings of volume {} take {} bytes, and the limit is {}",
+                      quote_name(volume.name), size, kMaxVolumeAttributesSize);
+  }
+  if (!store_.can_store_volume(volume)) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the volume table has no block with {} free bytes for volume {}; shorten the settings of "
+                      "other volumes",
+                      get_encoded_size(volume), quote_name(volume.name));
+  }
+  return {};
+}
+
+Task<Status> Catalog::change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline) {
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
+  reserved_extent_count_ += added_extent_count;
+  update_totals();
+  co_return co_await apply_change(commit_volume(std::move(volume)), deadline);
+}
+
+Task<> Catalog::commit_volume(VolumeEntry volume) {
+  if (!co_await store_.store_volume(volume)) co_return;
+  if (!entries_.contains(volume.id)) co_return add_entry(std::move(volume));
+  Entry& entry = entries_.at(volume.id);
+  co_await call_on(entry.state->get_executor(), [&] { entry.state->set_size(volume.size); });
+  volume_ids_.erase(entry.volume.name);
+  volume_ids_[volume.name] = volume.id;
+  entry.volume = std::move(volume);
+}
+
+void Catalog::retire_name(VolumeEntry& volume) {
+  std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
+  retire_name_holders(volume.name, volume.id, volume.attributes, holders);
+  store_.set_former_name_holders(std::move(holders));
+}
+
+Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
+  ECVOL_CO_RETURN_IF_ERROR(check_name(new_name));
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) co_return entry.status();
+  if (volume_ids_.contains(new_name))
+    co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
+  VolumeEntry volume = (*entry)->volume;
+  retire_name(volume);
+  volume.name = std::move(new_name);
+  co_return co_await change_volume(std::move(volume), 0, deadline);
+}
+
+Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor editor) {
+  const TimePoint deadline = context_.get_io_deadline();
+  const auto update =
+      std::make_shared<AttributeUpdate>(AttributeUpdate{.name = std::move(name), .editor = std::move(editor)});
+  queued_updates_.push_back(update);
+  co_await context_.scope.wait_until(changed_, [&] { return update->result || !is_changing_; }, deadline);
+  Status status;
+  if (!update->result) status = co_await wait_for_change(0, deadline);
+  if (!update->result && status.ok()) status = co_await apply_change(commit_attribute_updates(), deadline);
+  // The editor must not run after its caller has returned.
+  std::erase(queued_updates_, update);
+  co_return update->result.value_or(status);
+}
+
+Task<> Catalog::commit_attribute_updates() {
+  const std::vector<std::shared_ptr<AttributeUpdate>> updates = std::exchange(queued_updates_, {});
+  AttributeBatch batch;
+  std::vector<Task<Status>> stores;
+  stores.reserve(updates.size());
+  for (const std::shared_ptr<AttributeUpdate>& update : updates) stores.push_back(store_attributes(*update, batch));
+  const std::vector<Status> results = co_await run_all(std::move(stores));
+  // An update that changed nothing may rely on an earlier one of the batch.
+  const auto abort_status = std::ranges::find_if(results, absl::IsAborted);
+  for (size_t index = 0; index < updates.size(); ++index)
+    updates[index]->result = abort_status == results.end() ? results[index] : *abort_status;
+  if (abort_status != results.end()) co_return;
+  for (auto& [volume_id, attributes] : batch) entries_.at(volume_id).volume.attributes = std::move(attributes);
+}
+
+Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeBatch& batch) {
+  const Result<Entry*> entry = find_entry(update.name);
+  if (!entry.ok()) co_return entry.status();
+  VolumeEntry volume = (*entry)->volume;
+  VolumeInfo info = describe_entry(**entry);
+  if (batch.contains(volume.id)) info.attributes = volume.attributes = batch.at(volume.id);
+  ECVOL_CO_RETURN_IF_ERROR(update.editor(info));
+  std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
+  const size_t removed_count = std::erase_if(holders, [&](const FormerNameHolder& holder) {
+    return holder.name == volume.name && holder.volume_id != volume.id &&
+           std::ranges::count(info.former_name_holders, holder.client_name) == 0;
+  });
+  if (info.attributes == volume.attributes && removed_count == 0) co_return Status{};
+  volume.attributes = std::move(info.attributes);
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
+  store_.set_former_name_holders(std::move(holders));
+  batch[volume.id] = volume.attributes;
+  const bool is_committed = co_await store_.store_volume(std::move(volume));
+  co_return is_committed ? Status() : absl::AbortedError("the controller is no longer active");
+}
+
+Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
+  ECVOL_CO_RETURN_IF_ERROR(check_size(size));
+  const TimePoint deadline = context_.get_io_deadline();
+  const auto count_added_extents = [&]() -> uint64_t {
+    const Result<Entry*> entry = find_entry(name);
+    const uint64_t old_size = entry.ok() ? (*entry)->state->get_size() : size;
+    return count_extents(std::max(size, old_size)) - count_extents(old_size);
+  };
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await wait_for_change(std::min<uint64_t>(count_added_extents(), layout_.extent_count), deadline));
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) co_return entry.status();
+  VolumeEntry volume = (*entry)->volume;
+  if (size < volume.size) {
+    co_return make_error(ErrorCode::kInvalidArgument, "size {} is less than the {} of volume {}; volumes only grow",
+                         format_size_with_bytes(size), format_size_with_bytes(volume.size), quote_name(name));
+  }
+  ECVOL_CO_RETURN_IF_ERROR(check_space(count_added_extents(), size));
+  volume.size = size;
+  co_return co_await change_volume(std::move(volume), count_added_extents(), deadline);
+}
+
+Task<Status> Catalog::delete_volume(std::string name) {
+  const TimePoint deadline = context_.get_io_deadline();
+  const TimePoint close_deadline = get_time() + kCloseGrace;
+  while (true) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
+    const Result<Entry*> entry = find_entry(name);
+    if (!entry.ok()) co_return entry.status();
+    if ((*entry)->volume.attributes.contains(kProtectedAttribute)) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is protected from deletion", quote_name(name));
+    }
+    const uint32_t open_count = *(*entry)->open_count;
+    if (open_count == 0) {
+      volume_ids_.erase((*entry)->volume.name);
+      co_return co_await apply_change(commit_deletion(**entry), deadline);
+    }
+    if (get_time() >= close_deadline) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is in use by {} connections", quote_name(name),
+                           open_count);
+    }
+    co_await sleep_for(kCloseGrace / 50);
+  }
+}
+
+Task<> Catalog::commit_deletion(Entry entry) {
+  const uint32_t volume_id = entry.volume.id;
+  co_await run_on(entry.state->get_executor(), entry.state->retire_volume());
+  retire_name(entry.volume);
+  if (!co_await store_.erase_volume(volume_id)) co_return;
+  std::vector<uint32_t> extents;
+  for (uint32_t extent = 0; extent < layout_.extent_count; ++extent) {
+    if (store_.get_extent_owner(extent).volume_id == volume_id) extents.push_back(extent);
+  }
+  reserved_extent_count_ -= count_extents(entry.state->get_size());
+  entries_.erase(volume_id);
+  context_.scope.get_tasks().spawn(free_extents(std::move(extents), std::move(entry.state)));
+}
+
+Task<Status> Catalog::resolve_bad_block(std::string name, uint64_t offset, bool is_stored) {
+  const Result<Entry*> entry = find_entry(name);
+  if (!entry.ok()) co_return entry.status();
+  const std::shared_ptr<VolumeState> state = (*entry)->state;
+  const VolumeHandle handle(nullptr, context_.scope, {}, state, (*entry)->open_count);
+  const Status status = co_await run_on(state->get_executor(), state->resolve_bad_block(offset, is_stored));
+  if (!absl::IsNotFound(status)) co_return status;
+  co_return make_error(ErrorCode::kNotFound, "volume {} has no bad block at offset {}", quote_name(name), offset);
+}
+
+std::optional<VolumeLocation> Catalog::locate_address(uint64_t address) const {
+  const uint64_t extent = address / layout_.get_extent_block_count();
+  // An intact catalog is in memory, and repair_extent() writes its lost blocks again.
+  if (extent < layout_.get_first_volume_extent())
+    return totals_.is_damaged ? std::optional(VolumeLocation{"", address * kBlockSize}) : std::nullopt;
+  const ExtentOwner owner = store_.get_extent_owner(extent);
+  const auto entry = entries_.find(owner.volume_id);
+  if (entry == entries_.end()) return std::nullopt;
+  const uint64_t offset =
+      owner.volume_extent * layout_.get_extent_size() + address % layout_.get_extent_block_count() * kBlockSize;
+  if (offset >= entry->second.state->get_size()) return std::nullopt;
+  return VolumeLocation{entry->second.volume.name, offset};
+}
+
+Task<Status> Catalog::drain(TimePoint deadline) {
+  services_.is_closed = true;
+  const auto idle_count = std::make_shared<size_t>(0);
+  const size_t volume_count = entries_.size();
+  for (const auto& [id, entry] : entries_) context_.scope.get_tasks().spawn(count_when_idle(entry.state, idle_count));
+  const TimePoint zeroing_deadline = get_time() + context_.timeouts.stop_zeroing_timeout;
+  const auto is_idle = [&] {
+    const uint64_t zero_size = freeing_extent_count_ * layout_.get_extent_row_count() * kBlockSize;
+    return *idle_count == volume_count && !is_changing_ && rewrite_count_ == 0 &&
+           (zero_size == 0 || (zero_size > kMaxDrainedZeroSize && get_time() >= zeroing_deadline));
+  };
+  if (!co_await context_.scope.wait_until(changed_, is_idle, deadline))
+    co_return context_.make_wait_error("the destage");
+  const bool was_zeroing = freeing_extent_count_ != 0;
+  if (!co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
+  if (freeing_extent_count_ != 0) {
+    co_return make_error(ErrorCode::kUnavailable, "{} of deleted or trimmed data are not zeroed yet",
+                         format_size(freeing_extent_count_ * layout_.get_extent_size()));
+  }
+  // Zeroing that ended during the first wait has added catalog records, which that wait did not cover.
+  if (was_zeroing && !co_await wait_until_trimmed(deadline)) co_return context_.make_wait_error("the destage");
+  co_return Status{};
+}
+
+Task<> Catalog::count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count) {
+  co_await run_on(volume->get_executor(), volume->retire_volume());
+  ++*idle_count;
+  changed_.notify_all();
+}
+
+}  // namespace ecvol

@@ -1,0 +1,156 @@
+// Creates, resizes and deletes volumes, and allocates and frees their extents.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "engine/catalog/catalog_store.h"
+#include "engine/catalog/extent_drainer.h"
+#include "engine/volume/volume_state.h"
+
+namespace ecvol {
+
+struct VolumeLane {
+  Lane* lane = nullptr;
+  LatencyRecorders* latencies = nullptr;
+};
+
+// Readable from any thread.
+struct CatalogTotals {
+  std::atomic<uint64_t> free_bytes = 0;
+  std::atomic<uint64_t> freeing_bytes = 0;
+  std::atomic<uint64_t> volume_count = 0;
+  std::atomic<bool> is_damaged = false;
+};
+
+struct VolumeLocation {
+  std::string name;
+  uint64_t offset = 0;
+};
+
+// Belongs to the executor of the catalog's lane (V1). One change of the volume table is in progress at a time.
+class Catalog {
+ public:
+  Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes,
+          const Uuid& set_uuid);
+  // Precedes load_catalog(). System extents have no owner in the extent map, and are never free.
+  void set_system_extents(std::vector<ExtentRun> runs) { system_extents_ = std::move(runs); }
+  // May be called again after a failure.
+  Task<Status> load_catalog(TimePoint deadline);
+  const CatalogTotals& get_totals() const { return totals_; }
+
+  // Turns zeroed extents that no volume has reserved into system extents: the fewest runs, as near to the end of the
+  // array as possible. The caller makes the runs durable before it writes to them.
+  Result<std::vector<ExtentRun>> take_system_extents(uint64_t extent_count, size_t max_run_count);
+
+  // `name` is the name or the identity of an existing volume.
+  // `owner` keeps the catalog alive as long as the handle exists.
+  Result<std::shared_ptr<Volume>> open_volume(const std::string& name, std::shared_ptr<void> owner);
+  std::vector<VolumeInfo> list_volumes() const;
+  Result<VolumeInfo> get_volume_info(const std::string& name);
+  Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes);
+  Task<Status> rename_volume(std::string name, std::string new_name);
+  Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
+  Task<Status> resize_volume(std::string name, uint64_t size);
+  Task<Status> delete_volume(std::string name);
+  Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
+  // Gives up the damaged parts of the catalog: their ranges read as zeros afterwards, and their extents are freed.
+  Task<Status> restore_catalog();
+  // An empty name is the catalog. Nothing is returned for an extent without a volume.
+  std::optional<VolumeLocation> locate_address(uint64_t address) const;
+
+  // Refuses further requests, and waits until every accepted one is destaged and every extent is freed.
+  // Fails early if the zeroing of deleted volumes is far from its end.
+  Task<Status> drain(TimePoint deadline);
+
+ private:
+  struct Entry {
+    VolumeEntry volume;  // As committed.
+    uint64_t allocated_extent_count = 0;
+    std::shared_ptr<VolumeState> state;
+    std::shared_ptr<std::atomic<uint32_t>> open_count = std::make_shared<std::atomic<uint32_t>>(0);
+  };
+  struct AttributeUpdate {
+    std::string name;
+    AttributeEditor editor;
+    std::optional<Status> result;  // Set when its batch is committed.
+  };
+  using AttributeBatch = std::map<uint32_t, VolumeAttributes>;  // The new attributes, by volume id.
+
+  void add_entry(VolumeEntry volume);
+  std::string get_identity(uint32_t volume_id) const { return identity_prefix_ + std::to_string(volume_id); }
+  VolumeInfo describe_entry(const Entry& entry) const;
+  Result<Entry*> find_entry(const std::string& name);
+  uint64_t count_extents(uint64_t size) const { return divide_rounding_up(size, layout_.get_extent_size()); }
+  void update_totals();
+  // Waits for the earlier change, and briefly for freed extents if `extent_count` needs them.
+  Task<Status> wait_for_change(uint64_t extent_count, TimePoint deadline);
+  Task<Status> wait_for_turn(TimePoint deadline);
+  uint64_t count_unreserved_extents() const;
+  Status check_space(uint64_t extent_count, uint64_t size) const;
+  // The change continues after a timeout, because a submitted record is never abandoned.
+  Task<Status> apply_change(Task<> change, TimePoint deadline);
+  Task<> run_change(Task<> change, std::shared_ptr<bool> is_finished);
+  // Adds or replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
+  Task<Status> change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline);
+  Status check_entry_size(const VolumeEntry& volume) const;
+  // Commits all queued updates as one change, because hundreds of clients may connect or begin to write at once.
+  Task<> commit_attribute_updates();
+  Task<Status> store_attributes(const AttributeUpdate& update, AttributeBatch& batch);
+  void retire_name(VolumeEntry& volume);
+  Task<> commit_volume(VolumeEntry volume);
+  Task<> commit_deletion(Entry entry);
+  Task<> count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count);
+
+  Task<Result<uint32_t>> allocate_extent(uint32_t volume_id, uint32_t volume_extent);
+  Task<> release_extents(uint32_t volume_id, std::vector<uint32_t> extents);
+  void load_volumes();
+  // Finds the free extents, and starts to free those of deleted volumes. The catalog is not damaged.
+  void load_unowned_extents();
+  bool is_system_extent(uint32_t extent) const;
+  Task<> commit_restoration();
+  // Runs `rewrite`, a store that changes no volume, so that drain() waits for it.
+  Task<bool> rewrite_rows(Task<bool> rewrite);
+  Task<> store_outdated_rows();
+  Task<> repair_bad_blocks();
+  Task<bool> repair_extent(uint32_t extent);
+  Task<bool> wait_until_trimmed(TimePoint deadline);
+  // ExtentDrainer::drain_extents() in the lane of `volume`, or in every volume lane if that is null.
+  Task<std::vector<uint32_t>> drain_extents(const std::vector<uint32_t>& extents, const VolumeState* volume);
+  Task<> free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume);
+  Task<bool> start_zeroing(std::vector<uint32_t> extents);
+  Task<> zero_extents();
+  Task<bool> commit_free_extents(std::vector<uint32_t> extents);
+
+  Array& array_;
+  JournalSpace& journal_space_;
+  Context& context_;
+  const Layout& layout_;
+  Lane& catalog_lane_;
+  const std::vector<VolumeLane> volume_lanes_;
+  std::vector<ZeroingQueue> zeroing_queues_;  // Each belongs to its volume lane.
+  std::deque<ExtentDrainer> drainers_;        // Each belongs to its volume lane.
+  const std::string identity_prefix_;
+  CatalogStore store_;
+  VolumeServices services_;
+  CatalogTotals totals_;
+  std::map<std::string, uint32_t> volume_ids_;
+  std::map<uint32_t, Entry> entries_;
+  absl::btree_set<uint32_t> free_extents_;
+  absl::btree_set<uint32_t> unzeroed_extents_;  // No record names them. zero_extents() runs while there are any.
+  std::vector<ExtentRun> system_extents_;
+  uint64_t reserved_extent_count_ = 0;  // By volumes and system extents.
+  uint64_t freeing_extent_count_ = 0;
+  absl::btree_set<uint32_t> trimmed_extents_;                // The freeing extents whose space a volume still reserves.
+  uint64_t blocked_extent_count_ = 0;                        // The freeing extents that wait for a member.
+  std::list<std::shared_ptr<VolumeState>> retired_volumes_;  // Their blocks may be in a cache.
+  size_t rewrite_count_ = 0;                                 // Of rewrite_rows() in progress.
+  std::vector<std::shared_ptr<AttributeUpdate>> queued_updates_;
+  bool is_changing_ = false;
+  Notifier changed_;
+};
+
+}  // namespace ecvol

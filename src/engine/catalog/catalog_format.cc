@@ -1,0 +1,186 @@
+#include "engine/catalog/catalog_format.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/archive.h"
+
+namespace ecvol {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'E', 'V', 'O', 'L', 'C', 'T', 'L', 'G'};
+// An extent index has 24 bits, so a block with a block header omits the last byte of each entry.
+constexpr size_t kPackedOwnerSize = 7;
+static_assert(sizeof(ExtentOwner) == sizeof(uint64_t));
+static_assert(kPackedOwnerSize * kExtentEntriesPerBlock <= kCatalogBodySize);
+// The longest encoding of a table block's entry count.
+constexpr size_t kMaxEntryCountSize = 2;
+// Holds VolumeEntry::trimmed_blocks on disk.
+constexpr char kTrimAttribute[] = "trim";
+
+struct [[gnu::packed]] BlockHeader {
+  std::array<char, 8> magic;
+  uint64_t checksum;
+  uint64_t generation;
+  uint32_t index;
+};
+static_assert(sizeof(BlockHeader) + kCatalogBodySize == kBlockSize);
+
+// A CRC is linear, like the erasure code, so a block decoded from stale inputs could have a valid one. The product is
+// not linear over GF(2).
+uint64_t compute_checksum(const Block& block) {
+  return compute_crc32c(block.get_bytes().subspan(offsetof(BlockHeader, generation))) * 0x9e37'79b9'7f4a'7c15;
+}
+
+struct StoredAttribute {
+  std::string key;
+  std::string value;
+  static void visit_fields(auto& self, auto& archive) { archive(self.key, self.value); }
+};
+
+struct StoredEntry {
+  uint32_t id = 0;
+  uint64_t size = 0;
+  std::string name;
+  std::vector<StoredAttribute> attributes;
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.id, self.size, self.name);
+    if (archive.has_version(2)) archive(self.attributes);
+  }
+};
+
+std::vector<StoredAttribute> to_stored(const VolumeAttributes& attributes) {
+  std::vector<StoredAttribute> stored;
+  for (const auto& [key, value] : attributes) stored.push_back({key, value});
+  return stored;
+}
+
+StoredEntry to_stored(const VolumeEntry& entry) {
+  StoredEntry stored{entry.id, entry.size, entry.name, to_stored(entry.attributes)};
+  if (const VolumeBlockRange blocks = entry.trimmed_blocks; blocks.get_count() != 0)
+    stored.attributes.push_back({kTrimAttribute, fmt::format("{} {}", blocks.begin, blocks.end)});
+  return stored;
+}
+
+bool extract_trimmed_blocks(VolumeEntry& entry) {
+  const auto attribute = entry.attributes.extract(kTrimAttribute);
+  if (attribute.empty()) return true;
+  const std::pair<std::string, std::string> numbers = absl::StrSplit(attribute.mapped(), ' ');
+  VolumeBlockRange& blocks = entry.trimmed_blocks;
+  return absl::SimpleAtoi(numbers.first, &blocks.begin) && absl::SimpleAtoi(numbers.second, &blocks.end) &&
+         blocks.begin < blocks.end && blocks.end <= entry.size / kBlockSize;
+}
+
+std::vector<uint8_t> encode_body(const CatalogHeader& header) {
+  return encode_value(header);
+}
+
+std::vector<uint8_t> encode_body(const VolumeTableBlock& entries) {
+  std::vector<StoredEntry> stored;
+  for (const VolumeEntry& entry : entries) stored.push_back(to_stored(entry));
+  return encode_value(stored);
+}
+
+std::vector<uint8_t> encode_body(const ExtentMapBlock& owners) {
+  std::vector<uint8_t> body(owners.size() * kPackedOwnerSize);
+  for (size_t index = 0; index < owners.size(); ++index)
+    std::memcpy(&body[index * kPackedOwnerSize], &owners[index], kPackedOwnerSize);
+  return body;
+}
+
+// `decode_value` ignores trailing bytes, and the format fills them with zeros.
+template <typename T>
+bool decode_padded_value(Bytes bytes, T& value, uint32_t format_version) {
+  if (!decode_value(bytes, value, format_version)) return false;
+  const size_t size = std::min(bytes.size(), encode_value(value).size());
+  return std::ranges::all_of(bytes.subspan(size), [](uint8_t byte) { return byte == 0; });
+}
+
+std::optional<CatalogBlock> decode_header(Bytes body, bool has_block_header) {
+  CatalogHeader header;
+  if (!(has_block_header ? decode_padded_value(body, header, 2) : decode_padded_value(body, header.last_volume_id, 1)))
+    return std::nullopt;
+  return header;
+}
+
+std::optional<CatalogBlock> decode_volume_table(Bytes body, bool has_block_header, const Layout& layout) {
+  std::vector<StoredEntry> stored;
+  if (has_block_header && !decode_padded_value(body, stored, 2)) return std::nullopt;
+  for (size_t offset = 0; !has_block_header && offset < kBlockSize; offset += kVolumeEntrySize) {
+    if (!decode_padded_value(body.subspan(offset, kVolumeEntrySize), stored.emplace_back(), 1)) return std::nullopt;
+    if (stored.back().id == 0 && stored.back().size == 0 && stored.back().name.empty()) stored.pop_back();
+  }
+  VolumeTableBlock entries;
+  for (StoredEntry& entry : stored) {
+    if (entry.id == 0 || entry.id == ExtentOwner::kUnknown || entry.size == 0 || entry.size % kBlockSize != 0 ||
+        entry.size > layout.get_capacity() || entry.name.empty() || entry.name.size() > kMaxVolumeNameLength) {
+      return std::nullopt;
+    }
+    entries.push_back({entry.id, entry.size, std::move(entry.name), {}});
+    for (StoredAttribute& attribute : entry.attributes)
+      entries.back().attributes[std::move(attribute.key)] = std::move(attribute.value);
+    if (!extract_trimmed_blocks(entries.back())) return std::nullopt;
+  }
+  return entries;
+}
+
+std::optional<CatalogBlock> decode_extent_map(Bytes body, bool has_block_header, const Layout& layout) {
+  const size_t owner_size = has_block_header ? kPackedOwnerSize : sizeof(ExtentOwner);
+  ExtentMapBlock owners(kExtentEntriesPerBlock);
+  for (size_t index = 0; index < owners.size(); ++index) {
+    ExtentOwner& owner = owners[index];
+    std::memcpy(static_cast<void*>(&owner), &body[index * owner_size], owner_size);
+    if (owner.volume_extent >= (owner.volume_id == ExtentOwner::kFree ? 1 : layout.extent_count)) return std::nullopt;
+  }
+  return owners;
+}
+
+}  // namespace
+
+size_t get_encoded_size(const VolumeAttributes& attributes) {
+  return encode_value(to_stored(attributes)).size();
+}
+
+size_t get_encoded_size(const VolumeEntry& entry) {
+  return encode_value(to_stored(entry)).size();
+}
+
+size_t get_remaining_size(const VolumeTableBlock& entries) {
+  size_t size = kMaxEntryCountSize;
+  for (const VolumeEntry& entry : entries) size += get_encoded_size(entry);
+  return kCatalogBodySize - std::min(size, kCatalogBodySize);
+}
+
+Block encode_catalog_block(uint64_t index, uint64_t generation, const CatalogBlock& content) {
+  const std::vector<uint8_t> body = std::visit([](const auto& value) { return encode_body(value); }, content);
+  ECVOL_CHECK(body.size() <= kCatalogBodySize);
+  Block block = Block::copy_from(Block::get_zero_block().data());
+  std::ranges::copy(body, block.data() + sizeof(BlockHeader));
+  BlockHeader block_header{kMagic, 0, generation, static_cast<uint32_t>(index)};
+  std::memcpy(block.data(), &block_header, sizeof(block_header));
+  block_header.checksum = compute_checksum(block);
+  std::memcpy(block.data(), &block_header, sizeof(block_header));
+  return block;
+}
+
+std::optional<uint64_t> verify_block_header(uint64_t index, const Block& block) {
+  BlockHeader block_header;
+  std::memcpy(&block_header, block.data(), sizeof(block_header));
+  if (block_header.magic != kMagic || block_header.index != index || block_header.checksum != compute_checksum(block))
+    return std::nullopt;
+  return uint64_t{block_header.generation};
+}
+
+std::optional<CatalogBlock> decode_catalog_block(uint64_t index, const Block& block, const Layout& layout) {
+  const bool has_block_header = verify_block_header(index, block).has_value();
+  const Bytes body = block.get_bytes().subspan(has_block_header ? sizeof(BlockHeader) : 0);
+  if (index == 0) return decode_header(body, has_block_header);
+  if (index < layout.get_extent_map_block()) return decode_volume_table(body, has_block_header, layout);
+  return decode_extent_map(body, has_block_header, layout);
+}
+
+}  // namespace ecvol

@@ -1,0 +1,65 @@
+// The content of the catalog's blocks. docs/format.md specifies the bytes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "engine/format/layout.h"
+#include "engine/volume/name_holders.h"
+
+namespace ecvol {
+
+inline constexpr size_t kMaxVolumeNameLength = 128;
+inline constexpr size_t kMaxVolumeAttributesSize = 3 * kKiB;
+// What remains of a block after its block header: a magic, a checksum, a generation and the block's index.
+inline constexpr size_t kCatalogBodySize = kBlockSize - 28;
+
+static_assert(kMaxFormerNameHoldersSize + 7 <= kCatalogBodySize, "the header's other fields take up to 7 bytes");
+
+struct CatalogHeader {
+  uint32_t last_volume_id = 0;
+  bool have_all_blocks_headers = false;  // No block of format version 1 is left.
+  bool is_being_restored = false;        // The catalog counts as damaged.
+  std::vector<FormerNameHolder> former_name_holders;
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.last_volume_id, self.have_all_blocks_headers, self.is_being_restored, self.former_name_holders);
+  }
+};
+
+struct VolumeEntry {
+  uint32_t id = 0;  // Positive, and never reused.
+  uint64_t size = 0;
+  std::string name;
+  VolumeAttributes attributes;
+  VolumeBlockRange trimmed_blocks{};  // Of a trim in progress. They read as zeros whatever their extents hold (V8).
+};
+
+// An extent whose volume does not exist is being freed (V2).
+struct ExtentOwner {
+  static constexpr uint32_t kFree = 0;
+  static constexpr uint32_t kUnknown =
+      UINT32_MAX;  // The extent was trimmed, or its owner was lost. No volume gets this id.
+  uint32_t volume_id = kFree;
+  uint32_t volume_extent = 0;
+};
+
+using VolumeTableBlock = std::vector<VolumeEntry>;
+using ExtentMapBlock = std::vector<ExtentOwner>;  // kExtentEntriesPerBlock entries.
+using CatalogBlock = std::variant<CatalogHeader, VolumeTableBlock, ExtentMapBlock>;
+
+size_t get_encoded_size(const VolumeAttributes& attributes);
+size_t get_encoded_size(const VolumeEntry& entry);
+// The bytes that are left for further entries.
+size_t get_remaining_size(const VolumeTableBlock& entries);
+
+// `index` counts from the start of a copy.
+Block encode_catalog_block(uint64_t index, uint64_t generation, const CatalogBlock& content);
+// Nothing unless `block` has an intact block header for `index`.
+std::optional<uint64_t> verify_block_header(uint64_t index, const Block& block);
+// A block without an intact block header is read as format version 1, in which zeros are empty. Nothing if it is
+// malformed.
+std::optional<CatalogBlock> decode_catalog_block(uint64_t index, const Block& block, const Layout& layout);
+
+}  // namespace ecvol

@@ -1,0 +1,115 @@
+// Repairs the blocks that no tenant can overwrite: those of the catalog, of free extents, and after a volume's end.
+#include <algorithm>
+
+#include "engine/catalog/catalog.h"
+
+namespace ecvol {
+namespace {
+
+std::vector<BlockLocation> list_lost_blocks(const Array& array, RowRange rows) {
+  const Layout& layout = array.context.layout;
+  std::vector<BlockLocation> blocks;
+  for (const uint32_t member : layout.get_all_members()) {
+    for (const uint64_t row : array.validity.list_marks(member, RowMark::kLost, rows, rows.get_count()))
+      blocks.push_back({row, layout.get_position(row, member)});
+  }
+  return blocks;
+}
+
+std::optional<uint32_t> find_extent_with_lost_block(const Array& array, uint32_t first_extent) {
+  const Layout& layout = array.context.layout;
+  RowRange rows{first_extent * layout.get_extent_row_count(), layout.get_row_count()};
+  for (const uint32_t member : layout.get_all_members()) {
+    if (rows.get_count() == 0 || array.validity.count_marks(member, RowMark::kLost) == 0) continue;
+    for (const uint64_t row : array.validity.list_marks(member, RowMark::kLost, rows, 1)) rows.end = row;
+  }
+  if (rows.end == layout.get_row_count()) return std::nullopt;
+  return rows.end / layout.get_extent_row_count();
+}
+
+}  // namespace
+
+Task<bool> Catalog::rewrite_rows(Task<bool> rewrite) {
+  ++rewrite_count_;
+  const bool is_committed = co_await rewrite;
+  --rewrite_count_;
+  changed_.notify_all();
+  co_return is_committed;
+}
+
+Task<> Catalog::store_outdated_rows() {
+  co_await rewrite_rows(store_.store_outdated_rows());
+}
+
+Task<> Catalog::repair_bad_blocks() {
+  Duration pass_duration{};
+  // With many bad blocks a pass is long, and it then takes a twentieth of the time.
+  while (co_await context_.scope.sleep_for(std::max(context_.timeouts.min_repair_pass_interval, 20 * pass_duration))) {
+    pass_duration = {};
+    for (uint32_t first_extent = 0; !totals_.is_damaged;) {
+      const TimePoint start_time = get_time();
+      const std::optional<uint32_t> extent = find_extent_with_lost_block(array_, first_extent);
+      pass_duration += get_time() - start_time;
+      if (!extent) break;
+      if (!co_await repair_extent(*extent)) co_return;
+      first_extent = *extent + 1;
+      co_await yield_execution();
+    }
+  }
+}
+
+// Returns false if the controller stops.
+Task<bool> Catalog::repair_extent(uint32_t extent) {
+  if (services_.is_closed || context_.scope.is_stopped()) co_return false;
+  const RowRange rows{extent * layout_.get_extent_row_count(), (extent + 1) * layout_.get_extent_row_count()};
+  if (extent < layout_.get_first_volume_extent()) {
+    std::set<uint64_t> lost_rows;
+    for (const BlockLocation block : list_lost_blocks(array_, rows)) lost_rows.insert(block.row);
+    for (const uint64_t row : lost_rows) {
+      if (services_.is_closed || !co_await rewrite_rows(store_.store_row(row))) co_return false;
+    }
+    co_return co_await catalog_lane_.wait_until_trimmed(kNoDeadline,
+                                                        [&](uint64_t row) { return lost_rows.contains(row); });
+  }
+  if (free_extents_.erase(extent) != 0) {
+    context_.scope.get_tasks().spawn(free_extents({extent}, nullptr));
+    update_totals();
+    co_return true;
+  }
+  const ExtentOwner owner = store_.get_extent_owner(extent);
+  const auto entry = entries_.find(owner.volume_id);
+  if (entry == entries_.end() || owner.volume_extent < entry->second.volume.size / layout_.get_extent_size())
+    co_return true;
+  const VolumeEntry volume = entry->second.volume;
+  for (const BlockLocation location : list_lost_blocks(array_, rows)) {
+    const uint64_t block = owner.volume_extent * layout_.get_extent_block_count() +
+                           layout_.get_address(location) % layout_.get_extent_block_count();
+    if (block * kBlockSize < volume.size) continue;
+    // The lookup fails once the volume's deletion has started. A deletion that starts later waits for the write.
+    const Result<Entry*> current = find_entry(get_identity(volume.id));
+    if (!current.ok()) break;
+    const std::shared_ptr<VolumeState> state = (*current)->state;
+    if (!(co_await run_on(state->get_executor(), state->zero_padding_block(block))).ok()) break;
+  }
+  co_return true;
+}
+
+Task<Status> Catalog::restore_catalog() {
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_turn(deadline));
+  if (!totals_.is_damaged) co_return absl::FailedPreconditionError("the catalog is not damaged");
+  co_return co_await apply_change(commit_restoration(), deadline);
+}
+
+Task<> Catalog::commit_restoration() {
+  if (!co_await store_.restore_catalog()) co_return;
+  load_volumes();
+  load_unowned_extents();
+  totals_.is_damaged = false;
+  services_.is_map_complete = true;
+  context_.emit_event(EventSeverity::kWarning, "catalog_restored",
+                      "the catalog has {} volumes, and {} extents without an owner are being freed", entries_.size(),
+                      freeing_extent_count_);
+}
+
+}  // namespace ecvol

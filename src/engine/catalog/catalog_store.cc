@@ -1,0 +1,130 @@
+#include "engine/catalog/catalog_store.h"
+
+#include <algorithm>
+
+namespace ecvol {
+
+Block CatalogStore::encode_block(uint64_t index) {
+  if (index >= layout_.get_catalog_block_count()) return Block::get_zero_block();
+  if (index == 0) return encode_catalog_block(index, ++generation_, header_);
+  if (index < layout_.get_extent_map_block()) return encode_catalog_block(index, ++generation_, table_[index - 1]);
+  return encode_catalog_block(index, ++generation_, extent_map_[index - layout_.get_extent_map_block()]);
+}
+
+std::vector<VolumeEntry> CatalogStore::list_volumes() const {
+  std::vector<VolumeEntry> volumes;
+  for (const VolumeTableBlock& entries : table_) volumes.insert(volumes.end(), entries.begin(), entries.end());
+  return volumes;
+}
+
+const VolumeEntry* CatalogStore::find_volume(uint32_t volume_id) const {
+  const auto table_index = table_indexes_.find(volume_id);
+  if (table_index == table_indexes_.end()) return nullptr;
+  return &*std::ranges::find(table_[table_index->second], volume_id, &VolumeEntry::id);
+}
+
+VolumeEntry CatalogStore::copy_trim_into(VolumeEntry entry) const {
+  if (const VolumeEntry* const current = find_volume(entry.id)) entry.trimmed_blocks = current->trimmed_blocks;
+  return entry;
+}
+
+// An entry stays in its block while it fits. Otherwise it goes to the emptiest one, where it can grow the most.
+std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry) const {
+  const size_t size = get_encoded_size(entry);
+  if (const auto current = table_indexes_.find(entry.id); current != table_indexes_.end()) {
+    const VolumeEntry& old_entry = *std::ranges::find(table_[current->second], entry.id, &VolumeEntry::id);
+    if (size <= remaining_sizes_[current->second] + get_encoded_size(old_entry)) return current->second;
+  }
+  const auto emptiest = std::ranges::max_element(remaining_sizes_);
+  if (size > *emptiest) return std::nullopt;
+  return emptiest - remaining_sizes_.begin();
+}
+
+std::vector<uint64_t> CatalogStore::remove_from_table(uint32_t volume_id) {
+  const auto node = table_indexes_.extract(volume_id);
+  if (node.empty()) return {};
+  const size_t table_index = node.mapped();
+  std::erase_if(table_[table_index], [&](const VolumeEntry& entry) { return entry.id == volume_id; });
+  remaining_sizes_[table_index] = get_remaining_size(table_[table_index]);
+  return {1 + table_index};
+}
+
+void CatalogStore::set_former_name_holders(std::vector<FormerNameHolder> holders) {
+  is_header_changed_ |= holders != header_.former_name_holders;
+  header_.former_name_holders = std::move(holders);
+}
+
+Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
+  co_return co_await store_entry(copy_trim_into(std::move(entry)));
+}
+
+Task<bool> CatalogStore::store_trim(uint32_t volume_id, VolumeBlockRange trimmed_blocks) {
+  VolumeEntry entry = *find_volume(volume_id);
+  entry.trimmed_blocks = trimmed_blocks;
+  if (!choose_table_block(entry)) co_return false;
+  co_return co_await store_entry(std::move(entry));
+}
+
+Task<bool> CatalogStore::store_entry(VolumeEntry entry) {
+  const std::optional<size_t> table_index = choose_table_block(entry);
+  ECVOL_CHECK(table_index.has_value());
+  std::vector<uint64_t> indexes = remove_from_table(entry.id);
+  if (indexes.empty() || indexes.front() != 1 + *table_index) indexes.push_back(1 + *table_index);
+  if (entry.id > header_.last_volume_id) {
+    header_.last_volume_id = entry.id;
+    is_header_changed_ = true;
+  }
+  if (std::exchange(is_header_changed_, false)) indexes.push_back(0);
+  table_indexes_[entry.id] = *table_index;
+  table_[*table_index].push_back(std::move(entry));
+  remaining_sizes_[*table_index] = get_remaining_size(table_[*table_index]);
+  co_return co_await store_blocks(std::move(indexes));
+}
+
+Task<bool> CatalogStore::erase_volume(uint32_t volume_id) {
+  std::vector<uint64_t> indexes = remove_from_table(volume_id);
+  if (std::exchange(is_header_changed_, false)) indexes.push_back(0);
+  co_return co_await store_blocks(std::move(indexes));
+}
+
+Task<bool> CatalogStore::store_extent_owners(std::vector<uint32_t> extents, ExtentOwner owner) {
+  std::vector<Task<bool>> stores;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const uint64_t map_index = extents[index] / kExtentEntriesPerBlock;
+    get_mutable_owner(extents[index]) = owner;
+    if (index == 0 || map_index != extents[index - 1] / kExtentEntriesPerBlock)
+      stores.push_back(store_blocks({layout_.get_extent_map_block() + map_index}));
+  }
+  co_return std::ranges::count(co_await run_all(std::move(stores)), false) == 0;
+}
+
+Task<bool> CatalogStore::store_row(uint64_t row) {
+  std::vector<uint64_t> indexes;
+  for (const uint32_t position : layout_.get_data_positions())
+    indexes.push_back(layout_.get_address({row % get_second_copy_row(), position}));
+  return store_blocks(std::move(indexes));
+}
+
+Task<bool> CatalogStore::store_blocks(std::vector<uint64_t> indexes) {
+  ECVOL_CHECK(damage_.empty());
+  std::vector<BlockWrite> writes;
+  for (const uint64_t index : indexes) {
+    const Block block = encode_block(index);
+    writes.push_back({index, block});
+    writes.push_back({index + get_second_copy_address(), block});
+  }
+  // Allocations come in bursts on one block. They share the last queued request if it writes the same blocks.
+  std::shared_ptr<WriteRequest> request = stream_.requests.empty() ? nullptr : stream_.requests.back();
+  if (request && request->state == WriteRequest::State::kQueued &&
+      std::ranges::equal(request->writes, writes, {}, &BlockWrite::address, &BlockWrite::address)) {
+    request->writes = std::move(writes);
+  } else {
+    request = std::make_shared<WriteRequest>();
+    request->writes = std::move(writes);
+    lane_.get_write_queue().enqueue_request(stream_, request);
+  }
+  co_await request->finished.wait_until([&] { return request->is_finished(); });
+  co_return request->state == WriteRequest::State::kCommitted;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,97 @@
+// The catalog's blocks: a header, the volume table and the extent map, stored twice at the start of the array.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "engine/catalog/catalog_format.h"
+#include "engine/catalog/catalog_rows.h"
+#include "engine/lane/lane.h"
+
+namespace ecvol {
+
+// Belongs to the executor of the catalog's lane. Blocks of zeros are an empty catalog.
+class CatalogStore {
+ public:
+  CatalogStore(Array& array, Lane& lane)
+      : array_(array), context_(array.context), layout_(context_.layout), lane_(lane) {}
+
+  // Fails if too few members are reachable, and may then be called again.
+  Task<Status> load_blocks(TimePoint deadline);
+  // Empty unless a block is lost or blocks contradict each other. What is in doubt has then been left out of the table
+  // and the map, and only restore_catalog() may store anything.
+  const std::string& get_damage() const { return damage_; }
+  // Rewrites the rows in which the load found a wrong block, or one of format version 1.
+  Task<bool> store_outdated_rows();
+  // Makes the omissions permanent. Extents whose volume's entry is lost get a new entry.
+  Task<bool> restore_catalog();
+
+  // These include the changes that are not committed yet.
+  uint32_t get_last_volume_id() const { return header_.last_volume_id; }
+  const std::vector<FormerNameHolder>& get_former_name_holders() const { return header_.former_name_holders; }
+  std::vector<VolumeEntry> list_volumes() const;
+  ExtentOwner get_extent_owner(uint32_t extent) const {
+    return extent_map_[extent / kExtentEntriesPerBlock][extent % kExtentEntriesPerBlock];
+  }
+  // Whether the table can hold `entry`, in place of the one with the same id.
+  bool can_store_volume(const VolumeEntry& entry) const {
+    return choose_table_block(copy_trim_into(entry)).has_value();
+  }
+
+  // They are committed with the next change of a volume.
+  void set_former_name_holders(std::vector<FormerNameHolder> holders);
+
+  // These commit in the order in which they start, and return false if the scope stops. A volume changes atomically.
+  // store_volume() keeps the volume's trimmed_blocks. store_trim() also returns false if the table has no space.
+  Task<bool> store_volume(VolumeEntry entry);
+  Task<bool> store_trim(uint32_t volume_id, VolumeBlockRange trimmed_blocks);
+  Task<bool> erase_volume(uint32_t volume_id);
+  // `extents` are sorted.
+  Task<bool> store_extent_owners(std::vector<uint32_t> extents, ExtentOwner owner);
+  // Stores all blocks of `row`, which is in either copy. The destage of a full row reads nothing, so it also replaces a
+  // wrong parity.
+  Task<bool> store_row(uint64_t row);
+
+ private:
+  uint64_t get_second_copy_row() const { return layout_.get_catalog_extent_count() * layout_.get_extent_row_count(); }
+  uint64_t get_second_copy_address() const { return get_second_copy_row() * layout_.data_count; }
+  ExtentOwner& get_mutable_owner(uint32_t extent) {
+    return extent_map_[extent / kExtentEntriesPerBlock][extent % kExtentEntriesPerBlock];
+  }
+
+  Status load_row(const CatalogRow& first, const CatalogRow& second, const std::map<uint64_t, Block>& cached_blocks);
+  [[nodiscard]] bool decode_block(uint64_t index, const Block& block);
+  void record_damage(std::string description);
+  void record_lost_block(uint64_t index);
+  void check_volume_table();
+  void check_extent_map();
+
+  const VolumeEntry* find_volume(uint32_t volume_id) const;
+  VolumeEntry copy_trim_into(VolumeEntry entry) const;
+  Task<bool> store_entry(VolumeEntry entry);
+  std::optional<size_t> choose_table_block(const VolumeEntry& entry) const;
+  // Returns the block indexes that have changed.
+  std::vector<uint64_t> remove_from_table(uint32_t volume_id);
+  Block encode_block(uint64_t index);
+  Task<bool> store_blocks(std::vector<uint64_t> indexes);
+
+  Array& array_;
+  Context& context_;
+  const Layout& layout_;
+  Lane& lane_;
+  WriteStream stream_;
+  std::string damage_;
+  bool is_header_lost_ = false;
+  bool is_header_changed_ = false;
+  bool has_lost_volumes_ = false;
+  std::set<uint64_t> outdated_rows_;  // Of the first copy.
+  uint64_t generation_ = 0;           // The highest of any block.
+  CatalogHeader header_;
+  std::vector<VolumeTableBlock> table_;
+  std::vector<size_t> remaining_sizes_;       // By table block.
+  std::map<uint32_t, size_t> table_indexes_;  // By volume id.
+  std::vector<ExtentMapBlock> extent_map_;
+};
+
+}  // namespace ecvol

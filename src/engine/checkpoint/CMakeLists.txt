@@ -1,0 +1,1 @@
+ecvol_add_library(checkpoint ecvol_session)

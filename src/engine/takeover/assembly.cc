@@ -1,0 +1,140 @@
+#include "engine/takeover/assembly.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+std::vector<size_t> list_disks_of_largest_set(const std::vector<FoundDisk>& disks) {
+  std::map<Uuid, std::vector<size_t>> indexes_by_set;
+  for (size_t index = 0; index < disks.size(); ++index) {
+    const Superblock* const superblock = disks[index].superblock;
+    if (superblock != nullptr && superblock->has_checkpoint()) indexes_by_set[superblock->set_uuid].push_back(index);
+  }
+  if (indexes_by_set.empty()) return {};
+  return std::ranges::max_element(indexes_by_set, {}, [](const auto& entry) { return entry.second.size(); })->second;
+}
+
+// Narrows `indexes_` down to the members in steps, each of which adds the disks that it rejects to the assembly.
+class Assembler {
+ public:
+  Assembler(const std::vector<FoundDisk>& disks, CheckpointId id_limit)
+      : disks_(disks), id_limit_(id_limit), indexes_(list_disks_of_largest_set(disks)) {}
+
+  Assembly assemble_members() && {
+    if (!exclude_diverged_disks()) return std::move(assembly_);
+    exclude_originals();
+    assembly_.is_on_other_drives = is_on_other_drives();
+    for (const uint32_t member : assembly_.newest->layout.get_all_members()) choose_disk(member);
+    return std::move(assembly_);
+  }
+
+ private:
+  const Checkpoint& get_checkpoint(size_t index) const { return disks_[index].superblock->checkpoint; }
+
+  std::vector<size_t> list_disks_of_member(uint32_t member) const {
+    const Uuid disk_uuid = assembly_.newest->checkpoint.slots[member].disk_uuid;
+    std::vector<size_t> indexes = indexes_;
+    std::erase_if(indexes, [&](size_t index) { return disks_[index].superblock->disk_uuid != disk_uuid; });
+    return indexes;
+  }
+
+  const Superblock* find_newest() const {
+    const Superblock* newest = nullptr;
+    for (const size_t index : indexes_) {
+      const CheckpointId id = get_checkpoint(index).id;
+      if (id < id_limit_ && (newest == nullptr || id > newest->checkpoint.id)) newest = disks_[index].superblock;
+    }
+    return newest;
+  }
+
+  // Keeps the larger of two groups that have diverged. Returns false if no checkpoint is left, or if the smaller group
+  // has more than p disks and so may be the intended one.
+  bool exclude_diverged_disks() {
+    while ((assembly_.newest = find_newest()) != nullptr) {
+      std::vector<size_t> kept;
+      std::vector<size_t> excluded;
+      for (const size_t index : indexes_) {
+        const bool has_diverged = get_checkpoint(index).lineage.has_diverged_from(assembly_.newest->checkpoint.lineage);
+        (has_diverged ? excluded : kept).push_back(index);
+      }
+      if (excluded.empty()) return true;
+      if (excluded.size() > kept.size()) std::swap(kept, excluded);
+      assembly_.foreign_indexes.insert(excluded.begin(), excluded.end());
+      if (excluded.size() > assembly_.newest->layout.parity_count) return false;
+      indexes_ = std::move(kept);
+    }
+    return false;
+  }
+
+  // Excludes the disks that stayed behind when the set was copied. If as many disks at the former locations have taken
+  // part in the later terms, those locations are only other addresses of the same disks.
+  void exclude_originals() {
+    const Lineage& lineage = assembly_.newest->checkpoint.lineage;
+    std::set<size_t> originals;
+    size_t returned_count = 0;
+    for (const size_t index : indexes_) {
+      const uint64_t move_term = lineage.find_move_term(disks_[index].get_location());
+      if (move_term == 0 || move_term > lineage.committed_id.term) continue;
+      if (get_checkpoint(index).id.term < move_term) {
+        originals.insert(index);
+      } else {
+        ++returned_count;
+      }
+    }
+    if (returned_count >= originals.size()) return;
+    std::erase_if(indexes_, [&](size_t index) { return originals.contains(index); });
+    assembly_.foreign_indexes.merge(originals);
+  }
+
+  bool is_other_drive(size_t index, const MemberRecord& record) const {
+    const std::string& serial_number = disks_[index].serial_number;
+    return !serial_number.empty() && !record.serial_number.empty() && serial_number != record.serial_number;
+  }
+
+  bool is_on_other_drives() const {
+    uint32_t copied_count = 0;
+    for (const uint32_t member : assembly_.newest->layout.get_all_members()) {
+      const std::vector<size_t> indexes = list_disks_of_member(member);
+      const MemberRecord& record = assembly_.newest->checkpoint.slots[member];
+      if (std::ranges::any_of(indexes, [&](size_t index) { return disks_[index].is_drive_of(record); })) return false;
+      copied_count += std::ranges::any_of(indexes, [&](size_t index) { return is_other_drive(index, record); }) ? 1 : 0;
+    }
+    return copied_count >= assembly_.newest->layout.data_count;
+  }
+
+  void choose_disk(uint32_t member) {
+    const MemberRecord& record = assembly_.newest->checkpoint.slots[member];
+    const auto is_copy = [&](size_t index) { return !assembly_.is_on_other_drives && is_other_drive(index, record); };
+    const std::vector<size_t> matching = list_disks_of_member(member);
+    // A disk that is older than what it once confirmed counts toward no quorum.
+    std::vector<size_t> current = matching;
+    std::erase_if(current, [&](size_t index) { return get_checkpoint(index).id < record.confirmed || is_copy(index); });
+    if (current.size() > 1)
+      std::erase_if(current, [&](size_t index) { return disks_[index].address != record.address; });
+    if (!current.empty()) assembly_.disk_by_member.emplace(member, current.front());
+    for (const size_t index : matching) {
+      if (is_copy(index) || (matching.size() > 1 && (current.empty() || index != current.front())))
+        assembly_.duplicates.push_back({member, disks_[index].address});
+    }
+  }
+
+  const std::vector<FoundDisk>& disks_;
+  const CheckpointId id_limit_;
+  std::vector<size_t> indexes_;
+  Assembly assembly_;
+};
+
+}  // namespace
+
+void KnownSet::record_term(const std::string& running_set_uuid, const Lineage& lineage) {
+  if (std::exchange(set_uuid, running_set_uuid) != running_set_uuid) addresses.clear();
+  term = lineage.get_committed_term().term;
+  term_nonce = lineage.get_committed_term().nonce;
+}
+
+Assembly assemble_set(const std::vector<FoundDisk>& disks, CheckpointId id_limit) {
+  return Assembler(disks, id_limit).assemble_members();
+}
+
+}  // namespace ecvol

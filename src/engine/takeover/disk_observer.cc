@@ -1,0 +1,56 @@
+#include "engine/takeover/disk_observer.h"
+
+#include <algorithm>
+
+namespace ecvol {
+
+DiskObserver::DiskObserver(const EngineOptions& options, DiskConnector& connector, Scope& scope)
+    : options_(options), connector_(connector), scope_(scope) {
+  scope_.watch(probed);
+}
+
+const Observation& DiskObserver::observe_address(const std::string& address) {
+  const auto [entry, is_new] = observations_.try_emplace(address);
+  if (is_new && address.empty()) {
+    entry->second.is_probed = true;
+  } else if (is_new) {
+    scope_.get_tasks().spawn(poll_disk(address));
+  }
+  return entry->second;
+}
+
+bool DiskObserver::has_probed_all() const {
+  return std::ranges::all_of(observations_, [](const auto& entry) { return entry.second.is_probed; });
+}
+
+Task<> DiskObserver::poll_disk(std::string address) {
+  Observation& observation = observations_[address];
+  const Duration period = timeouts_.standby_poll_interval;
+  do {
+    Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, options_.absence_timeout);
+    Status status = disk.status();
+    while (status.ok() && !scope_.is_stopped()) {
+      const TimePoint start_time = get_time();
+      Result<Superblock> superblock = co_await disk->read_superblock();
+      observation.is_slow = get_time() - start_time > timeouts_.slow_probe_duration;
+      status = superblock.status();
+      if (!status.ok()) break;
+      const std::optional<Superblock>& previous = observation.superblock;
+      if (!previous || previous->disk_uuid != superblock->disk_uuid) {
+        observation.first_read_time = observation.change_time = get_time();
+      } else if (previous->write_count != superblock->write_count) {
+        observation.change_time = get_time();
+        observation.is_repeated = previous->checkpoint.id == superblock->checkpoint.id;
+      }
+      observation.superblock = *std::move(superblock);
+      observation.serial_number = disk->get_drive_identity().serial_number;
+      observation.read_time = get_time();
+      if (!std::exchange(observation.is_probed, true)) probed.notify_all();
+      co_await scope_.sleep_for(period);
+    }
+    observation = {.is_probed = true, .error = status};
+    probed.notify_all();
+  } while (co_await scope_.sleep_for(2 * period));
+}
+
+}  // namespace ecvol

@@ -1,0 +1,50 @@
+// Polls the superblocks at some addresses, without a reservation.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/scope.h"
+#include "engine/checkpoint/disk_handle.h"
+#include "engine/session/timeouts.h"
+
+namespace ecvol {
+
+struct Observation {
+  bool has_changed() const { return change_time > first_read_time; }
+  Duration get_silence() const { return read_time - change_time; }
+
+  bool is_probed = false;  // A read has succeeded or failed.
+  bool is_slow = false;
+  std::optional<Superblock> superblock;
+  std::string serial_number;
+  Status error;
+  TimePoint first_read_time;
+  TimePoint read_time;
+  TimePoint change_time;     // Since then the superblock has not been written.
+  bool is_repeated = false;  // The last change kept the checkpoint.
+};
+
+class DiskObserver {
+ public:
+  // Observes until `scope` stops.
+  DiskObserver(const EngineOptions& options, DiskConnector& connector, Scope& scope);
+
+  // Starts to observe `address` if it is new. The result stays valid and current.
+  const Observation& observe_address(const std::string& address);
+  bool has_probed_all() const;
+
+  // Notified after the first read of an address, and after a failure.
+  Notifier probed;
+
+ private:
+  Task<> poll_disk(std::string address);
+
+  const EngineOptions& options_;
+  const Timeouts timeouts_{options_};
+  DiskConnector& connector_;
+  Scope& scope_;
+  std::map<std::string, Observation> observations_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,386 @@
+#include "engine/takeover/takeover.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+bool holds_same_disk(const Observation& first, const Observation& second) {
+  return first.superblock && second.superblock && first.superblock->set_uuid == second.superblock->set_uuid &&
+         first.superblock->disk_uuid == second.superblock->disk_uuid;
+}
+
+// A copy does not change with its original, and another controller gives it another nonce.
+bool is_alias(const Observation& first, const Observation& second) {
+  return holds_same_disk(first, second) && first.has_changed() && second.has_changed() &&
+         first.superblock->promise_nonce == second.superblock->promise_nonce;
+}
+
+// Whether the last change of the superblock came from a controller that can serve, or from a takeover.
+bool is_heartbeat(const Superblock& superblock, bool is_repeated) {
+  const Checkpoint& checkpoint = superblock.checkpoint;
+  return superblock.promised_term > checkpoint.id.term || (checkpoint.is_stopped ? is_repeated : checkpoint.can_serve);
+}
+
+// Gives the disk a new nonce, which the disk's other addresses then show too.
+Task<> renew_nonce(DiskConnector& connector, std::string address, Superblock observed, Duration timeout) {
+  const auto check_unchanged = [&](const Superblock& superblock) {
+    const bool is_unchanged =
+        superblock.disk_uuid == observed.disk_uuid && superblock.write_count == observed.write_count;
+    return is_unchanged ? Status{} : make_error(ErrorCode::kUnavailable, "disk {} has changed", address);
+  };
+  Result<ReservedDisk> reserved = co_await reserve_checked_disk(connector, address, timeout, check_unchanged);
+  // After a failure the two addresses are still indistinguishable, and the caller tries again.
+  if (reserved.ok())
+    (co_await reserved->disk.write_promise(reserved->superblock, reserved->superblock.promised_term)).IgnoreError();
+}
+
+}  // namespace
+
+Standby::Standby(const EngineOptions& options, DiskConnector& connector, StandbyOptions standby_options,
+                 StatusHandler status_handler)
+    : options_(options),
+      connector_(connector),
+      standby_options_(std::move(standby_options)),
+      status_handler_(std::move(status_handler)),
+      observer_(options, connector, scope_),
+      trusted_addresses_(standby_options_.addresses.begin(), standby_options_.addresses.end()) {}
+
+Task<std::optional<TakeoverResult>> Standby::wait_for_takeover() {
+  while (!scope_.is_stopped()) {
+    const uint64_t ticket = observer_.probed.get_ticket();
+    if (std::optional<TakeoverResult> takeover = co_await try_take_over()) co_return takeover;
+    co_await observer_.probed.wait(ticket, get_time() + timeouts_.standby_poll_interval);
+  }
+  co_return std::nullopt;
+}
+
+Task<> Standby::stop() {
+  scope_.stop();
+  return scope_.get_tasks().join();
+}
+
+Standby::DiskScan Standby::scan_disks() {
+  DiskScan scan;
+  do {
+    scan = {};
+    for (const std::string& address : trusted_addresses_) {
+      const Observation& observation = observer_.observe_address(address);
+      scan.disks.push_back(
+          {address, observation.superblock ? &*observation.superblock : nullptr, observation.serial_number});
+    }
+    scan.assembly = assemble_set(scan.disks);
+  } while (extend_trust(scan));
+  return scan;
+}
+
+// If no disk of the set is where `newest` records one, the set was moved or copied. The recorded addresses may then
+// hold the originals.
+bool Standby::is_at_recorded_address(const Superblock& newest) {
+  return std::ranges::any_of(newest.checkpoint.slots, [&](const MemberRecord& record) {
+    const std::optional<Superblock>& superblock = observer_.observe_address(record.address).superblock;
+    return trusted_addresses_.contains(record.address) && superblock && superblock->set_uuid == newest.set_uuid &&
+           !superblock->checkpoint.lineage.has_diverged_from(newest.checkpoint.lineage);
+  });
+}
+
+// Returns whether an address was added.
+bool Standby::extend_trust(const DiskScan& scan) {
+  const size_t initial_count = trusted_addresses_.size();
+  const Superblock* const newest = scan.assembly.newest;
+  const KnownSet& known_set = standby_options_.known_set;
+  if (newest != nullptr ? newest->set_uuid.to_string() == known_set.set_uuid : observer_.has_probed_all())
+    trusted_addresses_.insert(known_set.addresses.begin(), known_set.addresses.end());
+  if (newest != nullptr) {
+    const bool is_original = is_at_recorded_address(*newest);
+    for (const MemberRecord& record : newest->checkpoint.slots) {
+      const auto is_alias_of_record = [&](const FoundDisk& disk) {
+        return is_alias(observer_.observe_address(disk.address), observer_.observe_address(record.address));
+      };
+      if (!record.address.empty() && (is_original || std::ranges::any_of(scan.disks, is_alias_of_record)))
+        trusted_addresses_.insert(record.address);
+    }
+  }
+  return trusted_addresses_.size() != initial_count;
+}
+
+Task<bool> Standby::check_for_originals(const DiskScan& scan) {
+  const Superblock& newest = *scan.assembly.newest;
+  if (is_at_recorded_address(newest)) co_return false;
+  for (const auto& [member, index] : scan.assembly.disk_by_member) {
+    const std::string& address = scan.disks[index].address;
+    const std::string& recorded_address = newest.checkpoint.slots[member].address;
+    const Observation& given = observer_.observe_address(address);
+    const Observation& recorded = observer_.observe_address(recorded_address);
+    if (!holds_same_disk(given, recorded)) continue;
+    const Superblock& superblock = *given.superblock;
+    const bool is_identical = superblock.write_count == recorded.superblock->write_count &&
+                              superblock.promise_nonce == recorded.superblock->promise_nonce;
+    const bool is_idle = given.get_silence() >= options_.lease_duration;
+    if (is_idle && !is_identical) {
+      status_handler_(
+          &newest, {}, Condition::kCopiedSet,
+          fmt::format("disk {} is a copy of member {}, whose original is at {}", address, member, recorded_address));
+      co_return true;
+    }
+    status_handler_(&newest, {}, Condition::kWaiting,
+                    fmt::format("checking whether {} and {} are the same disk", address, recorded_address));
+    if (is_idle) {
+      co_await renew_nonce(connector_, address, superblock, options_.absence_timeout);
+      co_await scope_.sleep_for(timeouts_.slow_probe_duration);
+    }
+    co_return true;
+  }
+  co_return false;
+}
+
+bool Standby::check_for_mixed_copies(const DiskScan& scan) {
+  const Assembly& assembly = scan.assembly;
+  const uint32_t parity_count = assembly.newest->layout.parity_count;
+  const auto is_listed_member = [&](const auto& entry) {
+    return std::ranges::count(standby_options_.addresses, scan.disks[entry.second].address) != 0;
+  };
+  if (assembly.foreign_indexes.size() <= parity_count ||
+      std::ranges::count_if(assembly.disk_by_member, is_listed_member) > parity_count) {
+    return false;
+  }
+  status_handler_(
+      assembly.newest, {}, Condition::kCopiedSet,
+      fmt::format("disk {} and {} more belong to another copy of the set; list the disks of one copy only",
+                  scan.disks[*assembly.foreign_indexes.begin()].address, assembly.foreign_indexes.size() - 1));
+  return true;
+}
+
+bool Standby::check_for_older_copy(const DiskScan& scan) {
+  const Superblock& newest = *scan.assembly.newest;
+  const KnownSet& known_set = standby_options_.known_set;
+  if (known_set.term == 0 || newest.set_uuid.to_string() != known_set.set_uuid ||
+      (newest.checkpoint.id.term >= known_set.term &&
+       !newest.checkpoint.lineage.lacks_term({known_set.term, known_set.term_nonce}))) {
+    return false;
+  }
+  const std::map<uint32_t, size_t>& members = scan.assembly.disk_by_member;
+  status_handler_(
+      &newest, {}, Condition::kCopiedSet,
+      fmt::format("disk {} and {} more belong to another copy of the set, which lacks the writes of term {}",
+                  scan.disks[members.begin()->second].address, members.size() - 1, known_set.term));
+  return true;
+}
+
+Standby::Activity Standby::assess_activity(const DiskScan& scan) {
+  const Superblock& newest = *scan.assembly.newest;
+  const Duration lease_duration = std::max(options_.lease_duration, Duration(newest.checkpoint.lease_nanoseconds));
+  const Duration recent_duration = timeouts_.recent_heartbeat_duration;
+  Activity activity{.is_settled = observer_.has_probed_all()};
+  // A slow disk may still be receiving a checkpoint that another one has held for a lease duration.
+  CheckpointId old_id;
+  for (const auto& [member, index] : scan.assembly.disk_by_member) {
+    if (observer_.observe_address(scan.disks[index].address).get_silence() >= lease_duration)
+      old_id = std::max(old_id, scan.disks[index].superblock->checkpoint.id);
+  }
+  for (size_t index = 0; index < scan.disks.size(); ++index) {
+    const Superblock* const superblock = scan.disks[index].superblock;
+    if (superblock == nullptr || superblock->set_uuid != newest.set_uuid ||
+        scan.assembly.foreign_indexes.contains(index))
+      continue;
+    const std::optional<uint32_t> member = newest.checkpoint.find_slot(superblock->disk_uuid);
+    if (!member || *member >= newest.layout.get_member_count()) continue;
+    const Observation& observation = observer_.observe_address(scan.disks[index].address);
+    const bool is_stopped = superblock->checkpoint.is_stopped &&
+                            superblock->promised_term == newest.checkpoint.id.term &&
+                            superblock->checkpoint.id.term == newest.checkpoint.id.term;
+    // A deposed controller may still write to the disks that its successor does not reach.
+    if (observation.has_changed() && observation.get_silence() < lease_duration &&
+        superblock->promised_term >= newest.checkpoint.id.term &&
+        (observation.is_repeated || superblock->checkpoint.id > old_id)) {
+      activity.is_controller_running |= !is_stopped;
+      activity.has_heartbeat |= is_heartbeat(*superblock, observation.is_repeated);
+    }
+    const auto chosen = scan.assembly.disk_by_member.find(*member);
+    if (chosen != scan.assembly.disk_by_member.end() && chosen->second == index) {
+      activity.reachable.insert(*member);
+      // The read that is in flight may be the first slow one.
+      if (observation.is_slow || get_time() - observation.read_time > timeouts_.stale_probe_duration)
+        activity.slow.insert(*member);
+      if (is_stopped || observation.get_silence() >= lease_duration) activity.silent.insert(*member);
+    } else if (observation.has_changed() && observation.get_silence() < recent_duration) {
+      activity.live.insert(*member);
+    } else if (observation.read_time - observation.first_read_time < recent_duration) {
+      activity.is_settled = false;
+    }
+  }
+  activity.live = activity.live | activity.reachable;
+  return activity;
+}
+
+// The standby never judges for itself whether a running controller can serve: its view of the disks is older, and its
+// network may be worse.
+bool Standby::should_take_over(const Superblock& newest, const Activity& activity) {
+  const Layout& layout = newest.layout;
+  BitMask usable = activity.live - activity.slow;
+  for (const uint32_t member : layout.get_all_members()) {
+    if (newest.checkpoint.slots[member].is_out_of_sync) usable.erase(member);
+  }
+  const bool is_able =
+      usable.get_count() >= layout.data_count || (activity.silent - activity.slow).get_count() > layout.parity_count;
+  able_time_ = is_able ? able_time_.value_or(get_time()) : std::optional<TimePoint>();
+  if (activity.has_heartbeat || activity.reachable.get_count() < layout.data_count) return false;
+  // With more than p silent members, no checkpoint is reaching k.
+  if (!activity.is_controller_running) return activity.silent.get_count() > layout.parity_count;
+  return able_time_ && get_time() - *able_time_ >= standby_options_.displacement_factor * options_.lease_duration;
+}
+
+std::string Standby::describe_first_error(const std::vector<std::string>& addresses) {
+  Status first_error;
+  for (const std::string& address : addresses) {
+    const Status& error = observer_.observe_address(address).error;
+    if (absl::IsUnimplemented(error)) return "; " + get_message(error);
+    first_error.Update(error);
+  }
+  return first_error.ok() ? "" : "; " + get_message(first_error);
+}
+
+void Standby::report_missing_members(const DiskScan& scan, const Activity& activity) {
+  const Superblock& newest = *scan.assembly.newest;
+  std::vector<std::string> missing_addresses;
+  for (const uint32_t member : newest.layout.get_all_members() - activity.reachable)
+    missing_addresses.push_back(newest.checkpoint.slots[member].address);
+  std::string reason =
+      fmt::format("{} of {} members are reachable and current, and {} are needed{}", activity.reachable.get_count(),
+                  newest.layout.get_member_count(), newest.layout.data_count, describe_first_error(missing_addresses));
+  for (const DuplicateDisk& duplicate : scan.assembly.duplicates) {
+    if (!activity.reachable.contains(duplicate.member_index))
+      reason += fmt::format("; {} may be a copy of member {}", duplicate.address, duplicate.member_index);
+  }
+  for (const size_t index : scan.assembly.foreign_indexes)
+    reason += fmt::format("; {} belongs to another copy of the set", scan.disks[index].address);
+  if (!is_at_recorded_address(newest)) reason += "; the set has moved, so only the listed disks are used";
+  status_handler_(&newest, activity.reachable, Condition::kTooFewMembers, std::move(reason));
+}
+
+Task<std::optional<TakeoverResult>> Standby::try_take_over() {
+  const DiskScan scan = scan_disks();
+  if (scan.assembly.newest == nullptr) {
+    if (observer_.has_probed_all()) {
+      status_handler_(nullptr, {}, Condition::kNoSetFound,
+                      "no disk has a readable superblock" + describe_first_error(standby_options_.addresses));
+    }
+    co_return std::nullopt;
+  }
+  if (check_for_mixed_copies(scan) || co_await check_for_originals(scan)) co_return std::nullopt;
+  const Superblock& newest = *scan.assembly.newest;
+  const Activity activity = assess_activity(scan);
+  const uint64_t term = newest.checkpoint.id.term;
+  if (!should_take_over(newest, activity)) {
+    if (activity.live.get_count() < newest.layout.data_count) {
+      if (activity.is_settled) report_missing_members(scan, activity);
+    } else if (activity.is_controller_running) {
+      standby_options_.known_set.record_term(newest.set_uuid.to_string(), newest.checkpoint.lineage);
+      status_handler_(&newest, activity.live, Condition::kOtherControllerActive,
+                      fmt::format("the controller of term {} holds the lease", term));
+    } else {
+      status_handler_(&newest, activity.live, Condition::kWaiting,
+                      fmt::format("waiting for the lease of term {} to expire", term));
+    }
+    co_return std::nullopt;
+  }
+  // Any disk that answers may hold the newest checkpoint or be a duplicate, and each probe ends within its timeout.
+  if (!observer_.has_probed_all()) {
+    status_handler_(&newest, activity.live, Condition::kWaiting, "waiting for the remaining disks to answer");
+    co_return std::nullopt;
+  }
+  if (check_for_older_copy(scan)) co_return std::nullopt;
+  Result<TakeoverResult> result = co_await take_over(scan, activity);
+  if (result.ok()) co_return *std::move(result);
+  status_handler_(nullptr, {},
+                  absl::IsPermissionDenied(result.status()) ? Condition::kWaiting : Condition::kTakeoverFailed,
+                  "takeover failed: " + get_message(result.status()));
+  // The random delay separates standbys that preempted each other.
+  co_await scope_.sleep_for(Duration(Executor::get_current().get_random() % options_.lease_duration.count()));
+  co_return std::nullopt;
+}
+
+// Leaves out `slow_members`, for which a takeover would wait at each step, or else empties that set. It also leaves out
+// offline members, on which the promise of a preempted standby would stay until they are brought online.
+std::vector<ReservedDisks::Disk> Standby::choose_disks(const DiskScan& scan, BitMask& slow_members) {
+  const Superblock& newest = *scan.assembly.newest;
+  std::vector<ReservedDisks::Disk> preferred_disks;
+  std::vector<ReservedDisks::Disk> all_disks;
+  bool has_newest = false;
+  for (const auto& [member, index] : scan.assembly.disk_by_member) {
+    const FoundDisk& disk = scan.disks[index];
+    const Observation& observation = observer_.observe_address(disk.address);
+    all_disks.push_back({.address = disk.address, .observation = observation});
+    if (slow_members.contains(member) || newest.checkpoint.slots[member].is_offline) continue;
+    preferred_disks.push_back({.address = disk.address, .observation = observation});
+    has_newest |= disk.superblock->checkpoint.id == newest.checkpoint.id;
+  }
+  if (has_newest && preferred_disks.size() >= newest.layout.data_count) return preferred_disks;
+  slow_members = {};
+  return all_disks;
+}
+
+// A set that has moved may be a copy, so it records where the originals would be (M11).
+void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
+                               const std::vector<ReservedDisks::Disk>& disks, bool has_moved, uint64_t term) const {
+  bool has_recorded_drive = false;
+  for (const auto& [member, index] : assembly.disk_by_member) {
+    const FoundDisk disk{.address = disks[index].address, .serial_number = disks[index].observation.serial_number};
+    checkpoint.lineage.forget_move(disk.get_location());
+    has_recorded_drive |= disk.is_drive_of(checkpoint.slots[member]);
+  }
+  for (MemberRecord& record : checkpoint.slots) {
+    if (has_moved && !has_recorded_drive) checkpoint.lineage.add_former_location(record.address, term);
+    if (assembly.is_on_other_drives)
+      checkpoint.lineage.add_former_location(std::exchange(record.serial_number, ""), term);
+  }
+  for (const auto& [member, index] : assembly.disk_by_member) checkpoint.move_slot(member, disks[index].address);
+  if (!has_moved) return;
+  const auto is_untrusted = [&](const std::string& address) { return !trusted_addresses_.contains(address); };
+  for (MemberRecord& record : checkpoint.slots) {
+    if (is_untrusted(record.address)) record.address.clear();
+  }
+  for (AlternateRecord& alternate : checkpoint.alternates) {
+    if (is_untrusted(alternate.disk.address)) alternate.disk.address.clear();
+  }
+  std::erase_if(checkpoint.spare_addresses, is_untrusted);
+}
+
+// `scan` is valid until the first suspension.
+Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity activity) {
+  TakeoverResult result{.observed_members = activity.reachable,
+                        .slow_members = activity.slow,
+                        .has_displaced_controller = activity.is_controller_running,
+                        .addresses = {trusted_addresses_.begin(), trusted_addresses_.end()},
+                        .duplicates = scan.assembly.duplicates};
+  const bool has_moved = !is_at_recorded_address(*scan.assembly.newest);
+  result.reservations = std::make_unique<ReservedDisks>(options_, connector_, scope_.get_tasks(),
+                                                        choose_disks(scan, result.slow_members));
+  Result<ReservedDisks::LoadedCheckpoint> loaded = co_await result.reservations->load_checkpoint();
+  if (!loaded.ok()) co_return loaded.status();
+  result.newest = std::move(loaded->superblock);
+  result.state_log = std::move(loaded->state_log);
+  result.old_lease_end_time = get_time();
+  Checkpoint& checkpoint = result.newest.checkpoint;
+  const std::vector<ReservedDisks::Disk>& disks = result.reservations->get_disks();
+  for (const ReservedDisks::Disk& disk : disks) {
+    if (!disk.reserved) continue;
+    const Superblock& superblock = disk.reserved->superblock;
+    result.term = std::max(result.term, superblock.promised_term + 1);
+    // The old lease rests on a checkpoint that one of these disks confirmed, before it was last seen to change.
+    if (!superblock.checkpoint.is_stopped) {
+      result.old_lease_end_time =
+          std::max(result.old_lease_end_time, disk.change_time + Duration(superblock.checkpoint.lease_nanoseconds));
+    }
+  }
+  for (const auto& [member, index] : loaded->assembly.disk_by_member)
+    result.errors_by_member[member] = disks[index].errors;
+  record_locations(checkpoint, loaded->assembly, disks, has_moved, result.term);
+  ECVOL_CO_RETURN_IF_ERROR(co_await result.reservations->write_promises(loaded->assembly, result.term));
+  const auto promised_disk = std::ranges::find(disks, result.term, &ReservedDisks::Disk::promised_term);
+  checkpoint.lineage.begin_term(checkpoint.id, result.term,
+                                static_cast<uint32_t>(promised_disk->reserved->superblock.promise_nonce));
+  co_return result;
+}
+
+}  // namespace ecvol
