@@ -193,7 +193,7 @@ Status LocalCluster::destroy_cluster() const {
   ECVOL_RETURN_IF_ERROR(status);
   for (const ClusterNode& node : list_nodes()) {
     for (const char* extension : {".img", ".img.reservation", ".img.state", ".sock", ".log", ".pid", ".cut", ".lock",
-                                  ".members.json", ".members.json.new"}) {
+                                  ".members.json", ".members.json.new", ".events.jsonl", ".events.jsonl.1"}) {
       ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
     }
   }
