@@ -9,7 +9,6 @@
 namespace ecvol {
 namespace {
 
-constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRateInterval = 200ms;
 constexpr uint64_t kMaxReportedMismatchCount = 64;  // Beyond this, only each power of two gets an event.
 // A rebuild waits for one behind it if their distance is at most its own remaining rows divided by this. That delays
@@ -93,7 +92,8 @@ Task<> Walker::run_passes(Notifier& notifier, std::function<bool()> has_work, st
     if (co_await run_pass()) {
       array_.sessions.changed.notify_all();
     } else {
-      co_await context_.scope.sleep_for(kRetryDelay);
+      // The pass may have met the fence of another window, which ends with the checkpoint after its write.
+      co_await context_.scope.sleep_for(5 * context_.options.checkpoint_interval / 2);
     }
   }
 }
