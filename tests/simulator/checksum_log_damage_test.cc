@@ -64,6 +64,24 @@ TEST(LogDamageTest, DistrustedMemberCostsOnlyTheRowsWhoseEntriesAreLost) {
 }
 
 // The window first counts the second dead disk as unreachable, and then finds that its replacement lacks the row.
+TEST(LogDamageTest, ShortMediaErrorsDuringATakeoverLoseNoChecksums) {
+  TestSet set(4, 2);
+  set.create_full_volume();
+  set.run_for(200ms);
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const uint64_t disk_block = superblock.layout.get_row_offset(list_log_rows(superblock).front()) / kBlockSize;
+  const EngineOptions& options = set.get_cluster().get_options().engine;
+  for (const uint32_t member : {0, 1, 2}) {
+    set.get_disk(member).add_read_fault(disk_block, 1, {.duration = options.lease_duration + 5 * options.absence_timeout / 2});
+  }
+  set.restart_controller();
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+  EXPECT_GT(set.get_status().counters.at("media_errors"), 0);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  set.verify_set();
+}
+
 TEST(LogDamageTest, RowThatBecomesUndecodableDuringItsWindowIsDiscarded) {
   TestSet set(4, 2);
   set.create_full_volume();

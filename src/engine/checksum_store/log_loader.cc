@@ -181,8 +181,9 @@ class LogLoader {
   const Layout& layout_;
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
-  // A discarded row uncovers every row of the array, so disconnected members get `absence_timeout` to return.
-  const TimePoint damage_deadline_ = get_time() + array_.context.options.absence_timeout;
+  // A discarded row uncovers every row of the array, so disconnected members and unreadable blocks get as long to
+  // return as the waiting requests can bear within their reply bound.
+  const TimePoint damage_deadline_ = get_time() + 2 * array_.context.options.io_timeout / 3;
   std::atomic<bool> is_complete_ = true;
 };
 
