@@ -15,6 +15,10 @@ The only way to end a request was to end its session, after 4 s. While p members
 With eight such sectors during a double rebuild, 133 and 179 requests had failed. With the timeout of 1 s, 13 failed, all of them reads of bad blocks. The
 slowest reply took 2.6 s, and no session ended.
 
+With that rule, 26 of 50,400 fresh seeds failed at 38d7d38, against 9 of 34,560 at 25495bc. Seven were traced to a disk that held arbitrary requests while p members
+were lost: one held read made its row's blocks bad until they were read again. A read of one block is therefore repeated once, as a larger one is split. Of the 26 seeds,
+three then still get such bad blocks. Repeating a block after its split as well cured none of them. Repeating after 0.5 s, in place of 1 s, made reads of slow disks miss the reply bound.
+
 ## Timeouts after media errors had ended
 
 A window that could read a row again left its blocks marked until the repair had rewritten them. That repair is paced, and runs one window at a time during a rebuild.

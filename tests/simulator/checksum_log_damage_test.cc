@@ -73,7 +73,8 @@ TEST(LogDamageTest, ShortMediaErrorsDuringATakeoverLoseNoChecksums) {
   const uint64_t disk_block = superblock.layout.get_row_offset(list_log_rows(superblock).front()) / kBlockSize;
   const EngineOptions& options = set.get_cluster().get_options().engine;
   for (const uint32_t member : {0, 1, 2}) {
-    set.get_disk(member).add_read_fault(disk_block, 1, {.duration = options.lease_duration + 5 * options.absence_timeout / 2});
+    set.get_disk(member).add_read_fault(disk_block, 1,
+                                        {.duration = options.lease_duration + 5 * options.absence_timeout / 2});
   }
   set.restart_controller();
   set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });

@@ -63,6 +63,19 @@ TEST_P(HungReadTest, SlowSectorStaysReadable) {
   disk.set_delay_function(nullptr);
 }
 
+TEST_P(HungReadTest, OneHeldReadCausesNoMediaError) {
+  bool has_held_read = false;
+  disk.set_delay_function([&](const OperationInfo& operation) {
+    const bool is_affected = !operation.is_write() && operation.first_block == home.disk_block;
+    return is_affected && !std::exchange(has_held_read, true) ? 10 * absence_timeout : Duration();
+  });
+  EXPECT_EQ(set.read_blocks(volume, kBlock), Status());
+  EXPECT_TRUE(has_held_read);
+  EXPECT_EQ(set.get_status().members[home.member_index].media_error_count, 0);
+  EXPECT_EQ(get_disconnect_count(), 0);
+  disk.set_delay_function(nullptr);
+}
+
 TEST_P(HungReadTest, StalledConnectionCausesNoMediaError) {
   disk.set_delay_function([&](const OperationInfo& operation) {
     return operation.traffic_class == TrafficClass::kBulk ? 20 * absence_timeout : Duration();

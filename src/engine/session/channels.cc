@@ -117,7 +117,7 @@ void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completi
   request.owner = this;
   request.slot = slot;
   request.session_id = session_id;
-  request.is_sent = request.is_refused = request.is_hung = false;
+  request.is_sent = request.is_refused = request.is_hung = request.is_repeated = false;
   request.io = std::move(io);
   request.completion = std::move(completion);
   if (session_id == kNoSession || session_id != channel.session_id) {
@@ -164,6 +164,7 @@ bool Channels::try_admit_read(Request& request) {
         [&request] { request.complete(absl::DataLossError("reads of this range hang or end the session")); });
     return false;
   }
+  request.is_repeated = true;
   if (state == FailedReads::State::kSplit) return true;
   const Request*& isolated_read = channels_[request.slot].isolated_read;
   if (isolated_read == nullptr) isolated_read = &request;
@@ -296,8 +297,9 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
         request.session_id != channel.session_id) {
       continue;
     }
-    // A larger read is only split, which marks nothing.
-    const Duration timeout = io.length == kBlockSize ? block_timeout : context_.options.absence_timeout / 2;
+    // Any other read is only split or repeated, which marks nothing.
+    const Duration first_timeout = context_.options.absence_timeout / (io.length == kBlockSize ? 1 : 2);
+    const Duration timeout = request.is_repeated ? block_timeout : first_timeout;
     const Duration age = pause_detector_.get_running_duration(request.progress_time, now);
     // A read is not hung while the disk is answering earlier ones, even if a probe can overtake that queue.
     if (age >= timeout / 2 &&
@@ -314,7 +316,31 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
     channel.probe_time = now;
     submit_probe(slot, kProbeOffset);
   }
-  for (Request* request : hung_reads) abandon_read(*request, now);
+  for (Request* request : hung_reads) {
+    if (request->io.length == kBlockSize && !request->is_repeated) {
+      repeat_read(*request);
+    } else {
+      abandon_read(*request, now);
+    }
+  }
+}
+
+// A disk may hold any request, so one hung read says nothing about its block (S6).
+void Channels::repeat_read(Request& request) {
+  MemberIo& io = request.io;
+  MemberIo next_io{.counts_media_error = io.counts_media_error, .offset = io.offset, .ranges = io.ranges};
+  if (io.consumer) {
+    next_io.length = io.length;
+    next_io.consumer = std::exchange(io.consumer, [](uint64_t, MutableBytes) {});
+  } else {
+    ECVOL_CHECK(io.blocks.size() == 1, io.blocks.size());
+    next_io.add_block(Block::allocate());
+  }
+  request.is_hung = true;
+  Channel& channel = channels_[request.slot];
+  channel.hung_reads.splice(channel.hung_reads.begin(), channel.requests, request.position);
+  submit(request.slot, request.session_id, std::move(next_io), std::move(request.completion));
+  channel.requests.back().is_repeated = true;
 }
 
 // The request keeps its buffers until the connection completes it.

@@ -95,6 +95,7 @@ class Channels {
     bool is_sent = false;
     bool is_refused = false;    // It fails with a media error without reaching the disk (S6).
     bool is_hung = false;       // Its completion has been called.
+    bool is_repeated = false;   // An earlier read of its block has hung.
     bool has_progress = false;  // A part was answered since `progress_time`.
     TimePoint start_time;
     TimePoint progress_time;
@@ -135,6 +136,7 @@ class Channels {
   void call_completion(Request& request, const Status& status, MemberIo io, std::list<Request>& next_list);
   void submit_probe(uint32_t slot, uint64_t offset);
   void check_hung_reads(uint32_t slot, TimePoint now);
+  void repeat_read(Request& request);
   void abandon_read(Request& request, TimePoint now);
   void finish_hung_read(Request& request, const Status& status);
   void report_activity(uint32_t slot, TimePoint now);
