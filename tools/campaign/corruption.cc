@@ -18,17 +18,17 @@ struct Region {
 // Parity rotates over the members, so a region of rows holds both data and parity.
 std::vector<Region> list_regions(const Superblock& superblock) {
   const Layout& layout = superblock.layout;
-  // The checksum table of a new set has the last extents.
-  const uint64_t table_extent = layout.extent_count - superblock.checkpoint.checksums.geometry.count_extents();
-  const uint64_t table_offset = layout.get_row_offset(table_extent * layout.get_extent_row_count());
-  const uint64_t first_volume_offset =
-      layout.get_row_offset(layout.get_first_volume_extent() * layout.get_extent_row_count());
+  // The checksum table of a new set is between the catalog and the volumes.
+  const ExtentRun table = superblock.checkpoint.checksums.geometry.extents.front();
+  ECVOL_CHECK(table.first == layout.get_first_volume_extent(), table.first);
+  const uint64_t table_offset = layout.get_row_offset(table.first * layout.get_extent_row_count());
+  const uint64_t first_volume_offset = layout.get_row_offset(table.get_end() * layout.get_extent_row_count());
   return {{"superblocks", 0, kStateLogOffset},
           {"state_log", kStateLogOffset, layout.get_segment_offset(0)},
           {"journal", layout.get_segment_offset(0), layout.get_row_offset(0), 2},
-          {"catalog", layout.get_row_offset(0), first_volume_offset, 2},
-          {"volume_rows", first_volume_offset, table_offset, 4},
-          {"checksum_table", table_offset, layout.get_required_disk_size(), 2},
+          {"catalog", layout.get_row_offset(0), table_offset, 2},
+          {"volume_rows", first_volume_offset, layout.get_required_disk_size(), 4},
+          {"checksum_table", table_offset, first_volume_offset, 2},
           {"whole_disk", 0, layout.get_required_disk_size()}};
 }
 
