@@ -98,3 +98,16 @@ completes a third of such writes, and the checkpoint then proved the commit. The
 `EvictionTest.BacklogAtTheSlowestOfSimilarDisksEvictsNoMember` failed for 5 of 24 seeds, through the engine's fault. A round of home writes that is shorter than the sample interval
 counts as no wait. Nearly saturated disks with short rounds then look idle beside one of half their speed, which is left out for one absence timeout. An interval of a hundredth
 of the absence timeout in place of a fortieth left 1 of 60 seeds, but two other directed tests then failed, so this is not fixed.
+
+## A write to a bad block whose member is absent
+
+Campaign 93014 lost an acknowledged write. It overwrote bad blocks 2.3 s after their media errors had ended, while their member was paused. The destage encoded the new
+data with placeholders for the row's other blocks, and the home write was omitted. When those blocks returned, the parity counted as wrong, and it had been the only copy.
+A directed test lost the write in all eight orders of the events.
+
+| Option | Verdict |
+|---|---|
+| Decode with zeros in place of the returned blocks | Not built. It fails when a valid parity has defined a lost block, because the parity then holds the sum of the old and the new data. |
+| Use no placeholder while a new block's member is disconnected | Chosen. The write stays in the journal. |
+| Read the unreadable blocks again before the destage | Chosen too, because a paused member is still connected. |
+| Keep the write in the journal if its home write is omitted | Not built. It would close what remains: the member fails during the destage, while more than p others still cannot read the row. |

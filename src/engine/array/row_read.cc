@@ -124,6 +124,9 @@ std::optional<BitMask> find_remaining_blocks(const Array& array, BitMask readabl
                           array.get_marked_positions(row.row, missing, RowMark::kContradicted);
   if (damaged != missing || array.get_marked_positions(row.row, missing_data, RowMark::kLost) != missing_data)
     return std::nullopt;
+  // A parity that rests on placeholders cannot decode a new block that its own member has missed (A11).
+  const BitMask connected = layout.get_positions(row.row, array.sessions.get_connected_members());
+  if (!connected.contains_all(row.first_choice & layout.get_data_positions())) return std::nullopt;
   return remaining;
 }
 

@@ -106,7 +106,17 @@ bool Destager::try_start_batch(TimePoint now) {
 
 void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compaction) {
   const TimePoint dirty_before = is_urgent() ? now : now - context_.options.destage_delay / 2;
-  const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count, kMaxBatchBlockCount);
+  std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count, kMaxBatchBlockCount);
+  // No window runs until the catalog has been read.
+  if (lane_ != 0 && array_.validity.count_bad_blocks() != 0) {
+    std::erase_if(taken_rows, [&](uint64_t row) {
+      const bool is_held = !unreadable_row_gate_.try_admit_row(row, now);
+      if (is_held) cache_.return_row(row, now + kRetryDelay, now);
+      return is_held;
+    });
+  } else {
+    unreadable_row_gate_.clear_rows();
+  }
   std::vector<uint64_t> rows = taken_rows;
   auto lock = std::make_unique<RowLocks::BatchLock>(array_.locks, rows);
   if (rows.size() != taken_rows.size()) {
