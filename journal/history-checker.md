@@ -382,6 +382,96 @@ Five stopped before their final read-back.
 | 92005 | A scrub had not ended 120 s after the last fault | Probably the overload. Other episodes took up to 97 s to end. |
 | 92020 | `service_not_resumed` after 10.5 s | Three takeovers beside a hung drive. The first two terms were killed within 0.7 s of their recovery. |
 
+## The second check of version 3.0.0
+
+It checked P1 to P7 at 38d7d38. **No run returned wrong data or a late reply, but 2 of 20 campaigns lost acknowledged data.** Both losses followed about a second of
+transient media errors on more than p members. The single writer was covered only by the labelled clients. No sanitizer build and no real drive was used.
+
+### Campaigns at 38d7d38
+
+The command is `ecvol-bench campaign DIR --seed SEED --faults 100 OPTIONS`. Each ran once, four at a time beside the simulator, at a load average of 15 to 75 on 32 CPUs.
+Together they had 367 kills of the active controller, 2,200,072 reads and 1,983,172 writes. The 18 that passed had 1,883 faults.
+
+| Seed | Options | Slowest reply | Result |
+|---|---|---|---|
+| 93001 | `--data 10 --disk-size 128MiB --volumes 8 --rate 2000 --max-request-size 1MiB` | 4.5 s | Passes |
+| 93002 | `--data 10 --disk-size 128MiB` | 2.3 s | **99 bad blocks, 160 `unexpected_error`** |
+| 93003 | `--data 10 --disk-size 128MiB --spare-timeout 2s` | 1.9 s | Passes |
+| 93004 | `--spare-timeout 2s` | 0.8 s | Passes |
+| 93005 | `--data 6 --parity 4 --disk-size 128MiB` | 4.1 s | Passes |
+| 93006 | `--data 4 --parity 3 --spare-timeout 2s` | 3.4 s | Passes |
+| 93007 | `--data 4` | 3.4 s | Passes |
+| 93008 | `--data 10 --disk-size 128MiB --loop-devices` | 1.6 s | Passes |
+| 93009 | `--data 5 --parity 3 --disk-size 128MiB` | 3.4 s | Passes |
+| 93010 | `--loop-devices` | 1.0 s | Passes |
+| 93011 | `--rate 2000 --max-request-size 1MiB` | 3.6 s | Passes |
+| 93012 | `--data 3 --disk-size 128MiB --volumes 3 --spare-timeout 2s` | 0.9 s | Passes |
+| 93013 | `--data 3 --disk-size 128MiB --volumes 3` | 2.5 s | Passes |
+| 93014 | `--data 2 --parity 1 --volumes 2` | 0.6 s | **2 bad blocks** |
+| 93015 | `--data 8 --disk-size 128MiB` | 3.2 s | Passes |
+| 93016 | `--volumes 1 --rate 50 --large-write-interval 300ms` | 1.6 s | Passes |
+| 93017 | `--data 4 --parity 1 --disk-size 128MiB` | 0.9 s | Passes |
+| 93018 | `--loop-devices --spare-timeout 2s` | 3.4 s | Passes |
+| 93019 | `--loop-devices --data 2 --parity 1 --volumes 2` | 3.4 s | Passes |
+| 93020 | `--loop-devices --data 4 --parity 3 --disk-size 128MiB` | 1.3 s | Passes |
+
+**93014 lost an acknowledged write.** Members 0 and 2 of 2+1 had media errors for 1.1 s during a scrub. A write of three blocks followed 2.3 s after their end, while member 0
+was paused, and the controller was killed 0.5 s later. The write was read back once, and then two of its blocks became bad. Neither a restart nor a scrub of a copy restored them.
+On the disks, the other data block of each row is right, member 0 has zeros, and the parity is marked for repair. That parity decodes to the write if the other block is taken
+as zeros. So the destage had encoded a placeholder, and the parity was the write's only copy when the other block returned and contradicted it.
+Commit 1e5a94c [narrows this](unreadable-blocks.md#a-write-to-a-bad-block-whose-member-is-absent).
+
+**93002 lost blocks in an episode with faults on only p members.** The previous episode gave three members media errors for 1.1 s during a takeover, which discarded the checksum log.
+The set was `healthy` and passed `ecvol check`, but its checksums were recomputed only 13 s after the loss. Meanwhile member 0 misdirected writes, and the first block was bad 0.3 s later.
+One corrupt member therefore suffices: without an entry, a stale data block cannot be told from parities that all missed a write. Member 5 then misdirected writes too, and member 0 was replaced.
+On a copy, `bad-block resolve --use decoded` accepted the 24 blocks of member 5, whose content was not compared, and refused the 75 of member 0 for lack of a candidate value.
+Commit 0e3dd2a makes the takeover wait 3 s for the log, which removes this trigger and not the fault.
+
+The campaign still assumed that the checksum table is last, so its `checksum_table` region missed the table, and only the wider regions hit it. Fixed by 0c533ed.
+
+### Hung drives and hung reads
+
+| Run | Result |
+|---|---|
+| `campaign --seed 93021 --loop-devices --hang-duration 90s --rate 4000` | Passes, with no error in 495,617 reads, 522,928 writes and 15,776 trims. The slowest reply took 1.1 s. |
+| [A double rebuild](#unreadable-sectors-during-a-double-rebuild) with a permanent `read-timeout` | No write failed, and each of the 6,398 failed reads overlaps a bad block. The slowest reply took 2.3 s. |
+| The same for 25 s | No write failed, and each of the 9 failed reads overlaps a bad block. Every block returned, and the slowest reply took 3.4 s. |
+
+### Across machines at 38d7d38
+
+`scripts/record-machines` ran against 10+2 members with the shipped HAProxy configuration, and both controllers had links of 1 Gbit/s. Each recording ran once and passed.
+
+| Options | Faults | Slowest reply | Errors | Failovers | Evictions |
+|---|---|---|---|---|---|
+| `--duration 260s --max-failovers 2` | A rebuild, which resumed and took 100 s; power loss of a disk, the replacement and the active controller; partitions of one and two disks, of the standby and, during the read-back, of the active controller | 2.9 s | 0 | 2 | 2 |
+| `--duration 200s --max-failovers 2 --volumes 4 --max-request-size 1MiB` | 10% packet loss at two disks, the client and the controller in turn; a silently dead controller; a controller's power loss with the proxy 60 to 80 ms away | 1.8 s | 0 | 2 | 2 |
+| `--duration 110s --max-failovers 1 --volumes 4 --beyond-parity` | Three disks cut off for 12 s, with the proxy 40 to 50 ms away; power loss of all storage machines, of which two disks return late | 3.5 s | 6,378, during the cut and up to 0.6 s after it | 1 | 0 |
+
+Each failover followed an injected fault of the active controller. An eviction disconnects all volumes at once, so the histories check the script's count: three or more volumes
+had disconnected requests in one second only at those five faults. Under packet loss, HAProxy once marked the active controller as down for 0.2 s, with no such disconnection.
+The old count would have failed that run. The new one would miss an eviction only if one controller came up twice in a row while the other also answered as active.
+
+### Review of the changes to tests from 5169a23 to 927d857
+
+These verdicts are from reading. No mutation was run.
+
+| Change | Verdict |
+|---|---|
+| `S4-outage` also removes `was_blocked` | **Weaker.** It removes two guards, so it no longer shows that a test needs `has_excess_loss()` in `are_writes_blocked`. |
+| Directed simulator tests set `is_checksum_table_last` | As strict, but **no longer the default layout**. Only `checksum_test.cc` and half of the random runs have the table first. |
+| The witness tests' `cut_power` discards pending writes | The assertions are the same, and it now does what its comment says. It is narrower: these tests no longer meet a delayed write that completes or tears. |
+| `LostRecordTest` does the same | As strict. Its cases require that the delayed checkpoint is lost, and it has eight seeds for one. |
+| `TrimsAreBoundedAndDoNotDelayReads` expects 8,192 running trims for 32 | The product's bound is looser. The test is still exact, and still checks the reads. |
+| `SilenceTest` passes over a write instead of a read | As strict for writes. A hung read no longer ends the session, which `HungReadTest` covers. |
+| `record_width_test.cc` replaces `shared_commit_test.cc` | The two fault tests are as strict. The block count test has the same ratio at a load of 32 for 48. The test of lone writes went with the commit threads. `J11` now has only a test of `is_trimmed`. |
+| `test_local_drives.py` accepts an eviction for an absence | As strict for its purpose, that the fault took effect. It also requires a resynchronization. |
+| `test_runbook.py` zeroes the removed table | As strict. Only the setup changed. |
+| `VolumeArea` | As strict: it has the same blocks when the table is last. |
+| `FirstReadAfterTheMediaErrorsSucceeds` | Stricter: it permits neither a failed read nor a wait. |
+| `test_haproxy.py` | Stricter: 16 new connections in a row must succeed, without a retry. |
+| `Monitor` and `add_transient_media_errors` | Stricter: the excuses for errors and for superblock faults end sooner, and media errors now hit the table beside a distrusted member. |
+| `scripts/mutate`; the other mutations | Stricter for skipped tests. `A7-delay` and `J4` name other tests for the same edits, and the rest follow changes of names or code. |
+
 ## Results of earlier commits
 
 All runs shared a 32-core AMD EPYC virtual machine with builds and other tests. The disks were files in `/dev/shm`.
