@@ -38,7 +38,9 @@ def test_recovery_reads_records_that_lanes_shared(start_cluster, lost_members):
             member, offset = map(int, entry.name.split("/"))
             with open(cluster.disks[member]["file"], "r+b") as image:
                 image.seek(offset)
-                image.write(archive.extractfile(entry).read())
+                content = archive.extractfile(entry)
+                assert content is not None, entry.name
+                image.write(content.read())
     for member, disk in enumerate(cluster.disks):
         if member not in lost_members:
             cluster.run_verb("restart", disk["name"])
