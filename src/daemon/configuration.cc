@@ -55,8 +55,6 @@ Status make_unknown_key_error(const Assignment& assignment, const std::vector<Se
 }
 
 Status apply_assignment(Configuration& configuration, const Assignment& assignment) {
-  // A file that `ecvold --print-config` of version 2.0.0 wrote has this key.
-  if (assignment.key == "resources.commit_thread_count") return {};
   const std::vector<Setting> settings = bind_candidate_settings(configuration, assignment.key);
   const auto setting = std::ranges::find(settings, assignment.key, &Setting::key);
   if (setting == settings.end()) return make_unknown_key_error(assignment, settings);
