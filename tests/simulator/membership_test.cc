@@ -250,6 +250,23 @@ TEST(MembershipTest, ThreeShortOutagesInTurnLeaveNoRowUndecodable) {
   }
 }
 
+TEST(MembershipTest, DirtyRowsOfAReturnedMemberAreNotRead) {
+  TestSet set(3, 2);
+  VolumeModel& volume = set.create_full_volume();
+  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+  set.remove_member(0);
+  ASSERT_TRUE(set.write_blocks(volume, 0, 30).ok());
+  set.wait_until_destaged();
+  set.get_disk(0).power_on();
+  set.run_for(500ms);
+  set.verify_volumes();
+  // The checksums would also reveal a stale block, and blame its member.
+  const MemberStatus member = set.get_status().members[0];
+  ASSERT_TRUE(member.is_reachable);
+  ASSERT_GT(member.dirty_bytes, 0);
+  EXPECT_EQ(member.checksum_error_count, 0);
+}
+
 TEST(MembershipTest, OfflineAndReplaceRefuseToExceedP) {
   TestSet set(3, 2);
   set.create_full_volume();
