@@ -54,8 +54,10 @@ recovering than from a faster rebuild under a load that never pauses, so the rul
 ## The cache
 
 Filling only on reuse left the cache empty under a uniform load. Filling on every miss made requests wait for page faults, which take milliseconds for a huge page
-in a virtual machine. Now a thread of idle priority faults the memory in, and a miss fills an empty slot only if such memory is ready. Under the main load that thread
-gets little time, and the cache grew by 30 to 220 MB/s. Its gain is not measured by itself.
+in a virtual machine. Now a background thread faults the memory in, and a miss fills an empty slot only if such memory is ready. Its gain is not measured by itself.
+
+That thread first had idle priority, and the cache grew by 30 to 220 MB/s under the main load. In a campaign at a load average of 90, a killed controller then took 6.6 s to exit, and
+its clients waited as long. The likely cause is that the idle thread got no CPU. It now has normal priority, and sleeps nine times as long as it works.
 
 ## Prefetching
 

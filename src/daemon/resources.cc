@@ -1,6 +1,5 @@
 #include "daemon/resources.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,10 +33,18 @@ ResourceOptions choose_resources_for_machine() {
 void maintain_block_pool(const std::stop_token& stop_token, uint64_t initial_bytes, PoolReserve& reserve) {
   // The cache then grows by at most 16 GB a minute. Filling it at that rate takes a third of a core.
   constexpr Duration kGrowthInterval = 60ms;
+  // Page faults are slow in a virtual machine, so the thread takes at most a tenth of a CPU. SCHED_IDLE is no
+  // alternative: a killed process keeps its sockets open until each of its threads has run.
+  constexpr int kSleepFactor = 9;
   Block::reserve_pool(initial_bytes);
-  const sched_param parameters{};
-  pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
-  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kGrowthInterval)) reserve.grow_if_requested();
+  std::chrono::steady_clock::time_point growth_time;
+  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kGrowthInterval)) {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (start_time < growth_time) continue;
+    reserve.grow_if_requested();
+    const auto end_time = std::chrono::steady_clock::now();
+    growth_time = end_time + kSleepFactor * (end_time - start_time);
+  }
 }
 
 Status DaemonThreads::start_threads(const ResourceOptions& options) {

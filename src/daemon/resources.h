@@ -25,7 +25,7 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes);
 // From the affinity mask and the free memory.
 ResourceOptions choose_resources_for_machine();
 
-// The body of a thread. It faults in `initial_bytes` of block memory, and then grows `reserve` in idle CPU time.
+// The body of a thread. It faults in `initial_bytes` of block memory, and then grows `reserve` slowly.
 void maintain_block_pool(const std::stop_token& stop_token, uint64_t initial_bytes, PoolReserve& reserve);
 
 class DaemonThreads {
