@@ -429,6 +429,16 @@ Commit 0e3dd2a makes the takeover wait 3 s for the log, which removes this trigg
 
 The campaign still assumed that the checksum table is last, so its `checksum_table` region missed the table, and only the wider regions hit it. Fixed by 0c533ed.
 
+### Campaigns at 1e5a94c
+
+Eight campaigns ran once after those commits, two at a time at a load average of 62 to 155. All passed, with 848 faults, 601,855 reads and 518,298 writes.
+That is weak evidence for the fixes: a seed does not fix the timing, and only 25 of the faults were transient media errors. The runs of the next two sections were not repeated.
+
+| Seed | 93002 | 93014 | 93031 | 93032 | 93033 | 93034 | 93035 | 93036 |
+|---|---|---|---|---|---|---|---|---|
+| Options of | 93002 | 93014 | 93003 | 93014 | 93008 | 93007 | 93017 | 93013 |
+| Slowest reply | 3.5 s | 2.5 s | 1.8 s | 3.4 s | 2.6 s | 3.5 s | 3.7 s | 3.7 s |
+
 ### Hung drives and hung reads
 
 | Run | Result |
