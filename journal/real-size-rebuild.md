@@ -45,6 +45,15 @@ these means, in ms:
 No thread was more than 83% busy. A utilization that is 20 ms old makes all lanes choose the same thread, which then works through a queue while the others wait.
 A shared count of the batches on each thread has no such lag.
 
+## What remains: the first minute
+
+Two of three later runs on another host stalled writes in the rebuild's first 30 to 60 s, while the table is still degraded. This host does so at 190,000 writes/s: it then takes 158,000 to 197,000,
+with a p99 of up to 2.7 s, and the merge falls to 211 regions/s. Without [the preference for the rebuild threads](sustained-writes.md#the-cause) it takes 159,000 to 209,000, with 2.3 s.
+So that rule is at most a small part of the cause. Suspending the rebuild's guaranteed share during such a backlog was not tried.
+
+At c8e3a37, a whole rebuild of 128 GiB disks ran under the main load, across a kill of the controller and a restart of the replacement. It took 109 s, and no request failed. The longest reply took 2.3 s,
+and the read-back without two other members found no wrong block.
+
 ## The share on a backlog
 
 [The pacer](pacer.md) doubled the rebuild's guaranteed share when the destage was behind, which gave a saturated set 0.61 GB/s in place of 0.30. But the controller
