@@ -153,3 +153,32 @@ Seeds 2,000,001 to 2,007,000 at 15246b2 gave no wrong answer. Seed 2005902 ends 
 
 Those runs kept transient media errors off the checksum table while a member had checksum errors. Without that exclusion, and with more frequent transient errors,
 later runs found a wrong answer and several ways to keep bad blocks. [Unreadable blocks](unreadable-blocks.md#more-frequent-transient-errors) has their causes and fixes.
+
+## Fresh seeds
+
+| Commit | Seeds | Count | Failed |
+|---|---|---|---|
+| 0dce1ab | 20000001 to 20006600 | 6,600 | 0 |
+| 25495bc | 20006601 to 20041160 | 34,560 | 9 |
+| 38d7d38 | 20041161 to 20091560 | 50,400 | 26 |
+| 66f82ed | 20091561 to 20097640 | 6,080 | 0 |
+| 1e5a94c | 20097641 to 20198920 | 101,280 | 41 |
+
+None gave a wrong answer. These are the failures at 1e5a94c, whose engine is the final one:
+
+| Violation | Seeds |
+|---|---|
+| A block is bad while members are lost | 20104682, 20107460, 20111044, 20112399, 20122893, 20124516, 20129057, 20130167, 20135679, 20143265, 20155394, 20155641, 20155729, 20155750, 20156653, 20160235, 20160190, 20164457, 20170178, 20171022, 20182318, 20183180, 20189488 |
+| A reply misses the bound of P4 | 20105300, 20111229, 20127073, 20128284, 20129257, 20132813, 20138535, 20141362, 20162439, 20165016, 20166367, 20176940, 20190023 |
+| A request fails before its timeout | 20117865 |
+| The final check finds rows with wrong parity (P5) | 20132947, 20145360 |
+| A block is bad although no member is lost | 20155938, 20156815 |
+
+At 38d7d38, seeds 20049057 and 20088821 kept bad blocks and 20090002 kept wrong rows, each after a takeover had discarded the checksum log. They pass since the loader waits longer,
+which does not remove their causes. Seed 20038395 at 25495bc cancels a copy.
+
+## Mutations
+
+At 1e5a94c, `scripts/mutate` detected 211 of 223 mutations. Two did not compile, and A1 and J8 needed other tests; those four are detected now. These eight are not: J7, K2-parity, K5,
+K5-discarded-parity, M1-log-half, S1-order, S1-stuck and V8-change. Six of them were also run against every directed simulator test, and none failed. Either a later rule
+duplicates each guard, or its test no longer reaches it.
