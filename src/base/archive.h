@@ -14,7 +14,7 @@ namespace ecvol {
 uint32_t compute_crc32c(Bytes bytes, uint32_t seed = 0);
 
 // The version that is written. A field that a later version added is visited under `if (archive.has_version(N))`.
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
 
 class Encoder {
  public:

@@ -121,6 +121,7 @@ def parse_superblock(body, version):
         lambda: reader.read_struct("member is_replacement disk", disk=read_member)) if version >= 3 else []
     superblock.log_indexes = reader.read_bytes() if version >= 3 else b""
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
+    superblock.is_backup_copy = reader.read_int() if version >= 4 else None
     assert reader.read() == b""
     return superblock
 
@@ -130,8 +131,9 @@ def read_superblock(image):
     for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
-            assert version in (1, 2, 3) and flags == 0
+            assert version in (1, 2, 3, 4) and flags == 0
             superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length], version))
+            assert superblocks[-1].is_backup_copy in (None, offset >= BACKUP_OFFSET)
     return max(superblocks, key=lambda superblock: superblock.write_count)
 
 

@@ -15,7 +15,7 @@ from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT,
                         get_expected_volumes, load_images, read_images, read_volumes, start_on_images)
 
 FROZEN_VERSIONS = [1, 2, 3]
-UNKNOWN_FORMATS = [(4, 0, "format version 4"), (1, 0x40, "feature flags 0x40")]
+UNKNOWN_FORMATS = [(5, 0, "format version 5"), (1, 0x40, "feature flags 0x40")]
 
 
 def list_different_blocks(volumes):

@@ -44,8 +44,8 @@ TEST_F(LaneAssignmentTest, RecoveredRecordsKeepTheEarlierAssignment) {
     disk.power_on();
     Superblock superblock = *read_superblock(disk);
     superblock.checkpoint.journal_region.rotates_lanes = false;
-    const AlignedBuffer bytes = encode_superblock(superblock);
     for (const uint64_t start : {uint64_t{0}, kBackupSuperblockOffset}) {
+      const AlignedBuffer bytes = start == 0 ? encode_superblock(superblock) : encode_backup_superblock(superblock);
       for (uint64_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
         disk.get_media().overwrite_block((start + superblock.get_slot_offset() + offset) / kBlockSize,
                                          Block::copy_from(bytes.data() + offset));

@@ -71,9 +71,10 @@ Result<Superblock> set_log_head(const BackingFile& file, double log_fraction) {
     record.advance_merge(superblock->layout, record.log_head * record.next_region / region_count);
   } while (record.next_region != 0);
   ++superblock->write_count;
-  const AlignedBuffer bytes = encode_superblock(*superblock);
-  for (const uint64_t offset : {uint64_t{0}, kBackupSuperblockOffset})
+  for (const uint64_t offset : {uint64_t{0}, kBackupSuperblockOffset}) {
+    const AlignedBuffer bytes = offset == 0 ? encode_superblock(*superblock) : encode_backup_superblock(*superblock);
     ECVOL_RETURN_IF_ERROR(file.write_bytes(offset + superblock->get_slot_offset(), bytes.get_bytes()));
+  }
   return superblock;
 }
 

@@ -145,6 +145,14 @@ Task<Result<Superblock>> DiskHandle::read_superblock() {
   const std::vector<Result<uint64_t>> unreadable_counts = co_await run_all(std::move(reads));
   for (const Result<uint64_t>& count : unreadable_counts) ECVOL_CO_RETURN_IF_ERROR(count.status());
   Result<Superblock> superblock = decode_superblock_copies(primary, backup);
+  if (superblock.ok() && may_be_of_nested_disk(*superblock, primary)) {
+    const AlignedBuffer nested_slots(kSuperblockPairSize);
+    ECVOL_CO_RETURN_IF_ERROR((co_await read_slots(2 * kBackupSuperblockOffset, nested_slots.get_bytes())).status());
+    const Result<Superblock> nested_backup = decode_superblock_slots(nested_slots.get_bytes());
+    if (nested_backup.ok() && nested_backup->disk_uuid == superblock->disk_uuid)
+      superblock = make_error(ErrorCode::kNotFound, "no valid superblock");
+  }
+  has_nested_disk_ = !superblock.ok() && decode_superblock_slots(backup).ok();
   if (!superblock.ok() && *unreadable_counts[0] != 0)
     co_return make_error(ErrorCode::kDataLoss, "disk {}: media error in the superblock", address_);
   if (!superblock.ok()) co_return add_disk_address(superblock.status(), address_);
@@ -171,10 +179,12 @@ Task<Result<MetadataErrors>> DiskHandle::verify_superblocks() {
 }
 
 Task<Status> DiskHandle::store_superblock(const Superblock& superblock) {
-  const auto slot = std::make_shared<const AlignedBuffer>(encode_superblock(superblock));
   std::vector<Task<Status>> writes;
+  std::vector<std::shared_ptr<const AlignedBuffer>> slots;
   for (const uint64_t pair_offset : {uint64_t{0}, kBackupSuperblockOffset}) {
     if (pair_offset != 0 && !superblock.has_backup) continue;
+    const auto& slot = slots.emplace_back(std::make_shared<const AlignedBuffer>(
+        pair_offset == 0 ? encode_superblock(superblock) : encode_backup_superblock(superblock)));
     written_slots_[pair_offset + superblock.get_slot_offset()] = slot;
     writes.push_back(write_bytes(pair_offset + superblock.get_slot_offset(), slot->get_bytes()));
   }
@@ -204,6 +214,11 @@ Task<Status> DiskHandle::check_blank(Uuid set_uuid) {
   if (absl::IsUnimplemented(superblock.status()))
     co_return make_error(ErrorCode::kFailedPrecondition, "{}; --force overwrites it", get_message(superblock.status()));
   if (!absl::IsNotFound(superblock.status())) co_return superblock.status();
+  if (has_nested_disk_) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "disk {} contains a disk of a set that starts at 1 MiB, such as a partition; --force overwrites it", address_);
+  }
   const uint64_t size = get_size() / kBlockSize * kBlockSize;
   const AlignedBuffer area(std::min(kSignatureAreaSize, size));
   for (const uint64_t offset : {uint64_t{0}, size - area.size()}) {

@@ -90,6 +90,7 @@ class DiskHandle {
   std::string address_;
   DiskConnectOptions options_;
   MetadataErrors superblock_errors_;
+  bool has_nested_disk_ = false;  // The last read_superblock() found only that of a disk which starts at 1 MiB.
   std::map<uint64_t, std::shared_ptr<const AlignedBuffer>> written_slots_;  // By offset.
   DiskActivity* activity_ = nullptr;
   Duration stuck_timeout_{};

@@ -104,6 +104,25 @@ Result<Superblock> decode_slot(Bytes slot) {
   return superblock;
 }
 
+Result<Superblock> select_newer_slot(const Result<Superblock>& first, const Result<Superblock>& second) {
+  if (absl::IsUnimplemented(first.status())) return first;
+  if (absl::IsUnimplemented(second.status())) return second;
+  return second.ok() && (!first.ok() || second->write_count > first->write_count) ? second : first;
+}
+
+Result<Superblock> decode_own_pair(Bytes pair, bool is_backup) {
+  const Result<Superblock> first = decode_slot(pair.first(kSuperblockSlotSize));
+  const Result<Superblock> second = decode_slot(pair.last(kSuperblockSlotSize));
+  for (const Result<Superblock>* slot : {&first, &second}) {
+    if (slot->ok() && (*slot)->stored_format_version >= 4 && (*slot)->is_backup_copy != is_backup)
+      return make_error(ErrorCode::kNotFound,
+                        "it starts with the backup superblock of a disk that starts 1 MiB earlier");
+  }
+  Result<Superblock> newer = select_newer_slot(first, second);
+  if (newer.ok()) newer->is_backup_copy = false;
+  return newer;
+}
+
 }  // namespace
 
 Uuid Uuid::generate() {
@@ -159,23 +178,29 @@ AlignedBuffer encode_superblock(const Superblock& superblock) {
   return slot;
 }
 
+AlignedBuffer encode_backup_superblock(Superblock superblock) {
+  superblock.is_backup_copy = true;
+  return encode_superblock(superblock);
+}
+
 Result<Superblock> decode_superblock_slots(Bytes bytes) {
-  Result<Superblock> first = decode_slot(bytes.first(kSuperblockSlotSize));
-  Result<Superblock> second = decode_slot(bytes.subspan(kSuperblockSlotSize, kSuperblockSlotSize));
-  if (absl::IsUnimplemented(first.status())) return first;
-  if (absl::IsUnimplemented(second.status())) return second;
-  return second.ok() && (!first.ok() || second->write_count > first->write_count) ? second : first;
+  return select_newer_slot(decode_slot(bytes.first(kSuperblockSlotSize)),
+                           decode_slot(bytes.subspan(kSuperblockSlotSize, kSuperblockSlotSize)));
 }
 
 Result<Superblock> decode_superblock_copies(Bytes primary, Bytes backup) {
-  Result<Superblock> first = decode_superblock_slots(primary);
+  Result<Superblock> first = decode_own_pair(primary, /*is_backup=*/false);
   if (absl::IsUnimplemented(first.status())) return first;
-  Result<Superblock> second = decode_superblock_slots(backup);
+  Result<Superblock> second = decode_own_pair(backup, /*is_backup=*/true);
   if (!first.ok() && absl::IsUnimplemented(second.status())) return second;
   if (!second.ok() || !second->has_backup) return first;
   // A backup with another UUID is left from the disk's previous use.
   return !first.ok() || (second->disk_uuid == first->disk_uuid && second->write_count > first->write_count) ? second
                                                                                                             : first;
+}
+
+bool may_be_of_nested_disk(const Superblock& superblock, Bytes primary) {
+  return superblock.stored_format_version < 4 && !decode_superblock_slots(primary).ok();
 }
 
 uint32_t count_corrupt_slots(const Superblock& newest, Bytes primary, Bytes backup) {

@@ -175,12 +175,15 @@ struct Superblock {
   Checkpoint checkpoint;
   bool has_backup = false;     // Each write also goes to the slots at kBackupSuperblockOffset (M7).
   uint64_t promise_nonce = 0;  // Random for each promise, so that a disk and its copy differ after one.
+  // Set only in the backup's slots. A partition at 1 MiB has its first slots where its drive would have the backup.
+  bool is_backup_copy = false;
   uint32_t stored_format_version = kFormatVersion;  // Of the slot that was decoded. It is not a part of the body.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.set_uuid, self.disk_uuid, self.write_count, self.promised_term, self.uses_second_log_half, self.layout,
             self.checkpoint);
     if (archive.has_version(2)) archive(self.has_backup, self.promise_nonce);
+    if (archive.has_version(4)) archive(self.is_backup_copy);
   }
   bool has_checkpoint() const { return checkpoint.id != CheckpointId{}; }
   uint64_t get_slot_offset() const { return write_count % 2 * kSuperblockSlotSize; }
@@ -191,11 +194,16 @@ struct Superblock {
 // kMaxAddressLength leave no space in the slot, the drives' descriptions, the alternates' addresses and the earlier
 // terms' lineage are omitted.
 AlignedBuffer encode_superblock(const Superblock& superblock);
+// The same for a slot at kBackupSuperblockOffset.
+AlignedBuffer encode_backup_superblock(Superblock superblock);
 // Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
 // kUnimplemented if either has an unknown format version or feature flag.
 Result<Superblock> decode_superblock_slots(Bytes bytes);
-// The same for a disk's first slots and their backup.
+// The same for a disk's first slots and their backup. A pair does not count if it was written for the other offset.
 Result<Superblock> decode_superblock_copies(Bytes primary, Bytes backup);
+// Whether `superblock`, the result of decode_superblock_copies(), may instead be the first slot of a disk that starts
+// at kBackupSuperblockOffset, as a partition does. Slots from before format version 4 do not state their offset.
+bool may_be_of_nested_disk(const Superblock& superblock, Bytes primary);
 // Counts the slots among those that are invalid although no interrupted write can explain it. `newest` is the result
 // of decode_superblock_copies().
 uint32_t count_corrupt_slots(const Superblock& newest, Bytes primary, Bytes backup);

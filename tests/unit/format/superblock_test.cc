@@ -80,7 +80,7 @@ TEST_F(SuperblockTest, FallsBackToTheOtherSlotAfterAChangeOfAnyByte) {
 
 TEST_F(SuperblockTest, RefusesAnUnknownVersionOrFlagInEitherSlot) {
   for (const auto& [slot, expected_text] :
-       {std::pair{encode_slot(1, 4), "format version 4"}, std::pair{encode_slot(1, 1, 0x40), "feature flags 0x40"}}) {
+       {std::pair{encode_slot(1, 5), "format version 5"}, std::pair{encode_slot(1, 1, 0x40), "feature flags 0x40"}}) {
     for (const auto& result : {decode_slots(slot, encode_slot(9)), decode_slots(encode_slot(8), slot)}) {
       EXPECT_EQ(result.status().code(), ErrorCode::kUnimplemented);
       EXPECT_THAT(get_message(result.status()), testing::HasSubstr(expected_text));
