@@ -163,6 +163,14 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
                                     "Find the cause, and wait. Until then, only parity verifies the affected blocks",
                                     "events"));
   }
+  if (status.undestageable_bytes != 0) {
+    warnings.push_back(make_warning(
+        "WRITES_HELD",
+        fmt::format("the journal holds {} for damaged rows",
+                    format_count(status.undestageable_bytes / kBlockSize, "written block")),
+        "Bring back the absent or unreadable disks. If they cannot return, give up the blocks that depend on them",
+        "bad-block discard --accept-data-loss"));
+  }
   for (const SpareStatus& spare : status.spares) {
     if (spare.is_usable) continue;
     warnings.push_back(

@@ -80,10 +80,12 @@ void from_json(const Json& document, MemberStatus& value) {
 
 void to_json(Json& document, const SetStatus& value) {
   ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_SET_FIELDS)
+  ECVOL_ENCODE_FIELD(undestageable_bytes)
 }
 
 void from_json(const Json& document, SetStatus& value) {
   ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_FIELD, ECVOL_SET_FIELDS)
+  value.undestageable_bytes = document.value("undestageable_bytes", uint64_t{0});  // Version 3.0.0 has no such field.
 }
 
 void to_json(Json& document, SetState state) {

@@ -48,9 +48,9 @@ TEST_F(UncachedTableTest, ReplacementIsNotDistrustedForItsPredecessorsErrors) {
   for (const uint32_t member : {1, 2}) set.remove_member(member);
   for (const uint32_t copy : {0, 1})
     corrupt_block(3, geometry.get_array_row(layout, geometry.get_copy_table_row(layout, 1, copy)));
-  set.verify_volumes();
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
+  set.verify_volumes();
   EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
   EXPECT_EQ(set.get_status().bad_block_count, 0);
 }

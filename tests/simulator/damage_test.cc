@@ -143,10 +143,11 @@ TEST_F(DamageTest, RebuildContinuesPastUndecodableRow) {
   EXPECT_EQ(verify_bad_blocks(set, volume), bad_blocks);
   for (const uint64_t block : bad_blocks) {
     ASSERT_TRUE(set.write_blocks(volume, block).ok());
-    set.wait_until_destaged();
+    set.run_for(100ms);
     set.restart_controller();
     EXPECT_TRUE(set.read_blocks(volume, block).ok());
   }
+  set.wait_until_destaged();
   EXPECT_TRUE(verify_bad_blocks(set, volume).empty());
   set.verify_set();
 }

@@ -91,7 +91,7 @@ Task<> FaultInjector::roll_disk_back() {
   co_await crash_controller_sometimes();
   co_await sleep_for(random_.draw_duration({}, options_.absence_timeout));
   workload_.suspend();
-  co_await wait_until_destaged();
+  co_await wait_until_destaged(/*skips_damaged_rows=*/has_excess_faults_);
   workload_.resume();
   --latent_damage_count_;
   monitor_.end_fault(*disk);
@@ -228,7 +228,7 @@ void FaultInjector::add_excess_media_errors() {
 
 Task<> FaultInjector::repair_data_loss() {
   if (!monitor_.is_data_loss_permitted()) co_return;
-  co_await wait_until_destaged();
+  co_await wait_until_destaged(/*skips_damaged_rows=*/true);
   co_await complete_scrub();
   co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node());
   co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },

@@ -112,13 +112,13 @@ Task<> FaultInjector::wait_until(std::function<bool()> predicate, std::string de
 }
 
 // Returns when the journals are trimmed. The workload must be suspended.
-Task<> FaultInjector::wait_until_destaged() {
+Task<> FaultInjector::wait_until_destaged(bool skips_damaged_rows) {
   TimePoint busy_time = get_time();
   co_await wait_until(
       [&] {
         const SetStatus& status = monitor_.get_status();
         if (monitor_.get_active_node() == nullptr || !is_serving(status) || !workload_.is_idle() ||
-            status.destage_backlog_bytes > 0) {
+            status.destage_backlog_bytes > (skips_damaged_rows ? status.undestageable_bytes : 0)) {
           busy_time = get_time();
         }
         return get_time() - busy_time > options_.lease_duration;

@@ -41,7 +41,7 @@ class FaultInjector {
   void record_command(const std::string& name);
   Task<> wait_for_disk_operations();
   Task<> wait_until(std::function<bool()> predicate, std::string description);
-  Task<> wait_until_destaged();
+  Task<> wait_until_destaged(bool skips_damaged_rows = false);
   Duration draw_fault_duration();
   Disks select_disks(uint64_t count, bool is_destructive);
   Disks select_disks_to_destroy();

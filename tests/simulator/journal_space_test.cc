@@ -313,7 +313,11 @@ TEST_F(DamagedRowsTest, TakeNoFurtherBlocksOnceTheDestageHasFailed) {
   ASSERT_GT(backlog_bytes, 0);
   for (VolumeModel* volume : std::span(damaged_volumes_).subspan(1)) write_rows(*volume, 0);
   set_.run_for(1s);
-  EXPECT_EQ(set_.get_status().destage_backlog_bytes, backlog_bytes);
+  // The first lane has more than a record of such blocks already, and each other one admits one record.
+  const Superblock superblock = *read_superblock(set_.get_disk(2));
+  const uint64_t other_lane_count = superblock.checkpoint.journals.size() / 2 - 2;
+  EXPECT_LE(set_.get_status().destage_backlog_bytes,
+            backlog_bytes + other_lane_count * superblock.layout.get_max_record_block_count() * kBlockSize);
   // A write of whole rows needs no old block.
   EXPECT_EQ(set_.write_blocks(*damaged_volumes_.front(), 0, kStripeBlockCount), Status());
   restore_and_verify();

@@ -143,7 +143,7 @@ TEST_F(UnreadableBlockTest, OverwriteOfOneBadBlockKeepsTheOthersOfItsRow) {
   ASSERT_EQ(blocks.size(), 2 * kRowCount);
   for (size_t index = 0; index < blocks.size(); index += 3) {
     set.require_ok(set.write_blocks(volume, blocks[index].offset / kBlockSize));
-    set.wait_until_destaged();
+    set.run_for(100ms);
   }
   set.restart_controller();
   EXPECT_EQ(count_failed_reads(), blocks.size() * 2 / 3);
@@ -287,13 +287,14 @@ TEST_F(UnreadableTableTest, BadBlocksReturnAlthoughTheirEntriesAreLostMeanwhile)
   expect_no_loss();
 }
 
-TEST_F(UnreadableTableTest, BlocksReturnWithoutEntriesAlthoughTheParityHasPlaceholders) {
+TEST_F(UnreadableTableTest, BlocksReturnWithoutEntriesAlthoughTheirRowsAreWritten) {
   for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
   EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
+  uint64_t written_count = 0;
   for (uint64_t block = 0; block < kRowCount * layout.data_count; ++block) {
-    if (set.read_blocks(volume, block).ok()) set.require_ok(set.write_blocks(volume, block));
+    if (set.read_blocks(volume, block).ok()) written_count += set.write_blocks(volume, block).ok();
   }
-  set.wait_until_destaged();
+  EXPECT_GE(written_count, layout.get_max_record_block_count());
   restart_without_entries();
   expect_no_loss();
 }

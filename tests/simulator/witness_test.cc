@@ -230,7 +230,7 @@ TEST(WitnessTest, RowThatLacksMoreThanPMembersLosesNothingWhenTheyReturn) {
 // The dead member's block can be decoded only from an old parity and the old content of the changed block.
 TEST(WitnessTest, ReplayWaitsForUnreadableBlocksThatAReplacedMemberNeeds) {
   for (const uint32_t unreadable_position : {0U, kFirstParity}) {
-    for (const bool is_permanent : {false, true}) {
+    for (const bool is_long : {false, true}) {
       RowSet set;
       for (const uint32_t position : {kFirstParity, kSecondParity}) set.delay_row_writes(position);
       set.write_position(0);
@@ -239,12 +239,8 @@ TEST(WitnessTest, ReplayWaitsForUnreadableBlocksThatAReplacedMemberNeeds) {
       set.get_row_disk(unreadable_position).add_read_fault(set.home.disk_block, 1, {});
       set.restart_controller();
       for (const uint32_t position : {1U, kSecondParity}) set.replace_member(set.get_member(position));
-      set.run_for(is_permanent ? 55s : 2s);  // irreversible_loss_delay is 50 s.
+      set.run_for(is_long ? 55s : 2s);
       EXPECT_EQ(set.read_blocks(set.volume, kBlock), Status());
-      if (is_permanent) {
-        EXPECT_GT(set.get_status().bad_block_count, 0);
-        set.write_position(1);
-      }
       set.get_row_disk(unreadable_position).clear_read_faults();
       set.run_for(4s);
       ASSERT_EQ(set.get_status().bad_block_count, 0);

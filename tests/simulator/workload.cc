@@ -193,8 +193,15 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
   for (const BadBlock& block : *blocks) {
     const auto volume = std::ranges::find(volumes_, block.volume_name, &VolumeModel::name);
     if (volume == volumes_.end()) scheduler_.fail("a bad block is in the unknown volume '{}'", block.volume_name);
-    const Status status =
-        co_await tenant_.send_request(node, **volume, {RequestType::kWrite, block.offset, kBlockSize});
+    Status status = co_await tenant_.send_request(node, **volume, {RequestType::kWrite, block.offset, kBlockSize});
+    if (absl::IsUnavailable(status)) {
+      // The lane holds too many blocks of damaged rows, and only a write of whole rows adds none (J15).
+      const FormatOptions& format = cluster_.get_options().format;
+      const uint64_t stripe_size = format.data_count * format.strip_size;
+      const uint64_t offset = block.offset / stripe_size * stripe_size;
+      status = co_await tenant_.send_request(
+          node, **volume, {RequestType::kWrite, offset, std::min(stripe_size, (*volume)->size - offset)});
+    }
     if (!status.ok()) scheduler_.fail("overwriting a bad block failed: {}", status.ToString());
     ++scheduler_.get_counters()["operator.overwrite_bad_block"];
   }

@@ -72,19 +72,15 @@ class Array {
   Overlay overlay;
   RowLocks locks;
   UndeterminedRows undetermined_rows;
-  // Until then a row whose replay needs an unreadable block stays undetermined (W4).
-  const TimePoint unreadable_replay_deadline = get_time() + context.timeouts.irreversible_loss_delay;
   // Rows with an intact codeword that have no entries, and no longer hold up their computation or a destage.
   SharedRowSet expired_losses{context.layout.get_row_count()};
   // When a window last wrote a placeholder, or else the start of the term.
   std::atomic<TimePoint> placeholder_time = get_time();
-  std::atomic<uint64_t> committed_loss_count = 0;  // A value of Validity::get_loss_count() that a checkpoint covers.
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.
   VerificationQueue verification_queue{damage_marked};
   Notifier checksums_loaded;
-  std::atomic<size_t> early_row_count = 0;  // Rows of the reads that do not wait for that.
 
  private:
   struct WriteBatch;

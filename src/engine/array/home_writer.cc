@@ -66,6 +66,11 @@ Task<> HomeWriter::write_items() {
     if (slot_ == context_.layout.get_incoming_slot()) forward_stale_items();
     if (session_id_ == kNoSession) omit_items();
     const bool is_flush_due = !written_.empty() && get_time() >= flush_time;
+    if (session_id_ == kNoSession && !queued_.empty()) {
+      // The repair of a row permits an omission too, and notifies nobody.
+      co_await wake_.wait(ticket, get_time() + context_.timeouts.lag_check_interval);
+      continue;
+    }
     if (session_id_ == kNoSession || (queued_.empty() && !is_flush_due)) {
       co_await wake_.wait(ticket, written_.empty() ? kNoDeadline : flush_time);
       continue;

@@ -43,19 +43,11 @@ bool try_decode_without_checksums(Array& array, RowRead& row, bool compares_spar
   return true;
 }
 
-bool try_complete_by_parity(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
-  const Layout& layout = array.context.layout;
+// Without entries, only a spare block can confirm the others (K2).
+bool try_complete_by_parity(Array& array, BitMask readable, RowRead& row) {
   row.needs_every_block = true;
-  if (row.present.get_count() < layout.data_count || !row.present.contains_all(readable)) return false;
-  if (row.present.get_count() == layout.data_count) {
-    // Nothing can check these blocks.
-    if (checksums.is_loading) return false;
-    const BitMask distrusted = layout.get_positions(row.row, array.checksums.get_distrusted_members()) - row.published;
-    const BitMask unconfirmed =
-        find_unconfirmed_blocks(layout, array.context.code, checksums, make_evidence(row), distrusted);
-    if (!unconfirmed.is_empty()) return row.has_choice((row.present & layout.get_data_positions()) - unconfirmed);
-  }
-  return try_decode_without_checksums(array, row, /*compares_spares=*/true);
+  return row.present.get_count() > array.context.layout.data_count && row.present.contains_all(readable) &&
+         try_decode_without_checksums(array, row, /*compares_spares=*/true);
 }
 
 // The lost blocks, which are a part of the codeword although they fail their check.
@@ -111,35 +103,6 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   return true;
 }
 
-// For the destage of a row that has fewer than k valid blocks, and whose other data blocks are all lost. Returns those
-// valid blocks if they are readable, and otherwise nothing.
-std::optional<BitMask> find_remaining_blocks(const Array& array, BitMask readable, const RowRead& row) {
-  const Layout& layout = array.context.layout;
-  const BitMask remaining = readable | row.published;
-  if (!row.second_choice || remaining.get_count() >= layout.data_count) return std::nullopt;
-  const BitMask missing = layout.get_all_members() - remaining;
-  const BitMask missing_data = missing & layout.get_data_positions();
-  // A block that is absent or not rebuilt yet may still be decoded from an unreadable parity.
-  const BitMask damaged = array.get_marked_positions(row.row, missing, RowMark::kRepairable) |
-                          array.get_marked_positions(row.row, missing, RowMark::kContradicted);
-  if (damaged != missing || array.get_marked_positions(row.row, missing_data, RowMark::kLost) != missing_data)
-    return std::nullopt;
-  // A parity that rests on placeholders cannot decode a new block that its own member has missed (A11).
-  const BitMask connected = layout.get_positions(row.row, array.sessions.get_connected_members());
-  if (!connected.contains_all(row.first_choice & layout.get_data_positions())) return std::nullopt;
-  return remaining;
-}
-
-// Any k blocks define a codeword. The placeholders are not written, so the lost blocks keep their content (A7).
-void add_placeholders(const Layout& layout, RowRead& row) {
-  const uint32_t count = layout.data_count - std::min(layout.data_count, row.present.get_count());
-  const BitMask positions = (layout.get_data_positions() - row.present).take_lowest(count);
-  for (const uint32_t position : positions) row.blocks[position] = Block::get_zero_block();
-  row.present = row.present | positions;
-  row.verified = row.verified | positions;
-  row.is_decoded = true;
-}
-
 // Replaces the blocks of `row` by the codeword that they determine, if that has a choice. A window marks the wrong
 // ones.
 bool try_complete_by_verdict(Array& array, const RowChecksums& checksums, RowRead& row) {
@@ -182,12 +145,7 @@ bool try_complete_unconverted_row(Array& array, const RowChecksums& checksums, B
 }  // namespace
 
 bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
-  if (const std::optional<BitMask> remaining = find_remaining_blocks(array, readable, row)) {
-    row.needs_every_block = true;
-    if (!row.present.contains_all(*remaining)) return false;
-    add_placeholders(array.context.layout, row);
-  }
-  if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, checksums, readable, row);
+  if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, readable, row);
   row.needs_every_block = false;
   if (!checksums.can_verify()) row.distrusted = {};
   // The parity of a row that is being freed may be wrong.

@@ -10,7 +10,7 @@ struct RowRead : RowSnapshot {
   BitMask first_choice;
   std::optional<BitMask> second_choice;
   uint32_t second_choice_cost = 0;  // What the second choice costs the caller besides its reads, in blocks.
-  bool is_rewritten = false;        // A partial write stores the first choice's bytes again, with a new entry.
+  bool is_rewritten = false;        // The first choice gets a new entry or is encoded into a new parity (K9).
   bool is_successful = false;
   bool is_decoded = false;  // Some blocks come from neither their member nor the overlay.
   bool is_damaged = false;  // It has failed, and not because more than p members are lost.

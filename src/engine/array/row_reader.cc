@@ -9,9 +9,6 @@ namespace {
 
 constexpr size_t kMaxMergedBlockCount = 64;
 constexpr Duration kMemberPollInterval = 10ms;
-// While the checksum log loads, a read verifies by parity and costs k + p reads. Without this bound, the main job's
-// reads delayed the load by a minute (journal/checksums.md).
-constexpr size_t kMaxEarlyRowCount = 16;
 constexpr Duration kLoadPollInterval = 100ms;
 // Decoding costs k reads, so under overload an early hedge would add to what made the disks late.
 constexpr int kHedgeDelayFactor = 4;
@@ -48,7 +45,6 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       co_await answered_.wait(answered_.get_ticket(),
                               std::min(get_time() + delay, array_.sessions.get_wake_time(options_.deadline, now)));
     }
-    if (is_early_) array_.early_row_count -= rows_.size();
     is_finished_ = true;
     co_return std::move(rows_);
   }
@@ -156,8 +152,6 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
         plan = readable - row.present;
       }
-      // With its checksums, a row that has no plan may still be completed with placeholders.
-      if (!plan && row.second_choice && !requested_table_blocks_.empty()) plan = BitMask{};
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
       if (row.is_damaged && options_.waits_for_members) array_.verification_queue.add_row(row.row);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
@@ -225,25 +219,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.needs_every_block = false;
       return Outcome::kReading;
     }
-    if (checksums.check == RowCheck::kParity && checksums.is_loading && !try_read_early()) return Outcome::kBlocked;
-    // Only entries can undo the placeholders of a destage (A7).
-    const bool may_use_placeholders = row.second_choice && (readable | row.published).get_count() < layout_.data_count;
-    if (may_use_placeholders && !checksums.can_verify() && array_.is_loss_provisional(row.row)) {
-      row.needs_every_block = true;
-      return Outcome::kReading;
-    }
-    if (!try_complete_row(array_, checksums, readable, row)) return Outcome::kReading;
-    if (may_use_placeholders && row.is_decoded) array_.record_placeholders(row.row);
-    return Outcome::kComplete;
-  }
-
-  // A few reads of tenants need not wait for the checksum log.
-  bool try_read_early() {
-    // The parity confirms a placeholder, so only its entry reveals one whose lost mark the state log has omitted (A9).
-    if (array_.validity.has_omitted_marks()) return false;
-    if (is_early_ || !options_.waits_for_members || array_.early_row_count >= kMaxEarlyRowCount) return is_early_;
-    array_.early_row_count += rows_.size();
-    return is_early_ = true;
+    // A stale block and a stale parity confirm each other, so no read precedes the load of the entries (K2).
+    if (checksums.check == RowCheck::kParity && checksums.is_loading) return Outcome::kBlocked;
+    return try_complete_row(array_, checksums, readable, row) ? Outcome::kComplete : Outcome::kReading;
   }
 
   // Whether a row that cannot be read has lost too many blocks for good, or has more wrong ones than at most p lost
@@ -359,25 +337,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
   bool has_blocked_row_ = false;  // The connected members cannot supply a row of this round.
-  bool is_early_ = false;
   bool is_finished_ = false;
   Notifier answered_;
 };
-
-// Reads the rest of a damaged row's region. That tells one bad block from a member that returns wrong bytes everywhere,
-// before blocks without entries are believed.
-Task<> verify_region(Array& array, Channels& channels, uint64_t damaged_row) {
-  const Layout& layout = array.context.layout;
-  const ChecksumGeometry& geometry = array.checksums.get_geometry();
-  const uint64_t table_row = geometry.find_table_row(layout, damaged_row).value();
-  const uint64_t first_row = table_row - (table_row - geometry.log_row_count) % geometry.region_row_count;
-  std::vector<RowRead> rows(geometry.region_row_count);
-  for (size_t index = 0; index < rows.size(); ++index) {
-    rows[index].row = geometry.get_array_row(layout, first_row + index);
-    rows[index].first_choice = layout.get_data_positions();
-  }
-  co_await read_rows(array, channels, std::move(rows), {.deadline = array.context.get_io_deadline()});
-}
 
 }  // namespace
 
@@ -400,8 +362,6 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
   rows = co_await read_rows(
       array, channels, std::move(rows),
       {.deadline = options.deadline, .waits_for_members = options.waits_for_members, .skips_damaged_rows = true});
-  if (const auto damaged = std::ranges::find(rows, true, &RowRead::is_damaged); damaged != rows.end())
-    co_await verify_region(array, channels, damaged->row);
   bool is_complete = true;
   auto row = rows.begin();
   for (const TableBlockId& id : ids) {

@@ -1,10 +1,10 @@
 // The rows that a crash left half written, and whose replay waits for a member or an unreadable block (W4).
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
+#include <map>
 #include <mutex>
+#include <vector>
 
 #include "base/bit_mask.h"
 
@@ -17,28 +17,52 @@ class UndeterminedRows {
   BitMask get_unknown_positions(uint64_t row) const {
     if (row_count_.load() == 0) return {};
     const std::lock_guard lock(mutex_);
-    const auto entry = positions_.find(row);
-    return entry != positions_.end() ? entry->second : BitMask{};
+    const auto entry = rows_.find(row);
+    return entry != rows_.end() ? entry->second.unknown_positions : BitMask{};
   }
   bool is_empty() const { return row_count_.load() == 0; }
   bool contains(uint64_t row) const { return !get_unknown_positions(row).is_empty(); }
+  // In ascending order.
+  std::vector<uint64_t> list_rows() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<uint64_t> rows;
+    rows.reserve(rows_.size());
+    for (const auto& [row, state] : rows_) rows.push_back(row);
+    return rows;
+  }
+
+  // The operator's consent: the row's replay no longer waits for unreadable blocks. It has no effect on other rows.
+  void accept_loss(uint64_t row) {
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = rows_.find(row); entry != rows_.end()) entry->second.is_loss_accepted = true;
+  }
+  bool is_loss_accepted(uint64_t row) const {
+    const std::lock_guard lock(mutex_);
+    const auto entry = rows_.find(row);
+    return entry != rows_.end() && entry->second.is_loss_accepted;
+  }
 
   // Precedes all reads of the row.
   void add_row(uint64_t row, BitMask unknown_positions) {
     const std::lock_guard lock(mutex_);
-    positions_[row] = unknown_positions;
-    row_count_ = positions_.size();
+    rows_[row] = {.unknown_positions = unknown_positions};
+    row_count_ = rows_.size();
   }
   // The caller holds the row, and has published it.
   void remove_row(uint64_t row) {
     const std::lock_guard lock(mutex_);
-    positions_.erase(row);
-    row_count_ = positions_.size();
+    rows_.erase(row);
+    row_count_ = rows_.size();
   }
 
  private:
+  struct RowState {
+    BitMask unknown_positions;
+    bool is_loss_accepted = false;
+  };
+
   mutable std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, BitMask> positions_;
+  std::map<uint64_t, RowState> rows_;
   std::atomic<size_t> row_count_ = 0;
 };
 

@@ -16,6 +16,7 @@ Task<std::vector<uint32_t>> ExtentDrainer::drain_extents(std::span<const uint32_
   std::set<uint32_t> remaining_extents;
   std::set<uint64_t> zeroed_rows;
   for (const uint64_t row : undestageable_rows) {
+    // An undetermined row no longer waits for its unreadable blocks once the zeros below are in the cache (W4).
     if (array_.undetermined_rows.contains(row)) {
       remaining_extents.insert(row / layout_.get_extent_row_count());
     } else {
@@ -24,8 +25,8 @@ Task<std::vector<uint32_t>> ExtentDrainer::drain_extents(std::span<const uint32_
   }
   // The content of these rows no longer matters, and the destage of a full row needs none of its old blocks.
   std::vector<std::shared_ptr<WriteRequest>> requests;
-  requests.reserve(zeroed_rows.size());
-  for (const uint64_t row : zeroed_rows) requests.push_back(enqueue_zero_row(row));
+  requests.reserve(undestageable_rows.size());
+  for (const uint64_t row : undestageable_rows) requests.push_back(enqueue_zero_row(row));
   for (const std::shared_ptr<WriteRequest>& request : requests)
     co_await request->finished.wait_until([&] { return request->is_finished(); });
   if (!zeroed_rows.empty() &&

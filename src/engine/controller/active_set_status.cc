@@ -111,7 +111,8 @@ SetStatus ActiveSet::get_status() const {
     status.spares.back().slot = drive->drive_slot;
   }
   scrub_estimate_.add_to_status(status.scrub);
-  status.destage_backlog_bytes = budget_.dirty_bytes + budget_.undestageable_bytes + budget_.unsettled_bytes;
+  status.undestageable_bytes = budget_.undestageable_bytes;
+  status.destage_backlog_bytes = budget_.dirty_bytes + status.undestageable_bytes + budget_.unsettled_bytes;
   status.checksums.missing_bytes = missing_table_bytes_;
   if (array_.checksums.exists()) status.checksums.cached_bytes = array_.checksums.get_cached_bytes();
   if (array_.checksums.has_pending_discards()) status.checksums.state = ChecksumState::kRecomputing;

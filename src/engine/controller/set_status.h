@@ -129,6 +129,7 @@ struct SetStatus {
   uint64_t extent_bytes = 0;            // A volume reserves its size rounded up to a multiple of this.
   uint64_t volume_count = 0;
   uint64_t destage_backlog_bytes = 0;
+  uint64_t undestageable_bytes = 0;  // The part of the backlog that waits for damaged rows.
   uint64_t bad_block_count = 0;
   bool is_catalog_damaged = false;  // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
   std::vector<MemberStatus> members;

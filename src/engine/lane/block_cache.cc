@@ -90,6 +90,14 @@ const Block* BlockCache::find_block(uint64_t address) const {
   return block != row->second.blocks.end() ? &block->block : nullptr;
 }
 
+BitMask BlockCache::get_positions(uint64_t row) const {
+  BitMask positions;
+  if (const auto entry = rows_.find(row); entry != rows_.end()) {
+    for (const CachedBlock& cached : entry->second.blocks) positions.insert(cached.position);
+  }
+  return positions;
+}
+
 void BlockCache::drop_block(BlockLocation location, const Block& block) {
   const auto row = rows_.find(location.row);
   if (row == rows_.end()) return;

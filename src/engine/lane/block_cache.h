@@ -52,6 +52,7 @@ class BlockCache {
     return 3 * block_count_ * kBlockSize > budget_.dirty_bytes.load(std::memory_order_relaxed);
   }
   const Block* find_block(uint64_t address) const;
+  BitMask get_positions(uint64_t row) const;
   // Drops the block if `block` is still its newest version.
   void drop_block(BlockLocation location, const Block& block);
 

@@ -106,17 +106,7 @@ bool Destager::try_start_batch(TimePoint now) {
 
 void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compaction) {
   const TimePoint dirty_before = is_urgent() ? now : now - context_.options.destage_delay / 2;
-  std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count, kMaxBatchBlockCount);
-  // No window runs until the catalog has been read.
-  if (lane_ != 0 && array_.validity.count_bad_blocks() != 0) {
-    std::erase_if(taken_rows, [&](uint64_t row) {
-      const bool is_held = !unreadable_row_gate_.try_admit_row(row, now);
-      if (is_held) cache_.return_row(row, now + kRetryDelay, now);
-      return is_held;
-    });
-  } else {
-    unreadable_row_gate_.clear_rows();
-  }
+  const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count, kMaxBatchBlockCount);
   std::vector<uint64_t> rows = taken_rows;
   auto lock = std::make_unique<RowLocks::BatchLock>(array_.locks, rows);
   if (rows.size() != taken_rows.size()) {
@@ -140,10 +130,6 @@ void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compacti
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
                            std::vector<uint64_t> rows, bool is_compaction) {
   const uint64_t data_sequence = cache_.get_head();
-  // Postponed blocks must fit a compaction record, or they could block other writes (J14).
-  const bool may_postpone_rows =
-      lane_ != 0 && cache_.get_undestageable_block_count() <
-                        std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count());
   DestageThreadSelector::Thread& thread = thread_selector_.acquire_thread(
       intent_journal_.get_channels(),
       budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 2);
@@ -153,7 +139,7 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   const bool allows_witnesses = lane_ != 0 && context_.layout.parity_count <= kMaxWitnessedParityCount;
   std::vector<ParityWitness> witnesses;
   const UnreadRows unread =
-      co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr, may_postpone_rows);
+      co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr);
   --thread.batch_count;
   std::optional<uint64_t> sequence;
   if (!batch->updates.empty()) {

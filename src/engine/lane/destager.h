@@ -10,7 +10,6 @@
 #include "engine/lane/parity_recovery.h"
 #include "engine/lane/rejournaler.h"
 #include "engine/lane/replay.h"
-#include "engine/lane/unreadable_row_gate.h"
 #include "engine/lane/write_queue.h"
 
 namespace ecvol {
@@ -96,7 +95,6 @@ class Destager {
   uint64_t intent_tail_;
   std::multiset<uint64_t> releasing_tails_;  // The data tail before each trim whose rows are still in the overlay.
   Rejournaler rejournaler_{context_, cache_, write_queue_};
-  UnreadableRowGate unreadable_row_gate_{array_};
   std::vector<WitnessedRow> undetermined_rows_;  // In row order.
   // The two writers of intents with undetermined rows exclude each other, so a solved row is never journaled again.
   bool is_compacting_ = false;  // A batch does so, and reads `undetermined_rows_` on another thread.

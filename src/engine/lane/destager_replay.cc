@@ -102,6 +102,7 @@ Task<> Destager::resolve_undetermined_rows() {
       current_ids.push_back(array_.sessions.get_session_id(member));
     std::vector<std::optional<RecoveredRow>> recovered_rows;
     if (std::exchange(session_ids, current_ids) != current_ids || ++idle_round_count >= kMaxIdleRoundCount) {
+      for (WitnessedRow& row : undetermined_rows_) row.cached = cache_.get_positions(row.update.row);
       Channels& channels = intent_journal_.get_channels();
       recovered_rows = co_await run_on(channels.get_executor(), recover_parity(array_, channels, undetermined_rows_));
     }

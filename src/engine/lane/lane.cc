@@ -4,6 +4,7 @@
 #include <map>
 
 #include "engine/array/row_reader.h"
+#include "engine/lane/parity_update.h"
 
 namespace ecvol {
 namespace {
@@ -164,6 +165,23 @@ bool Lane::needs_destage_check(const DirtyAccount& account) const {
 }
 
 Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, TimePoint deadline) {
+  while (true) {
+    const Result<std::vector<uint64_t>> addresses = co_await find_undestageable_writes(writes, deadline);
+    if (!addresses.ok()) co_return addresses.status();
+    if (addresses->empty() || try_admit_undestageable_writes(*addresses)) co_return Status{};
+    const TimePoint now = get_time();
+    const Duration delay =
+        std::min(get_rejournal_interval(context_.options), array_.sessions.get_wake_time(deadline, now) - now);
+    if (array_.sessions.is_failing_fast() || array_.sessions.try_expire_request(deadline, now, /*is_blocked=*/true) ||
+        !co_await context_.scope.sleep_for(delay)) {
+      co_return context_.make_wait_error(
+          "a damaged row, whose disks have to return unless `ecvol bad-block discard` gives up its bad blocks");
+    }
+  }
+}
+
+Task<Result<std::vector<uint64_t>>> Lane::find_undestageable_writes(std::span<const BlockWrite> writes,
+                                                                    TimePoint deadline) {
   const Layout& layout = context_.layout;
   std::map<uint64_t, BitMask> added_positions;  // By row.
   for (const BlockWrite& write : writes) {
@@ -172,23 +190,51 @@ Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, TimePoint d
     if (cache_.find_block(write.address) == nullptr && !array_.undetermined_rows.contains(row))
       added_positions[row].insert(position);
   }
-  const BitMask absent_members = array_.sessions.out_of_sync_members.load() - array_.sessions.get_connected_members();
+  std::vector<uint64_t> addresses;
+  const auto add_addresses = [&](uint64_t row) {
+    for (const uint32_t position : added_positions.at(row)) addresses.push_back(layout.get_address({row, position}));
+  };
   std::vector<RowRead> rows;
-  for (auto [row, changed] : added_positions) {
-    for (const uint32_t position : layout.get_data_positions() - changed) {
-      if (cache_.find_block(layout.get_address({row, position})) != nullptr) changed.insert(position);
+  for (const auto& [row, positions] : added_positions) {
+    const BitMask changed = positions | cache_.get_positions(row);
+    if (changed == layout.get_data_positions()) continue;
+    if (std::optional<RowRead> read = plan_parity_read(array_, row, changed)) {
+      rows.push_back(*std::move(read));
+    } else {
+      array_.verification_queue.add_row(row);
+      add_addresses(row);
     }
-    const BitMask parities = layout.get_parity_positions() - layout.get_positions(row, absent_members);
-    if (changed == layout.get_data_positions() || parities.is_empty()) continue;
-    RowRead& read = rows.emplace_back();
-    read.row = row;
-    read.first_choice = changed | parities;
-    read.second_choice = layout.get_data_positions() - changed;
   }
-  if (rows.empty()) co_return Status{};
-  rows = co_await read_rows(array_, channels_, std::move(rows), {.deadline = deadline, .waits_for_members = true});
-  if (std::ranges::all_of(rows, &RowRead::is_successful)) co_return Status{};
-  co_return context_.make_wait_error("enough members to compute the parity of a damaged row");
+  if (rows.empty()) co_return addresses;
+  rows = co_await read_rows(array_, channels_, std::move(rows),
+                            {.deadline = deadline, .waits_for_members = true, .skips_damaged_rows = true});
+  for (const RowRead& read : rows) {
+    if (read.is_successful) continue;
+    if (!read.is_damaged) co_return context_.make_wait_error("enough members to compute the parity of a row");
+    add_addresses(read.row);
+  }
+  co_return addresses;
+}
+
+bool Lane::try_admit_undestageable_writes(std::span<const uint64_t> addresses) {
+  const TimePoint now = get_time();
+  std::erase_if(admitted_addresses_, [&](const auto& entry) {
+    const auto& [address, time] = entry;
+    return now > time + context_.options.io_timeout ||
+           (cache_.find_block(address) != nullptr &&
+            cache_.get_undestageable_rows().contains(context_.layout.locate_block(address).row));
+  });
+  if (cache_.get_undestageable_block_count() + admitted_addresses_.size() + addresses.size() >
+      std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count())) {
+    return false;
+  }
+  for (const uint64_t address : addresses) admitted_addresses_[address] = now;
+  return true;
+}
+
+bool Lane::can_verify_blocks() const {
+  return array_.sessions.get_lost_members().get_count() < context_.layout.parity_count ||
+         (array_.checksums.exists() && array_.checksums.get_coverage().uncovered_rows.get_count() == 0);
 }
 
 Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {
@@ -199,7 +245,9 @@ Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimeP
     co_return make_error(ErrorCode::kNotFound, "the block at array address {} is not bad", address);
   }
   // The bytes of any other bad block have failed their check, or are a placeholder (A8).
-  if (!array_.validity.has_mark(member, RowMark::kContradicted, row)) {
+  const bool has_stored_candidate =
+      array_.validity.is_codeword_intact(row) && array_.validity.is_block_valid(member, row);
+  if (!array_.validity.has_mark(member, RowMark::kContradicted, row) && !(is_stored && has_stored_candidate)) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "the block has no candidate value to choose; it becomes readable by itself if member {} and the "

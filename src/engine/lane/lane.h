@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <vector>
 
 #include "engine/lane/destager.h"
@@ -40,15 +41,18 @@ class Lane {
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
 
-  // `is_rewritten` says that a partial write stores the blocks' bytes again. The error is kDataLoss only if every
-  // failure is a bad block.
+  // With `is_rewritten`, blocks without a keyed entry are compared with their parity (K9). The error is kDataLoss only
+  // if every failure is a bad block.
   Task<Status> read_blocks(std::span<const uint64_t> addresses, BlockConsumer consumer, TimePoint deadline,
                            bool is_rewritten = false);
   // Whether a write of this account has to pass check_destage() before it is queued. That bounds the undestageable
   // blocks, and costs no read in a set without them.
   bool needs_destage_check(const DirtyAccount& account) const;
-  // Reads what the destage of `writes` would read, and fails like a read if a row cannot supply it.
+  // Reads what the destage of `writes` would read. Blocks of damaged rows pass while the lane's undestageable blocks
+  // fit one compaction record (J15), and otherwise fail like a read.
   Task<Status> check_destage(std::span<const BlockWrite> writes, TimePoint deadline);
+  // Whether a block that a read compares with its parity is verified now, even if it has no entry.
+  bool can_verify_blocks() const;
   // A committed block that no destage has published yet, or null.
   const Block* find_cached_block(uint64_t address) const { return cache_.find_block(address); }
   Channels& get_channels() const { return channels_; }
@@ -68,6 +72,9 @@ class Lane {
   size_t estimate_read_cost(const CacheMisses& misses) const;
   bool is_surplus_read(size_t block_count, size_t cost) const;
   Channels& choose_foreground_channels(size_t cost);
+  // The addresses among `writes` that would add undestageable blocks. Fails like a read in an outage.
+  Task<Result<std::vector<uint64_t>>> find_undestageable_writes(std::span<const BlockWrite> writes, TimePoint deadline);
+  bool try_admit_undestageable_writes(std::span<const uint64_t> addresses);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 
   Array& array_;
@@ -86,6 +93,8 @@ class Lane {
   const uint64_t recovered_intent_end_;
   SharedEntry scope_entry_{context_.scope.get_tasks()};
   size_t foreground_read_cost_ = 0;  // Of its reads in flight on foreground threads.
+  // The admission time of each block of a damaged row that the cache does not count as undestageable yet, by address.
+  std::map<uint64_t, TimePoint> admitted_addresses_;
   LaneReplay replay_;
   std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
   DirtyAccount recovered_account_;

@@ -153,18 +153,20 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
     return !row.solver.choose_reads(get_unread_positions(row)).is_empty();
   }
 
-  // Whether an invalid data block can be decoded only when unreadable blocks return. That may need the old content of
-  // the changed blocks, which the row's publication overwrites (A7).
+  // Whether a data block may be decodable only when unreadable blocks return. That needs the unsolved parities and the
+  // old content of the changed blocks, which the row's publication invalidates and overwrites (A7).
   bool needs_unreadable_block(const Row& row) const {
     const RowUpdate& update = row.content.update;
     const BitMask unsolved = row.solver.get_unsolved_parities();
     const BitMask unreadable = get_unreadable_positions(row) - row.received;
-    if (unsolved.is_empty() || unreadable.is_empty() || get_time() >= array_.unreadable_replay_deadline) return false;
+    if (unsolved.is_empty() || unreadable.is_empty() || array_.undetermined_rows.is_loss_accepted(update.row))
+      return false;
     BitMask known = (row.received & layout_.get_data_positions()) | (update.witnessed_parities - unsolved);
     for (const PositionBlock& content : update.blocks) {
       if (content.position < layout_.data_count) known.insert(content.position);
     }
-    return known.get_count() < layout_.data_count && !(known | unreadable).contains_all(layout_.get_data_positions());
+    return known.get_count() < layout_.data_count &&
+           !(known | row.content.cached).contains_all(layout_.get_data_positions());
   }
 
   void report_media_errors(const Row& row, BitMask positions) {

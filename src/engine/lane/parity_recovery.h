@@ -15,8 +15,8 @@ struct RecoveredRow {
 };
 
 // Runs on the executor of `channels`, and writes nothing. `rows` are in row order, and each has a result. It is empty
-// if the row needs a disconnected member (W4), or the scope has stopped. A slow member is awaited only if a row needs
-// it.
+// if the row needs a disconnected member or an unreadable block (W4), or the scope has stopped. A slow member is
+// awaited only if a row needs it.
 Task<std::vector<std::optional<RecoveredRow>>> recover_parity(Array& array, Channels& channels,
                                                               std::vector<WitnessedRow> rows);
 

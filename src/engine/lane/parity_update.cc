@@ -57,41 +57,76 @@ void modify_parity(const Context& context, RowUpdate& update, RowRead& read, std
     witnesses->push_back(compute_witness(context.hash, get_old_parity(position), buffers[position]));
 }
 
-// Returns whether it was a read-modify-write.
-bool apply_read(const Array& array, RowUpdate& update, RowRead& read, std::vector<ParityWitness>* witnesses) {
-  if (witnesses != nullptr && !can_use_witnesses(array, read)) witnesses = nullptr;
-  if (witnesses != nullptr || !read.present.contains_all(*read.second_choice)) {
+// Returns whether it was a read-modify-write. `parities` are those that are not omitted.
+bool apply_read(const Array& array, RowUpdate& update, RowRead& read, BitMask parities,
+                std::vector<ParityWitness>* witnesses) {
+  if (witnesses != nullptr && (!read.second_choice || !can_use_witnesses(array, read))) witnesses = nullptr;
+  const BitMask unchanged = read.second_choice.value_or(read.first_choice);
+  if (witnesses != nullptr || !read.present.contains_all(unchanged)) {
     modify_parity(array.context, update, read, witnesses);
     return true;
   }
   CodewordBuffers buffers;
-  for (const uint32_t position : *read.second_choice) buffers[position] = read.blocks[position].data();
-  encode_parity(array.context, update, read.first_choice & array.context.layout.get_parity_positions(), buffers);
+  for (const uint32_t position : unchanged) buffers[position] = read.blocks[position].data();
+  encode_parity(array.context, update, parities, buffers);
   return false;
 }
 
-// A lost block that has no bytes of its own can only be decoded from the unreadable blocks and the row's current data.
-bool makes_loss_final(const Array& array, uint64_t row, BitMask changed) {
-  const Layout& layout = array.context.layout;
-  const BitMask lost = array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost);
-  if (lost.is_empty()) return false;
-  const BitMask unreadable = array.get_marked_positions(row, layout.get_all_members(), RowMark::kUnreadable);
-  return !unreadable.is_empty() && !unreadable.contains_all(lost);
+BitMask get_changed_positions(const Layout& layout, const RowUpdate& update) {
+  BitMask positions;
+  for (const PositionBlock& content : update.blocks) positions.insert(content.position);
+  return positions & layout.get_data_positions();
 }
 
-// The new parity of a row with lost blocks may encode a placeholder or a corrupt block for them. Without their marks, a
-// check by parity would confirm that value after a crash (A9).
-Task<> commit_lost_marks(Array& array, std::vector<RowRead>& reads) {
-  const uint64_t loss_count = array.validity.get_loss_count();
-  const auto has_lost_block = [&](const RowRead& read) {
-    return read.is_successful && !array.get_marked_positions(read.row, *read.second_choice, RowMark::kLost).is_empty();
-  };
-  if (loss_count == array.committed_loss_count || std::ranges::none_of(reads, has_lost_block)) co_return;
-  if ((co_await array.checkpointer.commit_checkpoint(array.context.get_io_deadline())).ok()) {
-    array.committed_loss_count = loss_count;
-    co_return;
+// A bad block may return with the stored bytes of a suspect block or of an intact row, which the destage would replace.
+bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed) {
+  const Layout& layout = array.context.layout;
+  return !array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost).is_empty() &&
+         (array.validity.is_codeword_intact(row) ||
+          !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty());
+}
+
+// Whether the destage must know all data of the row: it has fewer than k available blocks, or it has no spare one and
+// the write would invalidate an absent block, which a media error that nobody has noticed may need.
+bool needs_all_data(const Array& array, uint64_t row, BitMask changed) {
+  const Layout& layout = array.context.layout;
+  const BitMask valid = layout.get_all_members() - array.validity.get_invalid_members(row);
+  const BitMask available = valid & array.sessions.get_connected_members();
+  if (available.get_count() != layout.data_count) return available.get_count() < layout.data_count;
+  return !(layout.get_positions(row, valid - available) & (changed | layout.get_parity_positions())).is_empty();
+}
+
+RowRead plan_reconstruct_write(const Layout& layout, uint64_t row, BitMask changed) {
+  RowRead read;
+  read.row = row;
+  read.first_choice = layout.get_data_positions() - changed;
+  read.is_rewritten = true;
+  return read;
+}
+
+// The parities that Array::try_omit_parity() will probably leave out.
+BitMask predict_omitted_parities(const Array& array, uint64_t row) {
+  const Layout& layout = array.context.layout;
+  BitMask members = array.sessions.out_of_sync_members.load();
+  if (members.is_empty()) return {};
+  members = members - (array.sessions.get_connected_members() - array.validity.get_invalid_members(row));
+  return layout.get_positions(row, members) & layout.get_parity_positions();
+}
+
+// Omits the parities that a successful `read` lacks, and returns the others. That invalidates them, so it follows the
+// read. Returns nothing if the read no longer suffices.
+std::optional<BitMask> omit_unread_parities(Array& array, const RowRead& read, BitMask changed) {
+  const Layout& layout = array.context.layout;
+  if (read.second_choice && needs_all_data(array, read.row, changed)) return std::nullopt;
+  BitMask parities = layout.get_parity_positions();
+  for (const uint32_t position : parities - read.first_choice) {
+    if (array.try_omit_parity(read.row, layout.get_member(read.row, position))) {
+      parities.erase(position);
+    } else if (read.second_choice) {
+      return std::nullopt;
+    }
   }
-  for (RowRead& read : reads) read.is_successful &= !has_lost_block(read);
+  return parities;
 }
 
 }  // namespace
@@ -106,8 +141,21 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
   encode_parity(context, update, context.layout.get_parity_positions(), buffers);
 }
 
+std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed) {
+  const Layout& layout = array.context.layout;
+  if (can_lost_block_return(array, row, changed)) return std::nullopt;
+  if (needs_all_data(array, row, changed)) return plan_reconstruct_write(layout, row, changed);
+  const BitMask parities = layout.get_parity_positions() - predict_omitted_parities(array, row);
+  RowRead read;
+  read.row = row;
+  read.first_choice = changed | parities;
+  read.second_choice = layout.get_data_positions() - changed;
+  read.is_successful = parities.is_empty();
+  return read;
+}
+
 Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates,
-                            std::vector<ParityWitness>* witnesses, bool may_postpone_rows) {
+                            std::vector<ParityWitness>* witnesses) {
   const Context& context = array.context;
   const Layout& layout = context.layout;
   std::vector<RowRead> reads;
@@ -115,14 +163,8 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
   std::vector<RowUpdate*> read_updates;
   uint64_t full_count = 0;
   std::vector<uint64_t> damaged_rows;
-  const bool postpones_rows = may_postpone_rows && array.checksums.exists() &&
-                              get_time() < array.placeholder_time.load() + context.timeouts.irreversible_loss_delay &&
-                              array.validity.count_bad_blocks() != 0;
   for (RowUpdate& update : updates) {
-    BitMask changed;
-    for (const PositionBlock& content : update.blocks) changed.insert(content.position);
-    if (array.undetermined_rows.contains(update.row) ||
-        (postpones_rows && makes_loss_final(array, update.row, changed))) {
+    if (array.undetermined_rows.contains(update.row)) {
       damaged_rows.push_back(update.row);
       continue;
     }
@@ -130,38 +172,45 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
     if (is_full_row(update, layout)) {
       compute_full_row_parity(context, update);
       ++full_count;
-      continue;
+    } else if (std::optional<RowRead> read =
+                   plan_parity_read(array, update.row, get_changed_positions(layout, update))) {
+      // A reconstruct-write does not know the old parity, so its intent holds the new one.
+      if (witnesses != nullptr)
+        read->second_choice_cost = (read->first_choice & layout.get_parity_positions()).get_count();
+      reads.push_back(*std::move(read));
+      read_updates.push_back(&update);
+    } else {
+      damaged_rows.push_back(update.row);
     }
-    BitMask parities;
-    for (const uint32_t position : layout.get_parity_positions()) {
-      if (!array.try_omit_parity(update.row, layout.get_member(update.row, position))) parities.insert(position);
-    }
-    if (parities.is_empty()) continue;
-    RowRead& read = reads.emplace_back();
-    read.row = update.row;
-    read.first_choice = changed | parities;
-    read.second_choice = layout.get_data_positions() - changed;
-    // A reconstruct-write does not know the old parity, so its intent holds the new one.
-    read.second_choice_cost = witnesses != nullptr ? parities.get_count() : 0;
-    read_updates.push_back(&update);
   }
 
-  reads = co_await read_rows(array, channels, std::move(reads), {.deadline = context.get_io_deadline()});
-  co_await commit_lost_marks(array, reads);
   std::vector<uint64_t> failed_rows = damaged_rows;
   uint64_t modified_count = 0;
   uint64_t reconstructed_count = 0;
   uint64_t witnessed_count = 0;
-  for (size_t index = 0; index < reads.size(); ++index) {
-    if (index + 1 < reads.size()) reads[index + 1].prefetch_blocks(reads[index + 1].first_choice);
-    if (!reads[index].is_successful) {
-      failed_rows.push_back(reads[index].row);
-      if (reads[index].is_damaged) damaged_rows.push_back(reads[index].row);
-    } else if (apply_read(array, *read_updates[index], reads[index], witnesses)) {
-      ++modified_count;
-      witnessed_count += read_updates[index]->witnessed_parities.is_empty() ? 0 : 1;
-    } else {
-      ++reconstructed_count;
+  // A second pass has only reconstruct-writes, so the witnesses are in row order.
+  while (!reads.empty()) {
+    std::vector<RowRead> results =
+        co_await read_rows(array, channels, std::exchange(reads, {}), {.deadline = context.get_io_deadline()});
+    const std::vector<RowUpdate*> result_updates = std::exchange(read_updates, {});
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (index + 1 < results.size()) results[index + 1].prefetch_blocks(results[index + 1].first_choice);
+      RowRead& read = results[index];
+      RowUpdate& update = *result_updates[index];
+      if (!read.is_successful) {
+        failed_rows.push_back(read.row);
+        if (read.is_damaged) damaged_rows.push_back(read.row);
+        continue;
+      }
+      const BitMask changed = get_changed_positions(layout, update);
+      const std::optional<BitMask> parities = omit_unread_parities(array, read, changed);
+      if (!parities) {
+        reads.push_back(plan_reconstruct_write(layout, read.row, changed));
+        read_updates.push_back(&update);
+      } else if (!parities->is_empty()) {
+        ++(apply_read(array, update, read, *parities, witnesses) ? modified_count : reconstructed_count);
+        witnessed_count += update.witnessed_parities.is_empty() ? 0 : 1;
+      }
     }
   }
   std::ranges::sort(failed_rows);

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "engine/array/array.h"
+#include "engine/array/row_read.h"
 #include "engine/lane/parity_witness.h"
 
 namespace ecvol {
@@ -17,11 +17,14 @@ struct UnreadRows {
   std::vector<uint64_t> damaged_rows;  // Those that an outage does not explain.
 };
 
+// What the destage of the data positions `changed` has to read, so that `row` has k known blocks afterwards (A11).
+// Nothing if the destage would overwrite bytes from which a bad block may return (A7).
+std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed);
+
 // Runs on the executor of `channels`, while the caller holds the rows. Appends every parity position to each update, by
 // read-modify-write or reconstruct-write, whichever transfers less. Rows that cannot be read now are removed and
 // returned. Unless `witnesses` is null, it gets those of every row whose parity replay can compute without the intent.
-// With `may_postpone_rows`, a row counts as damaged if its update would make a recent loss final (A7).
 Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpdate>& updates,
-                            std::vector<ParityWitness>* witnesses, bool may_postpone_rows);
+                            std::vector<ParityWitness>* witnesses);
 
 }  // namespace ecvol

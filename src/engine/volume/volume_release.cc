@@ -96,10 +96,12 @@ Task<> VolumeState::scan_extent(uint64_t volume_extent, TimePoint end_time) {
     while (!services_.next_scan_time.compare_exchange_weak(scan_time, std::max(scan_time, now) + kScanInterval)) {
     }
     if (scan_time > now) co_await context_.scope.sleep_for(scan_time - now);
-    if (is_ending() || services_.sessions.has_excess_loss()) co_return;
+    if (is_ending() || services_.sessions.has_excess_loss() || !lane_.can_verify_blocks()) co_return;
     buffer.resize(blocks.get_count() * kBlockSize);
-    const Status status = co_await read_part(blocks.begin * kBlockSize, buffer, context_.get_io_deadline());
-    if (!is_unchanged()) co_return;
+    // A lost write reads as zeros, and the release would zero the parity that holds it (K9).
+    const Status status =
+        co_await read_part(blocks.begin * kBlockSize, buffer, context_.get_io_deadline(), /*is_rewritten=*/true);
+    if (!is_unchanged() || !lane_.can_verify_blocks()) co_return;
     const uint64_t zero_count = status.ok() ? count_leading_zero_blocks(buffer) : 0;
     if (zero_count == blocks.get_count()) {
       zeroed_extents_.add_zero_blocks(volume_extent, blocks);

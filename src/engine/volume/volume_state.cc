@@ -102,7 +102,7 @@ Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer) {
   co_return Status{};
 }
 
-Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline) {
+Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, bool is_rewritten) {
   const uint64_t end = offset + buffer.size();
   const auto copy_block = [&](uint64_t block, const Block& content) {
     const uint64_t begin = std::max(offset, block * kBlockSize);
@@ -126,7 +126,7 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
     }
   }
   const auto consume_block = [&](size_t index, const Block& content) { copy_block(blocks[index], content); };
-  co_return co_await lane_.read_blocks(addresses, consume_block, deadline);
+  co_return co_await lane_.read_blocks(addresses, consume_block, deadline, is_rewritten);
 }
 
 Task<> VolumeState::wait_for_earlier_reads() {

@@ -95,7 +95,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Returns `error`, unless it may rest on a size or a mapping that another controller has changed.
   Task<Status> confirm_error(Status error);
   Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline);
-  Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline);
+  Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, bool is_rewritten = false);
 
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);

@@ -33,8 +33,10 @@ Task<Status> VolumeState::resolve_bad_block(uint64_t offset, bool is_stored) {
 Task<Status> VolumeState::zero_padding_block(uint64_t block) {
   if (block * kBlockSize < get_size()) co_return Status{};
   // A trim waits for this write, which therefore must neither wait for a damaged row nor follow that trim.
-  if (is_trimming_ || lane_.needs_destage_check(stream_.account))
-    co_return absl::UnavailableError("the volume has a trim in progress or undestageable blocks");
+  if (is_trimming_) co_return absl::UnavailableError("the volume has a trim in progress");
+  // The block stays bad until its row is destaged.
+  if (extent_map_.is_mapped(block) && lane_.find_cached_block(extent_map_.get_address(block)) != nullptr)
+    co_return Status{};
   co_return co_await write_range(block * kBlockSize, kBlockSize, {.is_padding = true}, entries_.end());
 }
 
@@ -68,7 +70,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   if (writes->empty()) co_return co_await confirm_authority(deadline);
   // The zeros at the ends of a committed trim cannot be refused.
   const bool is_part_of_trim = position != entries_.end() && position->kind == WriteKind::kTrim;
-  if (!is_part_of_trim && lane_.needs_destage_check(stream_.account))
+  if (!is_part_of_trim && !source.is_padding && lane_.needs_destage_check(stream_.account))
     ECVOL_CO_RETURN_IF_ERROR(co_await lane_.check_destage(*writes, deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");

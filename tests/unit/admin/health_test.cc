@@ -77,6 +77,8 @@ TEST(HealthTest, WarnsBeforeRedundancyIsLost) {
   EXPECT_EQ(assess_health(status).code, "OK");
   status.spares.push_back({"/dev/spare", false, "no answer"});
   expect_warning("SPARE_UNUSABLE", "/dev/spare");
+  status.undestageable_bytes = 2 * kBlockSize;
+  expect_warning("WRITES_HELD", "2 written blocks");
   status.checksums.state = ChecksumState::kRecomputing;
   expect_warning("CHECKSUMS_LOST", "checksums");
   status.checksums = {.state = ChecksumState::kNoTable, .missing_bytes = kGiB};

@@ -1,0 +1,164 @@
+// Writes to rows that have fewer than k known blocks. They stay in the journal for as long as that lasts (A11).
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// Longer than every timeout of the simulated set.
+constexpr Duration kLongFaultDuration = 40s;
+
+class HeldWriteTest : public testing::Test {
+ protected:
+  explicit HeldWriteTest(ClusterOptions options = make_cluster_options(4, 2)) : set(options) {}
+
+  // These take a position in the row of the volume's first block.
+  uint32_t get_member(uint32_t position) const { return layout.get_member(first_row, position); }
+  SimulatedDisk& get_disk(uint32_t position) { return set.get_disk(get_member(position)); }
+  uint64_t get_volume_block(uint32_t position) const { return position * layout.strip_block_count; }
+  Status write_block(uint32_t position) { return set.write_blocks(volume, get_volume_block(position)); }
+  Status read_block(uint32_t position) { return set.read_blocks(volume, get_volume_block(position)); }
+  void add_media_errors(std::initializer_list<uint32_t> positions) {
+    for (const uint32_t position : positions) get_disk(position).add_read_fault(disk_block, 1, {});
+  }
+  void clear_media_errors(std::initializer_list<uint32_t> positions) {
+    for (const uint32_t position : positions) get_disk(position).clear_read_faults();
+  }
+
+  void expect_no_loss() {
+    set.run_for(3s);
+    for (const uint32_t position : layout.get_data_positions())
+      ASSERT_EQ(read_block(position), Status()) << "position=" << position;
+    set.wait_until_destaged();
+    set.complete_scrub();
+    set.verify_set();
+  }
+
+  TestSet set;
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const uint64_t disk_block = set.find_home(volume, 0).disk_block;
+  const uint64_t first_row = disk_block - layout.get_row_offset(0) / kBlockSize;
+};
+
+TEST_F(HeldWriteTest, WriteBesideUnreadableBlocksSurvivesTheLossOfItsDisk) {
+  add_media_errors({0, 1, 4, 5});
+  ASSERT_EQ(write_block(2), Status());
+  set.run_for(kLongFaultDuration);
+  EXPECT_EQ(set.get_status().undestageable_bytes, kBlockSize);
+  set.restart_controller();
+  set.remove_member(get_member(2));
+  clear_media_errors({0, 1, 4, 5});
+  set.replace_member(get_member(2));
+  expect_no_loss();
+}
+
+TEST_F(HeldWriteTest, WriteKeepsTheUnreadableParitiesThatAnotherBlockNeeds) {
+  add_media_errors({0, 4, 5});
+  ASSERT_EQ(write_block(2), Status());
+  set.run_for(kLongFaultDuration);
+  clear_media_errors({4, 5});
+  expect_no_loss();
+}
+
+// A read-modify-write could read its three blocks, but no k blocks would decode the new one.
+TEST_F(HeldWriteTest, WriteBesideThreeKnownMediaErrorsSurvivesTheLossOfItsDisk) {
+  add_media_errors({0, 1, 2});
+  ASSERT_FALSE(read_block(0).ok());
+  ASSERT_EQ(write_block(3), Status());
+  set.run_for(1s);
+  set.remove_member(get_member(3));
+  EXPECT_EQ(read_block(3), Status());
+}
+
+TEST_F(HeldWriteTest, WriteKeepsTheAbsentParitiesThatADeadSectorNeeds) {
+  add_media_errors({0});
+  for (const uint32_t position : {4, 5}) set.remove_member(get_member(position));
+  set.run_for(100ms);
+  ASSERT_EQ(write_block(2), Status());
+  set.run_for(1s);
+  for (const uint32_t position : {4, 5}) get_disk(position).power_on();
+  expect_no_loss();
+}
+
+// The failed destage must not have invalidated the parity that it would have omitted.
+TEST_F(HeldWriteTest, FailedDestageKeepsAnAbsentParity) {
+  add_media_errors({0, 1, 5});
+  set.remove_member(get_member(4));
+  set.run_for(100ms);
+  ASSERT_EQ(write_block(2), Status());
+  set.run_for(1s);
+  get_disk(4).power_on();
+  clear_media_errors({5});
+  expect_no_loss();
+}
+
+TEST_F(HeldWriteTest, OverwritingEachBadBlockInTurnRepairsTheRow) {
+  add_media_errors({0, 1, 2});
+  ASSERT_FALSE(read_block(0).ok());
+  for (const uint32_t position : {0, 1, 2}) {
+    ASSERT_EQ(write_block(position), Status());
+    set.run_for(200ms);
+    EXPECT_EQ(read_block(position), Status());
+    EXPECT_EQ(set.get_status().destage_backlog_bytes, position == 2 ? 0 : (position + 1) * kBlockSize);
+  }
+  expect_no_loss();
+}
+
+TEST_F(HeldWriteTest, WritesBeyondOneRecordFailOnlyInDamagedRows) {
+  const uint64_t limit = layout.get_max_record_block_count();
+  const uint64_t row_count = limit + 8;
+  const uint64_t stripe_block_count = layout.data_count * layout.strip_block_count;
+  for (const uint32_t member : layout.get_all_members()) set.get_disk(member).add_read_fault(disk_block, row_count, {});
+  uint64_t acknowledged_count = 0;
+  for (uint64_t row = 0; row < row_count; ++row) {
+    const uint64_t block = row / layout.strip_block_count * stripe_block_count + row % layout.strip_block_count;
+    acknowledged_count += set.write_blocks(volume, block).ok() ? 1 : 0;
+    if (row == 0) set.run_for(100ms);
+  }
+  EXPECT_EQ(acknowledged_count, limit);
+  for (int count = 0; count < 100; ++count)
+    ASSERT_EQ(set.write_blocks(volume, volume.size / kBlockSize - 31, 30), Status());
+  for (const uint32_t member : layout.get_all_members()) set.get_disk(member).clear_read_faults();
+  expect_no_loss();
+}
+
+// The crash leaves the row's parity old, and only its witnesses in the intent.
+class UndeterminedWriteTest : public HeldWriteTest {
+ protected:
+  UndeterminedWriteTest() {
+    bool has_home_write = false;
+    set.set_delay_function([&](const OperationInfo& operation) -> Duration {
+      if (!operation.is_write() || operation.first_block != disk_block) return {};
+      has_home_write = true;
+      return 1min;
+    });
+    set.require_ok(write_block(2));
+    EXPECT_TRUE(set.get_scheduler().run_until([&] { return has_home_write; }, 1s));
+    set.crash_controller();
+    set.set_delay_function(nullptr);
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+      disk.power_off();
+      disk.power_on();
+    }
+    add_media_errors({0, 4, 5});
+    set.restart_controller();
+  }
+};
+
+TEST_F(UndeterminedWriteTest, ReplayKeepsTheUnreadableParitiesThatAnotherBlockNeeds) {
+  set.run_for(kLongFaultDuration);
+  EXPECT_EQ(read_block(2), Status());
+  clear_media_errors({4, 5});
+  expect_no_loss();
+}
+
+TEST_F(UndeterminedWriteTest, OverwritingTheUnknownBlockEndsTheWait) {
+  ASSERT_EQ(set.get_status().counters.at("undetermined_rows"), 1);
+  ASSERT_EQ(write_block(0), Status());
+  expect_no_loss();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
