@@ -1,56 +1,13 @@
-"""Runs the commands of docs/images.md. qemu-storage-daemon replaces the guest, and socat replaces virsh."""
+"""Runs the commands of docs/images.md."""
 
-import os
 import re
 import secrets
-import shlex
-import subprocess
 
 import pytest
 
 from daemon_support import fetch_url, run_json, start_configured_cluster
-from guide_support import read_sections
-from harness import BIN_DIRECTORY, MIB, REPOSITORY, run_program, wait_until
-
-QMP_FUNCTION = """qmp() {
-  coproc socat - unix-connect:qmp.sock
-  local pid=$COPROC_PID input=${COPROC[0]} output=${COPROC[1]} reply
-  echo '{"execute": "qmp_capabilities"}{"id": "reply", "execute": "'$1'"'"${2:+, \\"arguments\\": $2}}" >&$output
-  reply=$(grep -m 1 '"id": "reply"' <&$input)
-  kill $pid; wait $pid || true
-  jq 'if .error then error else .return end' <<<"$reply"
-}
-"""
-
-
-class Guide:
-    """Runs each section in a new shell, which has the functions of both pages."""
-
-    def __init__(self, directory, **variables):
-        self.directory = directory
-        self.variables = os.environ | {"PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}:/usr/sbin"} | variables
-        self.tls_arguments = ["--object", variables["TLS_OBJECT"]] if variables.get("TLS_OBJECT") else []
-        self.sections = read_sections("images.md")
-        functions = re.findall(r"^\w+\(\) \{.*?^}\n", "".join(self.sections.values()), re.DOTALL | re.MULTILINE)
-        self.functions = read_sections("vm-hosts.md")["Shell functions"] + QMP_FUNCTION + "".join(functions)
-
-    def run_commands(self, commands):
-        return subprocess.run(["bash", "-euo", "pipefail", "-c", self.functions + commands], cwd=self.directory,
-                              env=self.variables, check=True, timeout=120, stdout=subprocess.PIPE, text=True).stdout
-
-    def run_section(self, heading):
-        self.run_commands(self.sections.pop(heading))
-
-    def read_block_device(self, name):
-        words = shlex.split((self.directory / f"{name}.arguments").read_text().replace("\\\n", ""))
-        return words[words.index("-blockdev") + 1]
-
-    def run_requests(self, image_arguments, *requests):
-        run_program("qemu-io", *self.tls_arguments, *image_arguments, *(f"--cmd={request}" for request in requests))
-
-    def get_luks_arguments(self):
-        return ["--object", f"secret,id=key0,file={self.directory}/private.key", "--image-opts",
-                self.read_block_device("private")]
+from guide_support import Guide
+from harness import MIB, REPOSITORY
 
 
 def read_counter(cluster, name, volume_name, operation):
@@ -72,23 +29,14 @@ def test_guide_for_images(start_cluster, work_directory, uses_tls):
         return ["-f", image_format, guide.run_commands(f"ECVOL_SOCKET={owner.socket} get_image {name}").strip()]
 
     guide.run_section("Put a qcow2 image on a volume")
-    guest_disk = ["-f", "raw", f"nbd+unix:///disk0?socket={work_directory}/guest.sock"]
-    with subprocess.Popen(["qemu-storage-daemon", *guide.tls_arguments, "--blockdev", guide.read_block_device("data"),
-                           "--nbd-server", "addr.type=unix,addr.path=guest.sock",
-                           "--export", "nbd,id=guest,node-name=disk0,writable=on", "--pidfile", "daemon.pid",
-                           "--chardev", "socket,id=qmp,path=qmp.sock,server=on,wait=off", "--monitor", "qmp"],
-                          cwd=work_directory) as daemon:
-        try:
-            wait_until((work_directory / "daemon.pid").exists, "qemu-storage-daemon")
-            guide.run_requests(guest_disk, "write -P 1 0 4M")
-            guide.run_section("Snapshots")
-            guide.run_section("Back up to another set")
-            full_byte_count = read_counter(other_cluster, "bytes", "data-backup", "write")
-            guide.run_requests(guest_disk, "write -P 2 0 1M")
-            guide.run_section("Incremental backups")
-            assert MIB <= read_counter(other_cluster, "bytes", "data-backup", "write") - full_byte_count < 2 * MIB
-        finally:
-            daemon.terminate()
+    with guide.run_guest(guide.read_block_device("data")):
+        guide.run_requests(guide.guest_disk, "write -P 1 0 4M")
+        guide.run_section("Snapshots")
+        guide.run_section("Back up to another set")
+        full_byte_count = read_counter(other_cluster, "bytes", "data-backup", "write")
+        guide.run_requests(guide.guest_disk, "write -P 2 0 1M")
+        guide.run_section("Incremental backups")
+        assert MIB <= read_counter(other_cluster, "bytes", "data-backup", "write") - full_byte_count < 2 * MIB
 
     guide.run_section("Revert to a snapshot")
     guide.run_section("Clones")

@@ -1,0 +1,139 @@
+"""Fails each step of the documented moves and backups in turn. No recipe may lose data or report a false success."""
+
+import itertools
+import json
+import re
+
+import pytest
+
+from daemon_support import run_json
+from guide_support import QMP_FUNCTION, Guide, read_sections
+from harness import MIB, run_program
+
+VOLUME_SIZE = 8 * MIB
+# Runs FAULT before step number FAILED_STEP. That step is skipped and fails if FAULT fails.
+STEP_FUNCTIONS = QMP_FUNCTION.replace("qmp()", "send_qmp()") + """
+start_step() {
+  echo "$*" >>steps.log
+  (($(wc -l <steps.log) != FAILED_STEP)) || eval "$FAULT"
+}
+kill_guest() { kill -KILL "$(cat daemon.pid)"; rm qmp.sock; }
+qmp() { start_step "$@" && [[ -e qmp.sock ]] && send_qmp "$@"; }
+ecvol() { start_step "$@" && command ecvol "$@"; }
+qemu-img() { start_step "$@" && command qemu-img "$@"; }
+virsh() { start_step "$@" && cp "$2" defined.xml; }
+sleep() { command sleep 0.05; }
+"""
+
+
+@pytest.fixture
+def clusters(start_cluster):
+    return start_cluster(), start_cluster()
+
+
+@pytest.fixture
+def guide(clusters, work_directory):
+    return Guide(work_directory, ECVOL_SOCKET=clusters[0].socket, OTHER_SOCKET=clusters[1].socket)
+
+
+def run_with_fault(guide, commands, step_index, fault="false"):
+    """Runs `commands` with bash's default options. Returns whether they succeeded, and whether they met the fault."""
+    log_path = guide.directory / "steps.log"
+    log_path.write_text("")
+    output = guide.run_commands(f"set +eu +o pipefail\n{guide.functions}{STEP_FUNCTIONS}"
+                                f"FAILED_STEP={step_index + 1} FAULT={fault}\n{commands}\necho status=$?")
+    print(f"step_index={step_index}:\n{log_path.read_text()}")
+    return output.endswith("status=0\n"), len(log_path.read_text().splitlines()) > step_index
+
+
+def delete_volumes(*clusters):
+    for cluster in clusters:
+        for volume in run_json(cluster, "volume", "list"):
+            cluster.run_admin("volume", "unprotect", volume["name"])
+            cluster.run_admin("volume", "delete", volume["name"])
+
+
+def create_root_volume(cluster):
+    """Returns the argument of QEMU's --blockdev."""
+    cluster.create_volume("vm1-root", VOLUME_SIZE)
+    cluster.run_admin("volume", "protect", "vm1-root")
+    return json.dumps(run_json(cluster, "volume", "show", "vm1-root", "--label", "vm1")["qemu_blockdev"])
+
+
+def read_image(guide, *arguments):
+    run_program("qemu-img", "convert", "-O", "raw", *arguments, guide.directory / "read.img")
+    return (guide.directory / "read.img").read_bytes()
+
+
+@pytest.mark.parametrize("fault", ["false", "kill_guest"])
+def test_definition_names_the_data_after_a_failed_move(clusters, guide, fault):
+    sections = read_sections("vm-hosts.md")
+    (guide.directory / "vm1.xml").write_text("</devices>\n")
+    for step_index in itertools.count():
+        with guide.run_guest(create_root_volume(clusters[0])) as guest:
+            run_with_fault(guide, sections["Attach the volume"].split("&& virsh start")[0], 1000)
+            guide.run_requests(guide.guest_disk, f"write -P 1 0 {VOLUME_SIZE}")
+            is_successful, has_fault = run_with_fault(
+                guide, sections["Move a running guest's disk to another set"], step_index, fault)
+            expected = b"\1" * VOLUME_SIZE
+            if (guide.directory / "qmp.sock").exists():
+                guide.run_requests(guide.guest_disk, "write -P 2 0 1M")
+                expected = b"\2" * MIB + expected[MIB:]
+            guest.kill()
+        [host] = set(re.findall(r"host=([\d.]+)", (guide.directory / "defined.xml").read_text()))
+        [owner] = [cluster for cluster in clusters if f"//{host}:" in cluster.uri]
+        assert read_image(guide, "-f", "raw", run_json(owner, "volume", "show", "vm1-root")["uri"]) == expected
+        assert is_successful == (owner is clusters[1] and not run_json(clusters[0], "volume", "list"))
+        if not has_fault:
+            assert is_successful
+            break
+        delete_volumes(*clusters)
+
+
+@pytest.mark.parametrize("fault", ["false", "kill_guest"])
+def test_failed_backup_keeps_the_earlier_file(clusters, guide, fault):
+    commands = read_sections("vm-hosts.md")["Back up a running guest"].replace("3GiB", str(VOLUME_SIZE))
+    path = guide.directory / "vm1-backup.qcow2"
+    for step_index in itertools.count():
+        path.write_bytes(b"\1" * VOLUME_SIZE)
+        with guide.run_guest(create_root_volume(clusters[0])) as guest:
+            guide.run_requests(guide.guest_disk, f"write -P 2 0 {VOLUME_SIZE}")
+            is_successful, has_fault = run_with_fault(guide, commands, step_index, fault)
+            guest.kill()
+        content = read_image(guide, path)
+        assert content == b"\2" * VOLUME_SIZE or (not is_successful and content == b"\1" * VOLUME_SIZE)
+        if not has_fault:
+            assert is_successful
+            break
+        delete_volumes(clusters[0])
+
+
+@pytest.mark.parametrize("heading", ["Back up to another set", "Incremental backups"])
+def test_incremental_backup_after_a_failed_one_is_complete_or_refused(clusters, guide, heading):
+    incremental_commands = guide.sections["Incremental backups"].replace("tuesday", "last")
+    for step_index in itertools.count():
+        guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+        with guide.run_guest(guide.read_block_device("data")):
+            guide.run_requests(guide.guest_disk, "write -P 1 0 3M")
+            if heading == "Incremental backups":
+                guide.run_commands(guide.sections["Back up to another set"])
+                guide.run_requests(guide.guest_disk, "write -P 2 1M 1M")
+            has_fault = run_with_fault(guide, guide.sections[heading], step_index)[1]
+            if has_fault and heading == "Incremental backups":
+                # An outage of the other set loses what QEMU has not yet stored in a snapshot.
+                run_with_fault(guide, """qmp job-cancel '{"id": "backup"}'; wait_for_job backup concluded
+                    qmp job-dismiss '{"id": "backup"}'; qmp blockdev-del '{"node-name": "backup"}'
+                    export ECVOL_SOCKET=$OTHER_SOCKET
+                    qemu-img snapshot -a tuesday "$(get_image data-backup)" ||
+                      qemu-img snapshot -a monday "$(get_image data-backup)"
+                    """, 1000)
+            guide.run_requests(guide.guest_disk, "write -P 3 2M 1M")
+            is_successful = run_with_fault(guide, incremental_commands, 1000)[0]
+            expected = read_image(guide, *guide.guest_disk)
+        if is_successful:
+            uri = run_json(clusters[1], "volume", "show", "data-backup")["uri"]
+            assert read_image(guide, "-f", "qcow2", "-l", "snapshot.name=last", uri) == expected
+        if not has_fault:
+            assert is_successful
+            break
+        delete_volumes(*clusters)
