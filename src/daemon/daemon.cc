@@ -234,7 +234,7 @@ void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_addr
                                        .nbd_address = nbd_address,
                                        .get_tls_options = [this] { return get_tls_options(); },
                                        .reload_configuration = [this] { return reload_configuration(); }});
-  admin_server_ = std::make_unique<HttpServer>();
+  admin_server_ = std::make_unique<HttpServer>(HttpServer::kMaxConnectionCount);
   add_monitoring_routes(*admin_server_);
   admin_server_->Post("/v1/(.{1,64})", [this](const httplib::Request& request, httplib::Response& response) {
     set_json_response(response, admin_api_->run_operation(request.matches[1], request.body));

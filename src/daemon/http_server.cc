@@ -1,32 +1,51 @@
 #include "daemon/http_server.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <vector>
 
+#include "daemon/http_stream.h"
+
 namespace ecvol {
 namespace {
 
 constexpr size_t kMaxRequestBodySize = 64 * kKiB;
-constexpr time_t kIdleTimeoutSeconds = 2;
+constexpr size_t kMaxRequestHeaderSize = 16 * kKiB;
 
 // Starts a thread only when all others are busy, and keeps it until shutdown(). A thread's start and exit change the
 // address space, which interrupts the pinned threads with TLB shootdowns. cpp-httplib calls it from the accepting
 // thread only.
 class ConnectionThreadPool final : public httplib::TaskQueue {
  public:
+  ConnectionThreadPool(size_t max_thread_count, std::atomic<bool>& is_thread_needed)
+      : max_thread_count_(max_thread_count), is_thread_needed_(is_thread_needed) {
+    start_thread();
+  }
+
   void enqueue(std::function<void()> serve_connection) override {
     std::unique_lock lock(mutex_);
-    connection_closed_.wait(lock, [this] { return connection_count_ < HttpServer::kMaxConnectionCount; });
+    if (connection_count_ == threads_.size() && threads_.size() < max_thread_count_) {
+      try {
+        start_thread();
+      } catch (const std::system_error& error) {
+        spdlog::debug("an HTTP connection waits, because no thread can be started: {}", error.what());
+      }
+    }
+    is_thread_needed_ = connection_count_ == threads_.size();
+    connection_closed_.wait(lock, [this] { return connection_count_ < threads_.size(); });
+    is_thread_needed_ = false;
+    ++connection_count_;
     queued_connections_.push_back(std::move(serve_connection));
-    if (++connection_count_ > threads_.size()) threads_.emplace_back([this] { serve_connections(); });
     connection_queued_.notify_one();
   }
 
   void shutdown() override {
+    is_thread_needed_ = true;
     {
       const std::scoped_lock lock(mutex_);
       is_stopping_ = true;
@@ -37,6 +56,10 @@ class ConnectionThreadPool final : public httplib::TaskQueue {
   }
 
  private:
+  void start_thread() {
+    threads_.emplace_back([this] { serve_connections(); });
+  }
+
   void serve_connections() {
     std::unique_lock lock(mutex_);
     while (true) {
@@ -52,6 +75,8 @@ class ConnectionThreadPool final : public httplib::TaskQueue {
     }
   }
 
+  const size_t max_thread_count_;
+  std::atomic<bool>& is_thread_needed_;
   std::mutex mutex_;
   std::condition_variable connection_queued_;
   std::condition_variable connection_closed_;
@@ -86,12 +111,16 @@ int get_http_status(ErrorCode code) {
 
 }  // namespace
 
-HttpServer::HttpServer() {
-  new_task_queue = [] { return new ConnectionThreadPool; };
-  set_keep_alive_max_count(1);
-  set_keep_alive_timeout(kIdleTimeoutSeconds);
-  set_read_timeout(kIdleTimeoutSeconds);
+HttpServer::HttpServer(size_t max_connection_count) {
+  new_task_queue = [=, this] { return new ConnectionThreadPool(max_connection_count, is_thread_needed_); };
   set_payload_max_length(kMaxRequestBodySize);
+  // cpp-httplib decompresses a body without a limit.
+  set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+    if (!request.has_header("Content-Encoding")) return HandlerResponse::Unhandled;
+    set_json_response(response, absl::InvalidArgumentError("a request must have no Content-Encoding"));
+    response.status = 415;
+    return HandlerResponse::Handled;
+  });
 }
 
 HttpServer::~HttpServer() {
@@ -107,6 +136,18 @@ void HttpServer::start_serving(Listener listener) {
   acceptor_ = std::thread([this] { listen_after_bind(); });
   // stop() does nothing before this point.
   while (!is_running()) std::this_thread::sleep_for(100us);
+}
+
+bool HttpServer::process_and_close_socket(socket_t socket) {
+  HttpStream stream(FileDescriptor(socket), kMaxRequestHeaderSize + kMaxRequestBodySize, is_thread_needed_);
+  bool is_closed = false;
+  return process_request(stream, /*close_connection=*/true, is_closed, [](httplib::Request& request) {
+    // Each range would copy the response, and Brotli's encoder takes tens of MiB.
+    request.ranges.clear();
+    const bool accepts_gzip = absl::StrContains(request.get_header_value("Accept-Encoding"), "gzip");
+    request.headers.erase("Accept-Encoding");
+    if (accepts_gzip) request.set_header("Accept-Encoding", "gzip");
+  });
 }
 
 void set_json_response(httplib::Response& response, const Result<Json>& document) {

@@ -3,6 +3,7 @@
 
 #include <httplib.h>
 
+#include <atomic>
 #include <thread>
 
 #include "admin/json.h"
@@ -13,10 +14,13 @@ namespace ecvol {
 // Each connection has a thread and carries one request, so a blocked request delays no other. Threads are reused.
 class HttpServer final : public httplib::Server {
  public:
-  // Further connections wait in the listen queue.
+  // For a server whose requests may block.
   static constexpr size_t kMaxConnectionCount = 512;
+  // For a server that answers from memory.
+  static constexpr size_t kDefaultConnectionCount = 32;
 
-  HttpServer();
+  // Further connections wait in the listen queue, and displace those whose clients are slow.
+  explicit HttpServer(size_t max_connection_count = kDefaultConnectionCount);
   // Waits for the running requests.
   ~HttpServer() override;
 
@@ -24,6 +28,9 @@ class HttpServer final : public httplib::Server {
   void start_serving(Listener listener);
 
  private:
+  bool process_and_close_socket(socket_t socket) override;
+
+  std::atomic<bool> is_thread_needed_ = false;  // A connection waits for a thread, or the server stops.
   std::thread acceptor_;
 };
 

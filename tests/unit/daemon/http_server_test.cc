@@ -26,7 +26,7 @@ class HttpServerTest : public testing::Test {
   }
 
  private:
-  HttpServer server_;
+  HttpServer server_{HttpServer::kMaxConnectionCount};
   uint16_t port_ = 0;
 };
 

@@ -1,0 +1,43 @@
+// The socket of one HTTP connection, with limits on what its client can consume.
+#pragma once
+
+#include <httplib.h>
+
+#include <atomic>
+
+#include "base/units.h"
+#include "io/file_descriptor.h"
+
+namespace ecvol {
+
+// Reads fail beyond `max_request_size`. Reads and writes fail once they have waited for the client for kMaxWaitTime in
+// total, or for kPollInterval while `is_thread_needed` is true.
+class HttpStream final : public httplib::Stream {
+ public:
+  static constexpr std::chrono::milliseconds kMaxWaitTime = 10s;
+  static constexpr std::chrono::milliseconds kPollInterval = 100ms;
+
+  HttpStream(FileDescriptor socket, size_t max_request_size, const std::atomic<bool>& is_thread_needed)
+      : socket_(std::move(socket)), remaining_request_size_(max_request_size), is_thread_needed_(is_thread_needed) {}
+
+  // read() and write() wait by themselves.
+  bool is_readable() const override { return true; }
+  bool is_writable() const override { return true; }
+  ssize_t read(char* data, size_t size) override;
+  ssize_t write(const char* data, size_t size) override;
+  // No route uses the addresses.
+  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  socket_t socket() const override { return socket_.get(); }
+
+ private:
+  // Returns false if the connection has used up its wait time.
+  bool wait_for_client(short events);
+
+  const FileDescriptor socket_;
+  size_t remaining_request_size_;
+  const std::atomic<bool>& is_thread_needed_;
+  Duration wait_time_{};
+};
+
+}  // namespace ecvol
