@@ -91,10 +91,16 @@ HealthReport assess_outage(const SetStatus& status) {
       report.action = "Check that the configured disks are attached and that one of them is a member of the set";
       report.command_arguments = "examine DISK";
       break;
+    case OutageCause::kOtherSet:
+      report.action =
+          "Stop this controller, list only disks of its set in `disks`, and start it. To make it serve another set, "
+          "also delete NAME.members.json in its state_directory";
+      report.command_arguments = "examine DISK";
+      break;
     case OutageCause::kCopiedSet:
       report.action =
           "Configure the original disks, or detach them, or stop this controller and make the copies a set of their "
-          "own";
+          "own. To go back to an older copy, stop it and delete NAME.members.json in its state_directory";
       report.command_arguments = "adopt DISK...";
       break;
     case OutageCause::kTakeoverFailed:

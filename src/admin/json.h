@@ -64,6 +64,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ChecksumState, {{ChecksumState::kComplete, "complet
 NLOHMANN_JSON_SERIALIZE_ENUM(OutageCause, {{OutageCause::kNone, "none"},
                                            {OutageCause::kMembersLost, "members_lost"},
                                            {OutageCause::kNoSetFound, "no_set_found"},
+                                           {OutageCause::kOtherSet, "other_set"},
                                            {OutageCause::kCopiedSet, "copied_set"},
                                            {OutageCause::kTakeoverFailed, "takeover_failed"},
                                            {OutageCause::kRecoveryBlocked, "recovery_blocked"}})

@@ -93,7 +93,7 @@ class Daemon {
   void start_admin_server(Listener listener, const SocketAddress& nbd_address);
   void handle_event(const Event& event);
   void check_health();
-  void store_known_set();
+  void report_known_set_error(const Status& status);
   void limit_connection_count(const SetStatus& status);
   void load_volumes_if_due(const SetStatus& status);
   NbdTlsOptions get_tls_options();
@@ -165,6 +165,11 @@ Status Daemon::start_services() {
   ECVOL_RETURN_IF_ERROR(create_nbd_server());
   Result<Listener> admin_listener = listen_for_operators(configuration_.socket_path);
   ECVOL_RETURN_IF_ERROR(admin_listener.status());
+  Result<KnownSet> known_set = known_set_file_.load_set();
+  if (!known_set.ok()) {
+    unlink(configuration_.socket_path.c_str());
+    return known_set.status();
+  }
 
   const SocketAddress nbd_address = nbd_listener->address;
   event_log_.record_event(
@@ -175,7 +180,7 @@ Status Daemon::start_services() {
                    executors.foreground.size(), executors.destage.size(), executors.rebuild.size())});
   pool_reserver_ = std::jthread(maintain_block_pool, configuration_.resources.reserved_pool_bytes,
                                 std::ref(checksum_cache_reserve_));
-  controller_->start(known_set_file_.load_set());
+  controller_->start(*std::move(known_set));
   limit_connection_count(controller_->get_status());
   nbd_server_->add_listener(*std::move(nbd_listener));
   if (monitoring_listener->socket) {
@@ -254,11 +259,11 @@ void Daemon::check_health() {
   if (!is_stopping_) health_monitor_.check_health([this] { return controller_->get_status(); });
 }
 
-void Daemon::store_known_set() {
-  const Status status = known_set_file_.update(controller_->get_known_set());
+void Daemon::report_known_set_error(const Status& status) {
   if (status.ok()) return;
-  event_log_.record_event({EventSeverity::kWarning, "member_addresses_not_stored",
-                           get_message(status) + "; keep a current member in `disks`, or set `state_directory`"});
+  event_log_.record_event(
+      {EventSeverity::kWarning, "member_addresses_not_stored",
+       get_message(status) + "; the write is repeated. Until it succeeds, keep only current members in `disks`"});
 }
 
 NbdTlsOptions Daemon::get_tls_options() {
@@ -345,7 +350,7 @@ int Daemon::serve_until_signal() {
     limit_connection_count(status);
     load_volumes_if_due(status);
     const int signal_number = wait_for_signal(kTickInterval);
-    store_known_set();
+    report_known_set_error(known_set_file_.update(controller_->get_known_set()));
     if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;
     if (signal_number == SIGHUP) reload_configuration().IgnoreError();  // The outcome is in the event log.
   }
@@ -375,6 +380,7 @@ Status Daemon::stop_services(int signal_number) {
     }
   } while (result.wait_for(kTickInterval) != std::future_status::ready);
   const Status status = result.get();
+  report_known_set_error(known_set_file_.store_set(controller_->get_known_set()));
   if (!status.ok()) return add_error_context(status, "no clean stop was recorded; the next start replays the journal");
   event_log_.record_event({EventSeverity::kInfo, "daemon_stopped", "stopped cleanly"});
   return {};

@@ -94,6 +94,10 @@ class Cluster:
         """Runs `ecvol --socket SOCKET ARGUMENT...`."""
         return run_ecvol("--socket", self.socket, *arguments, **keywords)
 
+    def delete_members_file(self) -> None:
+        """Lets the stopped controller serve another set."""
+        Path(self.socket).with_suffix(".members.json").unlink()
+
     def get_status(self) -> dict[str, Any]:
         return json.loads(self.run_admin("status", "--json").stdout)
 

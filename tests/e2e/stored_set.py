@@ -196,6 +196,7 @@ def start_on_images(start_cluster, images, *arguments):
     """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
     cluster = start_cluster("--extra-disks", 0, *arguments, **GEOMETRY)
     cluster.run_verb("down")
+    cluster.delete_members_file()
     for disk, image in zip(cluster.disks, images, strict=True):
         Path(disk["file"]).write_bytes(image)
         cluster.run_verb("restart", disk["name"])

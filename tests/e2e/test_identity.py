@@ -123,6 +123,7 @@ def test_format_and_replacement_erase_foreign_signatures(start_cluster):
             for offset in (4096, path.stat().st_size - 8192):
                 overwrite_bytes(path, offset, bytes.fromhex("fc4e2ba901000000"))
     run_ecvol("format", "--force", "--data", 2, "--parity", 1, *list_uris(cluster.disks[:3]))
+    cluster.delete_members_file()
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("healthy")
     cluster.run_admin("disk", "replace", "--force", 0, cluster.disks[3]["uri"])

@@ -30,6 +30,7 @@ def make_block(name, index):
 def test_recovery_reads_records_that_lanes_shared(start_cluster, lost_members):
     cluster = start_cluster("--extra-disks", 0, **GEOMETRY)
     cluster.run_verb("down")
+    cluster.delete_members_file()
     for disk in cluster.disks:
         with open(disk["file"], "wb") as image:
             image.truncate(GEOMETRY["disk_size"])

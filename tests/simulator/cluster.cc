@@ -66,8 +66,8 @@ std::string Cluster::add_disk(uint64_t size) {
   return address_map_.emplace(fmt::format("nbd://{}:1", name), &disk).first->first;
 }
 
-std::string Cluster::add_alias(SimulatedDisk& disk) {
-  return address_map_.emplace(fmt::format("nbd://{}:2", disk.get_name()), &disk).first->first;
+std::string Cluster::add_alias(SimulatedDisk& disk, uint32_t port) {
+  return address_map_.emplace(fmt::format("nbd://{}:{}", disk.get_name(), port), &disk).first->first;
 }
 
 void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation) {
@@ -148,7 +148,10 @@ ControllerExecutors Cluster::create_executors(Node& node) {
 }
 
 Node& Cluster::start_controller(std::vector<std::string> addresses, KnownSet known_set) {
-  if (addresses.empty()) addresses = get_all_addresses();
+  if (addresses.empty()) {
+    addresses = get_all_addresses();
+    if (known_set.set_uuid.empty()) known_set.set_uuid = layout_.set.set_uuid;
+  }
   scheduler_.get_random().shuffle_elements(addresses);
   Node& node = nodes_.emplace_back();
   node.host = nodes_.size();

@@ -78,8 +78,8 @@ class Cluster {
 
   // Adds a blank disk and returns its address. A `size` of zero selects the members' size.
   std::string add_disk(uint64_t size = 0);
-  // Returns a second address of `disk`.
-  std::string add_alias(SimulatedDisk& disk);
+  // Returns a further address of `disk`.
+  std::string add_alias(SimulatedDisk& disk, uint32_t port = 2);
   SimulatedDisk& get_disk(const std::string& address) { return *address_map_.at(address); }
   std::deque<SimulatedDisk>& get_disks() { return disks_; }
   std::string get_address(const SimulatedDisk& disk) const;
@@ -101,7 +101,7 @@ class Cluster {
 
   // Lets the controllers that start from now on give the set a checksum table.
   void upgrade_controllers(ChecksumTableOptions options) { options_.engine.added_checksum_table = options; }
-  // An empty `addresses` selects every disk.
+  // An empty `addresses` selects every disk, and the set of format_disks().
   Node& start_controller(std::vector<std::string> addresses = {}, KnownSet known_set = {});
   // From this instant, the process reaches no disk and its answers are void. Its requests in transit may still execute.
   void crash_controller(Node& node);

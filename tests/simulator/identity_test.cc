@@ -414,23 +414,6 @@ TEST(KnownSetTest, LeadsToTheMembersAfterEveryListedDiskWasReplaced) {
   set.verify_volumes();
 }
 
-TEST(KnownSetTest, IsIgnoredIfTheListedDisksHoldAnotherSet) {
-  TestSet set(3, 2);
-  const KnownSet known_set{set.get_status().set_uuid, set.get_member_addresses()};
-  set.crash_controller();
-  Cluster& cluster = set.get_cluster();
-  const std::vector addresses = {cluster.add_disk(), cluster.add_disk(), cluster.add_disk()};
-  FormatOptions options = cluster.get_options().format;
-  options.data_count = 2;
-  options.parity_count = 1;
-  const Result<FormatReport> report =
-      set.get_scheduler().run_task(format_set(cluster.get_connector(), addresses, options, nullptr));
-  ASSERT_TRUE(report.ok()) << report.status();
-  set.select_node(cluster.start_controller({addresses[0]}, known_set));
-  set.wait_for_state(SetState::kHealthy);
-  EXPECT_EQ(set.get_status().set_uuid, report->set_uuid);
-}
-
 TEST(ExamineTest, ShowsThatADiskWasReplaced) {
   TestSet set(3, 2);
   const std::string old_address = set.get_member_addresses()[1];

@@ -16,6 +16,8 @@ OutageCause get_outage_cause(Standby::Condition condition) {
       return OutageCause::kNoSetFound;
     case Standby::Condition::kTooFewMembers:
       return OutageCause::kMembersLost;
+    case Standby::Condition::kOtherSet:
+      return OutageCause::kOtherSet;
     case Standby::Condition::kCopiedSet:
       return OutageCause::kCopiedSet;
     case Standby::Condition::kTakeoverFailed:
@@ -38,7 +40,7 @@ class Controller::Implementation {
   }
 
   void start(KnownSet known_set) {
-    standby_options_.known_set = std::move(known_set);
+    standby_options_.known_set = known_set_ = std::move(known_set);
     tasks_.spawn_on(*resources.executors.control, run());
   }
 
@@ -214,8 +216,11 @@ class Controller::Implementation {
   }
 
   void update_known_set(const SetStatus& status) {
-    KnownSet known_set = active_ ? KnownSet{} : standby_->get_known_set();
-    if (active_) known_set.record_term(status.set_uuid, active_->get_membership().get_view()->current.lineage);
+    KnownSet known_set = active_ ? known_set_ : standby_->get_known_set();
+    if (active_) {
+      known_set.set_uuid = status.set_uuid;
+      known_set.record_commit(active_->get_membership().get_view()->current.lineage);
+    }
     known_set.addresses.clear();
     for (const MemberStatus& member : status.members) {
       if (active_ || standby_->is_trusted(member.address)) known_set.addresses.push_back(member.address);
@@ -226,9 +231,10 @@ class Controller::Implementation {
 
   void report_state() {
     changed_.notify_all();
-    if (is_stopping_) return;
+    if (is_stopping_ && !active_) return;
     const SetStatus status = active_ ? active_->get_status() : standby_status_;
     if (active_ || is_other_controller_active_) update_known_set(status);
+    if (is_stopping_) return;
     const bool counts_failures = status.state != SetState::kRecovering && status.state != SetState::kStandby;
     has_served_ |= counts_failures && status.state != SetState::kUnavailable;
     const std::pair state(status.state, counts_failures ? status.tolerated_failure_count : 0);

@@ -26,19 +26,31 @@ Task<Result<OpenDisk>> open_with_superblock(DiskConnector& connector, std::strin
   co_return OpenDisk{*std::move(disk), *std::move(superblock)};
 }
 
+// A disk at another address than the recorded one may be a copy, whose recorded addresses hold the originals (M9).
+bool are_at_recorded_addresses(const Assembly& assembly, const std::vector<FoundDisk>& disks) {
+  return !assembly.disk_by_member.empty() && std::ranges::all_of(assembly.disk_by_member, [&](const auto& entry) {
+    return disks[entry.second].address == assembly.newest->checkpoint.slots[entry.first].address;
+  });
+}
+
 // The members in index order, found at `addresses` or at the addresses that those disks record.
 Task<Result<std::vector<OpenDisk>>> open_stopped_set(DiskConnector& connector, std::vector<std::string> addresses) {
   std::deque<OpenDisk> disks;
   std::vector<FoundDisk> found_disks;
   Status first_error;
   Assembly assembly;
+  const size_t listed_count = addresses.size();
   for (size_t index = 0; index < addresses.size(); ++index) {
     Result<OpenDisk> disk = co_await open_with_superblock(connector, addresses[index]);
     if (absl::IsUnimplemented(disk.status())) co_return disk.status();
     first_error.Update(disk.status());
     if (disk.ok()) found_disks.push_back({addresses[index], &disks.emplace_back(*std::move(disk)).superblock});
+    if (const Status status = check_single_set(found_disks); !status.ok()) {
+      if (index < listed_count) co_return status;
+      found_disks.back().superblock = nullptr;
+    }
     assembly = assemble_set(found_disks);
-    if (index + 1 < addresses.size() || assembly.newest == nullptr) continue;
+    if (index + 1 < addresses.size() || !are_at_recorded_addresses(assembly, found_disks)) continue;
     for (const uint32_t member : assembly.newest->layout.get_all_members()) {
       const std::string& address = assembly.newest->checkpoint.slots[member].address;
       if (!assembly.disk_by_member.contains(member) && std::ranges::count(addresses, address) == 0)
@@ -53,10 +65,14 @@ Task<Result<std::vector<OpenDisk>>> open_stopped_set(DiskConnector& connector, s
   }
   std::vector<OpenDisk> members;
   for (const uint32_t member : assembly.newest->layout.get_all_members()) {
-    if (!assembly.disk_by_member.contains(member) || checkpoint.slots[member].is_out_of_sync) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "member {} at {} is {}", member,
-                           checkpoint.slots[member].address,
-                           checkpoint.slots[member].is_out_of_sync ? "not in sync" : "unreachable or not current");
+    const MemberRecord& record = checkpoint.slots[member];
+    if (record.is_out_of_sync)
+      co_return make_error(ErrorCode::kFailedPrecondition, "member {} at {} is not in sync", member, record.address);
+    if (!assembly.disk_by_member.contains(member)) {
+      const bool is_searched = std::ranges::count(addresses, record.address) != 0;
+      co_return make_error(ErrorCode::kFailedPrecondition, "member {} at {} is {}{}", member, record.address,
+                           is_searched ? "unreachable or not current" : "on none of the listed disks",
+                           first_error.ok() ? "" : "; " + get_message(first_error));
     }
     members.push_back(std::move(disks[assembly.disk_by_member[member]]));
   }

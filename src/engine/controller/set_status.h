@@ -16,7 +16,15 @@ namespace ecvol {
 enum class SetState : uint8_t { kHealthy, kDegraded, kRebuilding, kUnavailable, kRecovering, kStandby };
 enum class MemberState : uint8_t { kInSync, kAbsent, kCatchingUp, kRebuilding, kFailed };
 // Why a set is unavailable.
-enum class OutageCause : uint8_t { kNone, kMembersLost, kNoSetFound, kCopiedSet, kTakeoverFailed, kRecoveryBlocked };
+enum class OutageCause : uint8_t {
+  kNone,
+  kMembersLost,
+  kNoSetFound,
+  kOtherSet,
+  kCopiedSet,
+  kTakeoverFailed,
+  kRecoveryBlocked
+};
 enum class ScrubState : uint8_t { kIdle, kRunning, kPaused };
 
 // Indexed by SetState.

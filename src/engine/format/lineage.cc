@@ -45,8 +45,8 @@ Lineage::Term Lineage::get_committed_term() const {
   return found != terms.end() ? *found : Term{};
 }
 
-bool Lineage::lacks_term(const Term& expected) const {
-  return lacks_committed_checkpoint(*this, {.committed_id = {expected.term, 0}, .terms = {expected}});
+bool Lineage::lacks_checkpoint(CheckpointId id, uint32_t nonce) const {
+  return lacks_committed_checkpoint(*this, {.committed_id = id, .terms = {{.term = id.term, .nonce = nonce}}});
 }
 
 void Lineage::add_former_location(std::string_view address_or_serial_number, uint64_t move_term) {

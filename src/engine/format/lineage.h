@@ -47,8 +47,8 @@ struct Lineage {
   bool has_diverged_from(const Lineage& other) const;
   // The newest term with a committed checkpoint. Its number is zero if none is known.
   Term get_committed_term() const;
-  // Whether the lineage shows that it does not descend from `expected`.
-  bool lacks_term(const Term& expected) const;
+  // Whether the lineage shows that it does not descend from checkpoint `id`, whose term has `nonce`.
+  bool lacks_checkpoint(CheckpointId id, uint32_t nonce) const;
 
   // Ignores an empty `address_or_serial_number`.
   void add_former_location(std::string_view address_or_serial_number, uint64_t move_term);

@@ -1,25 +1,25 @@
 #include "engine/takeover/assembly.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace ecvol {
 namespace {
 
-std::vector<size_t> list_disks_of_largest_set(const std::vector<FoundDisk>& disks) {
-  std::map<Uuid, std::vector<size_t>> indexes_by_set;
+std::vector<size_t> list_disks_with_checkpoint(const std::vector<FoundDisk>& disks) {
+  std::vector<size_t> indexes;
   for (size_t index = 0; index < disks.size(); ++index) {
     const Superblock* const superblock = disks[index].superblock;
-    if (superblock != nullptr && superblock->has_checkpoint()) indexes_by_set[superblock->set_uuid].push_back(index);
+    if (superblock != nullptr && superblock->has_checkpoint()) indexes.push_back(index);
   }
-  if (indexes_by_set.empty()) return {};
-  return std::ranges::max_element(indexes_by_set, {}, [](const auto& entry) { return entry.second.size(); })->second;
+  return indexes;
 }
 
 // Narrows `indexes_` down to the members in steps, each of which adds the disks that it rejects to the assembly.
 class Assembler {
  public:
   Assembler(const std::vector<FoundDisk>& disks, CheckpointId id_limit)
-      : disks_(disks), id_limit_(id_limit), indexes_(list_disks_of_largest_set(disks)) {}
+      : disks_(disks), id_limit_(id_limit), indexes_(list_disks_with_checkpoint(disks)) {}
 
   Assembly assemble_members() && {
     if (!exclude_diverged_disks()) return std::move(assembly_);
@@ -103,6 +103,11 @@ class Assembler {
     return copied_count >= assembly_.newest->layout.data_count;
   }
 
+  bool is_same_drive(size_t first, size_t second) const {
+    return !disks_[first].serial_number.empty() && disks_[first].serial_number == disks_[second].serial_number &&
+           disks_[first].superblock->promise_nonce == disks_[second].superblock->promise_nonce;
+  }
+
   void choose_disk(uint32_t member) {
     const MemberRecord& record = assembly_.newest->checkpoint.slots[member];
     const auto is_copy = [&](size_t index) { return !assembly_.is_on_other_drives && is_other_drive(index, record); };
@@ -110,8 +115,11 @@ class Assembler {
     // A disk that is older than what it once confirmed counts toward no quorum.
     std::vector<size_t> current = matching;
     std::erase_if(current, [&](size_t index) { return get_checkpoint(index).id < record.confirmed || is_copy(index); });
-    if (current.size() > 1)
-      std::erase_if(current, [&](size_t index) { return disks_[index].address != record.address; });
+    const auto is_recorded = [&](size_t index) { return disks_[index].address == record.address; };
+    if (std::ranges::any_of(current, is_recorded) || !std::ranges::all_of(current, [&](size_t index) {
+          return index == current[0] || is_same_drive(index, current[0]);
+        }))
+      std::erase_if(current, std::not_fn(is_recorded));
     if (!current.empty()) assembly_.disk_by_member.emplace(member, current.front());
     for (const size_t index : matching) {
       if (is_copy(index) || (matching.size() > 1 && (current.empty() || index != current.front())))
@@ -127,10 +135,28 @@ class Assembler {
 
 }  // namespace
 
-void KnownSet::record_term(const std::string& running_set_uuid, const Lineage& lineage) {
-  if (std::exchange(set_uuid, running_set_uuid) != running_set_uuid) addresses.clear();
-  term = lineage.get_committed_term().term;
-  term_nonce = lineage.get_committed_term().nonce;
+void KnownSet::record_commit(const Lineage& lineage) {
+  const Lineage::Term term = lineage.get_committed_term();
+  if (term.term == 0 || lineage.committed_id <= committed_id) return;
+  committed_id = lineage.committed_id;
+  term_nonce = term.nonce;
+}
+
+bool KnownSet::is_ancestor_of(const Checkpoint& checkpoint) const {
+  return checkpoint.id >= committed_id && !checkpoint.lineage.lacks_checkpoint(committed_id, term_nonce);
+}
+
+Status check_single_set(const std::vector<FoundDisk>& disks) {
+  const std::vector<size_t> indexes = list_disks_with_checkpoint(disks);
+  for (const size_t index : indexes) {
+    const FoundDisk& first = disks[indexes.front()];
+    if (disks[index].superblock->set_uuid == first.superblock->set_uuid) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "disk {} belongs to set {}, and disk {} to set {}; list the disks of one set only", first.address,
+                      first.superblock->set_uuid.to_string(), disks[index].address,
+                      disks[index].superblock->set_uuid.to_string());
+  }
+  return {};
 }
 
 Assembly assemble_set(const std::vector<FoundDisk>& disks, CheckpointId id_limit) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "engine/format/superblock.h"
 
 namespace ecvol {
@@ -29,16 +30,16 @@ struct DuplicateDisk {
   std::string address;
 };
 
-// The set as a controller last saw it running.
+// The set as a controller last saw it running. The controller serves no other set, and no older copy of this one (M14).
 struct KnownSet {
   bool operator==(const KnownSet&) const = default;
-  // Forgets the addresses if they are of another set than `running_set_uuid`.
-  void record_term(const std::string& running_set_uuid, const Lineage& lineage);
+  // Advances to the newest checkpoint that `lineage` knows to be committed.
+  void record_commit(const Lineage& lineage);
+  bool is_ancestor_of(const Checkpoint& checkpoint) const;
 
-  std::string set_uuid;
+  std::string set_uuid;                // Empty if the controller has seen no set running.
   std::vector<std::string> addresses;  // Of the members. They are only a hint.
-  // The newest committed term. Disks that do not descend from it are an older copy of the set (M11).
-  uint64_t term = 0;
+  CheckpointId committed_id{};
   uint32_t term_nonce = 0;
 };
 
@@ -50,9 +51,12 @@ struct Assembly {
   bool is_on_other_drives = false;   // The whole set was copied, so no member has its recorded serial number.
 };
 
-// Considers the set that most of `disks` belong to, and its newest checkpoint below `id_limit`. Of several current
-// disks of one member, it takes the one at the recorded address, or else none: a partial copy has the same superblock.
-// For that reason it also takes no drive with another serial number than the recorded one, unless all have another.
+// Fails if `disks` hold checkpoints of more than one set.
+Status check_single_set(const std::vector<FoundDisk>& disks);
+// `disks` are of one set. Considers its newest checkpoint below `id_limit`. Of several current disks of one member, it
+// takes the one at the recorded address, or else none unless they are one drive: a partial copy has the same
+// superblock. For that reason it also takes no drive with another serial number than the recorded one, unless all have
+// another.
 Assembly assemble_set(const std::vector<FoundDisk>& disks, CheckpointId id_limit = {UINT64_MAX, UINT64_MAX});
 
 }  // namespace ecvol

@@ -39,6 +39,10 @@ Task<> DiskObserver::poll_disk(std::string address) {
       if (!previous || previous->disk_uuid != superblock->disk_uuid) {
         observation.first_read_time = observation.change_time = get_time();
       } else if (previous->write_count != superblock->write_count) {
+        const Duration lease_duration =
+            std::max(options_.lease_duration, Duration(superblock->checkpoint.lease_nanoseconds));
+        if (get_time() - observation.change_time >= lease_duration) observation.steady_change_count = 0;
+        ++observation.steady_change_count;
         observation.change_time = get_time();
         observation.is_repeated = previous->checkpoint.id == superblock->checkpoint.id;
       }

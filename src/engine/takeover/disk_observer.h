@@ -21,8 +21,9 @@ struct Observation {
   Status error;
   TimePoint first_read_time;
   TimePoint read_time;
-  TimePoint change_time;     // Since then the superblock has not been written.
-  bool is_repeated = false;  // The last change kept the checkpoint.
+  TimePoint change_time;             // Since then the superblock has not been written.
+  bool is_repeated = false;          // The last change kept the checkpoint.
+  uint32_t steady_change_count = 0;  // The last changes that were less than a lease duration apart.
 };
 
 class DiskObserver {

@@ -5,15 +5,12 @@
 namespace ecvol {
 namespace {
 
+// Copying a disk of a running set changes the copy's superblock at most once for each of its slots.
+constexpr uint32_t kMinAliasChangeCount = 5;
+
 bool holds_same_disk(const Observation& first, const Observation& second) {
   return first.superblock && second.superblock && first.superblock->set_uuid == second.superblock->set_uuid &&
          first.superblock->disk_uuid == second.superblock->disk_uuid;
-}
-
-// A copy does not change with its original, and another controller gives it another nonce.
-bool is_alias(const Observation& first, const Observation& second) {
-  return holds_same_disk(first, second) && first.has_changed() && second.has_changed() &&
-         first.superblock->promise_nonce == second.superblock->promise_nonce;
 }
 
 // Whether the last change of the superblock came from a controller that can serve, or from a takeover.
@@ -22,8 +19,9 @@ bool is_heartbeat(const Superblock& superblock, bool is_repeated) {
   return superblock.promised_term > checkpoint.id.term || (checkpoint.is_stopped ? is_repeated : checkpoint.can_serve);
 }
 
-// Gives the disk a new nonce, which the disk's other addresses then show too.
-Task<> renew_nonce(DiskConnector& connector, std::string address, Superblock observed, Duration timeout) {
+// Gives the disk a new nonce, which the disk's other addresses then show too, and returns it.
+Task<std::optional<uint64_t>> renew_nonce(DiskConnector& connector, std::string address, Superblock observed,
+                                          Duration timeout) {
   const auto check_unchanged = [&](const Superblock& superblock) {
     const bool is_unchanged =
         superblock.disk_uuid == observed.disk_uuid && superblock.write_count == observed.write_count;
@@ -31,8 +29,9 @@ Task<> renew_nonce(DiskConnector& connector, std::string address, Superblock obs
   };
   Result<ReservedDisk> reserved = co_await reserve_checked_disk(connector, address, timeout, check_unchanged);
   // After a failure the two addresses are still indistinguishable, and the caller tries again.
-  if (reserved.ok())
-    (co_await reserved->disk.write_promise(reserved->superblock, reserved->superblock.promised_term)).IgnoreError();
+  if (!reserved.ok()) co_return std::nullopt;
+  (co_await reserved->disk.write_promise(reserved->superblock, reserved->superblock.promised_term)).IgnoreError();
+  co_return reserved->superblock.promise_nonce;
 }
 
 }  // namespace
@@ -60,14 +59,51 @@ Task<> Standby::stop() {
   return scope_.get_tasks().join();
 }
 
-Standby::DiskScan Standby::scan_disks() {
+FoundDisk Standby::find_disk(const std::string& address) {
+  const Observation& observation = observer_.observe_address(address);
+  return {address, observation.superblock ? &*observation.superblock : nullptr, observation.serial_number};
+}
+
+Result<std::string> Standby::select_set() {
+  if (!standby_options_.known_set.set_uuid.empty()) return standby_options_.known_set.set_uuid;
+  std::vector<FoundDisk> disks;
+  disks.reserve(standby_options_.addresses.size());
+  for (const std::string& address : standby_options_.addresses) disks.push_back(find_disk(address));
+  set_conflict_.Update(check_single_set(disks));
+  ECVOL_RETURN_IF_ERROR(set_conflict_);
+  const auto disk = std::ranges::find_if(
+      disks, [](const FoundDisk& found) { return found.superblock != nullptr && found.superblock->has_checkpoint(); });
+  return disk != disks.end() ? disk->superblock->set_uuid.to_string() : "";
+}
+
+void Standby::report_missing_set(const std::string& set_uuid) {
+  const std::string error_suffix = describe_first_error(standby_options_.addresses);
+  for (const std::string& address : standby_options_.addresses) {
+    const Superblock* const superblock = find_disk(address).superblock;
+    if (superblock == nullptr || set_uuid.empty() || superblock->set_uuid.to_string() == set_uuid) continue;
+    status_handler_(nullptr, {}, Condition::kOtherSet,
+                    fmt::format("no disk holds this controller's set {}; disk {} belongs to set {}{}", set_uuid,
+                                address, superblock->set_uuid.to_string(), error_suffix));
+    return;
+  }
+  status_handler_(nullptr, {}, Condition::kNoSetFound, "no disk has a readable superblock" + error_suffix);
+}
+
+// A copy that is being made changes too, but not as steadily as a disk of a running set, and never by a write to its
+// original.
+bool Standby::is_alias(const Observation& given, const Observation& recorded) const {
+  return holds_same_disk(given, recorded) && given.superblock->promise_nonce == recorded.superblock->promise_nonce &&
+         (given.superblock->promise_nonce == renewed_nonce_ ||
+          std::min(given.steady_change_count, recorded.steady_change_count) >= kMinAliasChangeCount);
+}
+
+Standby::DiskScan Standby::scan_disks(const std::string& set_uuid) {
   DiskScan scan;
   do {
     scan = {};
     for (const std::string& address : trusted_addresses_) {
-      const Observation& observation = observer_.observe_address(address);
-      scan.disks.push_back(
-          {address, observation.superblock ? &*observation.superblock : nullptr, observation.serial_number});
+      FoundDisk& disk = scan.disks.emplace_back(find_disk(address));
+      if (disk.superblock != nullptr && disk.superblock->set_uuid.to_string() != set_uuid) disk.superblock = nullptr;
     }
     scan.assembly = assemble_set(scan.disks);
   } while (extend_trust(scan));
@@ -89,8 +125,7 @@ bool Standby::extend_trust(const DiskScan& scan) {
   const size_t initial_count = trusted_addresses_.size();
   const Superblock* const newest = scan.assembly.newest;
   const KnownSet& known_set = standby_options_.known_set;
-  if (newest != nullptr ? newest->set_uuid.to_string() == known_set.set_uuid : observer_.has_probed_all())
-    trusted_addresses_.insert(known_set.addresses.begin(), known_set.addresses.end());
+  trusted_addresses_.insert(known_set.addresses.begin(), known_set.addresses.end());
   if (newest != nullptr) {
     const bool is_original = is_at_recorded_address(*newest);
     for (const MemberRecord& record : newest->checkpoint.slots) {
@@ -107,8 +142,11 @@ bool Standby::extend_trust(const DiskScan& scan) {
 Task<bool> Standby::check_for_originals(const DiskScan& scan) {
   const Superblock& newest = *scan.assembly.newest;
   if (is_at_recorded_address(newest)) co_return false;
-  for (const auto& [member, index] : scan.assembly.disk_by_member) {
-    const std::string& address = scan.disks[index].address;
+  std::vector<DuplicateDisk> disks;
+  disks.reserve(scan.disks.size());
+  for (const auto& [member, index] : scan.assembly.disk_by_member) disks.push_back({member, scan.disks[index].address});
+  disks.insert(disks.end(), scan.assembly.duplicates.begin(), scan.assembly.duplicates.end());
+  for (const auto& [member, address] : disks) {
     const std::string& recorded_address = newest.checkpoint.slots[member].address;
     const Observation& given = observer_.observe_address(address);
     const Observation& recorded = observer_.observe_address(recorded_address);
@@ -126,7 +164,7 @@ Task<bool> Standby::check_for_originals(const DiskScan& scan) {
     status_handler_(&newest, {}, Condition::kWaiting,
                     fmt::format("checking whether {} and {} are the same disk", address, recorded_address));
     if (is_idle) {
-      co_await renew_nonce(connector_, address, superblock, options_.absence_timeout);
+      renewed_nonce_ = co_await renew_nonce(connector_, address, superblock, options_.absence_timeout);
       co_await scope_.sleep_for(timeouts_.slow_probe_duration);
     }
     co_return true;
@@ -154,16 +192,13 @@ bool Standby::check_for_mixed_copies(const DiskScan& scan) {
 bool Standby::check_for_older_copy(const DiskScan& scan) {
   const Superblock& newest = *scan.assembly.newest;
   const KnownSet& known_set = standby_options_.known_set;
-  if (known_set.term == 0 || newest.set_uuid.to_string() != known_set.set_uuid ||
-      (newest.checkpoint.id.term >= known_set.term &&
-       !newest.checkpoint.lineage.lacks_term({known_set.term, known_set.term_nonce}))) {
-    return false;
-  }
+  if (known_set.is_ancestor_of(newest.checkpoint)) return false;
   const std::map<uint32_t, size_t>& members = scan.assembly.disk_by_member;
   status_handler_(
       &newest, {}, Condition::kCopiedSet,
-      fmt::format("disk {} and {} more belong to another copy of the set, which lacks the writes of term {}",
-                  scan.disks[members.begin()->second].address, members.size() - 1, known_set.term));
+      fmt::format("disk {} and {} more belong to another copy of the set, which lacks checkpoint {} of term {}",
+                  scan.disks[members.begin()->second].address, members.size() - 1, known_set.committed_id.sequence,
+                  known_set.committed_id.term));
   return true;
 }
 
@@ -180,9 +215,7 @@ Standby::Activity Standby::assess_activity(const DiskScan& scan) {
   }
   for (size_t index = 0; index < scan.disks.size(); ++index) {
     const Superblock* const superblock = scan.disks[index].superblock;
-    if (superblock == nullptr || superblock->set_uuid != newest.set_uuid ||
-        scan.assembly.foreign_indexes.contains(index))
-      continue;
+    if (superblock == nullptr || scan.assembly.foreign_indexes.contains(index)) continue;
     const std::optional<uint32_t> member = newest.checkpoint.find_slot(superblock->disk_uuid);
     if (!member || *member >= newest.layout.get_member_count()) continue;
     const Observation& observation = observer_.observe_address(scan.disks[index].address);
@@ -259,12 +292,14 @@ void Standby::report_missing_members(const DiskScan& scan, const Activity& activ
 }
 
 Task<std::optional<TakeoverResult>> Standby::try_take_over() {
-  const DiskScan scan = scan_disks();
+  const Result<std::string> set_uuid = select_set();
+  if (!set_uuid.ok()) {
+    status_handler_(nullptr, {}, Condition::kOtherSet, get_message(set_uuid.status()));
+    co_return std::nullopt;
+  }
+  const DiskScan scan = scan_disks(*set_uuid);
   if (scan.assembly.newest == nullptr) {
-    if (observer_.has_probed_all()) {
-      status_handler_(nullptr, {}, Condition::kNoSetFound,
-                      "no disk has a readable superblock" + describe_first_error(standby_options_.addresses));
-    }
+    if (observer_.has_probed_all()) report_missing_set(*set_uuid);
     co_return std::nullopt;
   }
   if (check_for_mixed_copies(scan) || co_await check_for_originals(scan)) co_return std::nullopt;
@@ -275,7 +310,12 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
     if (activity.live.get_count() < newest.layout.data_count) {
       if (activity.is_settled) report_missing_members(scan, activity);
     } else if (activity.is_controller_running) {
-      standby_options_.known_set.record_term(newest.set_uuid.to_string(), newest.checkpoint.lineage);
+      // A listed disk that has not answered yet may hold another set.
+      if (KnownSet& known_set = standby_options_.known_set;
+          known_set.set_uuid.empty() ? observer_.has_probed_all() : known_set.is_ancestor_of(newest.checkpoint)) {
+        known_set.set_uuid = *set_uuid;
+        known_set.record_commit(newest.checkpoint.lineage);
+      }
       status_handler_(&newest, activity.live, Condition::kOtherControllerActive,
                       fmt::format("the controller of term {} holds the lease", term));
     } else {
@@ -358,6 +398,8 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
                                                         choose_disks(scan, result.slow_members));
   Result<ReservedDisks::LoadedCheckpoint> loaded = co_await result.reservations->load_checkpoint();
   if (!loaded.ok()) co_return loaded.status();
+  if (!standby_options_.known_set.is_ancestor_of(loaded->superblock.checkpoint))
+    co_return make_error(ErrorCode::kUnavailable, "the reserved disks lack the last committed checkpoint");
   result.newest = std::move(loaded->superblock);
   result.state_log = std::move(loaded->state_log);
   result.old_lease_end_time = get_time();

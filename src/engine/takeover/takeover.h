@@ -30,7 +30,7 @@ struct TakeoverResult {
 
 struct StandbyOptions {
   std::vector<std::string> addresses;
-  KnownSet known_set;  // Used unless `addresses` hold another set.
+  KnownSet known_set;
   // Multiplies the lease duration for which this standby must have been able to serve, before it takes over from a
   // running controller that is not.
   uint32_t displacement_factor = 1;
@@ -44,6 +44,7 @@ class Standby {
     // The set has no controller and cannot get this one.
     kNoSetFound,
     kTooFewMembers,
+    kOtherSet,
     kCopiedSet,
     kTakeoverFailed,
   };
@@ -59,11 +60,11 @@ class Standby {
   Task<> stop();
   // Whether a takeover may write to the disk at `address`.
   bool is_trusted(const std::string& address) const { return trusted_addresses_.contains(address); }
-  // The term follows that of a running controller.
+  // It follows the checkpoints of a running controller.
   const KnownSet& get_known_set() const { return standby_options_.known_set; }
 
  private:
-  // The disks at the trusted addresses.
+  // The disks at the trusted addresses. One of another set counts as unreadable.
   struct DiskScan {
     std::vector<FoundDisk> disks;
     Assembly assembly;
@@ -79,14 +80,19 @@ class Standby {
     bool is_settled = true;      // Every disk was observed for long enough to tell whether it is written.
   };
 
-  DiskScan scan_disks();
+  FoundDisk find_disk(const std::string& address);
+  // Returns the set that this standby may serve: the known one, or else the only one on the listed disks.
+  Result<std::string> select_set();
+  DiskScan scan_disks(const std::string& set_uuid);
+  void report_missing_set(const std::string& set_uuid);
+  bool is_alias(const Observation& given, const Observation& recorded) const;
   bool is_at_recorded_address(const Superblock& newest);
   bool extend_trust(const DiskScan& scan);
   // Returns whether a member's recorded address holds the same member as a trusted address does.
   Task<bool> check_for_originals(const DiskScan& scan);
   // Returns whether the disks of two copies of the set are listed, and the intended copy is uncertain.
   bool check_for_mixed_copies(const DiskScan& scan);
-  // Returns whether the disks lack a term that this controller has seen committed.
+  // Returns whether the disks lack a checkpoint that this controller has seen committed.
   bool check_for_older_copy(const DiskScan& scan);
   Activity assess_activity(const DiskScan& scan);
   bool should_take_over(const Superblock& newest, const Activity& activity);
@@ -108,6 +114,8 @@ class Standby {
   DiskObserver observer_;
   // The given addresses, and those that they lead to. Others are only read.
   std::set<std::string> trusted_addresses_;
+  Status set_conflict_;  // It lasts, because the intended set's disks may be the ones that stop answering.
+  std::optional<uint64_t> renewed_nonce_;
   std::optional<TimePoint> able_time_;  // Since when this standby reaches more than the running controller needs.
 };
 

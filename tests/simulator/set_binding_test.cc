@@ -1,0 +1,178 @@
+// A controller serves only the set that it has seen running, and no older copy of it (M14).
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+using testing::HasSubstr;
+
+class SetBindingTest : public testing::Test {
+ protected:
+  KnownSet stop_controller() {
+    set_.require_ok(set_.call(set_.get_controller().stop(StopMode::kDrain)));
+    KnownSet known_set = set_.get_controller().get_known_set();
+    set_.crash_controller();
+    return known_set;
+  }
+
+  // Returns the addresses of a new 2+1 set, to which no controller may write.
+  std::vector<std::string> format_other_set() {
+    std::vector addresses = {cluster_.add_disk(), cluster_.add_disk(), cluster_.add_disk()};
+    FormatOptions options = cluster_.get_options().format;
+    options.data_count = 2;
+    options.parity_count = 1;
+    set_.require_ok(
+        set_.get_scheduler().run_task(format_set(cluster_.get_connector(), addresses, options, nullptr)).status());
+    forbid_writes(addresses);
+    return addresses;
+  }
+
+  void forbid_writes(const std::vector<std::string>& addresses) {
+    cluster_.add_observer([=, this](SimulatedDisk& disk, const OperationInfo& operation) {
+      if (std::ranges::count(addresses, cluster_.get_address(disk)) != 0) has_forbidden_write_ |= operation.is_write();
+    });
+  }
+
+  std::vector<DiskImage> copy_images() {
+    std::vector<DiskImage> images;
+    images.reserve(members_.size());
+    for (const std::string& address : members_) images.push_back(cluster_.get_disk(address).get_media().copy_image());
+    return images;
+  }
+
+  void restore_images(const std::vector<std::string>& addresses, const std::vector<DiskImage>& images) {
+    for (size_t index = 0; index < images.size(); ++index)
+      cluster_.get_disk(addresses[index]).restore_image(images[index]);
+  }
+
+  std::vector<std::string> add_copies(const std::vector<DiskImage>& images) {
+    std::vector<std::string> addresses(images.size());
+    for (std::string& address : addresses) address = cluster_.add_disk();
+    restore_images(addresses, images);
+    return addresses;
+  }
+
+  void expect_refusal(OutageCause cause) {
+    set_.run_for(1s);
+    EXPECT_EQ(set_.get_status().outage_cause, cause) << describe_status(set_.get_status());
+    EXPECT_FALSE(has_forbidden_write_);
+  }
+
+  TestSet set_{3, 2};
+  Cluster& cluster_ = set_.get_cluster();
+  VolumeModel& volume_ = set_.create_full_volume();
+  const std::string set_uuid_ = set_.get_status().set_uuid;
+  const std::vector<std::string> members_ = set_.get_member_addresses();
+  bool has_forbidden_write_ = false;
+};
+
+TEST_F(SetBindingTest, ListedDiskOfAnotherSetLeadsNowhere) {
+  const KnownSet known_set = stop_controller();
+  set_.select_node(cluster_.start_controller({format_other_set()[0]}, known_set));
+  set_.wait_for_state(SetState::kHealthy);
+  ASSERT_EQ(set_.get_status().set_uuid, set_uuid_);
+  set_.verify_volumes();
+  EXPECT_FALSE(has_forbidden_write_);
+}
+
+TEST_F(SetBindingTest, AnotherSetIsNotServedWhileTheKnownOneIsAway) {
+  const KnownSet known_set = stop_controller();
+  for (const std::string& address : members_) cluster_.get_disk(address).power_off();
+  set_.select_node(cluster_.start_controller(format_other_set(), known_set));
+  expect_refusal(OutageCause::kOtherSet);
+  EXPECT_THAT(set_.get_status().reason, HasSubstr(set_uuid_));
+}
+
+TEST_F(SetBindingTest, FirstStartWithDisksOfTwoSetsServesNeither) {
+  stop_controller();
+  forbid_writes(members_);
+  std::vector<std::string> addresses = format_other_set();
+  addresses.push_back(members_[0]);
+  // The other set's disks answer first, and in the end alone.
+  set_.get_disk(0).set_delay_function([](const OperationInfo&) { return Duration(20ms); });
+  set_.select_node(cluster_.start_controller(addresses));
+  expect_refusal(OutageCause::kOtherSet);
+  set_.get_disk(0).power_off();
+  expect_refusal(OutageCause::kOtherSet);
+}
+
+TEST_F(SetBindingTest, SnapshotFromTheLastTermIsNotServed) {
+  const std::vector<DiskImage> images = copy_images();
+  set_.fill_volume(volume_);
+  const KnownSet known_set = stop_controller();
+  restore_images(members_, images);
+  forbid_writes(members_);
+  set_.select_node(cluster_.start_controller(members_, known_set));
+  expect_refusal(OutageCause::kCopiedSet);
+}
+
+TEST_F(SetBindingTest, StandbyKeepsItsCheckpointWhileAnotherControllerRunsAnOlderCopy) {
+  const std::vector<DiskImage> images = copy_images();
+  set_.fill_volume(volume_);
+  const KnownSet known_set = stop_controller();
+  restore_images(members_, images);
+  set_.restart_controller();
+  Node& standby = cluster_.start_controller(members_, known_set);
+  set_.run_for(1s);
+  set_.crash_controller();
+  set_.select_node(standby);
+  expect_refusal(OutageCause::kCopiedSet);
+}
+
+TEST_F(SetBindingTest, CopiesThatAreRefreshedDoNotLeadToTheOriginals) {
+  stop_controller();
+  const std::vector<std::string> copies = add_copies(copy_images());
+  Node& copy_node = cluster_.start_controller(copies);
+  set_.run_for(1s);
+  set_.select_node(cluster_.start_controller(members_));
+  set_.wait_for_state(SetState::kHealthy);
+  stop_controller();
+  // The copies stay connected while they are overwritten.
+  const std::vector<DiskImage> images = copy_images();
+  for (size_t index = 0; index < images.size(); ++index)
+    cluster_.get_disk(copies[index]).get_media().restore_image(images[index]);
+  forbid_writes(members_);
+  set_.select_node(copy_node);
+  expect_refusal(OutageCause::kCopiedSet);
+}
+
+TEST_F(SetBindingTest, CheckOfAnIncompleteCopyDoesNotReadTheOriginals) {
+  stop_controller();
+  std::vector<std::string> copies = add_copies(copy_images());
+  cluster_.get_disk(copies[4]).restore_image({});
+  const Result<CheckReport> report =
+      set_.get_scheduler().run_task(check_set(cluster_.get_connector(), copies, nullptr));
+  EXPECT_THAT(get_message(report.status()), HasSubstr(copies[4]));
+}
+
+TEST_F(SetBindingTest, TwoUnrecordedNamesOfEachDiskStartTheSet) {
+  stop_controller();
+  std::vector<std::string> names;
+  for (const std::string& address : members_) {
+    for (const uint32_t port : {2, 3}) names.push_back(cluster_.add_alias(cluster_.get_disk(address), port));
+  }
+  set_.select_node(cluster_.start_controller(names));
+  set_.run_for(1s);
+  ASSERT_EQ(set_.get_status().state, SetState::kHealthy) << describe_status(set_.get_status());
+  set_.verify_volumes();
+}
+
+TEST_F(SetBindingTest, TwoNamesOfEachDriveStartASetThatHasMoved) {
+  stop_controller();
+  std::vector<std::string> names = add_copies(copy_images());
+  for (size_t index = 0; index < members_.size(); ++index) {
+    set_.get_disk(index).power_off();
+    cluster_.get_disk(names[index]).set_serial_number(std::to_string(index));
+    names.push_back(cluster_.add_alias(cluster_.get_disk(names[index])));
+  }
+  set_.select_node(cluster_.start_controller(names));
+  set_.run_for(1s);
+  ASSERT_EQ(set_.get_status().state, SetState::kHealthy) << describe_status(set_.get_status());
+  set_.verify_volumes();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
