@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <list>
+#include <set>
 
 #include "drivers/block_device/device_queue.h"
 #include "drivers/block_device/zero_sizer.h"
@@ -19,6 +20,15 @@ ErrorCode classify_error(int error_number, DiskOperation operation) {
   if (operation == DiskOperation::kFlush) return ErrorCode::kUnavailable;
   if (error_number == ENODATA || error_number == EILSEQ) return ErrorCode::kDataLoss;
   return error_number == ENOSPC ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable;
+}
+
+// Whether a bad sector can cause the error of a read.
+bool may_be_media_error(int error_number) {
+  return error_number == ENODATA || error_number == EILSEQ || error_number == EIO || error_number == ETIMEDOUT;
+}
+
+Status make_reservation_error() {
+  return make_error(ErrorCode::kPermissionDenied, "the connection does not hold the reservation");
 }
 
 // A position in a request's buffers.
@@ -87,7 +97,9 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
     BufferCursor cursor;
     CommandSlot* next_slot = nullptr;
     bool is_finished = false;
+    bool is_repeated = false;              // The read has failed once.
     std::optional<ByteRange> failed_read;  // It has returned EIO, and the slot is reading another block.
+    size_t probe_count = 0;                // The number of such other blocks so far.
   };
 
   Status validate_request(const DiskRequest& request) const;
@@ -95,6 +107,8 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
   SlotKind choose_slot_kind(const Job& job) const;
   void start_command(Job& job, CommandSlot& slot, SlotKind kind);
   void finish_command(CommandSlot& slot, int error_number) override;
+  bool start_repeated_reads();
+  bool try_start_probe(CommandSlot& slot, ByteRange failed_read);
   void stream_finished_commands(Job& job);
   void release_slot(Job& job, CommandSlot& slot);
   DiskRequest& remove_job(Job& job);
@@ -117,6 +131,8 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
   std::deque<Job*> waiting_transfers_;
   std::deque<Job*> waiting_flushes_;
   std::deque<Job*> waiting_zeroings_;
+  std::vector<CommandSlot*> waiting_repeated_reads_;
+  std::set<uint64_t> repeated_read_offsets_;  // Of the repeated reads in the kernel.
   ZeroSizer zero_sizer_;
   TimePoint zeroing_start_time_;
 };
@@ -177,7 +193,7 @@ void BlockDeviceConnection::start_commands(std::deque<Job*>& jobs) {
     if (CommandSlot* const slot = queue_->acquire_slot(kind)) {
       start_command(job, *slot, kind);
     } else {
-      job.status.Update(make_error(ErrorCode::kPermissionDenied, "the connection does not hold the reservation"));
+      job.status.Update(make_reservation_error());
       job.remaining_length = 0;
       job.next_ranges = {};
     }
@@ -239,12 +255,19 @@ void BlockDeviceConnection::finish_command(CommandSlot& slot, int error_number) 
   if (needs_size_check && queue_->get_device().has_shrunk()) error_number = ENXIO;
   const ByteRange range =
       command.failed_read.value_or(ByteRange{slot.command.offset, static_cast<uint32_t>(slot.command.length)});
-  if (operation == DiskOperation::kRead && (error_number == EIO || error_number == ETIMEDOUT) && !command.failed_read &&
-      queue_->try_add_command()) {
-    command.failed_read = range;
-    slot.command.offset = range.offset == 0 ? (size_ / kBlockSize - 1) * kBlockSize : 0;
-    slot.command.length = kBlockSize;
-    return queue_->start_command(slot);
+  if (command.is_repeated && !command.failed_read) {
+    repeated_read_offsets_.erase(range.offset);
+    if (!start_repeated_reads()) return;
+  } else if (operation == DiskOperation::kRead && range.length == kBlockSize && !command.is_repeated &&
+             may_be_media_error(error_number)) {
+    command.is_repeated = true;
+    waiting_repeated_reads_.push_back(&slot);
+    start_repeated_reads();
+    return;
+  }
+  if (operation == DiskOperation::kRead && (error_number == EIO || error_number == ETIMEDOUT) &&
+      try_start_probe(slot, range)) {
+    return;
   }
   if (command.failed_read && error_number == 0) error_number = ENODATA;
   if (error_number != 0) {
@@ -274,6 +297,39 @@ void BlockDeviceConnection::finish_command(CommandSlot& slot, int error_number) 
   DiskRequest& request = remove_job(job);
   start_commands(get_waiting_jobs(operation));
   request.complete(std::move(status));  // It may destroy this connection.
+}
+
+// The kernel merges adjacent reads into one command, and gives its error to all of them. So a block counts as
+// unreadable only after a second read, during which its neighbors are not repeated. Returns false if the connection
+// has failed.
+bool BlockDeviceConnection::start_repeated_reads() {
+  for (CommandSlot* const slot : std::exchange(waiting_repeated_reads_, {})) {
+    const uint64_t offset = slot->command.offset;
+    const auto neighbor = repeated_read_offsets_.lower_bound(offset - std::min(offset, kBlockSize));
+    if (neighbor != repeated_read_offsets_.end() && *neighbor <= offset + kBlockSize) {
+      waiting_repeated_reads_.push_back(slot);
+    } else if (queue_->try_add_command()) {
+      repeated_read_offsets_.insert(offset);
+      queue_->send_to_helper(*slot);
+    } else {
+      fail_connection(make_reservation_error());
+      return false;
+    }
+  }
+  return true;
+}
+
+// Reads the next of three distant blocks, any of which may be bad too.
+bool BlockDeviceConnection::try_start_probe(CommandSlot& slot, ByteRange failed_read) {
+  Command& command = commands_[slot.command.slot_index];
+  const uint64_t block_count = size_ / kBlockSize;
+  const std::array<uint64_t, 3> block_indexes{0, block_count - 1, block_count / 2};
+  if (command.probe_count == block_indexes.size() || !queue_->try_add_command()) return false;
+  command.failed_read = failed_read;
+  slot.command.offset = block_indexes[command.probe_count++] * kBlockSize;
+  slot.command.length = kBlockSize;
+  queue_->start_command(slot);
+  return true;
 }
 
 void BlockDeviceConnection::stream_finished_commands(Job& job) {

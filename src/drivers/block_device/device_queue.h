@@ -62,6 +62,8 @@ class DeviceQueue final : private DescriptorWatcher {
   // Allows one more start_command() with a slot whose command has finished, unless the reservation is lost.
   bool try_add_command();
   void start_command(CommandSlot& slot);
+  // Like start_command(), but the command is in no batch, so the kernel cannot merge it with the batch's others.
+  void send_to_helper(CommandSlot& slot);
   // The slot's command must have finished.
   void release_slot(CommandSlot& slot) { free_slots_[static_cast<size_t>(slot.kind_)].push_back(&slot); }
 
@@ -81,7 +83,6 @@ class DeviceQueue final : private DescriptorWatcher {
   std::optional<uint16_t> get_buffer_index(const CommandSlot& slot);
   void finish_ring_command(CommandSlot& slot, int result);
   void end_commands(size_t command_count);
-  void send_to_helper(CommandSlot& slot);
   void send_commands();
   void handle_events(uint32_t events) override;
 
