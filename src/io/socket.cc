@@ -14,6 +14,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "io/host_resolver.h"
 #include "io/readiness_waiter.h"
 
 namespace ecvol {
@@ -57,19 +58,10 @@ Result<AddressList> look_up_address(const HostPort& address, int flags) {
   return addresses;
 }
 
-// A lookup cannot be cancelled and may outlive the event loop, so its thread is detached and the result is polled.
 Task<Result<AddressList>> resolve_without_blocking(HostPort address, TimePoint deadline) {
   if (Result<AddressList> numeric = look_up_address(address, AI_NUMERICHOST); numeric.ok()) co_return numeric;
-  std::packaged_task<Result<AddressList>()> lookup([address] { return resolve_address(address); });
-  std::future<Result<AddressList>> result = lookup.get_future();
-  std::thread(std::move(lookup)).detach();
-  while (result.wait_for(0s) != std::future_status::ready) {
-    if (get_time() >= deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "cannot resolve host '{}': timeout", address.host);
-    }
-    co_await sleep_for(1ms);
-  }
-  co_return result.get();
+  static HostResolver& resolver = *new HostResolver(resolve_address);
+  co_return co_await resolver.resolve_host(std::move(address), deadline);
 }
 
 // Returns the errno of a connection attempt that is in progress, or zero.
