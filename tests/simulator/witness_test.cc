@@ -394,6 +394,23 @@ TEST(WitnessTest, RowWithAParityThatWasWrongStaysReadableBesideADeadMember) {
   set.verify_set();
 }
 
+// More such rows than fit one record would stop every write once the journal is full (J14).
+TEST(WitnessTest, RowWithAParityThatWasWrongIsDestagedWithoutItsMember) {
+  RowSet set;
+  set.get_row_disk(kFirstParity).get_media().corrupt_block(set.home.disk_block);
+  set.delay_row_writes(0);
+  set.write_position(0);
+  set.cut_power();
+  set.set_powered({2, kFirstParity}, false);
+  set.restart_controller();
+  ASSERT_EQ(set.get_counter("undetermined_rows"), 1);
+  set.run_for(2s);
+  EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
+  set.verify_volumes();
+  set.set_powered({2, kFirstParity}, true);
+  set.verify_set();
+}
+
 // No row lacks more than two blocks: the two members that are behind have missed different rows.
 TEST(WitnessTest, CatchUpEndsAfterACrashInWhichAParityMemberDies) {
   RowSet set;

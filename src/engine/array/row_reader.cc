@@ -94,6 +94,18 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return row.pending - layout_.get_positions(row.row, find_sources(connected, now).answering);
   }
 
+  // The pending positions that their disks have passed over. Each takes most of the I/O timeout to become a media
+  // error.
+  BitMask find_hung_blocks(const RowRead& row, TimePoint now) const {
+    BitMask hung;
+    for (const uint32_t position :
+         now > start_time_ + array_.context.options.absence_timeout ? row.pending : BitMask{}) {
+      if (channels_.has_hung_read(layout_.get_member(row.row, position), layout_.get_row_offset(row.row)))
+        hung.insert(position);
+    }
+    return hung;
+  }
+
   bool is_waiting_for_checksums() const {
     return array_.checksums.exists() && array_.checksums.is_loading() && !array_.sessions.has_excess_loss();
   }
@@ -151,6 +163,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
           channels_.probe_latency(layout_.get_member(row.row, position), layout_.get_row_offset(row.row), now);
       } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
         plan = readable - row.present;
+      }
+      if (const BitMask hung = plan ? find_hung_blocks(row, now) : BitMask{}; !hung.is_empty()) {
+        // Further sectors of the row may hang too, and must not time out one after the other (P4).
+        plan = readable - row.present;
+        has_blocked_row_ |= row.needs_every_block ? (*plan - hung).is_empty() : !plan_row(row, readable - hung);
       }
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
       if (row.is_damaged && options_.waits_for_members) array_.verification_queue.add_row(row.row);

@@ -74,44 +74,63 @@ uint64_t FoundRecords::find_complete_sequence(uint32_t journal) const {
   return sequence;
 }
 
-FoundRecords::Prefix FoundRecords::find_prefix(uint32_t journal) const {
+FoundRecords::Prefix FoundRecords::find_prefix(uint32_t journal, bool skips_lost_records) const {
   const JournalState& state = states_[journal];
   Prefix prefix{.journal = journal, .tail = state.tail, .complete_sequence = find_complete_sequence(journal)};
   // Earlier terms, backwards along previous_term.
   for (uint64_t sequence = state.start_sequence, term = state.previous_term; sequence > state.tail; --sequence) {
     const Record* const record = find_decodable_record(journal, term, sequence - 1);
-    if (record == nullptr) {
+    if (record == nullptr && !skips_lost_records) {
       prefix.records.clear();
+      prefix.terms.clear();
       return prefix;
     }
     prefix.records.push_back(record);
-    term = record->header->previous_term;
+    prefix.terms.push_back(term);
+    if (const auto entry = records_[journal].find({term, sequence - 1}); entry != records_[journal].end())
+      term = entry->second.header->previous_term;
   }
   std::ranges::reverse(prefix.records);
-  while (const Record* const record = find_decodable_record(journal, state.term, prefix.get_end()))
+  std::ranges::reverse(prefix.terms);
+  while (true) {
+    const Record* const record = find_decodable_record(journal, state.term, prefix.get_end());
+    if (record == nullptr && (!skips_lost_records || prefix.get_end() >= prefix.complete_sequence)) break;
     prefix.records.push_back(record);
+    prefix.terms.push_back(state.term);
+  }
+  for (size_t index = 0; index < prefix.records.size(); ++index) {
+    if (prefix.records[index] == nullptr) prefix.lost_sequences.push_back(prefix.tail + index);
+  }
   const auto next = records_[journal].find({state.term, prefix.get_end()});
   prefix.is_next_record_contradicted = next != records_[journal].end() && next->second.group->is_contradicted;
   return prefix;
 }
 
-void FoundRecords::drop_dependent_intents(Prefix& intents, uint64_t data_end) {
+bool FoundRecords::drop_dependent_intents(Prefix& intents, uint64_t data_end) {
   const auto is_dependent = [&](const Record* intent) {
     return decode_data_sequence(*intent->header).value_or(UINT64_MAX) > data_end;
   };
-  intents.records.erase(std::ranges::find_if(intents.records, is_dependent), intents.records.end());
+  const auto first = std::ranges::find_if(intents.records, is_dependent);
+  if (first == intents.records.end()) return false;
+  intents.records.erase(first, intents.records.end());
+  intents.lost_sequences = {intents.get_end()};
+  return true;
 }
 
 RecoveredJournal FoundRecords::take_records(const Prefix& prefix, std::vector<LiveSegments>& live_segments) {
   const size_t kept_count = std::min(prefix.complete_sequence, prefix.get_end()) - prefix.tail;
-  const auto get_term = [&](size_t index) { return prefix.records[index]->group->header.term; };
   RecoveredJournal recovered{.state = {.tail = prefix.tail,
                                        .term = context_.term,
                                        .start_sequence = prefix.tail + kept_count,
-                                       .previous_term = kept_count > 0 ? get_term(kept_count - 1) : 0,
+                                       .previous_term = kept_count > 0 ? prefix.terms[kept_count - 1] : 0,
                                        .complete_sequence = prefix.get_end(),
-                                       .oldest_term = kept_count > 0 ? get_term(0) : context_.term}};
+                                       .oldest_term = kept_count > 0 ? prefix.terms[0] : context_.term},
+                             .lost_sequences = prefix.lost_sequences};
   for (const Record* record : prefix.records) {
+    if (record == nullptr) {
+      recovered.records.emplace_back();
+      continue;
+    }
     Group& group = *record->group;
     for (const Location& location : group.locations) {
       if (!group.is_duplicate(location))
@@ -138,7 +157,7 @@ std::vector<uint64_t> FoundRecords::count_corruptions(const std::vector<Prefix>&
   std::map<std::pair<uint32_t, uint32_t>, uint32_t> segment_counts;
   for (const Prefix& prefix : prefixes) {
     for (const Record* record : prefix.records) {
-      if (record->header->sequence >= prefix.complete_sequence) break;
+      if (record == nullptr || record->header->sequence >= prefix.complete_sequence) continue;
       const std::vector<Location>& locations = record->group->locations;
       for (const Location& location : locations) {
         if (location.corruption_count == 0 || std::ranges::count(locations, location.index, &Location::index) > 1)

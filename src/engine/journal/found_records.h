@@ -13,6 +13,9 @@ namespace ecvol {
 struct RecoveredJournal {
   JournalState state;                  // For the new term. Records from start_sequence on are to be appended again.
   std::vector<RecordContent> records;  // From state.tail to state.complete_sequence.
+  // The records that the operator has given up, in ascending order (J16). They are empty. The last one may be at
+  // state.complete_sequence, and then stands for any number of records.
+  std::vector<uint64_t> lost_sequences{};
 };
 
 // add_fragment() is thread-safe. The other methods follow the last call of it.
@@ -22,13 +25,15 @@ class FoundRecords {
   struct Record;
 
  public:
-  // The decodable records of one journal that follow its tail without a gap.
+  // The records of one journal that follow its tail.
   struct Prefix {
     uint64_t get_end() const { return tail + records.size(); }
     uint32_t journal = 0;
     uint64_t tail = 0;
-    uint64_t complete_sequence = 0;  // A committed record is missing if this is above get_end().
-    std::vector<const Record*> records;
+    uint64_t complete_sequence = 0;      // A committed record is missing if this is above get_end().
+    std::vector<const Record*> records;  // Null for a missing one.
+    std::vector<uint64_t> terms;         // Of `records`.
+    std::vector<uint64_t> lost_sequences;
     bool is_next_record_contradicted = false;
   };
 
@@ -36,9 +41,11 @@ class FoundRecords {
       : context_(context), states_(states), records_(states.size()) {}
 
   void add_fragment(uint32_t member, ScannedFragment fragment);
-  Prefix find_prefix(uint32_t journal) const;
-  // Ends `intents` before the first intent that names a data record at or after `data_end`.
-  static void drop_dependent_intents(Prefix& intents, uint64_t data_end);
+  // Ends before the first undecodable record. With `skips_lost_records`, it lists those whose commit is proved instead.
+  Prefix find_prefix(uint32_t journal, bool skips_lost_records = false) const;
+  // Ends `intents`, which has no gap, before the first intent that names a data record at or after `data_end`.
+  // Returns whether there is one.
+  static bool drop_dependent_intents(Prefix& intents, uint64_t data_end);
   // Decodes the records, and adds their segments to `live_segments`, which is indexed by member.
   RecoveredJournal take_records(const Prefix& prefix, std::vector<LiveSegments>& live_segments);
   // By member: the corrupt headers and payloads that no crash explains. Requires a scan of every disk that was sent

@@ -9,9 +9,10 @@ namespace {
 
 // A member that loses this many sessions during its scan counts as unreachable.
 constexpr uint32_t kMaxScanCount = 4;
+constexpr uint32_t kCatalogJournalCount = 2;
 
-bool has_kept_records(const JournalState& state) {
-  return state.start_sequence > state.tail;
+bool has_records(const JournalState& state) {
+  return state.complete_sequence > state.tail;
 }
 
 }  // namespace
@@ -128,8 +129,9 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
 }
 
 Status JournalRecovery::accept_loss() {
-  if (!is_blocked_by_loss_) return absl::FailedPreconditionError("no recovery is waiting for a lost journal record");
-  is_loss_accepted_ = true;
+  if (reported_losses_.empty())
+    return absl::FailedPreconditionError("no recovery is waiting for a lost journal record");
+  accepted_losses_ = reported_losses_;
   return {};
 }
 
@@ -165,28 +167,52 @@ Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const F
 }
 
 Result<std::vector<FoundRecords::Prefix>> JournalRecovery::select_records(const Findings& findings) {
-  is_blocked_by_loss_ = false;
+  reported_losses_.clear();
   const uint32_t scanned_count = findings.get_scanned_members().get_count();
   if (!is_clean_stop_ && scanned_count < context_.layout.data_count) {
     return make_error(ErrorCode::kUnavailable, "{} members can show their journal fragments, and {} are needed",
                       scanned_count, context_.layout.data_count);
   }
   std::vector<FoundRecords::Prefix> prefixes;
+  std::set<std::pair<uint32_t, uint64_t>> losses;
+  std::vector<std::string> problems;
+  std::vector<std::string> locations;
   for (uint32_t journal = 0; journal < findings.states.size(); ++journal) {
     FoundRecords::Prefix& prefix = prefixes.emplace_back(findings.records.find_prefix(journal));
     const Status status = check_prefix(prefix, findings);
-    if (!status.ok() && !is_loss_accepted_) {
-      is_blocked_by_loss_ = true;
-      return make_error(status.code(),
-                        "{}; bring a missing disk back, or give the writes up with 'ecvol recover --accept-data-loss'",
-                        get_message(status));
-    }
-    if (!status.ok()) {
-      context_.emit_event(EventSeverity::kCritical, "data_loss_accepted", "{}; the journal ends there",
-                          get_message(status));
-    }
-    if (is_loss_accepted_ && journal % 2 == 1)
-      FoundRecords::drop_dependent_intents(prefix, prefixes[journal - 1].get_end());
+    if (status.ok()) continue;
+    problems.emplace_back(get_message(status));
+    locations.push_back(fmt::format("journal {} from record {}", journal, prefix.get_end()));
+    // A change of the catalog builds on the earlier ones, so its journals end at their first loss.
+    prefix = findings.records.find_prefix(journal, /*skips_lost_records=*/journal >= kCatalogJournalCount);
+    if (!check_prefix(prefix, findings).ok()) prefix.lost_sequences.push_back(prefix.get_end());
+    for (const uint64_t sequence : prefix.lost_sequences) losses.emplace(journal, sequence);
+  }
+  if (!std::ranges::includes(accepted_losses_, losses)) {
+    std::string message = problems.front();
+    if (locations.size() > 1)
+      message += fmt::format("; records are also missing in {}", fmt::join(std::span(locations).subspan(1), ", "));
+    if (losses.begin()->first < kCatalogJournalCount) message += "; journals 0 and 1 hold the catalog";
+    reported_losses_ = std::move(losses);
+    return make_error(ErrorCode::kUnavailable,
+                      "{}; bring a missing disk back, or give the writes up with 'ecvol recover --accept-data-loss'",
+                      message);
+  }
+  for (const std::string& problem : problems) {
+    context_.emit_event(EventSeverity::kCritical, "data_loss_accepted", "{}; the missing records are given up",
+                        problem);
+  }
+  for (uint32_t journal = 0; journal < prefixes.size(); journal += 2) {
+    if (prefixes[journal].lost_sequences.empty()) continue;
+    // Undoing the later writes too leaves the volumes as a crash would, unless some of those have gone home.
+    FoundRecords::Prefix data = findings.records.find_prefix(journal);
+    FoundRecords::Prefix intents = findings.records.find_prefix(journal + 1);
+    const bool has_dependent_intent = FoundRecords::drop_dependent_intents(intents, data.get_end());
+    if (journal >= kCatalogJournalCount && (has_dependent_intent || !prefixes[journal + 1].lost_sequences.empty()))
+      continue;
+    data.lost_sequences = {data.get_end()};
+    prefixes[journal] = std::move(data);
+    if (has_dependent_intent) prefixes[journal + 1] = std::move(intents);
   }
   return prefixes;
 }
@@ -212,17 +238,18 @@ Task<> JournalRecovery::follow_member(uint32_t member, std::vector<JournalState>
     const Session session = sessions_.get_session(member);
     handled_id = session.id;
     if (session.id == kNoSession || space_.try_resume_member(member, session)) continue;
-    // Recovery did not see this disk. What it holds is part of the records' redundancy until they are trimmed.
-    SegmentScan scan(context_, space_.get_segment_map(), get_channels(member), member, session, states);
-    if (std::ranges::any_of(states, has_kept_records) &&
+    // Recovery did not see this disk. What it holds is part of the records' redundancy until they are trimmed. That
+    // includes the originals of the copies, which are all that counts until a checkpoint has adopted the copies (J5).
+    SegmentScan scan(context_, space_.get_segment_map(), get_channels(member), member, session, previous_states_);
+    if (std::ranges::any_of(states, has_records) &&
         !(co_await run_on(get_channels(member).get_executor(), scan.find_live_segments())).ok()) {
       continue;
     }
     LiveSegments live_segments;
     for (const SegmentStart& start : scan.get_live_segments()) {
       for (const uint32_t journal : list_stream_journals(start.header.stream, states.size())) {
-        if (has_kept_records(states[journal]))
-          live_segments[start.segment].raise_end(journal, states[journal].start_sequence);
+        if (has_records(states[journal]))
+          live_segments[start.segment].raise_end(journal, states[journal].complete_sequence);
       }
     }
     space_.load_member(member, session, live_segments);

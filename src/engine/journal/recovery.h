@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "engine/journal/found_records.h"
@@ -28,7 +29,8 @@ class JournalRecovery {
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask members_with_lost_fragments);
   // Makes the member's segments usable in each of its sessions, until the scope stops. `states` are the recovered ones.
   Task<> follow_member(uint32_t member, std::vector<JournalState> states);
-  // Makes read_journals() end each journal before its first missing record. Fails unless it waits for such a record.
+  // Gives up the records that the last read_journals() has reported as missing, and no others (J16). Fails if there are
+  // none.
   Status accept_loss();
 
  private:
@@ -69,8 +71,10 @@ class JournalRecovery {
   JournalSpace& space_;
   const std::vector<Channels*> channels_;
   const bool is_clean_stop_;
-  bool is_blocked_by_loss_ = false;
-  bool is_loss_accepted_ = false;
+  const std::vector<JournalState> previous_states_ = space_.get_states();  // Those that the takeover has read.
+  // Both hold a journal and a sequence.
+  std::set<std::pair<uint32_t, uint64_t>> reported_losses_;
+  std::set<std::pair<uint32_t, uint64_t>> accepted_losses_;
 };
 
 }  // namespace ecvol

@@ -1,6 +1,7 @@
 // The destager's part in a recovery: it publishes the replayed rows, and rejournals those that wait for a member.
 #include <algorithm>
 
+#include "engine/array/row_reader.h"
 #include "engine/lane/destager.h"
 
 namespace ecvol {
@@ -8,6 +9,7 @@ namespace {
 
 // Rounds after which the rows are read again although no session has changed, because a member may have been replaced.
 constexpr size_t kMaxIdleRoundCount = 8;
+constexpr size_t kMaxVerifiedRowCount = 256;  // In one read.
 
 void erase_blocks(RowUpdate& update, const auto& is_erased) {
   auto& blocks = update.blocks;
@@ -28,6 +30,30 @@ size_t count_payload_blocks(std::span<const WitnessedRow> rows) {
   size_t block_count = divide_rounding_up(rows.size() * kMaxWitnessedParityCount, kBlockWitnessCount);
   for (const WitnessedRow& row : rows) block_count += row.changed.get_count();
   return block_count;
+}
+
+// A parity that was wrong before the crash never matches its witness. Only the checksums tell that from a wrong data
+// block, for which the row would need the parity's member (W4).
+Task<std::vector<std::optional<RecoveredRow>>> recover_undetermined_rows(Array& array, Channels& channels,
+                                                                         std::vector<WitnessedRow> rows) {
+  const bool has_entries = array.checksums.exists() && array.checksums.get_coverage().uncovered_rows.get_count() == 0;
+  for (std::span remaining(rows); has_entries && !remaining.empty();) {
+    const std::span<WitnessedRow> chunk = remaining.first(std::min(remaining.size(), kMaxVerifiedRowCount));
+    remaining = remaining.subspan(chunk.size());
+    std::vector<RowRead> reads(chunk.size());
+    for (size_t index = 0; index < chunk.size(); ++index) {
+      reads[index].row = chunk[index].update.row;
+      reads[index].first_choice = array.context.layout.get_data_positions() - chunk[index].cached;
+      reads[index].is_rewritten = true;
+    }
+    reads = co_await read_rows(array, channels, std::move(reads), {.deadline = array.context.get_io_deadline()});
+    for (size_t index = 0; index < chunk.size(); ++index) {
+      const RowRead& read = reads[index];
+      chunk[index].is_data_verified =
+          read.is_successful && array.get_marked_positions(read.row, read.first_choice, RowMark::kLost).is_empty();
+    }
+  }
+  co_return co_await recover_parity(array, channels, std::move(rows));
 }
 
 }  // namespace
@@ -104,7 +130,8 @@ Task<> Destager::resolve_undetermined_rows() {
     if (std::exchange(session_ids, current_ids) != current_ids || ++idle_round_count >= kMaxIdleRoundCount) {
       for (WitnessedRow& row : undetermined_rows_) row.cached = cache_.get_positions(row.update.row);
       Channels& channels = intent_journal_.get_channels();
-      recovered_rows = co_await run_on(channels.get_executor(), recover_parity(array_, channels, undetermined_rows_));
+      recovered_rows =
+          co_await run_on(channels.get_executor(), recover_undetermined_rows(array_, channels, undetermined_rows_));
     }
     is_resolving_ = true;
     if (!co_await context_.scope.wait_until(wake_, [this] { return !is_compacting_; })) co_return;

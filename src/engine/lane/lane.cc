@@ -30,11 +30,12 @@ Lane::Lane(Array& array, JournalSpace& space, CacheBudget& budget, const LaneSet
       surplus_selector_(setup.surplus_read_channels, setup.thread_index),
       read_balancer_(setup.read_balancer),
       thread_index_(setup.thread_index),
+      is_catalog_(setup.index == 0),
       data_journal_(context_, array.sessions, space, channels_, 2 * setup.index, data_state),
       intent_journal_(context_, array.sessions, space, *setup.intent_channels, 2 * setup.index + 1, intent_state),
       cache_(context_.layout, budget, data_state.tail),
       write_queue_(context_, space, data_journal_, cache_, budget, setup.large_write_channels,
-                   JournalFloors(setup.lane_count), setup.index == 0, [this] { handle_commit(); }),
+                   JournalFloors(setup.lane_count), is_catalog_, [this] { handle_commit(); }),
       destager_(array, space, intent_journal_, cache_, budget, write_queue_, *setup.destage_thread_selector,
                 get_executor(), JournalFloors(setup.lane_count), setup.index, intent_state.tail),
       recovered_intent_end_(intent_state.complete_sequence) {}
@@ -55,9 +56,20 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
       !co_await run_on(intent_journal_.get_executor(), copy_records(intent_journal_, intents))) {
     co_return context_.make_wait_error("the journal");
   }
+  has_lost_records_ = !data.lost_sequences.empty() || !intents.lost_sequences.empty();
+  // The catalog's journals end at their loss, so any of its blocks may be newer at home than its entry.
+  if (is_catalog_ && !data.lost_sequences.empty() && !intents.lost_sequences.empty() && array_.checksums.exists()) {
+    const Layout& layout = context_.layout;
+    array_.checksums.uncover_rows({0, layout.get_first_volume_extent() * layout.get_extent_row_count()});
+  }
   Result<LaneReplay> replay = prepare_replay(context_, std::move(data), std::move(intents));
   if (!replay.ok()) co_return replay.status();
   replay_ = *std::move(replay);
+  // Their entries may describe another version. As bad blocks they are not checked, so they still decode the others.
+  for (const auto& [row, positions] : replay_.uncertain_positions) {
+    for (const uint32_t position : positions)
+      array_.validity.add_mark(context_.layout.get_member(row, position), RowMark::kLost, row);
+  }
   recovered_rows_ = co_await recover_parity(array_, channels_, replay_.witnessed_rows);
   co_return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
 }
@@ -68,9 +80,24 @@ void Lane::start() {
     cache_.charge_account(recovered_account_, record.writes.size());
     cache_.apply_record(std::move(record), {&account, 1}, get_time());
   }
+  std::map<uint64_t, BitMask> uncertain_positions = std::move(replay_.uncertain_positions);
   destager_.replay_rows(std::move(replay_), std::move(recovered_rows_), recovered_intent_end_);
-  context_.scope.get_tasks().spawn(write_queue_.run());
+  context_.scope.get_tasks().spawn(has_lost_records_ ? trim_lost_records(std::move(uncertain_positions))
+                                                     : write_queue_.run());
   context_.scope.get_tasks().spawn(destager_.run());
+}
+
+// Until the tails have passed the records, each recovery needs the operator's consent again, so no write precedes that.
+Task<> Lane::trim_lost_records(std::map<uint64_t, BitMask> uncertain_positions) {
+  if (co_await destager_.wait_until_trimmed(kNoDeadline, [](uint64_t) { return false; }) &&
+      (co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) {
+    // A block that is still bad returns if it matches its entry.
+    for (const auto& [row, positions] : uncertain_positions) {
+      if (!array_.get_marked_positions(row, positions, RowMark::kLost).is_empty())
+        array_.verification_queue.add_row(row);
+    }
+  }
+  context_.scope.get_tasks().spawn(write_queue_.run());
 }
 
 void Lane::handle_commit() {

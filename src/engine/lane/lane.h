@@ -66,6 +66,7 @@ class Lane {
   }
 
  private:
+  Task<> trim_lost_records(std::map<uint64_t, BitMask> uncertain_positions);
   void handle_commit();
   using CacheMisses = absl::InlinedVector<std::pair<BlockLocation, size_t>, 1>;  // With each block's index.
   // The blocks that the disks transfer for `misses`.
@@ -85,6 +86,7 @@ class Lane {
   SurplusReadSelector surplus_selector_;
   ReadBalancer* const read_balancer_;
   const size_t thread_index_;
+  const bool is_catalog_;
   Journal data_journal_;
   Journal intent_journal_;
   BlockCache cache_;
@@ -95,6 +97,7 @@ class Lane {
   size_t foreground_read_cost_ = 0;  // Of its reads in flight on foreground threads.
   // The admission time of each block of a damaged row that the cache does not count as undestageable yet, by address.
   std::map<uint64_t, TimePoint> admitted_addresses_;
+  bool has_lost_records_ = false;
   LaneReplay replay_;
   std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
   DirtyAccount recovered_account_;

@@ -192,7 +192,7 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
 
   std::optional<RecoveredRow> finish_row(Row& row) {
     if (context_.scope.is_stopped()) return std::nullopt;
-    if (needs_disconnected_member(row) || needs_unreadable_block(row)) {
+    if (!row.content.is_data_verified && (needs_disconnected_member(row) || needs_unreadable_block(row))) {
       // add_row() would discard the witness of an invalid parity, and the replay rewrites these blocks anyway.
       report_media_errors(row, row.unreadable - row.content.update.witnessed_parities - row.content.changed);
       publish_solved_blocks(row);

@@ -13,8 +13,9 @@ struct WitnessedRow {
   RowUpdate update;
   BitMask changed;  // The data positions of the last intent. The other blocks of `update` were stored before it.
   std::array<ParityWitness, kMaxWitnessedParityCount> witnesses;  // By parity, for `update.witnessed_parities`.
-  BitMask cached{};              // The data positions of an undetermined row whose newest content is in the cache.
-  uint64_t intent_sequence = 0;  // Of the last intent.
+  BitMask cached{};               // The data positions of an undetermined row whose newest content is in the cache.
+  bool is_data_verified = false;  // The checksums have confirmed all its other data blocks.
+  uint64_t intent_sequence = 0;   // Of the last intent.
 };
 
 // Every stored sector is old or new, and data is new only if no parity is old (W1). A block that breaks this rule is

@@ -16,8 +16,19 @@ struct BlockVersion {
 };
 using VersionIndex = absl::flat_hash_map<uint64_t, absl::InlinedVector<BlockVersion, 1>>;
 
+bool is_lost(const RecoveredJournal& journal, uint64_t sequence) {
+  return std::ranges::binary_search(journal.lost_sequences, sequence);
+}
+
+// Whether a record from `begin` to before `end` is lost.
+bool has_lost_record(const RecoveredJournal& journal, uint64_t begin, uint64_t end) {
+  const auto lost = std::ranges::lower_bound(journal.lost_sequences, begin);
+  return lost != journal.lost_sequences.end() && *lost < end;
+}
+
 // Empties the parts of unfinished requests, and lists each address's versions in commit order.
-VersionIndex index_versions(const Context& context, std::vector<DataRecord>& records, uint64_t tail) {
+VersionIndex index_versions(const Context& context, std::vector<DataRecord>& records, const RecoveredJournal& journal) {
+  const uint64_t tail = journal.state.tail;
   VersionIndex versions;
   std::vector<DataRecord*> parts;
   const auto add_versions = [&](const DataRecord& record, uint64_t sequence) {
@@ -29,6 +40,7 @@ VersionIndex index_versions(const Context& context, std::vector<DataRecord>& rec
   };
   for (size_t index = 0; index < records.size(); ++index) {
     DataRecord& record = records[index];
+    if (is_lost(journal, tail + index)) discard_parts();
     if (record.kind == RecordKind::kWhole) {
       add_versions(record, tail + index);
       continue;
@@ -42,11 +54,11 @@ VersionIndex index_versions(const Context& context, std::vector<DataRecord>& rec
   return versions;
 }
 
-const Block* find_version(const VersionIndex& versions, uint64_t address, uint64_t end_sequence) {
+const BlockVersion* find_version(const VersionIndex& versions, uint64_t address, uint64_t end_sequence) {
   const auto found = versions.find(address);
   if (found == versions.end()) return nullptr;
   const auto* const next = std::ranges::lower_bound(found->second, end_sequence, {}, &BlockVersion::commit_sequence);
-  return next == found->second.begin() ? nullptr : std::prev(next)->block;
+  return next == found->second.begin() ? nullptr : std::prev(next);
 }
 
 void merge_update(RowUpdate& merged, RowUpdate update) {
@@ -58,20 +70,50 @@ void merge_update(RowUpdate& merged, RowUpdate update) {
   }
 }
 
+// A lost intent may have destaged any cached block. A later intent of the block's row has encoded it, so the replay
+// stores it too. Without one, the row's parity is unknown.
+void add_blocks_of_lost_intents(const Layout& layout, const VersionIndex& versions, uint64_t last_lost_sequence,
+                                const std::map<uint64_t, uint64_t>& data_sequences,
+                                absl::btree_map<uint64_t, WitnessedRow>& rows, LaneReplay& replay) {
+  std::map<uint64_t, BitMask> cached_positions;
+  for (const auto& [address, list] : versions) {
+    const auto [row, position] = layout.locate_block(address);
+    cached_positions[row].insert(position);
+  }
+  for (const auto& [row, positions] : cached_positions) {
+    const auto merged = rows.find(row);
+    const uint64_t data_sequence = merged != rows.end() ? data_sequences.at(row) : 0;
+    const bool has_later_intent = merged != rows.end() && merged->second.intent_sequence > last_lost_sequence;
+    for (const uint32_t position : positions) {
+      const uint64_t address = layout.get_address({row, position});
+      const BlockVersion* const version = find_version(versions, address, data_sequence);
+      if (!has_later_intent && version != &versions.at(address).back()) {
+        replay.uncertain_positions[row].insert(position);
+      } else if (version != nullptr && !merged->second.changed.contains(position)) {
+        RowUpdate& update = merged->second.update;
+        merge_update(update, {row, {{position, *version->block}}, update.witnessed_parities});
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data, RecoveredJournal intents) {
   const Layout& layout = context.layout;
   LaneReplay replay;
   for (RecordContent& content : data.records) {
-    Result<DataRecord> record = decode_data_record(std::move(content), layout);
+    const bool is_empty = is_lost(data, data.state.tail + replay.data_records.size());
+    Result<DataRecord> record = is_empty ? DataRecord{} : decode_data_record(std::move(content), layout);
     if (!record.ok()) return record.status();
     replay.data_records.push_back(*std::move(record));
   }
-  const VersionIndex versions = index_versions(context, replay.data_records, data.state.tail);
+  const VersionIndex versions = index_versions(context, replay.data_records, data);
 
   absl::btree_map<uint64_t, WitnessedRow> rows;
+  std::map<uint64_t, uint64_t> data_sequences;  // Of each row's last intent, if another intent is lost.
   for (size_t index = 0; index < intents.records.size(); ++index) {
+    if (is_lost(intents, intents.state.tail + index)) continue;
     Result<Intent> intent = decode_intent(std::move(intents.records[index]), layout);
     if (!intent.ok()) return intent.status();
     const auto make_missing_error = [&] {
@@ -85,14 +127,19 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
       WitnessedRow& merged = rows[update.row];
       merged.changed = {};
       merged.intent_sequence = intents.state.tail + index;
+      if (!intents.lost_sequences.empty()) data_sequences[update.row] = intent->data_sequence;
       for (auto& [position, block] : update.blocks) {
         if (position >= layout.data_count) continue;
         merged.changed.insert(position);
         if (block) continue;
-        const Block* const version =
+        const BlockVersion* const version =
             find_version(versions, layout.get_address({update.row, position}), intent->data_sequence);
-        if (version == nullptr) return make_missing_error();
-        block = *version;
+        if (has_lost_record(data, version != nullptr ? version->commit_sequence : 0, intent->data_sequence)) {
+          replay.uncertain_positions[update.row].insert(position);
+        } else if (version == nullptr) {
+          return make_missing_error();
+        }
+        block = version != nullptr ? *version->block : Block::get_zero_block();
       }
       if (is_full_row(update, layout)) compute_full_row_parity(context, update);
       for (const uint32_t position : update.witnessed_parities)
@@ -101,8 +148,14 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
     }
   }
   context.counters.replayed_intents.add(intents.records.size());
+  if (!intents.lost_sequences.empty())
+    add_blocks_of_lost_intents(layout, versions, intents.lost_sequences.back(), data_sequences, rows, replay);
   for (auto& [row, merged] : rows) {
-    if (merged.update.witnessed_parities.is_empty()) {
+    if (const auto uncertain = replay.uncertain_positions.find(row); uncertain != replay.uncertain_positions.end()) {
+      for (const PositionBlock& content : merged.update.blocks) {
+        if (content.position < layout.data_count) uncertain->second.insert(content.position);
+      }
+    } else if (merged.update.witnessed_parities.is_empty()) {
       replay.updates.push_back(std::move(merged.update));
     } else {
       replay.witnessed_rows.push_back(std::move(merged));

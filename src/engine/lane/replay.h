@@ -1,6 +1,7 @@
 // Interprets one lane's recovered records.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "engine/journal/recovery.h"
@@ -17,6 +18,8 @@ struct LaneReplay {
   std::vector<RowUpdate> updates;
   // The rows whose last intent has witnesses, in row order. They are not in `updates`.
   std::vector<WitnessedRow> witnessed_rows;
+  // The data positions, by row, that a lost record may have changed at home. These rows are not replayed (J16).
+  std::map<uint64_t, BitMask> uncertain_positions;
 };
 
 Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data, RecoveredJournal intents);

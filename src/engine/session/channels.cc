@@ -325,6 +325,12 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
   }
 }
 
+bool Channels::has_hung_read(uint32_t slot, uint64_t offset) const {
+  return std::ranges::any_of(channels_[slot].hung_reads, [&](const Request& request) {
+    return request.io.length == kBlockSize && request.list_ranges().front().offset == offset;
+  });
+}
+
 // A disk may hold any request, so one hung read says nothing about its block (S6).
 void Channels::repeat_read(Request& request) {
   MemberIo& io = request.io;

@@ -57,6 +57,8 @@ class Channels {
   bool has_request_since(uint32_t slot, TimePoint time) const {
     return !channels_[slot].requests.empty() && channels_[slot].requests.front().start_time <= time;
   }
+  // Whether the disk has passed over a read of the block at `offset`, and still has not answered it (S6).
+  bool has_hung_read(uint32_t slot, uint64_t offset) const;
   // Follows the sessions until the scope stops, then completes every request.
   Task<> run();
 

@@ -1,0 +1,14 @@
+# The hung sectors of a row time out one after the other
+
+**Found by** an independent tester (a model) of the drives.
+
+**How it showed.** With sectors that time out on three members of a 10+2 set, reads got their errors after up to 9.1 s. The bound is 5 s.
+
+**Cause.** A hung read is repeated once, and takes 3 s in all to become a media error. The repetition makes its member look responsive, so the reader
+asked a further member only after that error, and never counted as blocked meanwhile.
+
+**Fix.** Once a disk has passed over a read of a row, the reader asks every other member, and counts as blocked if the row needs a hung read. The same reads now fail after 3.4 s.
+
+**Cost.** A sector that its disk passes over and answers after more than three quarters of `io_timeout` fails a read that has no other source.
+
+**Test.** `HungRowTest.EachReadGetsItsErrorInTime`, which failed in all four seeds before the fix.
