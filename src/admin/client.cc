@@ -24,7 +24,10 @@ class RebuildWatcher {
     for (const MemberStatus& member : status.members) {
       const bool is_syncing =
           member.rebuild || member.state == MemberState::kRebuilding || member.state == MemberState::kCatchingUp;
-      if (is_syncing) incoming_addresses_[member.index] = member.incoming_address;
+      if (is_syncing) {
+        std::string& target = incoming_addresses_[member.index];
+        if (!member.incoming_address.empty() || target == member.address) target = member.incoming_address;
+      }
       const auto entry = incoming_addresses_.find(member.index);
       if (entry == incoming_addresses_.end()) continue;
       if (member.state == MemberState::kFailed && member.incoming_address.empty()) {

@@ -92,7 +92,9 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
   const Result<CheckReport> report = run_disk_operation<CheckReport>(context, options.addresses, check_set);
   ECVOL_RETURN_IF_ERROR(report.status());
   std::string text = fmt::format("Checked {}: ", format_count(report->checked_row_count, "row"));
-  if (report->mismatched_row_count == 0) {
+  if (report->mismatched_row_count == 0 && report->bad_block_count != 0) {
+    text += "no mismatch outside the bad blocks.";
+  } else if (report->mismatched_row_count == 0) {
     text += report->unverified_row_count == 0 ? "every parity and every checksum matches its data."
                                               : "every parity matches its data.";
   } else {
@@ -104,13 +106,19 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
     if (const uint64_t count = report->corrupt_block_counts[member]; count != 0)
       text += fmt::format("\nMember {} has {} with a wrong checksum.", member, format_count(count, "data block"));
   }
+  if (report->bad_block_count != 0) {
+    text += fmt::format("\nThe set has {}. Start ecvold and run `ecvol bad-block list`.",
+                        format_count(report->bad_block_count, "bad block"));
+    context.exit_code = kExitError;
+  }
   if (report->unverified_row_count != 0)
     text += fmt::format("\nNo checksums exist for {}.", format_count(report->unverified_row_count, "row"));
   context.print_result({{"checked_row_count", report->checked_row_count},
                         {"mismatched_row_count", report->mismatched_row_count},
                         {"first_mismatched_rows", report->first_mismatched_rows},
                         {"corrupt_block_counts", report->corrupt_block_counts},
-                        {"unverified_row_count", report->unverified_row_count}},
+                        {"unverified_row_count", report->unverified_row_count},
+                        {"bad_block_count", report->bad_block_count}},
                        text);
   return {};
 }
@@ -138,6 +146,8 @@ std::string describe_role(const DiskDescription& disk) {
       return fmt::format("member {} when it was last written; too few other members answer to confirm that", index);
     case DiskRole::kOutdated:
       return fmt::format("an outdated copy of member {}", index);
+    case DiskRole::kAlternate:
+      return fmt::format("still in use as the former disk or the waiting replacement of member {}", index);
     case DiskRole::kRetired:
       return "retired: the set no longer uses it";
     default:
@@ -146,7 +156,7 @@ std::string describe_role(const DiskDescription& disk) {
 }
 
 Json encode_description(const DiskDescription& disk) {
-  constexpr std::array kRoleNames = {"member", "unconfirmed", "outdated", "retired", "claimed"};
+  constexpr std::array kRoleNames = {"member", "unconfirmed", "outdated", "retired", "claimed", "alternate"};
   return {{"format_version", disk.format_version},
           {"role", kRoleNames.at(static_cast<size_t>(disk.role))},
           {"disk_uuid", disk.disk_uuid},

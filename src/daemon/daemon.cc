@@ -306,10 +306,11 @@ Result<std::string> Daemon::apply_configuration(const Configuration& loaded) {
   return "reloaded the configuration; these changes need a restart: " + absl::StrJoin(keys, ", ");
 }
 
-// Clients get the descriptors that the disks and the HTTP servers cannot need, and at least an eighth of all.
+// Clients get the descriptors that the disks and the HTTP servers cannot need. A few are admitted in any case.
 void Daemon::limit_connection_count(const SetStatus& status) {
   constexpr size_t kOtherDescriptorCount = 64;
   constexpr size_t kDescriptorsPerThread = 4;
+  constexpr size_t kMinConnectionCount = 8;
   const ControllerExecutors& executors = threads_.get_executors();
   const size_t thread_count = executors.foreground.size() + executors.destage.size() + executors.rebuild.size() + 2;
   // One for each thread and class of traffic, the reservation and a probe.
@@ -321,7 +322,7 @@ void Daemon::limit_connection_count(const SetStatus& status) {
   const auto descriptor_limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
   const size_t limit =
       std::min(configuration_.nbd.max_connection_count,
-               std::max(descriptor_limit - std::min(reserved_count, descriptor_limit), descriptor_limit / 8));
+               std::max(descriptor_limit - std::min(reserved_count, descriptor_limit), kMinConnectionCount));
   if (std::exchange(connection_limit_, limit) == limit) return;
   nbd_server_->set_max_connection_count(limit);
   if (limit == configuration_.nbd.max_connection_count || status.members.empty()) return;

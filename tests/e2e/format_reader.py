@@ -77,7 +77,8 @@ def parse_superblock(body, version):
     def read_member():
         return reader.read_struct("disk_uuid address confirmed cursor is_out_of_sync is_rebuilding is_offline "
                                   "has_lost_fragments" + (version >= 2)
-                                  * " media_error_count checksum_error_count model serial_number drive_slot",
+                                  * " media_error_count checksum_error_count model serial_number drive_slot"
+                                  + (version >= 4) * " is_copy_declined",
                                   disk_uuid=read_pair, address=reader.read_bytes, confirmed=read_pair,
                                   model=reader.read_bytes, serial_number=reader.read_bytes,
                                   drive_slot=reader.read_bytes)
@@ -120,6 +121,8 @@ def parse_superblock(body, version):
     superblock.alternates = reader.read_list(
         lambda: reader.read_struct("member is_replacement disk", disk=read_member)) if version >= 3 else []
     superblock.log_indexes = reader.read_bytes() if version >= 3 else b""
+    superblock.pending_switches = reader.read_list(
+        lambda: reader.read_struct("member outgoing_disk", outgoing_disk=read_member)) if version >= 4 else []
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     superblock.is_backup_copy = reader.read_int() if version >= 4 else None
     assert reader.read() == b""

@@ -329,7 +329,8 @@ TEST(RebuildTest, ScrubStartsDuringTheSwitchToACopy) {
   set.get_disk(1).set_delay_function([](const OperationInfo&) { return Duration(15ms); });
   set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
   set.get_disk(1).set_delay_function(nullptr);
-  ASSERT_EQ(set.get_status().state, SetState::kHealthy);
+  ASSERT_EQ(set.get_status().state, SetState::kRebuilding);
+  ASSERT_EQ(set.get_status().members[0].state, MemberState::kInSync);
   set.complete_scrub();
   set.verify_set();
 }

@@ -126,19 +126,21 @@ uint64_t Checkpointer::request_switch_checkpoint() {
   return switch_sequence_;
 }
 
-Task<Status> Checkpointer::write_to_old_disk(uint32_t slot, uint64_t sequence, DiskHandle& disk,
-                                             Superblock superblock) {
+Task<Status> Checkpointer::write_switch_checkpoint(uint64_t sequence, DiskHandle& disk, Superblock superblock) {
+  co_await context_.scope.wait_until(built_, [&] { return newest_ && newest_->checkpoint.id.sequence >= sequence; });
   std::shared_ptr<const Version> version;
   for (const auto& pending : uncommitted_) {
     if (pending->checkpoint.id.sequence == sequence) version = pending;
   }
   if (!version) co_return make_error(ErrorCode::kUnavailable, "checkpoint {} is not pending", sequence);
   MetadataWriter writer(disk, std::move(superblock), heartbeat_interval_, [](BootTime) {});
-  ECVOL_CO_RETURN_IF_ERROR(co_await writer.write_version(*version));
-  if (is_committed(sequence) || context_.scope.is_stopped()) co_return Status{};
+  co_return co_await writer.write_version(*version);
+}
+
+void Checkpointer::record_switch_confirmation(uint32_t slot, uint64_t sequence) {
+  if (is_committed(sequence) || context_.scope.is_stopped()) return;
   slots_[slot].confirmed_sequence = sequence;
   update_commit_and_lease();
-  co_return Status{};
 }
 
 Task<> Checkpointer::write_checkpoints(uint32_t slot, SessionId session_id, DiskHandle& disk, Superblock superblock) {

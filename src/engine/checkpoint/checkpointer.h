@@ -55,12 +55,13 @@ class Checkpointer {
   void record_errors(uint32_t slot, MetadataErrors errors);
   // Writes each new checkpoint to one disk until the session ends. `superblock` is the disk's newest.
   Task<> write_checkpoints(uint32_t slot, SessionId session_id, DiskHandle& disk, Superblock superblock);
-  // Requests a checkpoint that stays available to write_to_old_disk() until it is committed. The next copy starts only
-  // after that, so one is pending at most.
+  // Requests a checkpoint that stays available to write_switch_checkpoint() until it is committed. One is pending at
+  // most.
   uint64_t request_switch_checkpoint();
-  // Counts the slot's previous disk toward the commit of `sequence`, the checkpoint that replaces that disk. It counts
-  // toward no later checkpoint and no lease, because a takeover that knows of the replacement does not read it.
-  Task<Status> write_to_old_disk(uint32_t slot, uint64_t sequence, DiskHandle& disk, Superblock superblock);
+  // Writes that checkpoint to a disk without a session. Fails if it is committed already.
+  Task<Status> write_switch_checkpoint(uint64_t sequence, DiskHandle& disk, Superblock superblock);
+  // Both disks of the slot have it, so the slot counts toward its commit, but toward no lease (M15).
+  void record_switch_confirmation(uint32_t slot, uint64_t sequence);
   // Lets write_checkpoints() notice that its session has ended.
   void wake_writers() { built_.notify_all(); }
   // The slot has another disk, whose predecessor's confirmations no longer count.

@@ -157,6 +157,7 @@ Task<Result<Superblock>> DiskHandle::read_superblock() {
     co_return make_error(ErrorCode::kDataLoss, "disk {}: media error in the superblock", address_);
   if (!superblock.ok()) co_return add_disk_address(superblock.status(), address_);
   superblock_errors_ = {*unreadable_counts[0] + (superblock->has_backup ? *unreadable_counts[1] : 0)};
+  may_hide_newer_superblock_ = !superblock_errors_.is_empty() && !is_other_slot_valid(*superblock, primary, backup);
   // A read without the reservation may overlap a write.
   if (superblock_errors_.is_empty() && options_.access != DiskAccess::kReadOnly)
     superblock_errors_.checksum_error_count = count_corrupt_slots(*superblock, primary, backup);

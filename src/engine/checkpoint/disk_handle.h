@@ -59,6 +59,8 @@ class DiskHandle {
   Task<Result<Superblock>> read_superblock();
   // What the last read_superblock() found besides a valid superblock. A promise repairs it.
   MetadataErrors get_superblock_errors() const { return superblock_errors_; }
+  // Whether media errors may have hidden a newer superblock from it. A write would destroy that one.
+  bool may_hide_newer_superblock() const { return may_hide_newer_superblock_; }
   // Reads the slots that this handle has written, and compares them with what it wrote.
   Task<Result<MetadataErrors>> verify_superblocks();
   // Increments write_count, which selects the disk's older slot (M1).
@@ -90,6 +92,7 @@ class DiskHandle {
   std::string address_;
   DiskConnectOptions options_;
   MetadataErrors superblock_errors_;
+  bool may_hide_newer_superblock_ = false;
   bool has_nested_disk_ = false;  // The last read_superblock() found only that of a disk which starts at 1 MiB.
   std::map<uint64_t, std::shared_ptr<const AlignedBuffer>> written_slots_;  // By offset.
   DiskActivity* activity_ = nullptr;

@@ -90,6 +90,8 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     }
     checkpoint.lineage.former_locations.clear();
     checkpoint.spare_addresses.clear();
+    checkpoint.pending_switches.clear();
+    for (AlternateRecord& alternate : checkpoint.alternates) alternate.disk.address.clear();
     writes.push_back(rewrite_disk(connector, addresses[index], *superblocks[index]));
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(writes)));

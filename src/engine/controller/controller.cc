@@ -89,6 +89,13 @@ class Controller::Implementation {
     return run_on(*resources.executors.control, run_when_ready(requirement, std::move(operation)));
   }
 
+  Task<Status> accept_loss() {
+    if (standby_ && standby_->try_accept_loss()) co_return Status{};
+    co_return co_await run_when_ready(Requirement::kMembership, [](const std::shared_ptr<ActiveSet>& active) {
+      return active->accept_journal_loss();
+    });
+  }
+
   ControllerResources resources;
 
  private:
@@ -410,8 +417,7 @@ Task<Status> Controller::remove_spare(std::string address) {
 }
 
 Task<Status> Controller::accept_journal_loss() {
-  return implementation_->run_operation(Implementation::Requirement::kMembership,
-                                        [](const ActivePointer& active) { return active->accept_journal_loss(); });
+  return run_on(*implementation_->resources.executors.control, implementation_->accept_loss());
 }
 
 Task<Status> Controller::set_rebuild_paused(bool is_paused) {

@@ -124,6 +124,7 @@ class RowChecker {
         code_(layout.data_count, layout.parity_count),
         parity_buffer_(layout.parity_count * kBlockSize) {
     report_.corrupt_block_counts.resize(layout.get_member_count());
+    report_.bad_block_count = validity.count_bad_blocks();
     for (const uint32_t position : layout.get_parity_positions())
       parities_[position] = parity_buffer_.data() + (position - layout.data_count) * kBlockSize;
   }
@@ -195,7 +196,7 @@ Task<std::vector<Superblock>> read_other_members(DiskConnector& connector, const
 DiskRole get_disk_role(const Superblock& superblock, const Checkpoint& newest, size_t other_member_count) {
   if (!superblock.has_checkpoint()) return DiskRole::kClaimed;
   const std::optional<uint32_t> slot = newest.find_slot(superblock.disk_uuid);
-  if (!slot) return DiskRole::kRetired;
+  if (!slot) return newest.find_alternate_disk(superblock.disk_uuid) ? DiskRole::kAlternate : DiskRole::kRetired;
   if (superblock.checkpoint.id < newest.slots[*slot].confirmed) return DiskRole::kOutdated;
   // With this disk they are p + 1, of which one holds the last committed checkpoint.
   return other_member_count >= superblock.layout.parity_count ? DiskRole::kMember : DiskRole::kUnconfirmed;
@@ -255,6 +256,9 @@ Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string
   }
   std::optional<uint32_t> member_index = checkpoint.find_slot(superblock.disk_uuid);
   if (member_index == layout.get_incoming_slot()) member_index = checkpoint.copied_member;
+  if (const std::optional<AlternateRecord> alternate = checkpoint.find_alternate_disk(superblock.disk_uuid);
+      alternate && !member_index)
+    member_index = alternate->member;
   BitMask present_slots = BitMask::make_prefix(layout.get_slot_count());
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     const MemberRecord& record = checkpoint.slots[slot];

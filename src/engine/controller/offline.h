@@ -29,6 +29,7 @@ struct CheckReport {
   std::vector<uint64_t> first_mismatched_rows;
   std::vector<uint64_t> corrupt_block_counts;  // By member: data blocks that fail their checksum.
   uint64_t unverified_row_count = 0;           // They have no checksums, so only their parity is compared.
+  uint64_t bad_block_count = 0;                // Listed by the set, so they are compared with nothing.
 };
 
 // Compares every row's parity with its data, and every data block that is not listed as bad with its checksum. It
@@ -51,7 +52,8 @@ enum class DiskRole : uint8_t {
   kUnconfirmed,  // A member by its own superblock. Too few other disks answer to tell whether it still is.
   kOutdated,     // An older copy of a member.
   kRetired,
-  kClaimed,  // A spare, or a replacement that was never used.
+  kClaimed,    // A spare, or a replacement that was never used.
+  kAlternate,  // A former disk that may still be needed, or a replacement that waits.
 };
 
 struct DiskDescription {

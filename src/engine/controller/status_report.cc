@@ -42,6 +42,13 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
     if (!member.is_reachable && reachable_slots.contains(layout.get_incoming_slot()))
       member.state = MemberState::kRebuilding;
   }
+  // The previous disk may be needed until the switch has ended (M15).
+  for (const SwitchRecord& entry : checkpoint.pending_switches) {
+    if (entry.member != index || record.is_out_of_sync || !member.incoming_address.empty()) continue;
+    member.incoming_address = std::exchange(member.address, entry.outgoing_disk.address);
+    member.incoming_disk_uuid = std::exchange(member.disk_uuid, entry.outgoing_disk.disk_uuid.to_string());
+    set_rebuild(record);
+  }
   const AlternateRecord* const alternate = checkpoint.find_alternate(index);
   if (alternate != nullptr && alternate->is_replacement) {
     member.incoming_address = alternate->disk.address;

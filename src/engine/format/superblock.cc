@@ -47,8 +47,17 @@ bool are_alternates_valid(const Checkpoint& checkpoint, const Layout& layout) {
          });
 }
 
+bool are_switches_valid(const Checkpoint& checkpoint, const Layout& layout) {
+  return checkpoint.pending_switches.size() <= 1 &&
+         std::ranges::all_of(checkpoint.pending_switches, [&](const SwitchRecord& entry) {
+           return entry.member < layout.get_member_count() && entry.outgoing_disk.address.size() <= kMaxAddressLength;
+         });
+}
+
 bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
-  if (checkpoint.id == CheckpointId{}) return encode_value(checkpoint) == encode_value(Checkpoint{});
+  if (checkpoint.id == CheckpointId{})
+    return checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
+           encode_value(checkpoint) == encode_value(Checkpoint{.lease_nanoseconds = checkpoint.lease_nanoseconds});
   const size_t lane_count = checkpoint.journals.size() / 2;
   return (checkpoint.slots.size() == layout.get_member_count() || checkpoint.slots.size() == layout.get_slot_count()) &&
          checkpoint.copied_member < layout.get_member_count() && checkpoint.journals.size() % 2 == 0 &&
@@ -57,7 +66,7 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          checkpoint.state_log_snapshot_length <= checkpoint.state_log_length &&
          checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
          are_addresses_valid(checkpoint) && are_alternates_valid(checkpoint, layout) &&
-         checkpoint.checksums.is_valid(layout) &&
+         are_switches_valid(checkpoint, layout) && checkpoint.checksums.is_valid(layout) &&
          (checkpoint.hash_secret.empty() || checkpoint.hash_secret.size() == kHashSecretSize) &&
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
@@ -68,6 +77,8 @@ Superblock remove_optional_fields(Superblock superblock) {
     MemberRecord& record = alternate.disk;
     record.address = record.model = record.serial_number = record.drive_slot = "";
   }
+  for (SwitchRecord& entry : superblock.checkpoint.pending_switches)
+    entry.outgoing_disk = {.disk_uuid = entry.outgoing_disk.disk_uuid, .confirmed = entry.outgoing_disk.confirmed};
   Lineage& lineage = superblock.checkpoint.lineage;
   if (!lineage.terms.empty()) lineage.terms = {lineage.terms.back()};
   lineage.former_locations.clear();
@@ -149,6 +160,16 @@ const AlternateRecord* Checkpoint::find_alternate(uint32_t member) const {
   return found != alternates.end() ? &*found : nullptr;
 }
 
+std::optional<AlternateRecord> Checkpoint::find_alternate_disk(const Uuid& disk_uuid) const {
+  for (const AlternateRecord& alternate : alternates) {
+    if (alternate.disk.disk_uuid == disk_uuid) return alternate;
+  }
+  for (const SwitchRecord& entry : pending_switches) {
+    if (entry.outgoing_disk.disk_uuid == disk_uuid) return AlternateRecord{entry.member, false, entry.outgoing_disk};
+  }
+  return std::nullopt;
+}
+
 std::optional<uint32_t> Checkpoint::find_slot(const Uuid& disk_uuid) const {
   const auto found = std::ranges::find(slots, disk_uuid, &MemberRecord::disk_uuid);
   if (found == slots.end()) return std::nullopt;
@@ -157,11 +178,13 @@ std::optional<uint32_t> Checkpoint::find_slot(const Uuid& disk_uuid) const {
 
 void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
   const auto previous = std::ranges::find(slots, address, &MemberRecord::address);
-  if (previous != slots.end()) {
-    std::swap(previous->address, slots[slot].address);
-  } else {
-    slots[slot].address = address;
+  if (previous != slots.end()) return std::swap(previous->address, slots[slot].address);
+  const std::string vacated_address = std::exchange(slots[slot].address, address);
+  for (AlternateRecord& alternate : alternates) {
+    if (alternate.disk.address == address) alternate.disk.address = vacated_address;
   }
+  std::ranges::replace(spare_addresses, address, vacated_address);
+  std::erase(spare_addresses, "");
 }
 
 AlignedBuffer encode_superblock(const Superblock& superblock) {
@@ -201,6 +224,13 @@ Result<Superblock> decode_superblock_copies(Bytes primary, Bytes backup) {
 
 bool may_be_of_nested_disk(const Superblock& superblock, Bytes primary) {
   return superblock.stored_format_version < 4 && !decode_superblock_slots(primary).ok();
+}
+
+bool is_other_slot_valid(const Superblock& newest, Bytes primary, Bytes backup) {
+  const auto is_valid = [&](Bytes pair) {
+    return decode_slot(pair.subspan(kSuperblockSlotSize - newest.get_slot_offset(), kSuperblockSlotSize)).ok();
+  };
+  return is_valid(primary) || (newest.has_backup && is_valid(backup));
 }
 
 uint32_t count_corrupt_slots(const Superblock& newest, Bytes primary, Bytes backup) {

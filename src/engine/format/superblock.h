@@ -48,12 +48,14 @@ struct MemberRecord {
   std::string model{};
   std::string serial_number{};
   std::string drive_slot{};
+  bool is_copy_declined = false;  // The operator has cancelled a copy of this disk while it was failing.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_rebuilding,
             self.is_offline, self.has_lost_fragments);
     if (archive.has_version(2))
       archive(self.media_error_count, self.checksum_error_count, self.model, self.serial_number, self.drive_slot);
+    if (archive.has_version(4)) archive(self.is_copy_declined);
   }
 };
 
@@ -64,6 +66,14 @@ struct AlternateRecord {
   MemberRecord disk;
 
   static void visit_fields(auto& self, auto& archive) { archive(self.member, self.is_replacement, self.disk); }
+};
+
+// The disk that a member had before a switch to another one which holds checkpoints already (M15).
+struct SwitchRecord {
+  uint32_t member = 0;
+  MemberRecord outgoing_disk;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.member, self.outgoing_disk); }
 };
 
 // Lets the operator find a drive that is no member.
@@ -124,10 +134,10 @@ struct ScrubRecord {
 };
 
 struct Checkpoint {
-  CheckpointId id;  // Zero on a disk that was claimed for the set and holds nothing yet.
-  uint64_t lease_nanoseconds = 0;
-  bool is_stopped = false;  // The controller has stopped answering, and the journals are empty.
-  bool can_serve = false;   // The controller reaches enough members; otherwise a standby may take over.
+  CheckpointId id;                 // Zero on a disk that was claimed for the set and holds nothing yet.
+  uint64_t lease_nanoseconds = 0;  // Also on a spare.
+  bool is_stopped = false;         // The controller has stopped answering, and the journals are empty.
+  bool can_serve = false;          // The controller reaches enough members; otherwise a standby may take over.
   bool is_rebuild_paused = false;
   std::vector<MemberRecord> slots;     // The members, then the incoming disk if there is one.
   uint32_t copied_member = 0;          // The member that the incoming disk will replace.
@@ -146,7 +156,8 @@ struct Checkpoint {
   std::vector<AlternateRecord> alternates{};  // At most one for each member.
   // By tracked slot, the index of its dirty and repairable marks in the state log. Empty if that is the slot.
   std::vector<uint8_t> log_indexes{};
-  std::vector<uint8_t> hash_secret;  // Empty until a controller of format version 3 takes the set over.
+  std::vector<uint8_t> hash_secret;              // Empty until a controller of format version 3 takes the set over.
+  std::vector<SwitchRecord> pending_switches{};  // At most one, until a checkpoint with it is known to be committed.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
@@ -156,12 +167,15 @@ struct Checkpoint {
       archive(self.state_log_snapshot_length, self.journal_region, self.checksums, self.lineage);
     if (archive.has_version(3))
       archive(self.former_drives, self.spare_drives, self.hash_secret, self.alternates, self.log_indexes);
+    if (archive.has_version(4)) archive(self.pending_switches);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();
   const AlternateRecord* find_alternate(uint32_t member) const;
+  // Also finds the outgoing disk of a pending switch.
+  std::optional<AlternateRecord> find_alternate_disk(const Uuid& disk_uuid) const;
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
-  // A slot that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
+  // A disk that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
   void move_slot(uint32_t slot, const std::string& address);
 };
 
@@ -204,6 +218,8 @@ Result<Superblock> decode_superblock_copies(Bytes primary, Bytes backup);
 // Whether `superblock`, the result of decode_superblock_copies(), may instead be the first slot of a disk that starts
 // at kBackupSuperblockOffset, as a partition does. Slots from before format version 4 do not state their offset.
 bool may_be_of_nested_disk(const Superblock& superblock, Bytes primary);
+// Whether a copy of the slot that `newest` was not written to is valid, which proves that it holds nothing newer.
+bool is_other_slot_valid(const Superblock& newest, Bytes primary, Bytes backup);
 // Counts the slots among those that are invalid although no interrupted write can explain it. `newest` is the result
 // of decode_superblock_copies().
 uint32_t count_corrupt_slots(const Superblock& newest, Bytes primary, Bytes backup);

@@ -176,7 +176,10 @@ void FragmentWriter::encode_group(Group& group) const {
 
 void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint now) {
   if (context_.scope.is_stopped() || !group.is_encoded) return;
-  const BitMask preferred = responsive - sessions_.avoided_members.load();
+  const BitMask avoided = sessions_.avoided_members.load();
+  const BitMask preferred = responsive - avoided;
+  // The source of a finished copy is replaced only once it holds no fragment, so slow members take precedence over it.
+  const BitMask retiring = (avoided - sessions_.out_of_sync_members.load()) & sessions_.get_connected_members();
   for (uint32_t index = 0; index < group.fragments.size(); ++index) {
     const Fragment& fragment = group.fragments[index];
     const bool is_outstanding = fragment.attempt_count != 0;
@@ -187,8 +190,11 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
     const bool may_use_slow_member = !is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay();
     const bool is_sent =
         try_send_fragment(group, index, preferred, now) ||
-        try_send_fragment(group, index, responsive - preferred, now) ||
-        (may_use_slow_member && try_send_fragment(group, index, sessions_.get_connected_members() - responsive, now));
+        try_send_fragment(group, index, responsive - preferred - retiring, now) ||
+        (may_use_slow_member &&
+         try_send_fragment(group, index, sessions_.get_connected_members() - responsive - retiring, now)) ||
+        ((!is_outstanding || now - fragment.attempt_time > context_.timeouts.silence_check_interval) &&
+         try_send_fragment(group, index, retiring, now));
     if (is_sent && is_resend) context_.counters.resent_fragments.add();
   }
 }

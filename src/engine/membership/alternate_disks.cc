@@ -30,6 +30,7 @@ Task<> AlternateDisks::watch_member(uint32_t member) {
   std::map<Uuid, Duration> delays;
   TimePoint answer_time = kNoDeadline;  // Of the first of the consecutive answers.
   while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
+    table_.release_former_disk(member);
     bool is_candidate = is_preferred(member);
     if (is_candidate) is_candidate = (co_await find_disk(member, "")).ok();
     if (!is_candidate || !is_preferred(member)) {
@@ -76,20 +77,19 @@ Task<Status> AlternateDisks::restore_disk(uint32_t member, std::string address) 
   ECVOL_CHECK(table_.is_changing(), member);
   const Result<std::string> found_address = co_await find_disk(member, address);
   if (!found_address.ok()) co_return found_address.status();
-  // The exchange disconnects the member for one checkpoint, which k others have to confirm (R3).
   co_await table_.confirm_sessions();
-  const uint32_t other_count = (table_.sessions.get_connected_members() - BitMask::make_single(member)).get_count();
-  if (other_count < table_.layout.data_count || context_.scope.is_stopped()) {
-    co_return make_error(ErrorCode::kUnavailable, "{} other members are reachable, and a change of member {} needs {}",
-                         other_count, member, table_.layout.data_count);
+  if (!table_.sessions.has_quorum() || context_.scope.is_stopped()) {
+    co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of member {} needs {}",
+                         table_.sessions.get_connected_members().get_count(), member, table_.layout.data_count);
   }
+  if (!table_.can_switch())
+    co_return make_error(ErrorCode::kUnavailable, "another change of disks is not committed yet; repeat the command");
   if (table_.state.find_alternate(member) == nullptr || !table_.state.slots[member].is_out_of_sync)
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} is not being rebuilt", member);
 
-  const MemberRecord old_record = table_.state.slots[member];
   const uint64_t sequence = table_.exchange_with_alternate(member, *found_address);
   if (!address.empty()) table_.get_member(member).forget_drive_identity();
-  context_.scope.get_tasks().spawn(copier_.complete_switch(member, old_record, sequence));
+  copier_.start_confirmation(sequence);
   context_.emit_event(EventSeverity::kInfo, "disk_restored", "member {} uses disk {} again, which lacks {} rows",
                       member, *found_address,
                       table_.layout.get_row_count() - table_.validity.count_current_rows(member));

@@ -14,10 +14,12 @@ Task<Result<DiskHandle>> reserve_new_disk(MemberTable& table, std::string addres
   if (!disk.ok()) co_return disk;
   const Result<Superblock> checked = co_await disk->read_superblock();
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
-  // This controller itself writes its spares, and may have written the overwritable disk until a moment ago.
+  // This controller itself writes its spares, lists its former disks, and may have written the overwritable disk until
+  // a moment ago.
   const auto is_own_disk = [&](const Result<Superblock>& superblock) {
     return superblock.ok() && table.is_of_this_set(*superblock) &&
-           (!superblock->has_checkpoint() || superblock->disk_uuid == options.overwritable_uuid);
+           (!superblock->has_checkpoint() || superblock->disk_uuid == options.overwritable_uuid ||
+            table.state.find_alternate_disk(superblock->disk_uuid));
   };
   if (options.force && !is_own_disk(checked))
     ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(table.connector, *disk, table.context.options.lease_duration));
@@ -54,6 +56,19 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
       if (superblock->disk_uuid == options.overwritable_uuid && (options.force || !is_current)) co_return Status{};
       co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as member {}", disk.get_address(),
                            *slot < layout.get_member_count() ? *slot : table.state.copied_member);
+    }
+    const std::optional<AlternateRecord> alternate = table.state.find_alternate_disk(superblock->disk_uuid);
+    if (alternate && table.is_of_this_set(*superblock) && superblock->checkpoint.id >= alternate->disk.confirmed) {
+      const uint32_t member = alternate->member;
+      if (alternate->is_replacement || !table.can_switch()) {
+        co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as a second disk of member {}",
+                             disk.get_address(), member);
+      }
+      if (table.has_required_blocks(member, layout.get_alternate_slot(member), member)) {
+        co_return make_error(ErrorCode::kFailedPrecondition,
+                             "disk {} is the former disk of member {}, and has blocks that damaged rows need",
+                             disk.get_address(), member);
+      }
     }
   }
   co_return options.force ? Status{} : co_await disk.check_blank(table.set_uuid);

@@ -21,7 +21,29 @@ Task<> DiskCommands::wait_for_session(uint32_t slot) {
       get_time() + context_.options.absence_timeout);
 }
 
+// Fails if the member's incoming or waiting disk has required blocks. `option` overrides the refusal.
+Status DiskCommands::check_copy_unneeded(uint32_t member, std::string_view option) const {
+  const AlternateRecord* const alternate = table_.state.find_alternate(member);
+  const bool is_waiting = alternate != nullptr && alternate->is_replacement;
+  if (!is_waiting && !table_.is_being_copied(member)) return {};
+  const uint32_t slot = is_waiting ? table_.layout.get_alternate_slot(member) : table_.layout.get_incoming_slot();
+  if (!table_.has_required_blocks(member, slot, member)) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the copy of member {} has blocks that its source lacks and damaged rows need; give them up with {}", member,
+      option);
+}
+
+void DiskCommands::decline_copy(uint32_t member) {
+  MemberRecord& record = table_.state.slots[member];
+  record.is_copy_declined = table_.slots[member].failure_detector.get_diagnosis(record.disk_uuid).has_value();
+}
+
 Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& options) const {
+  if (!options.accept_data_loss) {
+    if (table_.is_being_copied(member)) ECVOL_RETURN_IF_ERROR(check_copy_unneeded(member, "--accept-data-loss"));
+    if (!is_working(member)) ECVOL_RETURN_IF_ERROR(table_.check_retention(member));
+  }
   if (!is_working(member)) {
     const Status status = table_.check_failure_budget(member);
     // Unlike that of a dead disk, the content of this one is at hand.
@@ -64,8 +86,15 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
   const bool is_new_disk = table_.slots[member].was_claimed_automatically ||
                            table_.validity.get_cursor(member) < table_.layout.get_row_count();
   // The command is repeated, or the controller has claimed the disk by itself.
-  if (is_new_disk && !record.is_offline && probe.superblock.ok() && table_.is_current_disk(record, *probe.superblock))
-    co_return co_await commit_change();
+  if (is_new_disk && !record.is_offline && probe.superblock.ok() && table_.is_current_disk(record, *probe.superblock)) {
+    if (!table_.has_session(member)) table_.state.move_slot(member, address);
+    ECVOL_CO_RETURN_IF_ERROR(co_await commit_change());
+    co_await wait_for_session(member);
+    if (table_.has_session(member)) co_return Status{};
+    co_return make_error(ErrorCode::kUnavailable,
+                         "disk {} is the new disk of member {} already, and does not connect: {}", address, member,
+                         table_.get_member(member).get_reason());
+  }
 
   ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));
   // The claim has a more exact message for a disk that is a member itself.
@@ -97,6 +126,7 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
 }
 
 Status DiskCommands::check_cancellation(uint32_t member, bool needs_confirmation) const {
+  if (needs_confirmation) ECVOL_RETURN_IF_ERROR(check_copy_unneeded(member, "--yes"));
   if (!needs_confirmation || is_working(member) ||
       table_.sessions.get_lost_members().get_count() < table_.layout.parity_count) {
     return {};
@@ -116,17 +146,21 @@ Task<Status> DiskCommands::cancel_replacement(uint32_t member, bool needs_confir
     context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
                         member, alternate->disk.address);
     table_.drop_alternate(member);
-    table_.slots[member].declined_copy_source = record.disk_uuid;
+    decline_copy(member);
   } else if (table_.is_being_copied(member)) {
     ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
     context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
                         member, table_.state.slots.back().address);
     copier_.cancel_copy();
-    table_.slots[member].declined_copy_source = record.disk_uuid;
+    decline_copy(member);
   } else if (record.is_rebuilding && !record.address.empty()) {
     // The rebuilt rows may be what keeps the set readable without a member that died a moment ago.
     co_await table_.confirm_sessions();
     ECVOL_CO_RETURN_IF_ERROR(table_.check_failure_budget(member));
+    if (needs_confirmation && !table_.check_retention(member).ok()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "disk {} has blocks that damaged rows need; give them up with --yes", record.address);
+    }
     if (!record.is_rebuilding)
       co_return make_error(ErrorCode::kFailedPrecondition, "the rebuild of member {} has finished", member);
     ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
@@ -211,7 +245,7 @@ Task<Status> DiskCommands::clear_errors(uint32_t member) {
   context_.emit_event(EventSeverity::kInfo, "errors_cleared", "member {} had {} media errors and {} checksum errors",
                       member, statistics.media_error_count.exchange(0), statistics.checksum_error_count.exchange(0));
   table_.slots[member].failure_detector = {};
-  table_.slots[member].declined_copy_source.reset();
+  table_.state.slots[member].is_copy_declined = false;
   co_return co_await commit_change();
 }
 

@@ -27,6 +27,8 @@ class DiskCommands {
   Status check_member_index(uint32_t member) const;
   bool is_working(uint32_t member) const;
   Status check_replacement(uint32_t member, const ReplaceOptions& options) const;
+  Status check_copy_unneeded(uint32_t member, std::string_view option) const;
+  void decline_copy(uint32_t member);
   Status check_cancellation(uint32_t member, bool needs_confirmation) const;
   Task<Status> restore_alternate(uint32_t member, std::string address);
   Task<Status> commit_change() { return table_.checkpointer.commit_checkpoint(context_.get_io_deadline()); }

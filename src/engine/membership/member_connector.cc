@@ -143,6 +143,8 @@ Task<std::vector<DiskProbe>> MemberConnector::probe_addresses(const Search& sear
 Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search& search) {
   std::set<std::string> addresses(known_addresses_.begin(), known_addresses_.end());
   for (const MemberRecord& record : table_.state.slots) addresses.insert(record.address);
+  for (const AlternateRecord& alternate : table_.state.alternates) addresses.insert(alternate.disk.address);
+  addresses.insert(table_.state.spare_addresses.begin(), table_.state.spare_addresses.end());
   known_addresses_.assign(addresses.begin(), addresses.end());
   addresses.erase("");
   addresses.erase(table_.state.slots[search.slot].address);
@@ -232,7 +234,12 @@ Task<Status> MemberConnector::reclaim_disk(const Search& search, bool is_stale) 
   const MemberRecord record = table_.state.slots[slot];
   const auto check_slot = [&]() -> Status {
     if (is_void(search)) return make_void_attempt_error(slot);
-    if (slot == table_.layout.get_incoming_slot() || table_.check_failure_budget(slot).ok()) return {};
+    if (slot == table_.layout.get_incoming_slot()) {
+      if (!table_.has_required_blocks(table_.state.copied_member, slot, table_.state.copied_member)) return {};
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "disk {} is not the copy, which has blocks that its source lacks", record.address);
+    }
+    if (table_.check_failure_budget(slot).ok()) return table_.check_retention(slot);
     return make_error(ErrorCode::kFailedPrecondition,
                       "disk {} is {}, and too many other members are lost to rebuild it", record.address,
                       is_stale ? "an older copy of the member" : "not the member");

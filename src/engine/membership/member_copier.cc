@@ -16,7 +16,8 @@ MemberCopier::MemberCopier(MemberTable& table)
 
 void MemberCopier::start_copy(uint32_t member, Uuid disk_uuid, std::string address) {
   ECVOL_CHECK(!table_.has_copy(), member, table_.state.copied_member);
-  table_.drop_alternate(member);
+  for (AlternateRecord& alternate : table_.state.alternates) alternate.is_replacement &= alternate.member != member;
+  table_.release_former_disk(member);
   table_.state.slots.emplace_back();
   table_.state.copied_member = member;
   sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
@@ -59,7 +60,9 @@ void MemberCopier::cancel_copy() {
 }
 
 BitMask MemberCopier::get_retiring_members() const {
-  const bool is_at_end = table_.has_copy() && validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count();
+  const bool is_at_end = table_.has_session(incoming_slot_) &&
+                         validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count() &&
+                         validity_.count_marks(incoming_slot_, RowMark::kRepairable) == 0;
   return is_at_end ? BitMask::make_single(table_.state.copied_member) : BitMask{};
 }
 
@@ -73,16 +76,16 @@ void MemberCopier::update_copy(bool may_switch) {
     table_.adopt_record(incoming_slot_, checkpointer_.request_checkpoint(Urgency::kNow));
   }
   const Member& target = table_.get_member(incoming_slot_);
-  if (table_.has_absence_expired(incoming_slot_, context_.timeouts.copy_target_timeout)) {
+  if (table_.has_absence_expired(incoming_slot_, context_.timeouts.copy_target_timeout) &&
+      !(sessions_.has_excess_loss() && table_.state.slots[member].is_out_of_sync) &&
+      !table_.has_required_blocks(member, incoming_slot_, member)) {
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
                         member, table_.state.slots[incoming_slot_].address, target.get_reason());
     cancel_copy();
     return;
   }
-  // The switch disconnects the member for one checkpoint, which k others have to confirm (R3).
-  const BitMask others = sessions_.get_connected_members() - BitMask::make_single(member);
-  if (!may_switch || table_.is_changing() || !table_.has_session(incoming_slot_) ||
-      others.get_count() < table_.layout.data_count) {
+  if (!may_switch || table_.is_changing() || !table_.has_session(incoming_slot_) || !sessions_.has_quorum() ||
+      !table_.can_switch()) {
     return;
   }
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.
@@ -105,8 +108,6 @@ void MemberCopier::update_copy(bool may_switch) {
   const std::string& address = table_.state.slots[member].address;
   if (is_complete) {
     context_.counters.completed_copies.add();
-    context_.emit_event(EventSeverity::kInfo, "copy_finished", "member {} is now {}; its previous disk can be removed",
-                        member, address);
   } else {
     context_.emit_event(EventSeverity::kInfo, "rebuild_started",
                         "the source of the copy is given up, and member {} is rebuilt onto {}", member, address);
@@ -123,7 +124,7 @@ void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   record.disk_uuid = copy.disk_uuid;
   record.address = copy.address;
   record.confirmed = copy.confirmed;
-  record.is_offline = false;
+  record.is_offline = record.is_copy_declined = false;
   MemberTable::SlotEntry& slot = table_.slots[member];
   if (has_lost_fragments) {
     record.has_lost_fragments = true;
@@ -138,46 +139,53 @@ void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   record.is_rebuilding |= validity_.get_cursor(member) < table_.layout.get_row_count();
   ECVOL_CHECK(record.is_out_of_sync || !record.is_rebuilding, member, validity_.get_cursor(member));
 
-  const uint64_t sequence = checkpointer_.request_switch_checkpoint();
+  const uint64_t sequence = table_.begin_switch(member, old_record);
   slot.latency = {};
   slot.absence_timer = table_.slots[incoming_slot_].absence_timer;
   slot.member.switch_to_copy(table_.get_member(incoming_slot_), sequence, get_time());
   if (record.is_out_of_sync) slot.member.record_out_of_sync(sequence);
   cancel_copy();
-  context_.scope.get_tasks().spawn(complete_switch(member, old_record, sequence));
+  start_confirmation(sequence);
 }
 
-// If another member fails during the switch to a copy, too few others may be left to commit checkpoint `sequence`, and
-// the member would count as a loss although both its disks work. Its old disk then gives the missing confirmation.
-Task<> MemberCopier::complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence) {
+void MemberCopier::start_confirmation(uint64_t sequence) {
+  const SwitchRecord& entry = table_.state.pending_switches.front();
+  context_.scope.get_tasks().spawn(complete_switch(entry, table_.state.slots[entry.member], sequence));
+}
+
+// The member has no session until checkpoint `sequence` is committed. If only k - 1 others are left, its two disks give
+// the missing confirmation together, which makes k disks of the old and k of the new membership (M15).
+Task<> MemberCopier::complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence) {
   const Duration delay = context_.timeouts.switch_confirmation_delay;
   const auto is_committed = [&] { return checkpointer_.is_committed(sequence); };
   const auto is_blocked = [&] { return sessions_.get_connected_members().get_count() + 1 == table_.layout.data_count; };
   // A member that hangs keeps its session for longer than a standby waits for a checkpoint.
   co_await context_.scope.wait_until(
       sessions_.changed, [&] { return is_committed() || is_blocked(); }, get_time() + delay);
-  while (!context_.scope.is_stopped() && !is_committed() &&
-         !(co_await confirm_switch(member, old_record, sequence)).ok()) {
+  while (!context_.scope.is_stopped() && !is_committed()) {
+    Status status = co_await confirm_switch(entry.outgoing_disk, sequence);
+    if (status.ok()) status = co_await confirm_switch(new_record, sequence);
+    if (status.ok()) co_return checkpointer_.record_switch_confirmation(entry.member, sequence);
     co_await context_.scope.sleep_for(delay);
   }
 }
 
-Task<Status> MemberCopier::confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence) {
+Task<Status> MemberCopier::confirm_switch(const MemberRecord& record, uint64_t sequence) {
   const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
     ECVOL_RETURN_IF_ERROR(superblock.status());
     ECVOL_RETURN_IF_ERROR(table_.check_term(*superblock));
-    if (table_.is_current_disk(old_record, *superblock)) return {};
-    return make_error(ErrorCode::kUnavailable, "disk {} is not the old disk of member {}", old_record.address, member);
+    if (table_.is_current_disk(record, *superblock)) return {};
+    return make_error(ErrorCode::kUnavailable, "disk {} is not a disk of the pending switch", record.address);
   };
   // The first check comes before the reservation, which would disturb the disk's owner.
-  const DiskProbe probe = co_await probe_disk(table_, old_record.address);
+  const DiskProbe probe = co_await probe_disk(table_, record.address);
   ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
   if (checkpointer_.is_committed(sequence)) co_return Status{};
   Result<ReservedDisk> reserved =
-      co_await reserve_checked_disk(table_.connector, old_record.address, context_.options.absence_timeout, check_disk);
+      co_await reserve_checked_disk(table_.connector, record.address, context_.options.absence_timeout, check_disk);
   if (!reserved.ok()) co_return reserved.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await reserved->disk.write_promise(reserved->superblock, context_.term));
-  co_return co_await checkpointer_.write_to_old_disk(member, sequence, reserved->disk, std::move(reserved->superblock));
+  co_return co_await checkpointer_.write_switch_checkpoint(sequence, reserved->disk, std::move(reserved->superblock));
 }
 
 }  // namespace ecvol

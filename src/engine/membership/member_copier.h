@@ -15,15 +15,16 @@ class MemberCopier {
   // Cancels the copy if its target is given up. Otherwise switches to the target if `may_switch`, and the copy is
   // complete or its source is given up. Without a copy, it resumes a replacement that waits as an alternate.
   void update_copy(bool may_switch);
-  // The source of a copy whose cursor is at the end. It should get no more journal fragments.
+  // The source of a copy that waits only for the journal. It should get no more journal fragments.
   BitMask get_retiring_members() const;
-  // Has the disk of `old_record` confirm checkpoint `sequence`, which replaces it, if too few other members do.
-  Task<> complete_switch(uint32_t member, MemberRecord old_record, uint64_t sequence);
+  // Has both disks of the pending switch confirm its checkpoint `sequence`, if too few other members do.
+  void start_confirmation(uint64_t sequence);
 
  private:
   void resume_copy();
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
-  Task<Status> confirm_switch(uint32_t member, const MemberRecord& old_record, uint64_t sequence);
+  Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence);
+  Task<Status> confirm_switch(const MemberRecord& record, uint64_t sequence);
 
   MemberTable& table_;
   Context& context_;

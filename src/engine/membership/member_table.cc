@@ -1,6 +1,11 @@
 #include "engine/membership/member_table.h"
 
 namespace ecvol {
+namespace {
+
+constexpr size_t kListedMarkCount = 1024;
+
+}  // namespace
 
 MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity& set_validity,
                          Checkpointer& set_checkpointer, JournalTracker& set_journals, DiskConnector& disk_connector,
@@ -22,7 +27,9 @@ MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity&
     const MemberRecord& record = state.slots[slot];
     Member& member = get_member(slot);
     const bool is_observed = takeover.observed_members.contains(slot);
-    member.assign_disk(!is_observed && record.confirmed == CheckpointId{} ? kFirstSequence : 0, get_time());
+    const bool is_switching = std::ranges::count(state.pending_switches, slot, &SwitchRecord::member) != 0;
+    const bool is_unused = !is_observed && record.confirmed == CheckpointId{};
+    member.assign_disk(is_switching || is_unused ? kFirstSequence : 0, get_time());
     member.restore_drive_identity({record.model, record.serial_number, record.drive_slot});
     if (!is_observed) member.presume_unreachable(get_time());
     if (record.is_out_of_sync) member.record_out_of_sync(kFirstSequence);
@@ -82,6 +89,38 @@ bool MemberTable::is_replaceable(uint32_t member) const {
          has_absence_expired(member, context.options.spare_timeout);
 }
 
+// A row without a damage mark has k other blocks, as long as at most p members are lost.
+bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, uint32_t kept_slot) const {
+  const auto is_required = [&](uint64_t row) {
+    return validity.is_block_valid(slot, row) &&
+           (!validity.is_block_valid(kept_slot, row) || validity.has_mark(member, RowMark::kLost, row));
+  };
+  for (const uint32_t marked_member : layout.get_all_members()) {
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
+      for (RowRange range{0, validity.get_cursor(slot)}; validity.count_marks(marked_member, mark) != 0;) {
+        const std::vector<uint64_t> rows = validity.list_marks(marked_member, mark, range, kListedMarkCount);
+        if (std::ranges::any_of(rows, is_required)) return true;
+        if (rows.size() < kListedMarkCount) break;
+        range.begin = rows.back() + 1;
+      }
+    }
+  }
+  return false;
+}
+
+Status MemberTable::check_retention(uint32_t member) const {
+  const uint32_t alternate_slot = layout.get_alternate_slot(member);
+  const bool is_slot_taken = state.find_alternate(member) != nullptr
+                                 ? has_required_blocks(member, alternate_slot, member)
+                                 : state.alternates.size() == kMaxAlternateCount;
+  if (!is_slot_taken || !has_required_blocks(member, member, alternate_slot)) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "disk {} has blocks that damaged rows need, and the set cannot keep another former disk for member {}; "
+      "bring it back, or give those blocks up with disk replace --accept-data-loss",
+      state.slots[member].address, member);
+}
+
 Task<Result<MemberTable::ChangeLock>> MemberTable::lock_changes() {
   if (!co_await context.scope.wait_until(sessions.changed, [this] { return !is_changing_; }, context.get_io_deadline()))
     co_return context.make_wait_error("another change of membership");
@@ -123,12 +162,9 @@ void MemberTable::record_out_of_sync(uint32_t slot) {
 
 void MemberTable::record_in_sync(uint32_t slot) {
   MemberRecord& record = state.slots[slot];
-  ECVOL_CHECK(validity.get_cursor(slot) == layout.get_row_count() && !record.has_lost_fragments, slot,
-              validity.get_cursor(slot), record.has_lost_fragments);
+  ECVOL_CHECK(validity.get_cursor(slot) == layout.get_row_count(), slot, validity.get_cursor(slot));
   record.is_out_of_sync = record.is_rebuilding = false;
-  if (const AlternateRecord* const alternate = state.find_alternate(slot);
-      alternate != nullptr && !alternate->is_replacement)
-    drop_alternate(slot);
+  release_former_disk(slot);
   get_member(slot).set_sync_state(SyncState::kInSync);
   publish_out_of_sync_members();
   checkpointer.request_checkpoint(Urgency::kNow);
@@ -155,10 +191,18 @@ void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address
   sessions.changed.notify_all();
 }
 
+// The disk that has served last is the likelier one to answer again.
+bool MemberTable::should_retain_disk(uint32_t member, uint32_t slot) const {
+  const uint32_t alternate_slot = layout.get_alternate_slot(member);
+  if (has_required_blocks(member, alternate_slot, slot)) return false;
+  return has_required_blocks(member, slot, alternate_slot) ||
+         2 * validity.count_current_rows(slot) > validity.count_current_rows(alternate_slot);
+}
+
 // The writes that the disk has not settled are repeated after the end of its session, and so become its dirty rows.
 void MemberTable::retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record) {
   const uint32_t alternate_slot = layout.get_alternate_slot(member);
-  if (validity.count_current_rows(slot) <= validity.count_current_rows(alternate_slot)) {
+  if (!should_retain_disk(member, slot)) {
     for (AlternateRecord& alternate : state.alternates) alternate.is_replacement &= alternate.member != member;
     return;
   }
@@ -176,6 +220,26 @@ void MemberTable::drop_alternate(uint32_t member) {
   validity.reset_slot(layout.get_alternate_slot(member), 0);
 }
 
+void MemberTable::release_former_disk(uint32_t member) {
+  const AlternateRecord* const alternate = state.find_alternate(member);
+  if (alternate != nullptr && !alternate->is_replacement && !state.slots[member].is_out_of_sync &&
+      !has_required_blocks(member, layout.get_alternate_slot(member), member)) {
+    drop_alternate(member);
+  }
+}
+
+uint64_t MemberTable::begin_switch(uint32_t member, const MemberRecord& outgoing_disk) {
+  ECVOL_CHECK(can_switch(), member);
+  state.pending_switches = {{member, outgoing_disk}};
+  return checkpointer.request_switch_checkpoint();
+}
+
+void MemberTable::end_committed_switch(const Checkpoint& committed) {
+  if (committed.pending_switches.empty() || state.pending_switches.empty()) return;
+  state.pending_switches.clear();
+  switch_end_sequence_ = checkpointer.request_checkpoint(Urgency::kNow);
+}
+
 uint64_t MemberTable::exchange_with_alternate(uint32_t member, const std::string& address) {
   AlternateRecord& alternate = *std::ranges::find(state.alternates, member, &AlternateRecord::member);
   MemberRecord& record = state.slots[member];
@@ -183,14 +247,13 @@ uint64_t MemberTable::exchange_with_alternate(uint32_t member, const std::string
   end_session(member, "the member's other disk has returned");
   std::swap(record, alternate.disk);
   alternate.is_replacement = !alternate.is_replacement;
-  if (alternate.disk.address == address) alternate.disk.address = record.address;
   state.move_slot(member, address);
+  const uint64_t sequence = begin_switch(member, alternate.disk);
   validity.exchange_disks(member, layout.get_alternate_slot(member));
   record.is_out_of_sync = record.has_lost_fragments = true;
   record.is_rebuilding = validity.get_cursor(member) < layout.get_row_count();
   record.is_offline = false;
   if (alternate.disk.address.empty()) drop_alternate(member);
-  const uint64_t sequence = checkpointer.request_switch_checkpoint();
   adopt_record(member, sequence);
   return sequence;
 }

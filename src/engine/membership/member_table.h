@@ -39,7 +39,6 @@ class MemberTable {
     std::vector<uint64_t> lost_fragment_heads;  // The record's has_lost_fragments ends when the tails pass these.
     bool was_claimed_automatically = false;
     FailureDetector failure_detector{};
-    std::optional<Uuid> declined_copy_source{};  // The operator has cancelled a copy of this disk.
   };
   // Held during a change of disks, which may take several round trips.
   using ChangeLock = std::unique_ptr<MemberTable, void (*)(MemberTable*)>;
@@ -71,6 +70,12 @@ class MemberTable {
   bool has_absence_expired(uint32_t slot, Duration timeout) const;
   // Whether another disk may take the member over without the operator.
   bool is_replaceable(uint32_t member) const;
+  // Whether the disk in `slot` has a block of a damaged row that the member lacks with the disk in `kept_slot` (M13).
+  bool has_required_blocks(uint32_t member, uint32_t slot, uint32_t kept_slot) const;
+  // Fails if a new disk for `member` would make the set forget a disk that has such a block.
+  Status check_retention(uint32_t member) const;
+  // One switch is pending at most, and it ends with the commit of a checkpoint that no longer records it (M15).
+  bool can_switch() const { return state.pending_switches.empty() && checkpointer.is_committed(switch_end_sequence_); }
 
   // Fails without a quorum, or after the I/O timeout.
   Task<Result<ChangeLock>> lock_changes();
@@ -84,11 +89,15 @@ class MemberTable {
   // Gives the slot a disk that holds none of its rows, or none if `address` is empty, which also releases its current
   // one.
   void assign_disk(uint32_t slot, Uuid disk_uuid, std::string address);
-  // Keeps the disk of `record`, whose marks are in `slot`, as the member's alternate, unless that has more current
-  // rows.
+  // Keeps the disk of `record`, whose marks are in `slot`, as the member's alternate, unless that is more useful.
   void retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record);
   // Does nothing if the member has no alternate.
   void drop_alternate(uint32_t member);
+  // Drops the former disk of a member that is in sync, unless it has required blocks.
+  void release_former_disk(uint32_t member);
+  // Returns the checkpoint that records the switch from `outgoing_disk`.
+  uint64_t begin_switch(uint32_t member, const MemberRecord& outgoing_disk);
+  void end_committed_switch(const Checkpoint& committed);
   // The alternate is at `address`. Returns the checkpoint that names it as the member.
   uint64_t exchange_with_alternate(uint32_t member, const std::string& address);
   // The slot's record and marks are those of a disk that it did not have, and checkpoint `sequence` names that disk.
@@ -111,7 +120,9 @@ class MemberTable {
 
  private:
   void publish_out_of_sync_members();
+  bool should_retain_disk(uint32_t member, uint32_t slot) const;
 
+  uint64_t switch_end_sequence_ = 0;
   bool is_changing_ = false;
 };
 

@@ -27,6 +27,7 @@ Membership::Membership(Context& context, Sessions& sessions, Validity& validity,
 void Membership::start() {
   TaskGroup& tasks = context_.scope.get_tasks();
   table_.activate_disks(committed_sequence_);
+  if (!table_.state.pending_switches.empty()) copier_.start_confirmation(checkpointer_.request_switch_checkpoint());
   tasks.spawn(checkpointer_.run({
       .build_checkpoint = [this] { return build_checkpoint(); },
       .on_confirmation = [this](uint32_t slot, CheckpointId id) { handle_confirmation(slot, id); },
@@ -108,7 +109,9 @@ void Membership::update_member(uint32_t member) {
     record.has_lost_fragments = false;
   }
   if (record.is_out_of_sync) {
-    if (table_.has_session(member) && is_in_service_ && !record.has_lost_fragments && validity_.try_finish_sync(member))
+    // With more than p members lost, the tails pass the lost fragments only after a member has returned to sync.
+    const bool awaits_tails = record.has_lost_fragments && !sessions_.has_excess_loss();
+    if (table_.has_session(member) && is_in_service_ && !awaits_tails && validity_.try_finish_sync(member))
       table_.record_in_sync(member);
   } else if (table_.can_record_absence() && is_absence_due(member)) {
     table_.record_out_of_sync(member);
@@ -216,6 +219,7 @@ void Membership::handle_confirmation(uint32_t slot, CheckpointId id) {
 void Membership::handle_commit(const Checkpoint& checkpoint) {
   committed_sequence_ = checkpoint.id.sequence;
   table_.state.lineage.committed_id = checkpoint.id;
+  table_.end_committed_switch(checkpoint);
   bool is_changed = table_.activate_disks(committed_sequence_);
   for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
     Member& member = table_.get_member(slot);
@@ -229,6 +233,15 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
   table_.journals.trim_journals(checkpoint.journals);
   const Checkpoint previous = std::exchange(committed_, checkpoint);
   publish_view();
+  if (!previous.pending_switches.empty() && checkpoint.pending_switches.empty()) {
+    const auto& [member, outgoing_disk] = previous.pending_switches.front();
+    if (!checkpoint.find_slot(outgoing_disk.disk_uuid) && !checkpoint.find_alternate_disk(outgoing_disk.disk_uuid) &&
+        !outgoing_disk.address.empty()) {
+      context_.emit_event(EventSeverity::kInfo, "copy_finished",
+                          "member {} is now {}; its previous disk can be removed", member,
+                          checkpoint.slots[member].address);
+    }
+  }
   for (const uint32_t member : layout_.get_all_members()) {
     if (!previous.slots[member].is_out_of_sync || checkpoint.slots[member].is_out_of_sync) continue;
     context_.counters.resynchronizations.add();
@@ -239,7 +252,10 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
 }
 
 std::shared_ptr<const MembershipView> Membership::make_view() const {
-  return std::make_shared<MembershipView>(table_.state, committed_, table_.slots, spares_.get_problems());
+  const auto view = std::make_shared<MembershipView>(table_.state, committed_, table_.slots, spares_.get_problems());
+  // The status shows a switch until its end is committed.
+  if (view->current.pending_switches.empty()) view->current.pending_switches = committed_.pending_switches;
+  return view;
 }
 
 void Membership::publish_view() {

@@ -44,6 +44,8 @@ Task<Result<SparePool::ReservedSpare>> SparePool::reserve_spare(std::string addr
   Result<Superblock> superblock = co_await disk->read_superblock();
   if (absl::IsNotFound(superblock.status())) superblock = co_await disk->claim_disk(table_.set_uuid, table_.layout);
   if (!superblock.ok()) co_return superblock.status();
+  // Tells other sets for how long to watch the disk.
+  superblock->checkpoint.lease_nanoseconds = context_.options.lease_duration.count();
   ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_superblock(*superblock));
   co_return ReservedSpare{*std::move(disk), *std::move(superblock)};
 }
@@ -144,14 +146,15 @@ Task<Status> SparePool::remove_spare(std::string address) {
 
 // The target of a copy takes the member over with its progress, whereas a spare would start from zero.
 bool SparePool::needs_spare(uint32_t member) const {
-  return !table_.is_being_copied(member) && table_.is_replaceable(member);
+  return !table_.is_being_copied(member) && table_.is_replaceable(member) && table_.check_retention(member).ok();
 }
 
 bool SparePool::needs_copy(uint32_t member) const {
   const MemberRecord& record = table_.state.slots[member];
   const MemberTable::SlotEntry& slot = table_.slots[member];
-  if (!slot.failure_detector.get_diagnosis(record.disk_uuid) || slot.declined_copy_source == record.disk_uuid ||
-      table_.has_copy() || table_.state.find_alternate(member) != nullptr || record.is_rebuilding ||
+  const AlternateRecord* const alternate = table_.state.find_alternate(member);
+  if (!slot.failure_detector.get_diagnosis(record.disk_uuid) || record.is_copy_declined || table_.has_copy() ||
+      (alternate != nullptr && (alternate->is_replacement || record.is_out_of_sync)) || record.is_rebuilding ||
       !table_.has_session(member) || table_.sessions.has_excess_loss()) {
     return false;
   }
@@ -164,6 +167,8 @@ Task<> SparePool::activate_spares() {
   std::vector<std::string>& addresses = table_.state.spare_addresses;
   const auto is_usable = [&](const std::string& address) { return !get_problems().contains(address); };
   while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
+    // A spare gets another address when a member is found at its own.
+    for (const std::string& address : addresses) watch_spare(address);
     for (const uint32_t member : table_.layout.get_all_members()) {
       if (!needs_spare(member) && !needs_copy(member)) continue;
       const auto usable = std::ranges::find_if(addresses, is_usable);

@@ -1,7 +1,6 @@
 #include "engine/takeover/assembly.h"
 
 #include <algorithm>
-#include <functional>
 
 namespace ecvol {
 namespace {
@@ -25,17 +24,21 @@ class Assembler {
     if (!exclude_diverged_disks()) return std::move(assembly_);
     exclude_originals();
     assembly_.is_on_other_drives = is_on_other_drives();
-    for (const uint32_t member : assembly_.newest->layout.get_all_members()) choose_disk(member);
+    for (const uint32_t member : assembly_.newest->layout.get_all_members()) {
+      if (const std::optional<size_t> index = choose_disk(member, assembly_.newest->checkpoint.slots[member]))
+        assembly_.disk_by_member.emplace(member, *index);
+    }
+    for (const SwitchRecord& entry : assembly_.newest->checkpoint.pending_switches)
+      assembly_.outgoing_index = choose_disk(entry.member, entry.outgoing_disk);
     return std::move(assembly_);
   }
 
  private:
   const Checkpoint& get_checkpoint(size_t index) const { return disks_[index].superblock->checkpoint; }
 
-  std::vector<size_t> list_disks_of_member(uint32_t member) const {
-    const Uuid disk_uuid = assembly_.newest->checkpoint.slots[member].disk_uuid;
+  std::vector<size_t> list_disks_of_member(const MemberRecord& record) const {
     std::vector<size_t> indexes = indexes_;
-    std::erase_if(indexes, [&](size_t index) { return disks_[index].superblock->disk_uuid != disk_uuid; });
+    std::erase_if(indexes, [&](size_t index) { return disks_[index].superblock->disk_uuid != record.disk_uuid; });
     return indexes;
   }
 
@@ -95,8 +98,8 @@ class Assembler {
   bool is_on_other_drives() const {
     uint32_t copied_count = 0;
     for (const uint32_t member : assembly_.newest->layout.get_all_members()) {
-      const std::vector<size_t> indexes = list_disks_of_member(member);
       const MemberRecord& record = assembly_.newest->checkpoint.slots[member];
+      const std::vector<size_t> indexes = list_disks_of_member(record);
       if (std::ranges::any_of(indexes, [&](size_t index) { return disks_[index].is_drive_of(record); })) return false;
       copied_count += std::ranges::any_of(indexes, [&](size_t index) { return is_other_drive(index, record); }) ? 1 : 0;
     }
@@ -108,10 +111,9 @@ class Assembler {
            disks_[first].superblock->promise_nonce == disks_[second].superblock->promise_nonce;
   }
 
-  void choose_disk(uint32_t member) {
-    const MemberRecord& record = assembly_.newest->checkpoint.slots[member];
+  std::optional<size_t> choose_disk(uint32_t member, const MemberRecord& record) {
     const auto is_copy = [&](size_t index) { return !assembly_.is_on_other_drives && is_other_drive(index, record); };
-    const std::vector<size_t> matching = list_disks_of_member(member);
+    const std::vector<size_t> matching = list_disks_of_member(record);
     // A disk that is older than what it once confirmed counts toward no quorum.
     std::vector<size_t> current = matching;
     std::erase_if(current, [&](size_t index) { return get_checkpoint(index).id < record.confirmed || is_copy(index); });
@@ -120,11 +122,11 @@ class Assembler {
           return index == current[0] || is_same_drive(index, current[0]);
         }))
       std::erase_if(current, std::not_fn(is_recorded));
-    if (!current.empty()) assembly_.disk_by_member.emplace(member, current.front());
     for (const size_t index : matching) {
       if (is_copy(index) || (matching.size() > 1 && (current.empty() || index != current.front())))
         assembly_.duplicates.push_back({member, disks_[index].address});
     }
+    return current.empty() ? std::nullopt : std::optional(current.front());
   }
 
   const std::vector<FoundDisk>& disks_;
@@ -134,6 +136,18 @@ class Assembler {
 };
 
 }  // namespace
+
+uint32_t Assembly::count_votes(const std::function<bool(size_t index)>& predicate) const {
+  const std::vector<SwitchRecord>& switches = newest->checkpoint.pending_switches;
+  return std::ranges::count_if(disk_by_member, [&](const auto& entry) {
+    const bool is_switching = !switches.empty() && switches.front().member == entry.first;
+    return predicate(entry.second) && (!is_switching || (outgoing_index && predicate(*outgoing_index)));
+  });
+}
+
+bool Assembly::has_quorum() const {
+  return newest != nullptr && count_votes([](size_t) { return true; }) >= newest->layout.data_count;
+}
 
 void KnownSet::record_commit(const Lineage& lineage) {
   const Lineage::Term term = lineage.get_committed_term();

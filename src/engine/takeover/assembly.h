@@ -1,6 +1,7 @@
 // Decides which of some disks are the current members of a set (M2).
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -44,8 +45,13 @@ struct KnownSet {
 };
 
 struct Assembly {
+  // The members whose disks satisfy `predicate`. During a switch, that applies to both disks of its member (M15).
+  uint32_t count_votes(const std::function<bool(size_t index)>& predicate) const;
+  bool has_quorum() const;
+
   const Superblock* newest = nullptr;
   std::map<uint32_t, size_t> disk_by_member;  // Indexes into the list of disks.
+  std::optional<size_t> outgoing_index;       // The disk that a pending switch replaces.
   std::vector<DuplicateDisk> duplicates;
   std::set<size_t> foreign_indexes;  // The disks of another copy of the set (M11).
   bool is_on_other_drives = false;   // The whole set was copied, so no member has its recorded serial number.

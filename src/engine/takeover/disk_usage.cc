@@ -13,7 +13,7 @@ constexpr Duration kMaxWatchDuration = 60s;
 constexpr int kReadCountPerLease = 5;
 
 // Whether the disk at `peer_address` shows a running controller that still counts on `superblock`'s disk. It does not
-// count on a disk that it has replaced, or on a copy of a member that it has written since.
+// count on a disk whose replacement is complete, or on a copy of a member that it has written since.
 Task<bool> is_listed_by_running_peer(DiskConnector& connector, std::string peer_address, const Superblock& superblock,
                                      Duration lease_duration) {
   Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, peer_address, lease_duration);
@@ -21,7 +21,9 @@ Task<bool> is_listed_by_running_peer(DiskConnector& connector, std::string peer_
   const Result<Superblock> peer = co_await disk->read_superblock();
   if (!peer.ok() || peer->set_uuid != superblock.set_uuid || peer->checkpoint.is_stopped) co_return false;
   const std::optional<uint32_t> slot = peer->checkpoint.find_slot(superblock.disk_uuid);
-  if (!slot || peer->checkpoint.slots[*slot].confirmed > superblock.checkpoint.id) co_return false;
+  const std::optional<AlternateRecord> alternate = peer->checkpoint.find_alternate_disk(superblock.disk_uuid);
+  if (!slot && !alternate) co_return false;
+  if ((slot ? peer->checkpoint.slots[*slot] : alternate->disk).confirmed > superblock.checkpoint.id) co_return false;
   co_return (co_await is_superblock_changing(*disk, lease_duration)).value_or(false);
 }
 

@@ -1,6 +1,7 @@
 #include "engine/takeover/reserved_disks.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "engine/metadata/state_log.h"
 #include "engine/session/timeouts.h"
@@ -38,12 +39,8 @@ Task<Result<std::vector<uint8_t>>> read_state_log(ReservedDisks::Disk& disk, con
 
 // A committed checkpoint, or a later one, is on all members but p.
 bool is_uncommitted(CheckpointId id, const Assembly& older, const std::vector<FoundDisk>& disks) {
-  const auto lacks_it = [&](const auto& entry) { return disks[entry.second].superblock->checkpoint.id < id; };
-  return std::ranges::count_if(older.disk_by_member, lacks_it) > older.newest->layout.parity_count;
-}
-
-bool has_quorum(const Assembly& assembly) {
-  return assembly.newest != nullptr && assembly.disk_by_member.size() >= assembly.newest->layout.data_count;
+  const auto lacks_it = [&](size_t index) { return disks[index].superblock->checkpoint.id < id; };
+  return older.count_votes(lacks_it) > older.newest->layout.parity_count;
 }
 
 }  // namespace
@@ -86,6 +83,8 @@ Task<> ReservedDisks::hold_disk(std::shared_ptr<State> state, size_t index, Disk
     state->reserved_disks.push_back(&disk);
   }
   state->changed.notify_all();
+  if (disk.reserved && disk.reserved->disk.may_hide_newer_superblock())
+    co_await state->changed.wait_until([&] { return state->is_stopped || state->term != 0; });
   for (bool is_first_write = true; disk.error.ok(); is_first_write = false) {
     co_await state->changed.wait_until([&] { return state->is_stopped || disk.promised_term != state->term; },
                                        get_time() + Timeouts(options).heartbeat_interval);
@@ -110,7 +109,7 @@ Status ReservedDisks::get_first_error() const {
   return error.ok() ? make_error(ErrorCode::kUnavailable, "too few of the reserved disks are current members") : error;
 }
 
-Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint() {
+Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint(std::set<std::string> accepted_losses) {
   co_await state_->changed.wait_until([&] {
     return std::ranges::all_of(state_->disks, [](const Disk& disk) { return disk.reserved || !disk.error.ok(); });
   });
@@ -119,7 +118,22 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint() {
     disks.push_back(
         {disk.address, disk.reserved ? &disk.reserved->superblock : nullptr, disk.observation.serial_number});
   const Assembly newest = assemble_set(disks);
-  if (!has_quorum(newest)) co_return get_first_error();
+  if (!newest.has_quorum()) co_return get_first_error();
+  const Checkpoint checkpoint = newest.newest->checkpoint;
+  const auto check_consent = [&](std::string_view problem, std::string_view consequence) {
+    const Status status =
+        make_error(ErrorCode::kFailedPrecondition, "checkpoint {}.{} {}; ecvol recover --accept-data-loss {}",
+                   checkpoint.id.term, checkpoint.id.sequence, problem, consequence);
+    return accepted_losses.contains(get_message(status)) ? Status{} : status;
+  };
+  // Any p + 1 members include one that has the last committed checkpoint.
+  const auto is_certain = [&](size_t index) {
+    return !state_->disks[index].reserved->disk.may_hide_newer_superblock();
+  };
+  if (newest.count_votes(is_certain) <= newest.newest->layout.parity_count) {
+    ECVOL_CO_RETURN_IF_ERROR(check_consent("may have a successor in superblock slots that are unreadable",
+                                           "continues from it, which may undo writes"));
+  }
 
   Status error;
   for (Assembly assembly = newest;;) {
@@ -128,7 +142,7 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint() {
     if (error.ok() || !absl::IsDataLoss(log.status())) error = log.status();
     const CheckpointId skipped_id = assembly.newest->checkpoint.id;
     assembly = assemble_set(disks, skipped_id);
-    if (!has_quorum(assembly) || !is_uncommitted(skipped_id, assembly, disks)) break;
+    if (!assembly.has_quorum() || !is_uncommitted(skipped_id, assembly, disks)) break;
   }
   if (!absl::IsDataLoss(error)) co_return error;
   Superblock superblock = *newest.newest;
@@ -136,7 +150,12 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint() {
     co_return make_error(ErrorCode::kDataLoss, "no reachable member has a readable copy of the bad-block list: {}",
                          get_message(error));
   }
-  // Without the dirty rows, every disk that may have some is rebuilt in full.
+  if (!checkpoint.alternates.empty() || std::ranges::any_of(checkpoint.slots, &MemberRecord::is_out_of_sync)) {
+    ECVOL_CO_RETURN_IF_ERROR(
+        check_consent("has no readable state log on the reachable members",
+                      "forgets the former disks, and rebuilds every member that is out of sync from its first row"));
+  }
+  superblock.checkpoint.alternates.clear();
   for (MemberRecord& record : superblock.checkpoint.slots) {
     if (record.is_out_of_sync) record.cursor = 0;
   }
@@ -161,15 +180,13 @@ Task<Result<std::vector<uint8_t>>> ReservedDisks::load_state_log(const Superbloc
 Task<Status> ReservedDisks::write_promises(const Assembly& assembly, uint64_t term) {
   state_->term = term;
   state_->changed.notify_all();
-  const auto has_promise = [&](const auto& entry) { return state_->disks[entry.second].promised_term == term; };
+  const auto has_promise = [&](size_t index) { return state_->disks[index].promised_term == term; };
+  const auto has_answered = [&](size_t index) { return has_promise(index) || !state_->disks[index].error.ok(); };
   co_await state_->changed.wait_until([&] {
-    return std::ranges::all_of(assembly.disk_by_member, [&](const auto& entry) {
-      return has_promise(entry) || !state_->disks[entry.second].error.ok();
-    });
+    return std::ranges::all_of(assembly.disk_by_member | std::views::values, has_answered) &&
+           (!assembly.outgoing_index || has_answered(*assembly.outgoing_index));
   });
-  const bool is_promised =
-      std::ranges::count_if(assembly.disk_by_member, has_promise) >= assembly.newest->layout.data_count;
-  co_return is_promised ? Status{} : get_first_error();
+  co_return assembly.count_votes(has_promise) >= assembly.newest->layout.data_count ? Status{} : get_first_error();
 }
 
 }  // namespace ecvol

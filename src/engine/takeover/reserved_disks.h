@@ -36,8 +36,9 @@ class ReservedDisks {
   ~ReservedDisks();
 
   const std::vector<Disk>& get_disks() const { return state_->disks; }
-  // Returns the newest checkpoint whose state log is readable, unless a newer one may be committed.
-  Task<Result<LoadedCheckpoint>> load_checkpoint();
+  // Returns the newest checkpoint whose state log is readable, unless a newer one may be committed. Fails with
+  // kFailedPrecondition if it can proceed only with a loss, unless that error's message is in `accepted_losses`.
+  Task<Result<LoadedCheckpoint>> load_checkpoint(std::set<std::string> accepted_losses);
   // Fails unless k members of `assembly` have the promise (M5).
   Task<Status> write_promises(const Assembly& assembly, uint64_t term);
   void stop_heartbeats();

@@ -59,6 +59,12 @@ Task<> Standby::stop() {
   return scope_.get_tasks().join();
 }
 
+bool Standby::try_accept_loss() {
+  if (!absl::IsFailedPrecondition(blocking_error_)) return false;
+  accepted_losses_.insert(get_message(blocking_error_));
+  return true;
+}
+
 FoundDisk Standby::find_disk(const std::string& address) {
   const Observation& observation = observer_.observe_address(address);
   return {address, observation.superblock ? &*observation.superblock : nullptr, observation.serial_number};
@@ -134,6 +140,15 @@ bool Standby::extend_trust(const DiskScan& scan) {
       };
       if (!record.address.empty() && (is_original || std::ranges::any_of(scan.disks, is_alias_of_record)))
         trusted_addresses_.insert(record.address);
+    }
+    // The members may have exchanged addresses with other disks of the set. Those delay no takeover that can do
+    // without.
+    if (is_original && !scan.assembly.has_quorum() && observer_.has_probed_all()) {
+      const Checkpoint& checkpoint = newest->checkpoint;
+      trusted_addresses_.insert(checkpoint.spare_addresses.begin(), checkpoint.spare_addresses.end());
+      for (const AlternateRecord& alternate : checkpoint.alternates) trusted_addresses_.insert(alternate.disk.address);
+      for (const SwitchRecord& entry : checkpoint.pending_switches)
+        trusted_addresses_.insert(entry.outgoing_disk.address);
     }
   }
   return trusted_addresses_.size() != initial_count;
@@ -306,9 +321,17 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
   const Superblock& newest = *scan.assembly.newest;
   const Activity activity = assess_activity(scan);
   const uint64_t term = newest.checkpoint.id.term;
+  if (blocked_id_ != newest.checkpoint.id) {
+    blocked_id_.reset();
+    blocking_error_ = {};
+  }
   if (!should_take_over(newest, activity)) {
     if (activity.live.get_count() < newest.layout.data_count) {
       if (activity.is_settled) report_missing_members(scan, activity);
+    } else if (!blocking_error_.ok()) {
+      // The superblocks change with the heartbeats of the failed attempts.
+      status_handler_(&newest, activity.live, Condition::kTakeoverFailed,
+                      "takeover failed: " + get_message(blocking_error_));
     } else if (activity.is_controller_running) {
       // A listed disk that has not answered yet may hold another set.
       if (KnownSet& known_set = standby_options_.known_set;
@@ -330,6 +353,15 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
     co_return std::nullopt;
   }
   if (check_for_older_copy(scan)) co_return std::nullopt;
+  if (!scan.assembly.has_quorum()) {
+    const SwitchRecord& entry = newest.checkpoint.pending_switches.front();
+    status_handler_(
+        &newest, activity.reachable, Condition::kTooFewMembers,
+        fmt::format("the switch of member {} to {} was interrupted, so its previous disk {} or one more member "
+                    "is needed. If neither will return, run ecvol adopt on the reachable members",
+                    entry.member, newest.checkpoint.slots[entry.member].address, entry.outgoing_disk.address));
+    co_return std::nullopt;
+  }
   Result<TakeoverResult> result = co_await take_over(scan, activity);
   if (result.ok()) co_return *std::move(result);
   status_handler_(nullptr, {},
@@ -355,7 +387,13 @@ std::vector<ReservedDisks::Disk> Standby::choose_disks(const DiskScan& scan, Bit
     preferred_disks.push_back({.address = disk.address, .observation = observation});
     has_newest |= disk.superblock->checkpoint.id == newest.checkpoint.id;
   }
-  if (has_newest && preferred_disks.size() >= newest.layout.data_count) return preferred_disks;
+  if (!blocked_id_ && has_newest &&
+      preferred_disks.size() >= newest.layout.data_count + newest.checkpoint.pending_switches.size())
+    return preferred_disks;
+  if (scan.assembly.outgoing_index) {
+    const std::string& address = scan.disks[*scan.assembly.outgoing_index].address;
+    all_disks.push_back({.address = address, .observation = observer_.observe_address(address)});
+  }
   slow_members = {};
   return all_disks;
 }
@@ -375,6 +413,8 @@ void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
       checkpoint.lineage.add_former_location(std::exchange(record.serial_number, ""), term);
   }
   for (const auto& [member, index] : assembly.disk_by_member) checkpoint.move_slot(member, disks[index].address);
+  if (assembly.outgoing_index)
+    checkpoint.pending_switches.front().outgoing_disk.address = disks[*assembly.outgoing_index].address;
   if (!has_moved) return;
   const auto is_untrusted = [&](const std::string& address) { return !trusted_addresses_.contains(address); };
   for (MemberRecord& record : checkpoint.slots) {
@@ -382,6 +422,9 @@ void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
   }
   for (AlternateRecord& alternate : checkpoint.alternates) {
     if (is_untrusted(alternate.disk.address)) alternate.disk.address.clear();
+  }
+  for (SwitchRecord& entry : checkpoint.pending_switches) {
+    if (is_untrusted(entry.outgoing_disk.address)) entry.outgoing_disk.address.clear();
   }
   std::erase_if(checkpoint.spare_addresses, is_untrusted);
 }
@@ -393,10 +436,14 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
                         .has_displaced_controller = activity.is_controller_running,
                         .addresses = {trusted_addresses_.begin(), trusted_addresses_.end()},
                         .duplicates = scan.assembly.duplicates};
+  const CheckpointId scanned_id = scan.assembly.newest->checkpoint.id;
   const bool has_moved = !is_at_recorded_address(*scan.assembly.newest);
   result.reservations = std::make_unique<ReservedDisks>(options_, connector_, scope_.get_tasks(),
                                                         choose_disks(scan, result.slow_members));
-  Result<ReservedDisks::LoadedCheckpoint> loaded = co_await result.reservations->load_checkpoint();
+  Result<ReservedDisks::LoadedCheckpoint> loaded = co_await result.reservations->load_checkpoint(accepted_losses_);
+  if (absl::IsFailedPrecondition(loaded.status()) || absl::IsDataLoss(loaded.status())) {
+    if (std::exchange(blocked_id_, scanned_id)) blocking_error_ = loaded.status();
+  }
   if (!loaded.ok()) co_return loaded.status();
   if (!standby_options_.known_set.is_ancestor_of(loaded->superblock.checkpoint))
     co_return make_error(ErrorCode::kUnavailable, "the reserved disks lack the last committed checkpoint");

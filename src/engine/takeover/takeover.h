@@ -62,6 +62,8 @@ class Standby {
   bool is_trusted(const std::string& address) const { return trusted_addresses_.contains(address); }
   // It follows the checkpoints of a running controller.
   const KnownSet& get_known_set() const { return standby_options_.known_set; }
+  // Returns false unless takeovers are failing because they need the operator's consent to a loss.
+  bool try_accept_loss();
 
  private:
   // The disks at the trusted addresses. One of another set counts as unreadable.
@@ -116,6 +118,10 @@ class Standby {
   std::set<std::string> trusted_addresses_;
   Status set_conflict_;  // It lasts, because the intended set's disks may be the ones that stop answering.
   std::optional<uint64_t> renewed_nonce_;
+  // The last takeover from this checkpoint has failed on unreadable metadata, so the next ones try every member.
+  std::optional<CheckpointId> blocked_id_;
+  Status blocking_error_;  // Of an attempt with every member.
+  std::set<std::string> accepted_losses_;
   std::optional<TimePoint> able_time_;  // Since when this standby reaches more than the running controller needs.
 };
 

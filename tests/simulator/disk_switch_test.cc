@@ -1,0 +1,205 @@
+// A member changes to its copy or its former disk with k disks of both memberships (M15), and no disk is forgotten
+// while a damaged row needs it (M13).
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+using testing::HasSubstr;
+
+bool has_member_disk(TestSet& set, uint32_t member, SimulatedDisk& disk) {
+  const MemberStatus status = set.get_status().members[member];
+  return status.address == set.get_cluster().get_address(disk) && status.state == MemberState::kInSync;
+}
+
+void wait_for_quarter(TestSet& set, uint32_t member, uint64_t quarter_count) {
+  set.wait_until([&](const SetStatus& status) {
+    const auto& rebuild = status.members[member].rebuild;
+    return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes * quarter_count / 4;
+  });
+}
+
+// The checkpoint of the switch of member 0 has reached only member 1, and the controller has crashed.
+class InterruptedSwitchTest : public testing::Test {
+ protected:
+  InterruptedSwitchTest() {
+    set_.get_disk(2).set_delay_function([](const OperationInfo&) { return Duration(15ms); });
+    set_.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+    const Uuid target_uuid = read_superblock(target_)->disk_uuid;
+    EXPECT_TRUE(set_.get_scheduler().run_until(
+        [&] { return read_superblock(set_.get_disk(1))->checkpoint.slots[0].disk_uuid == target_uuid; }, 5ms));
+    set_.run_for(1ms);
+    switch_status_ = set_.get_status();
+    set_.crash_controller();
+    for (SimulatedDisk* disk : {&source_, &set_.get_disk(2)}) {
+      disk->discard_pending_writes();
+      disk->power_off();
+      disk->set_delay_function(nullptr);
+      EXPECT_NE(read_superblock(*disk)->checkpoint.slots[0].disk_uuid, target_uuid);
+    }
+  }
+
+  TestSet set_{limit_rebuild_rate(make_cluster_options(2, 1), 200ms)};
+  Cluster& cluster_ = set_.get_cluster();
+  VolumeModel& volume_ = set_.create_full_volume();
+  SimulatedDisk& source_ = set_.get_disk(0);
+  SimulatedDisk& target_ = set_.replace_member(0);
+  SetStatus switch_status_;
+};
+
+TEST_F(InterruptedSwitchTest, CopyIsNotReportedAsFinished) {
+  EXPECT_EQ(switch_status_.state, SetState::kRebuilding);
+  EXPECT_EQ(switch_status_.members[0].incoming_address, cluster_.get_address(target_));
+  EXPECT_EQ(set_.get_scheduler().get_counters()["event.copy_finished"], 0);
+}
+
+// The source and member 2 are k disks of the old membership, on which another controller may serve.
+TEST_F(InterruptedSwitchTest, TakeoverNeedsBothDisksOfTheMember) {
+  set_.select_node(cluster_.start_controller({cluster_.get_address(set_.get_disk(1))}));
+  set_.run_for(1s);
+  ASSERT_EQ(set_.get_status().state, SetState::kUnavailable);
+  EXPECT_THAT(set_.get_status().reason, HasSubstr("its previous disk " + cluster_.get_address(source_)));
+  source_.power_on();
+  set_.wait_for_state(SetState::kDegraded);
+  EXPECT_EQ(set_.get_scheduler().get_counters()["event.copy_finished"], 1);
+  set_.fill_volume(volume_);
+  source_.power_off();
+  set_.restart_controller();
+  set_.get_disk(2).power_on();
+  set_.verify_set();
+}
+
+TEST_F(InterruptedSwitchTest, AdoptionStartsTheSetWithoutThePreviousDisk) {
+  const std::vector addresses = {cluster_.get_address(target_), cluster_.get_address(set_.get_disk(1))};
+  set_.require_ok(set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses)).status());
+  set_.select_node(cluster_.start_controller(addresses));
+  set_.wait_for_state(SetState::kDegraded);
+  set_.verify_volumes();
+}
+
+TEST(DiskSwitchTest, CopyBecomesTheMemberWhilePOthersAreDead) {
+  TestSet set(6, 2);
+  set.create_full_volume();
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  SimulatedDisk& source = set.get_disk(0);
+  set.start_load();
+  SimulatedDisk& target = set.replace_member(0);
+  set.run_for(3s);
+  ASSERT_TRUE(has_member_disk(set, 0, target)) << describe_status(set.get_status());
+  source.power_off();
+  set.run_for(100ms);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.restart_controller();
+  set.verify_volumes();
+}
+
+TEST(DiskSwitchTest, CopyBecomesTheMemberUnderLoadBesideSlowMembers) {
+  TestSet set(3, 2);
+  set.create_full_volume();
+  for (const uint32_t member : {1, 2}) {
+    set.get_disk(member).set_delay_function(
+        [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 3ms : 0ms; });
+  }
+  set.start_load(8, 500us);
+  SimulatedDisk& target = set.replace_member(0);
+  wait_for_quarter(set, 0, 3);
+  set.run_for(1s);
+  EXPECT_TRUE(has_member_disk(set, 0, target)) << describe_status(set.get_status());
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.set_delay_function(nullptr);
+  set.verify_set();
+}
+
+class ReplacedDiskTest : public testing::Test {
+ protected:
+  Controller& get_controller() { return set_.get_controller(); }
+
+  // A block of the volume's first rows that `member` stores.
+  std::pair<uint64_t, Home> find_block(uint32_t member) {
+    uint64_t block = 0;
+    while (set_.find_home(volume_, block).member_index != member) ++block;
+    return {block, set_.find_home(volume_, block)};
+  }
+
+  TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
+  Cluster& cluster_ = set_.get_cluster();
+  VolumeModel& volume_ = set_.create_full_volume();
+  SimulatedDisk& original_ = set_.get_disk(0);
+};
+
+TEST_F(ReplacedDiskTest, FormerDiskReturnsWhilePOthersAreDead) {
+  set_.remove_member(0);
+  set_.replace_member(0);
+  wait_for_quarter(set_, 0, 1);
+  set_.remove_member(1);
+  set_.get_disk(2).power_off();
+  set_.wait_for_state(SetState::kUnavailable);
+  // Its record holds the tail until member 2 is recorded as absent.
+  set_.start_request(volume_, {RequestType::kWrite, find_block(3).first * kBlockSize, kBlockSize});
+  set_.run_for(5ms);
+  original_.power_on();
+  set_.run_for(3s);
+  ASSERT_TRUE(is_serving(set_.get_status())) << describe_status(set_.get_status());
+  set_.fill_volume(volume_);
+  set_.wait_until_destaged();
+  set_.verify_volumes();
+}
+
+TEST_F(ReplacedDiskTest, SecondReplacementKeepsTheFirstInPlaceOfTheDeadOriginal) {
+  set_.remove_member(0);
+  SimulatedDisk& first = set_.replace_member(0);
+  wait_for_quarter(set_, 0, 3);
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  const uint64_t checkpoint_bytes = set_.get_status().members[0].rebuild->checkpoint_bytes;
+  set_.replace_member(0);
+  set_.require_ok(set_.call(get_controller().cancel_replacement(0)));
+  set_.run_for(2s);
+  ASSERT_EQ(set_.get_status().members[0].address, cluster_.get_address(first));
+  EXPECT_GE(set_.get_status().members[0].rebuild->checkpoint_bytes, checkpoint_bytes);
+}
+
+TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {
+  set_.remove_member(0);
+  SimulatedDisk& replacement = set_.replace_member(0);
+  wait_for_quarter(set_, 0, 1);
+  SimulatedDisk& absent_disk = cluster_.get_disk(cluster_.add_disk());
+  absent_disk.power_off();
+  cluster_.swap_addresses(replacement, absent_disk);
+  replacement.reset_connections();
+  set_.run_for(200ms);
+  set_.require_ok(set_.call(get_controller().replace_disk(0, cluster_.get_address(replacement), {})));
+  EXPECT_TRUE(set_.get_status().members[0].is_reachable);
+  EXPECT_GT(set_.get_status().members[0].rebuild->checkpoint_bytes, 0);
+}
+
+TEST_F(ReplacedDiskTest, WaitingReplacementIsNeitherRetiredNorOverwritten) {
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  original_.power_on();
+  set_.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
+  SimulatedDisk& second_original = set_.get_disk(1);
+  set_.remove_member(1);
+  const std::string address = cluster_.get_address(set_.replace_member(1));
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  wait_for_quarter(set_, 1, 0);
+  second_original.power_on();
+  set_.wait_until([&](const SetStatus& status) { return status.members[1].incoming_address == address; });
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+
+  EXPECT_EQ(set_.get_scheduler().run_task(examine_disk(cluster_.get_connector(), address))->role, DiskRole::kAlternate);
+  FormatOptions options = cluster_.get_options().format;
+  options.data_count = 2;
+  options.parity_count = 1;
+  options.force = true;
+  const Result<FormatReport> report = set_.get_scheduler().run_task(
+      format_set(cluster_.get_connector(), {address, cluster_.add_disk(), cluster_.add_disk()}, options, nullptr));
+  EXPECT_THAT(get_message(report.status()), HasSubstr("in use"));
+  EXPECT_THAT(get_message(set_.call(get_controller().add_spare(address, true))), HasSubstr("in use"));
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

@@ -1,0 +1,78 @@
+// Spares are recognized by other sets, exchange addresses with members, and respect the operator's cancellations.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+SimulatedDisk& add_spare(TestSet& set) {
+  const std::string address = set.get_cluster().add_disk();
+  set.require_ok(set.call(set.get_controller().add_spare(address)));
+  return set.get_cluster().get_disk(address);
+}
+
+void make_member_failing(TestSet& set, uint32_t member) {
+  const uint64_t first_block = set.get_cluster().get_layout().stripe_area_offset / kBlockSize;
+  while (set.get_status().members[member].failure_symptom.empty()) {
+    for (uint64_t row = 0; row < set.get_status().scrub.total_bytes / kBlockSize; ++row)
+      set.get_disk(member).get_media().set_media_error(first_block + row);
+    set.verify_volumes();
+    set.run_for(200ms);
+  }
+}
+
+TEST(SpareUseTest, FormatRefusesTheSpareOfASetWithALongLease) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.engine.lease_duration = 20s;
+  TestSet set(options);
+  Cluster& cluster = set.get_cluster();
+  const std::vector addresses = {cluster.get_address(add_spare(set)), cluster.add_disk(), cluster.add_disk()};
+  options.format.force = true;
+  const Result<FormatReport> report =
+      set.get_scheduler().run_task(format_set(cluster.get_connector(), addresses, options.format, nullptr));
+  EXPECT_THAT(get_message(report.status()), testing::HasSubstr("in use"));
+}
+
+TEST(SpareUseTest, MembersThatExchangeAddressesWithSparesKeepTheirRows) {
+  for (const uint32_t moved_count : {1, 3}) {
+    TestSet set(3, 2);
+    Cluster& cluster = set.get_cluster();
+    set.create_full_volume();
+    const std::vector<std::string> addresses = set.get_member_addresses();
+    std::vector<SimulatedDisk*> spares(moved_count);
+    for (SimulatedDisk*& spare : spares) spare = &add_spare(set);
+    set.crash_controller();
+    for (uint32_t member = 0; member < moved_count; ++member)
+      cluster.swap_addresses(set.get_disk(member), *spares[member]);
+    set.select_node(cluster.start_controller(addresses));
+    set.run_for(2s);
+    const SetStatus status = set.get_status();
+    ASSERT_EQ(status.state, SetState::kHealthy) << describe_status(status);
+    EXPECT_EQ(status.counters.at("replacements"), 0);
+    EXPECT_THAT(status.spare_addresses, testing::UnorderedElementsAreArray(addresses.data(), moved_count));
+    for (const SpareStatus& spare : status.spares) EXPECT_TRUE(spare.is_usable) << spare.reason;
+    set.verify_volumes();
+  }
+}
+
+TEST(SpareUseTest, OnlyTheCancelledCopyOfAFailingMemberStaysCancelled) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 5s));
+  set.create_full_volume();
+  set.require_ok(set.call(set.get_controller().replace_disk(1, set.get_cluster().add_disk(), {})));
+  set.require_ok(set.call(set.get_controller().cancel_replacement(1)));
+  make_member_failing(set, 1);
+  for (int count = 0; count < 2; ++count) add_spare(set);
+  set.run_for(1s);
+  ASSERT_NE(set.get_status().members[1].incoming_address, "");
+
+  set.require_ok(set.call(set.get_controller().cancel_replacement(1)));
+  set.restart_controller();
+  set.run_for(2s);
+  EXPECT_NE(set.get_status().members[1].failure_symptom, "");
+  EXPECT_EQ(set.get_status().spare_addresses.size(), 1);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
