@@ -26,14 +26,17 @@ class LoopSet(Cluster):
         for index, name in enumerate(self.names):
             file_path = name.with_suffix(".img")
             self.create_backing_file(file_path)
-            result = run_program("/sbin/losetup", "--find", "--show", "--sector-size", (512, 4096)[index % 2],
-                                 file_path, expected_status=None)
-            if result.returncode != 0:
-                pytest.skip(f"loop devices are unavailable: {result.stderr}")
-            name.symlink_to(result.stdout.strip())
-            # Detaching an open device takes effect at its last close, so none outlives the test process.
-            self.descriptors.append(os.open(name, os.O_RDONLY))
-            run_program("/sbin/losetup", "--detach", result.stdout.strip())
+            self.attach_device(name, file_path, (512, 4096)[index % 2])
+
+    def attach_device(self, name, file_path, sector_size):
+        result = run_program("/sbin/losetup", "--find", "--show", "--sector-size", sector_size, file_path,
+                             expected_status=None)
+        if result.returncode != 0:
+            pytest.skip(f"loop devices are unavailable: {result.stderr}")
+        name.symlink_to(result.stdout.strip())
+        # Detaching an open device takes effect at its last close, so none outlives the test process.
+        self.descriptors.append(os.open(name, os.O_RDONLY))
+        run_program("/sbin/losetup", "--detach", result.stdout.strip())
 
     def start_controller(self, names):
         index, address = len(self.processes), f"127.0.0.1:{find_free_port()}"

@@ -2,6 +2,7 @@
 
 #include "drivers/block_device/block_device_connection.h"
 #include "drivers/block_device/drive.h"
+#include "drivers/block_device/drive_identity.h"
 
 namespace ecvol {
 namespace {
@@ -35,6 +36,20 @@ Task<Result<std::unique_ptr<DiskConnection>>> BlockDeviceConnector::open_connect
   const Result<uint64_t> generation = co_await acquire_generation(**device, options, deadline);
   if (!generation.ok()) co_return generation.status();
   co_return create_block_device_connection(drive, *std::move(device), *generation, options);
+}
+
+bool BlockDeviceConnector::may_be_other_path(const std::string& first, const std::string& second) {
+  const Result<dev_t> first_number = get_device_number(first);
+  const Result<dev_t> second_number = get_device_number(second);
+  if (!first_number.ok() || !second_number.ok() || *first_number == *second_number) return false;
+  const std::string first_serial = read_drive_identity(*first_number).serial_number;
+  const std::string second_serial = read_drive_identity(*second_number).serial_number;
+  return first_serial.empty() || second_serial.empty() || first_serial == second_serial;
+}
+
+Task<bool> BlockDeviceConnector::is_path_held(std::string address, Duration timeout) {
+  const Result<dev_t> number = get_device_number(address);
+  co_return number.ok() && co_await get_drive(*number)->is_held(std::move(address), get_time() + timeout);
 }
 
 std::shared_ptr<Drive> BlockDeviceConnector::get_drive(dev_t number) {

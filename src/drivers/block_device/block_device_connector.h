@@ -21,6 +21,8 @@ class BlockDeviceConnector final : public DiskConnector {
  public:
   BlockDeviceConnector();
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
+  bool may_be_other_path(const std::string& first, const std::string& second) override;
+  Task<bool> is_path_held(std::string address, Duration timeout) override;
 
  private:
   Task<Result<std::unique_ptr<DiskConnection>>> open_connection(std::string path, DiskConnectOptions options);

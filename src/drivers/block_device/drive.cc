@@ -54,6 +54,10 @@ Task<Result<std::shared_ptr<OpenDevice>>> Drive::get_device(std::string path, Di
   }
 }
 
+Task<bool> Drive::is_held(std::string path, TimePoint deadline) {
+  co_return absl::IsPermissionDenied((co_await open_device(std::move(path), /*is_writable=*/true, deadline)).status());
+}
+
 Task<Result<std::shared_ptr<OpenDevice>>> Drive::open_device(std::string path, bool is_writable, TimePoint deadline) {
   Result<SocketPair> sockets = create_socket_pair();
   if (!sockets.ok()) co_return sockets.status();

@@ -15,6 +15,13 @@ Result<HostPort> parse_nbd_disk_address(std::string address);
 class SystemDiskConnector final : public DiskConnector {
  public:
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
+  bool may_be_other_path(const std::string& first, const std::string& second) override {
+    return first.starts_with('/') && second.starts_with('/') &&
+           block_device_connector_.may_be_other_path(first, second);
+  }
+  Task<bool> is_path_held(std::string address, Duration timeout) override {
+    return block_device_connector_.is_path_held(std::move(address), timeout);
+  }
 
  private:
   BlockDeviceConnector block_device_connector_;

@@ -112,6 +112,10 @@ class DiskConnector {
   // they are from another process, that process holds it, even after its exit.
   virtual Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address,
                                                                      DiskConnectOptions options) = 0;
+  // Whether the addresses are different local devices that may belong to one drive. It does not access them.
+  virtual bool may_be_other_path(const std::string& /*first*/, const std::string& /*second*/) { return false; }
+  // Whether this or another process holds the local device, as each does until the drive has completed its requests.
+  virtual Task<bool> is_path_held(std::string /*address*/, Duration /*timeout*/) { co_return false; }
 };
 
 }  // namespace ecvol

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "engine/checkpoint/previous_path.h"
 #include "engine/membership/disk_claim.h"
 
 namespace ecvol {
@@ -35,6 +36,7 @@ MemberConnector::MemberConnector(MemberTable& table, std::vector<std::string> ad
       context_(table.context),
       sessions_(table.sessions),
       known_addresses_(std::move(addresses)),
+      last_sessions_(table.slots.size()),
       eviction_end_times_(table.slots.size()) {}
 
 void MemberConnector::start() {
@@ -286,6 +288,11 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
       co_await reserve_checked_disk(table_.connector, address, context_.options.absence_timeout, check_identity);
   if (!reserved.ok()) co_return reserved.status();
   auto& [disk, superblock] = *reserved;
+  // The checkpoint with the address of the last session may not have reached the disk.
+  Session& last_session = last_sessions_[slot];
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_previous_path(
+      table_.connector, *reserved, last_session.disk_uuid == superblock.disk_uuid ? last_session.address : "",
+      context_.options.absence_timeout));
   if (disk.get_size() < table_.layout.get_required_disk_size()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {}; the set needs {}", address,
                          format_size_with_bytes(disk.get_size()),
@@ -308,8 +315,8 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
   table_.get_member(slot).start_session(disk.get_drive_identity());
   const BitMask other_local_slots = sessions_.local_slots.load() - BitMask::make_single(slot);
   sessions_.local_slots = disk.is_local() ? other_local_slots | BitMask::make_single(slot) : other_local_slots;
-  const SessionId session_id = sessions_.start_session(
-      slot, {.reservation_key = disk.get_reservation_key(), .address = address, .disk_uuid = superblock.disk_uuid});
+  last_session = {.reservation_key = disk.get_reservation_key(), .address = address, .disk_uuid = superblock.disk_uuid};
+  const SessionId session_id = sessions_.start_session(slot, last_session);
   disk.share_activity(sessions_.get_activity(slot), context_.timeouts.stuck_request_timeout);
   TaskGroup closing;
   closing.spawn(close_after_session(search, session_id, disk));

@@ -59,6 +59,7 @@ class MemberConnector {
   Context& context_;
   Sessions& sessions_;
   std::vector<std::string> known_addresses_;
+  std::vector<Session> last_sessions_;         // By slot.
   std::vector<TimePoint> eviction_end_times_;  // By slot.
   Notifier probe_ended_;                       // It wakes no other thread.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "engine/checkpoint/previous_path.h"
 #include "engine/metadata/state_log.h"
 #include "engine/session/timeouts.h"
 
@@ -74,7 +75,9 @@ Task<> ReservedDisks::hold_disk(std::shared_ptr<State> state, size_t index, Disk
   };
   Result<ReservedDisk> reserved =
       co_await reserve_checked_disk(connector, disk.address, options.absence_timeout, check_identity);
-  disk.error = reserved.status();
+  disk.error = reserved.ok() ? co_await check_previous_path(connector, *reserved, {}, options.absence_timeout)
+                             : reserved.status();
+  if (!disk.error.ok()) reserved = disk.error;
   if (reserved.ok()) {
     const bool is_unchanged = reserved->superblock.write_count == observed.write_count;
     disk.change_time = is_unchanged ? disk.observation.change_time : get_time();

@@ -1,0 +1,34 @@
+#include "engine/checkpoint/previous_path.h"
+
+namespace ecvol {
+namespace {
+
+Task<bool> holds_another_disk(DiskConnector& connector, std::string address, Uuid disk_uuid, Duration timeout) {
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, std::move(address), timeout);
+  if (!disk.ok()) co_return false;
+  const Result<Superblock> superblock = co_await disk->read_superblock();
+  co_return superblock.ok() ? superblock->disk_uuid != disk_uuid : absl::IsNotFound(superblock.status());
+}
+
+}  // namespace
+
+Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& disk, std::string previous_address,
+                                 Duration timeout) {
+  const Superblock& superblock = disk.superblock;
+  const std::string& address = disk.disk.get_address();
+  if (const std::optional<uint32_t> slot = superblock.checkpoint.find_slot(superblock.disk_uuid);
+      slot && previous_address.empty()) {
+    previous_address = superblock.checkpoint.slots[*slot].address;
+  }
+  if (!connector.may_be_other_path(previous_address, address) ||
+      co_await holds_another_disk(connector, previous_address, superblock.disk_uuid, timeout) ||
+      !co_await connector.is_path_held(previous_address, timeout)) {
+    co_return Status{};
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "disk {} may still receive writes through its previous path {}; end the process that holds "
+                       "that path, or remove the path from the kernel",
+                       address, previous_address);
+}
+
+}  // namespace ecvol

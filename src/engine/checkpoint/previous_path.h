@@ -1,0 +1,13 @@
+// A reservation of a local drive covers one device node, but a drive may have several (L4).
+#pragma once
+
+#include "engine/checkpoint/disk_handle.h"
+
+namespace ecvol {
+
+// Fails while writes that were sent to `disk` through `previous_address` may still execute. An empty address means
+// the one that the disk's own checkpoint records.
+Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& disk, std::string previous_address,
+                                 Duration timeout);
+
+}  // namespace ecvol

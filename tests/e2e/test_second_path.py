@@ -1,0 +1,48 @@
+"""Drives with two device nodes, like dual-port drives without multipathing."""
+
+import os
+
+import pytest
+
+from harness import check_logs, run_ecvol, verify_pattern, wait_until, write_pattern
+from loop_set import LoopSet
+
+
+@pytest.fixture
+def loop_set(work_directory):
+    """A stopped 4+2 set that has run on the first paths."""
+    devices = LoopSet(work_directory)
+    try:
+        devices.attach_devices()
+        run_ecvol("format", "--data", 4, "--parity", 2, "--force", *devices.names[:6])
+        devices.start_controller(devices.names[:6])
+        devices.wait_for_state("healthy")
+        write_pattern(devices.create_volume("volume", "32MiB"), 1)
+        devices.stop_controller()
+        yield devices
+    finally:
+        devices.delete_nodes()
+    check_logs(work_directory.glob("*.log"))
+
+
+def is_waiting_for_previous_path(loop_set):
+    member = loop_set.get_status()["members"][0]
+    assert not member["is_reachable"]
+    return "previous path" in member["reason"]
+
+
+def test_member_uses_no_second_path_while_the_first_may_hold_writes(loop_set):
+    second_path = loop_set.directory / "second_path"
+    loop_set.attach_device(second_path, loop_set.names[0].with_suffix(".img"), 512)
+    # The helper of a controller that has ended holds a path like this, until the drive has completed its writes.
+    descriptor = os.open(loop_set.names[0], os.O_RDONLY | os.O_EXCL)
+    try:
+        loop_set.start_controller([second_path, *loop_set.names[1:6]])
+        wait_until(lambda: loop_set.get_status()["state"] in ("healthy", "degraded"), "the takeover")
+        write_pattern(f"{loop_set.uri}/volume", 2)
+        loop_set.run_admin("disk", "online", 0, second_path, expected_status=None)
+        wait_until(lambda: is_waiting_for_previous_path(loop_set), "an attempt on the second path")
+    finally:
+        os.close(descriptor)
+    loop_set.wait_for_state("healthy")
+    verify_pattern(f"{loop_set.uri}/volume", 2)
