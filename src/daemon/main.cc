@@ -7,6 +7,7 @@
 #include "admin/disk_arguments.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_limit.h"
+#include "nbd/tls.h"
 
 namespace ecvol {
 namespace {
@@ -60,6 +61,8 @@ int run_program(int argument_count, char** arguments) {
   for (std::string& address : source.disks) address = resolve_disk_address(address);
   Result<Configuration> configuration = load_configuration(source);
   if (!configuration.ok()) return report_error(configuration.status(), kExitUsage);
+  if (const Status status = nbd::load_tls_credentials(configuration->nbd.tls).status(); !status.ok())
+    return report_error(status, kExitUsage);
   if (is_printing) {
     fmt::print("{}", format_configuration(*configuration));
     return 0;

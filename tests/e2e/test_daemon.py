@@ -36,7 +36,7 @@ def test_every_configuration_key_is_documented():
     (["--set", "engine.max_dirty_bytes=lots"], 2, "lots"),
     (["--config", "missing.toml"], 2, "missing.toml"),
     (["--set", "hook.program=missing-hook"], 2, "missing-hook"),
-    (["--set", "tls.psk_file=missing.psk"], 1, "missing.psk"),
+    (["--set", "tls.psk_file=missing.psk"], 2, "missing.psk"),
     (["--set", "listen=0.0.0.0:0"], 1, "--allow-remote"),
     (["127.0.0.1:1"], 2, "invalid disk '127.0.0.1:1'"),
     (["--set", "listen=nonsense"], 2, "nonsense"),
