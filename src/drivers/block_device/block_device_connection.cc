@@ -239,6 +239,7 @@ void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind 
   } else {
     job.cursor.advance(length, [](Bytes, uint64_t) {});
   }
+  if (request.prevents_merging) return queue_->send_to_helper(slot);
   queue_->start_command(slot);
 }
 

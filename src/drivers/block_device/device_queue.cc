@@ -12,14 +12,17 @@ namespace ecvol {
 namespace {
 
 struct SlotGroup {
+  size_t depth;  // The number of commands at once, unless they stall.
   size_t slot_count;
   uint64_t buffer_size;
 };
 
 // By SlotKind. Commands beyond the tags of a device, of which a loop device has 128, would all go to the helper. The
 // kernel zeroes one range of a device at a time. A drive has about two connections for each CPU, each with these 1.25
-// MiB of buffers.
-constexpr std::array<SlotGroup, 4> kSlotGroups{{{64, kBlockSize}, {8, DeviceQueue::kMaxTransferSize}, {8, 0}, {1, 0}}};
+// MiB of buffers. The further slots are touched only while commands stall, as the reads of some bad sectors do.
+constexpr std::array<SlotGroup, 4> kSlotGroups{
+    {{64, 256, kBlockSize}, {8, 64, DeviceQueue::kMaxTransferSize}, {8, 8, 0}, {1, 1, 0}}};
+constexpr Duration kStallTimeout = 100ms;
 
 static_assert(kSlotGroups[0].slot_count * kBlockSize % DeviceQueue::kMaxTransferSize == 0,
               "No buffer spans two chunks");
@@ -84,7 +87,7 @@ DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevic
       buffer_offset += kSlotGroups[kind].buffer_size;
     }
   }
-  for (CommandSlot& slot : slots_) release_slot(slot);
+  for (CommandSlot& slot : slots_) pools_[static_cast<size_t>(slot.kind_)].free_slots.push_back(&slot);
 }
 
 DeviceQueue::~DeviceQueue() {
@@ -119,12 +122,30 @@ bool DeviceQueue::try_add_command() {
   return true;
 }
 
+bool DeviceQueue::has_free_slot(SlotKind kind) {
+  SlotPool& pool = pools_[static_cast<size_t>(kind)];
+  const size_t depth = kSlotGroups[static_cast<size_t>(kind)].depth;
+  if (pool.free_slots.empty()) return false;
+  if (pool.used_count == 0 ||
+      (pool.used_count == pool.max_used_count && loop_.get_time() >= pool.full_time + kStallTimeout)) {
+    pool.max_used_count = pool.used_count + depth;
+  }
+  return pool.used_count < pool.max_used_count;
+}
+
 DeviceQueue::CommandSlot* DeviceQueue::acquire_slot(SlotKind kind) {
   if (!try_add_command()) return nullptr;
-  std::vector<CommandSlot*>& free_slots = free_slots_[static_cast<size_t>(kind)];
-  CommandSlot* const slot = free_slots.back();
-  free_slots.pop_back();
+  SlotPool& pool = pools_[static_cast<size_t>(kind)];
+  CommandSlot* const slot = pool.free_slots.back();
+  pool.free_slots.pop_back();
+  if (++pool.used_count == pool.max_used_count) pool.full_time = loop_.get_time();
   return slot;
+}
+
+void DeviceQueue::release_slot(CommandSlot& slot) {
+  SlotPool& pool = pools_[static_cast<size_t>(slot.kind_)];
+  --pool.used_count;
+  pool.free_slots.push_back(&slot);
 }
 
 void DeviceQueue::start_command(CommandSlot& slot) {

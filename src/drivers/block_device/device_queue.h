@@ -56,7 +56,8 @@ class DeviceQueue final : private DescriptorWatcher {
 
   const OpenDevice& get_device() const { return *device_; }
   size_t get_slot_count() const { return slots_.size(); }
-  bool has_free_slot(SlotKind kind) const { return !free_slots_[static_cast<size_t>(kind)].empty(); }
+  // Admits further commands of `kind` if all its running ones have stalled.
+  bool has_free_slot(SlotKind kind);
   // Needs a free slot. Returns null if the reservation was replaced; otherwise the caller must call start_command().
   CommandSlot* acquire_slot(SlotKind kind);
   // Allows one more start_command() with a slot whose command has finished, unless the reservation is lost.
@@ -65,13 +66,20 @@ class DeviceQueue final : private DescriptorWatcher {
   // Like start_command(), but the command is in no batch, so the kernel cannot merge it with the batch's others.
   void send_to_helper(CommandSlot& slot);
   // The slot's command must have finished.
-  void release_slot(CommandSlot& slot) { free_slots_[static_cast<size_t>(slot.kind_)].push_back(&slot); }
+  void release_slot(CommandSlot& slot);
 
  private:
   // kMaxTransferSize bytes of the shared memory. It is registered with the ring once it is used often.
   struct Chunk {
     uint64_t use_count = 0;
     std::optional<uint16_t> buffer_index;
+  };
+
+  struct SlotPool {
+    std::vector<CommandSlot*> free_slots;  // The most recently used one last.
+    size_t used_count = 0;
+    size_t max_used_count = 0;
+    TimePoint full_time;  // When `used_count` last reached `max_used_count`.
   };
 
   DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
@@ -96,8 +104,8 @@ class DeviceQueue final : private DescriptorWatcher {
   Listener* listener_ = nullptr;  // Null once the queue is closed.
   std::vector<Chunk> chunks_;
   std::vector<CommandSlot> slots_;
-  std::array<std::vector<CommandSlot*>, 4> free_slots_;  // By SlotKind, the most recently used one last.
-  std::deque<CommandSlot*> unsent_slots_;                // They wait for space in the socket.
+  std::array<SlotPool, 4> pools_;          // By SlotKind.
+  std::deque<CommandSlot*> unsent_slots_;  // They wait for space in the socket.
   size_t command_count_ = 0;
   size_t helper_command_count_ = 0;  // Included in `command_count_`, and including `unsent_slots_`.
   bool is_handling_events_ = false;

@@ -42,6 +42,7 @@ struct DiskRequest {
 
   DiskOperation operation = DiskOperation::kRead;
   bool force_unit_access = false;  // For kWrite and kWriteZeroes.
+  bool prevents_merging = false;   // The request must not hang or fail because an adjacent one does.
   uint64_t offset = 0;             // Offset, length, and each buffer's address and size are multiples of kBlockSize.
   uint64_t length = 0;
   std::span<const iovec> buffers;    // For kRead and kWrite: `length` bytes in at most 1024 buffers.

@@ -103,7 +103,7 @@ Task<> Channels::connect_channel(uint32_t slot, Session session) {
   }
 }
 
-void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion) {
+void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion, bool is_repeated) {
   Channel& channel = channels_[slot];
   follow_session(slot);
   scope_entry_.add_user();
@@ -117,7 +117,8 @@ void Channels::submit(uint32_t slot, SessionId session_id, MemberIo io, Completi
   request.owner = this;
   request.slot = slot;
   request.session_id = session_id;
-  request.is_sent = request.is_refused = request.is_hung = request.is_repeated = false;
+  request.is_sent = request.is_refused = request.is_hung = false;
+  request.is_repeated = is_repeated;
   request.io = std::move(io);
   request.completion = std::move(completion);
   if (session_id == kNoSession || session_id != channel.session_id) {
@@ -198,6 +199,7 @@ void Channels::send_request(Request& request) {
   request.is_sent = true;
   request.operation = request.io.operation;
   request.force_unit_access = request.io.force_unit_access;
+  request.prevents_merging = request.is_repeated;
   request.offset = request.io.offset;
   request.length = request.io.length;
   DiskConnection& connection = *channels_[request.slot].connection;
@@ -345,8 +347,7 @@ void Channels::repeat_read(Request& request) {
   request.is_hung = true;
   Channel& channel = channels_[request.slot];
   channel.hung_reads.splice(channel.hung_reads.begin(), channel.requests, request.position);
-  submit(request.slot, request.session_id, std::move(next_io), std::move(request.completion));
-  channel.requests.back().is_repeated = true;
+  submit(request.slot, request.session_id, std::move(next_io), std::move(request.completion), /*is_repeated=*/true);
 }
 
 // The request keeps its buffers until the connection completes it.

@@ -63,7 +63,7 @@ class Channels {
   Task<> run();
 
   // `completion` is never called inside submit(). The request fails if `session_id` has ended.
-  void submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion);
+  void submit(uint32_t slot, SessionId session_id, MemberIo io, Completion completion, bool is_repeated = false);
   // The same, on the connections and the executor of `sender`. `completion` is called on this executor.
   void submit_through(Channels& sender, uint32_t slot, SessionId session_id, MemberIo io, Completion completion);
   Task<Status> execute(uint32_t slot, SessionId session_id, MemberIo io);

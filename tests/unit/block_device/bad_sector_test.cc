@@ -39,7 +39,7 @@ class BadSectorTest : public testing::Test {
     device_path_.pop_back();
   }
   // Submits the reads of `block_count` blocks together.
-  std::vector<ErrorCode> read_blocks(uint64_t block_count) { return TestLoop().run_task(submit_reads(block_count)); }
+  std::vector<ErrorCode> read_blocks(uint64_t block_count) { return loop_.run_task(submit_reads(block_count)); }
 
   void SetUp() override {
     if (!LoopDisk::is_supported() || access("/dev/fuse", W_OK) != 0)
@@ -59,6 +59,7 @@ class BadSectorTest : public testing::Test {
     for (uint64_t index = 0; index < block_count; ++index)
       connection->submit(reads.emplace_back(DiskOperation::kRead, index * kBlockSize, kBlockSize));
     std::vector<ErrorCode> codes;
+    codes.reserve(block_count);
     for (TestRequest& read : reads) codes.push_back(co_await read.wait_for_code());
     co_return codes;
   }
@@ -67,6 +68,7 @@ class BadSectorTest : public testing::Test {
   std::optional<Process> server_;
   std::string device_path_;
   BlockDeviceConnector connector_;
+  TestLoop loop_;  // A failed connection holds the device until the loop has received its other commands.
 };
 
 // The block layer merges adjacent reads that are submitted together.

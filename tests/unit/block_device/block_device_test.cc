@@ -28,6 +28,9 @@ using Connection = std::unique_ptr<DiskConnection>;
 
 constexpr uint64_t kDeviceSize = 16 * kMiB;
 constexpr Duration kHoldDuration = 200ms;
+// Of /sys/block/DEVICE/stat.
+constexpr int kInFlightField = 9;
+constexpr int kFlushCountField = 16;
 
 // Submits more writes than a connection has slots, and zeroings and flushes, which block a thread.
 std::deque<TestRequest> submit_mixed_requests(DiskConnection& connection) {
@@ -75,10 +78,10 @@ class BlockDeviceTest : public testing::TestWithParam<uint32_t> {
       if (code == expected_code || get_time() >= deadline) co_return code;
     }
   }
-  uint64_t get_flush_count() const {
+  uint64_t read_statistic(int field_number) const {
     std::ifstream statistics("/sys/block" / std::filesystem::read_symlink(path).filename() / "stat");
     uint64_t value = 0;
-    for (int field_index = 0; field_index < 16; ++field_index) statistics >> value;
+    for (int field_index = 0; field_index < field_number; ++field_index) statistics >> value;
     return value;
   }
 
@@ -124,11 +127,11 @@ ECVOL_COROUTINE_TEST_P(BlockDeviceTest, FlushAndForceUnitAccessReachTheDevice) {
   const Connection connection = co_await test.connect_disk(kReserve);
   for (const auto& [operation, length] :
        {std::pair{kWrite, kBlockSize}, {kWriteZeroes, kBlockSize}, {kWriteZeroes, 8 * kMiB}, {kFlush, 0}}) {
-    const uint64_t initial_count = test.get_flush_count();
+    const uint64_t initial_count = test.read_statistic(kFlushCountField);
     TestRequest request(operation, 0, length);
     request.force_unit_access = operation != kFlush;
     EXPECT_EQ(co_await request.execute_on(*connection), kOk);
-    EXPECT_GT(test.get_flush_count(), initial_count) << "length=" << length;
+    EXPECT_GT(test.read_statistic(kFlushCountField), initial_count) << "length=" << length;
   }
 }
 
@@ -214,6 +217,21 @@ ECVOL_COROUTINE_TEST_P(BlockDeviceTest, HungDriveDelaysNoRequestOfAnotherDrive) 
   EXPECT_EQ(test.disk->set_hung(false), Status());
   for (TestRequest& request : held_requests) EXPECT_EQ(co_await request.wait_for_code(), kOk);
   for (TestRequest& request : requests) co_await request.wait_for_code();
+}
+
+// Each read of a sector that times out holds a slot for 30 s.
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, StalledCommandsKeepNoRequestFromTheDevice) {
+  constexpr uint64_t kQueueDepth = 8;
+  const Connection connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(test.disk->set_hung(true), Status());
+  std::deque<TestRequest> writes;
+  for (uint64_t index = 0; index <= kQueueDepth; ++index) {
+    connection->submit(writes.emplace_back(kWrite, index * kMiB, 2 * kBlockSize, 1));
+    if (index + 1 >= kQueueDepth) EXPECT_EQ(co_await writes.back().wait_for_code(kHoldDuration), kDeadlineExceeded);
+  }
+  EXPECT_TRUE(wait_until([&] { return test.read_statistic(kInFlightField) == writes.size(); }));
+  EXPECT_EQ(test.disk->set_hung(false), Status());
+  for (TestRequest& write : writes) EXPECT_EQ(co_await write.wait_for_code(), kOk);
 }
 
 ECVOL_COROUTINE_TEST_P(BlockDeviceTest, TransfersBeyondTheTagsOfTheDeviceCarryTheirData) {
