@@ -1,5 +1,6 @@
 """A client resumes after the server has lost power, which ends its connections without a packet."""
 
+import re
 from contextlib import ExitStack
 from urllib.parse import urlsplit
 
@@ -49,3 +50,25 @@ def test_qemu_resumes_after_the_server_has_lost_an_acknowledged_request(namespac
         cluster.run_in_namespace(BIN_DIRECTORY / "ecvol", "cluster", "restart", cluster.directory, "controller0")
         assert client.wait_for_result()
         assert client.is_successful("read -P 2 0 4k")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TCP's retransmission interval grows to 120 s")
+def test_unacknowledged_request_is_retransmitted_within_5_seconds(namespace_cluster, work_directory):
+    """Only a retransmission makes a server that has restarted reset the connection."""
+    cluster = namespace_cluster
+    cluster.create_volume("db", "8MiB")
+    cluster.run_in_namespace("sysctl", f"--load={REPOSITORY}/packaging/60-ecvol-client.conf")
+    client = QemuClient(get_block_device(run_json(cluster, "volume", "show", "db")), work_directory / "qemu.txt",
+                        cluster.prefix)
+    port = urlsplit(cluster.uri).port
+    try:
+        cluster.run_in_namespace("nft", "add table inet outage; add chain inet outage input { type filter hook input "
+                                 f"priority 0; }}; add rule inet outage input tcp dport {port} drop")
+        client.send_command("write -P 2 0 4k")
+        statistics = wait_until(lambda: re.search(r"rto:(\d+) backoff:([6-9])", cluster.run_in_namespace(
+            "ss", "--tcp", "--info", "dport", port).stdout), "six retransmissions")
+    except AssertionError as error:
+        pytest.fail(f"the set-up failed: {error}")
+    finally:
+        client.process.kill()
+    assert int(statistics[1]) <= 5000

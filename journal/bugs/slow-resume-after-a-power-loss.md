@@ -1,0 +1,16 @@
+# A guest that wrote during a power loss resumes long after the controller's return
+
+**Open.** It loses no data.
+
+**Found by** an independent tester (a model) of the clients and connectors.
+
+**Symptom.** After an outage of 60 or 110 s, a guest with an unacknowledged write resumed 45 to 49 s after the controller's return, or 19 to 23 s behind
+HAProxy. The guide promised about 5 s, which holds only for a guest without such a write.
+
+**Cause**, from reading. Linux sends no keepalive while data is unacknowledged. Only a retransmission gets the reset, and their interval doubles up to 120 s.
+
+**Options, none of them built.** HAProxy's `tcp-ut` also ends a connection whose window stays closed, which is how admission delays a client, so it would
+disconnect rate-limited guests. `net.ipv4.tcp_rto_max_ms` needs Linux 6.15, and Debian 12 has 6.1. A restarted controller could reset the
+connections that it had, but it would have to store their addresses, and QEMU's own interval between attempts grows to 16 s.
+
+**Test.** `test_unacknowledged_request_is_retransmitted_within_5_seconds` in `tests/e2e/test_power_loss.py` is an expected failure.
