@@ -93,5 +93,19 @@ TEST_F(UnreadableMetadataTest, TakeoverWaitsForTheNewestSuperblockSlots) {
   set_.verify_set();
 }
 
+TEST_F(UnreadableMetadataTest, HungBlockBehindASuperblockCostsNoMember) {
+  for (const uint32_t member : {0, 1}) set_.remove_member(member);
+  set_.get_disk(2).add_read_fault((kBackupSuperblockOffset + kSuperblockSlotSize) / kBlockSize - 1, 1,
+                                  {.kind = ReadFault::Kind::kTimeout});
+  for (const bool is_local : {false, true}) {
+    set_.crash_controller();
+    set_.get_disk(2).set_local(is_local);
+    set_.start_controller();
+    set_.run_for(2s);
+    ASSERT_EQ(set_.get_status().state, SetState::kDegraded) << describe_status(set_.get_status());
+    set_.verify_volumes();
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

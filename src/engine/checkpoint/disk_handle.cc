@@ -43,7 +43,7 @@ Task<Result<DiskHandle>> DiskHandle::open(DiskConnector& connector, std::string 
   }
   Result<std::unique_ptr<DiskConnection>> connection = co_await connector.connect_disk(address, options);
   if (!connection.ok()) co_return add_disk_address(connection.status(), address);
-  co_return DiskHandle(*std::move(connection), std::move(address), options);
+  co_return DiskHandle(connector, *std::move(connection), std::move(address), options);
 }
 
 Task<Result<DiskHandle>> DiskHandle::open_read_only(DiskConnector& connector, std::string address, Duration timeout) {
@@ -82,6 +82,7 @@ Task<Status> DiskHandle::execute_requests(DiskOperation operation, uint64_t offs
     while (!is_complete() && is_request_queued(start_time))
       co_await request.completed.wait_until(is_complete, get_time() + options_.timeout / kTimeoutSliceCount);
     if (!is_complete()) {
+      has_timed_out_ = true;
       close();
       co_await request.completed.wait_until(is_complete);
       co_return make_error(ErrorCode::kUnavailable, "disk {}: no answer in {} s", address_,
@@ -114,23 +115,37 @@ Task<Status> DiskHandle::write_zeroes(uint64_t offset, uint64_t length) {
   return execute_requests(DiskOperation::kWriteZeroes, offset, length, nullptr);
 }
 
-Task<Result<uint64_t>> DiskHandle::read_slots(uint64_t offset, MutableBytes slots) {
-  if (offset + slots.size() > get_size()) {
-    std::ranges::fill(slots, 0);
-    co_return 0;
+// No write heals a block behind the slot's content, so a read of it that hangs would keep the disk out for ever.
+Task<Result<uint64_t>> DiskHandle::read_slot(uint64_t offset, MutableBytes slot) {
+  std::ranges::fill(slot, 0);
+  if (offset + slot.size() > get_size()) co_return 0;
+  // A longer read starts at the header again, because the slot may have been written meanwhile.
+  for (uint64_t length = 0, required_length = kBlockSize; length < required_length;) {
+    length = required_length;
+    const Status status = co_await read_bytes(offset, slot.first(length));
+    if (absl::IsDataLoss(status)) {
+      std::ranges::fill(slot, 0);
+      co_return 1;
+    }
+    ECVOL_CO_RETURN_IF_ERROR(status);
+    required_length = get_used_slot_size(slot);
   }
-  Status status = co_await read_bytes(offset, slots);
-  if (status.ok()) co_return 0;
-  if (!absl::IsDataLoss(status)) co_return status;
-  // An unreadable block invalidates at most its own slot. The other slots then prove what they hold, and no more.
-  uint64_t unreadable_count = 0;
-  for (uint64_t start = 0; start < slots.size(); start += kBlockSize) {
-    const MutableBytes block = slots.subspan(start, kBlockSize);
-    status = co_await read_bytes(offset + start, block);
-    if (status.ok()) continue;
+  co_return 0;
+}
+
+Task<Result<uint64_t>> DiskHandle::read_slots(uint64_t offset, MutableBytes slots) {
+  if (!skips_slot_padding_ && offset + slots.size() <= get_size()) {
+    const Status status = co_await read_bytes(offset, slots);
+    if (status.ok()) co_return 0;
     if (!absl::IsDataLoss(status)) co_return status;
-    std::ranges::fill(block, 0);
-    ++unreadable_count;
+  }
+  std::vector<Task<Result<uint64_t>>> reads;
+  for (uint64_t start = 0; start < slots.size(); start += kSuperblockSlotSize)
+    reads.push_back(read_slot(offset + start, slots.subspan(start, kSuperblockSlotSize)));
+  uint64_t unreadable_count = 0;
+  for (const Result<uint64_t>& count : co_await run_all(std::move(reads))) {
+    ECVOL_CO_RETURN_IF_ERROR(count.status());
+    unreadable_count += *count;
   }
   co_return unreadable_count;
 }
@@ -143,6 +158,14 @@ Task<Result<Superblock>> DiskHandle::read_superblock() {
   reads.push_back(read_slots(0, primary));
   reads.push_back(read_slots(kBackupSuperblockOffset, backup));
   const std::vector<Result<uint64_t>> unreadable_counts = co_await run_all(std::move(reads));
+  // The disk has answered for one pair, so a block of the other one may hang.
+  if (unreadable_counts[0].ok() != unreadable_counts[1].ok() && has_timed_out_ && !skips_slot_padding_) {
+    Result<DiskHandle> reopened = co_await open(*connector_, address_, options_);
+    if (!reopened.ok()) co_return reopened.status();
+    *this = *std::move(reopened);
+    skips_slot_padding_ = true;
+    co_return co_await read_superblock();
+  }
   for (const Result<uint64_t>& count : unreadable_counts) ECVOL_CO_RETURN_IF_ERROR(count.status());
   Result<Superblock> superblock = decode_superblock_copies(primary, backup);
   if (superblock.ok() && may_be_of_nested_disk(*superblock, primary)) {

@@ -78,17 +78,22 @@ class DiskHandle {
   Task<Result<Superblock>> claim_disk(Uuid set_uuid, Layout layout);
 
  private:
-  DiskHandle(std::unique_ptr<DiskConnection> connection, std::string address, DiskConnectOptions options)
-      : connection_(std::move(connection)), address_(std::move(address)), options_(options) {}
+  DiskHandle(DiskConnector& connector, std::unique_ptr<DiskConnection> connection, std::string address, DiskConnectOptions options)
+      : connector_(&connector), connection_(std::move(connection)), address_(std::move(address)), options_(options) {}
   Task<Status> execute_requests(DiskOperation operation, uint64_t offset, uint64_t length, uint8_t* data);
-  // Returns the number of unreadable blocks, which are zeros in `slots`.
+  // Both return the number of unreadable slots, which are zeros in the buffer.
+  Task<Result<uint64_t>> read_slot(uint64_t offset, MutableBytes slot);
   Task<Result<uint64_t>> read_slots(uint64_t offset, MutableBytes slots);
   bool is_request_queued(TimePoint start_time) const;
   Task<Status> store_superblock(const Superblock& superblock);
   // The same as erase_signatures(), except for the blocks at the ascending `kept_offsets`.
   Task<Status> erase_signatures_except(std::vector<uint64_t> kept_offsets);
 
+  DiskConnector* connector_;
   std::unique_ptr<DiskConnection> connection_;
+  // A local drive that holds a read cannot be opened again. Otherwise one request for a pair of slots is cheaper.
+  bool skips_slot_padding_ = connection_->is_local();
+  bool has_timed_out_ = false;
   std::string address_;
   DiskConnectOptions options_;
   MetadataErrors superblock_errors_;

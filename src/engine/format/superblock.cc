@@ -206,6 +206,13 @@ AlignedBuffer encode_backup_superblock(Superblock superblock) {
   return encode_superblock(superblock);
 }
 
+uint64_t get_used_slot_size(Bytes slot) {
+  SlotHeader header;
+  std::memcpy(&header, slot.data(), sizeof(header));
+  const uint64_t size = round_up(sizeof(header) + header.body_length, kBlockSize);
+  return header.magic == kMagic && size <= kSuperblockSlotSize ? size : kBlockSize;
+}
+
 Result<Superblock> decode_superblock_slots(Bytes bytes) {
   return select_newer_slot(decode_slot(bytes.first(kSuperblockSlotSize)),
                            decode_slot(bytes.subspan(kSuperblockSlotSize, kSuperblockSlotSize)));

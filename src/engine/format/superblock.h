@@ -210,6 +210,8 @@ struct Superblock {
 AlignedBuffer encode_superblock(const Superblock& superblock);
 // The same for a slot at kBackupSuperblockOffset.
 AlignedBuffer encode_backup_superblock(Superblock superblock);
+// The whole blocks of `slot` that its header declares as used. That is one if it has no header.
+uint64_t get_used_slot_size(Bytes slot);
 // Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
 // kUnimplemented if either has an unknown format version or feature flag.
 Result<Superblock> decode_superblock_slots(Bytes bytes);
