@@ -78,7 +78,8 @@ class DiskHandle {
   Task<Result<Superblock>> claim_disk(Uuid set_uuid, Layout layout);
 
  private:
-  DiskHandle(DiskConnector& connector, std::unique_ptr<DiskConnection> connection, std::string address, DiskConnectOptions options)
+  DiskHandle(DiskConnector& connector, std::unique_ptr<DiskConnection> connection, std::string address,
+             DiskConnectOptions options)
       : connector_(&connector), connection_(std::move(connection)), address_(std::move(address)), options_(options) {}
   Task<Status> execute_requests(DiskOperation operation, uint64_t offset, uint64_t length, uint8_t* data);
   // Both return the number of unreadable slots, which are zeros in the buffer.
