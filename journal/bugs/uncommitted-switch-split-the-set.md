@@ -16,6 +16,8 @@ commit or a takeover only with both its disks (M15). The status shows the copy, 
 A commit by the old membership alone was considered for the checkpoints of the switch. A controller that took over during the switch could then commit beside one that
 had read the later checkpoint from other disks, so both disks confirm.
 
+The first version of that status took the copy's cursor from a field that is not kept current, and two of 3,000 fresh seeds saw it move back to 0.
+
 **Cost.** A takeover after a crash in those two checkpoints needs the old disk if p others are dead. `ecvol adopt` starts the set without it.
 
-**Tests.** `InterruptedSwitchTest.*`. `RebuildTest.ScrubStartsDuringTheSwitchToACopy` asserted `healthy` during the switch, and now asserts `rebuilding` with the member in sync.
+**Tests.** `InterruptedSwitchTest.*` and `DiskSwitchTest.ProgressOfACopyStaysCompleteDuringItsSwitch`. `RebuildTest.ScrubStartsDuringTheSwitchToACopy` asserted `healthy` during the switch, and now asserts `rebuilding` with the member in sync.

@@ -80,6 +80,19 @@ TEST_F(InterruptedSwitchTest, AdoptionStartsTheSetWithoutThePreviousDisk) {
   set_.verify_volumes();
 }
 
+TEST(DiskSwitchTest, ProgressOfACopyStaysCompleteDuringItsSwitch) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 200ms));
+  set.create_full_volume();
+  set.remove_member(0);
+  set.replace_member(0);
+  set.wait_for_state(SetState::kHealthy);
+  set.replace_member(0);
+  set.set_delay_function([](const OperationInfo& operation) { return operation.is_write() ? 5ms : 0ms; });
+  set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+  const RebuildStatus rebuild = set.get_status().members[0].rebuild.value();
+  EXPECT_EQ(rebuild.checkpoint_bytes, rebuild.total_bytes);
+}
+
 TEST(DiskSwitchTest, CopyBecomesTheMemberWhilePOthersAreDead) {
   TestSet set(6, 2);
   set.create_full_volume();

@@ -47,7 +47,7 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
     if (entry.member != index || record.is_out_of_sync || !member.incoming_address.empty()) continue;
     member.incoming_address = std::exchange(member.address, entry.outgoing_disk.address);
     member.incoming_disk_uuid = std::exchange(member.disk_uuid, entry.outgoing_disk.disk_uuid.to_string());
-    set_rebuild(record);
+    set_rebuild({.cursor = layout.get_row_count()});
   }
   const AlternateRecord* const alternate = checkpoint.find_alternate(index);
   if (alternate != nullptr && alternate->is_replacement) {
