@@ -130,6 +130,13 @@ HealthReport make_member_warning(const MemberStatus& member, std::string code, s
 }
 
 // The conditions that leave every member in sync, the most serious first.
+// Whether a copy has reached the last row, where it waits for the undecodable ones.
+bool is_waiting_at_end(const SetStatus& status) {
+  return std::ranges::any_of(status.members, [](const MemberStatus& member) {
+    return member.rebuild && member.rebuild->checkpoint_bytes == member.rebuild->total_bytes;
+  });
+}
+
 std::vector<HealthReport> list_warnings(const SetStatus& status) {
   std::vector<HealthReport> warnings;
   for (const MemberStatus& member : status.members) {
@@ -220,8 +227,11 @@ HealthReport assess_health(const SetStatus& status) {
     report.code = "BAD_BLOCKS";
     report.severity = EventSeverity::kCritical;
     // Restoring redundancy is more urgent, because it prevents further loss.
-    if (!is_degraded) {
-      report.action = "List the bad blocks, and restore them from a backup unless their disks recover";
+    if (!is_degraded || status.undestageable_bytes != 0 || is_waiting_at_end(status)) {
+      report.action =
+          "List the bad blocks. Unless their disks recover, give them up with `bad-block discard --accept-data-loss`, "
+          "and "
+          "restore them from a backup";
       report.command_arguments = "bad-block list";
     }
   }

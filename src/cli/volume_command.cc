@@ -14,6 +14,7 @@
 #include "cli/text.h"
 #include "cli/volume_top_command.h"
 #include "command_line/parsed_option.h"
+#include "engine/rebuild/discard_progress.h"
 
 namespace ecvol {
 namespace {
@@ -156,8 +157,33 @@ std::string format_bad_blocks(const Json& response) {
   return format_table(rows);
 }
 
+Status run_bad_block_discard(const CommandContext& context, Json arguments) {
+  DiscardProgress total;
+  do {
+    arguments["first_row"] = total.next_row;
+    const Result<Json> response = context.make_client().send_request("bad-block/discard", arguments);
+    ECVOL_RETURN_IF_ERROR(response.status());
+    Result<std::map<std::string, uint64_t>> part = decode_json<std::map<std::string, uint64_t>>(*response);
+    ECVOL_RETURN_IF_ERROR(part.status());
+    total.discarded_row_count += (*part)["discarded_row_count"];
+    total.blocked_row_count += (*part)["blocked_row_count"];
+    total.next_row = (*part)["next_row"];
+  } while (total.next_row != 0);
+  if (total.blocked_row_count != 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "discarded {} rows; {} others need an unreachable member, so reconnect or replace it, and "
+                      "repeat this command",
+                      total.discarded_row_count, total.blocked_row_count);
+  }
+  context.print_result(
+      {{"discarded_row_count", total.discarded_row_count}},
+      fmt::format("Discarded the bad blocks of {} rows. They read as errors until they are overwritten.",
+                  total.discarded_row_count));
+  return {};
+}
+
 void add_bad_block_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "bad-block", "List and resolve blocks that read as an error");
+  CLI::App& group = add_command_group(app, "bad-block", "List, resolve and discard blocks that read as an error");
   const std::shared_ptr<Json> arguments = make_arguments();
   CLI::App& list = add_request_command(group, context,
                                        {"list", "List bad 4 KiB blocks by volume and offset", "ecvol bad-block list"},
@@ -176,6 +202,19 @@ void add_bad_block_commands(CLI::App& app, CommandContext& context) {
                                   "stored: what the disk holds; decoded: what the other disks imply")
       ->required()
       ->check(CLI::IsMember({"stored", "decoded"}));
+
+  CLI::App& discard = add_admin_command(group, context,
+                                        {"discard", "Give bad blocks up, so that their rows are redundant and writable",
+                                         "ecvol bad-block discard db --accept-data-loss"},
+                                        [&context, arguments] { return run_bad_block_discard(context, *arguments); });
+  // An empty name, as from an unset shell variable, must not select every volume.
+  add_request_option<std::string>(discard, "VOLUME", arguments, "volume_name", "The volume's name (default: all)")
+      ->check([](const std::string& name) { return name.empty() ? "the volume's name is empty" : ""; });
+  discard
+      .add_flag_callback(
+          "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
+          "The blocks never return, even if their disks recover; blocks that nothing can check are believed")
+      ->required();
 }
 
 void add_catalog_commands(CLI::App& app, CommandContext& context) {

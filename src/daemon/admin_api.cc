@@ -102,6 +102,20 @@ void AdminApi::add_volume_operations() {
     if (choice == "stored" || choice == "decoded") return run_change(arguments, std::move(task));
     return make_error(ErrorCode::kInvalidArgument, "argument 'use' is '{}'; expected stored or decoded", choice);
   };
+  operations_["bad-block/discard"] = [this](RequestArguments& arguments) -> Result<Json> {
+    if (!arguments.read_value<bool>("accept_data_loss", false))
+      return absl::InvalidArgumentError("argument 'accept_data_loss' must be true");
+    const auto volume_name = arguments.read_value<std::string>("volume_name", "");
+    const auto first_row = arguments.read_value<uint64_t>("first_row", 0);
+    const Result<DiscardProgress> progress =
+        run_task(arguments, controller_.discard_bad_blocks(volume_name, first_row));
+    ECVOL_RETURN_IF_ERROR(progress.status());
+    if (first_row == 0)
+      dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
+    return Json{{"discarded_row_count", progress->discarded_row_count},
+                {"blocked_row_count", progress->blocked_row_count},
+                {"next_row", progress->next_row}};
+  };
 }
 
 void AdminApi::add_disk_operations() {

@@ -1,6 +1,7 @@
 // Rows of the checksum log that have more than p losses.
 #include <gtest/gtest.h>
 
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -34,12 +35,13 @@ TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
   set.restart_controller();
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 0);
   ASSERT_EQ(set.get_status().bad_block_count, 0);
   set.complete_scrub();
   set.verify_set();
 }
 
-TEST(LogDamageTest, DistrustedMemberCostsOnlyTheRowsWhoseEntriesAreLost) {
+TEST(LogDamageTest, DistrustMakesNoLossFinal) {
   TestSet set(4, 2);
   VolumeModel& volume = set.create_full_volume();
   // Each write gets a log row of its own.
@@ -59,8 +61,12 @@ TEST(LogDamageTest, DistrustedMemberCostsOnlyTheRowsWhoseEntriesAreLost) {
   set.wait_for_state(SetState::kHealthy);
   EXPECT_GT(set.get_status().members[member].checksum_error_count, 1);
   EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
-  // A decoded block whose entry is unchanged confirms its whole row.
-  EXPECT_LE(set.get_status().bad_block_count, 4);
+  // The blocks stay bad only while nothing confirms them and their member is distrusted.
+  EXPECT_GT(set.get_status().bad_block_count, 0);
+  set.complete_scrub();
+  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 0);
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  set.verify_set();
 }
 
 // The window first counts the second dead disk as unreachable, and then finds that its replacement lacks the row.

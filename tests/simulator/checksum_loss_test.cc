@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -50,6 +51,7 @@ TEST_F(UncachedTableTest, ReplacementIsNotDistrustedForItsPredecessorsErrors) {
     corrupt_block(3, geometry.get_array_row(layout, geometry.get_copy_table_row(layout, 1, copy)));
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
+  discard_bad_blocks(set);
   set.verify_volumes();
   EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
   EXPECT_EQ(set.get_status().bad_block_count, 0);

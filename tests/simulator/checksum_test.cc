@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/checksum_area.h"
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -293,6 +294,8 @@ TEST_P(ChecksumTest, CorruptLogBlockBesideTwoDeadDisksLosesNoData) {
   set.wait_for_state(SetState::kHealthy);
   wait_for_checksums(set);
   EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  EXPECT_FALSE(set.read_blocks(volume, 0).ok());
+  discard_bad_blocks(set);
   expect_no_loss();
 }
 
@@ -314,6 +317,7 @@ TEST(LargeDamageTest, MemberOfGarbageBesideTwoDeadDisksGivesNoWrongAnswer) {
     set.restart_controller();
     set.wait_for_state(SetState::kHealthy);
     wait_for_checksums(set);
+    discard_bad_blocks(set);
     // The tenant fails the run at a wrong answer.
     uint64_t read_count = 0;
     for (uint64_t block = 0; block < volume.size / kBlockSize; ++block)

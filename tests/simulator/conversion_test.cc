@@ -165,13 +165,14 @@ TEST_F(ConversionTest, CrcsStillRepairPCorruptBlocks) {
   expect_no_loss();
 }
 
-TEST_F(ConversionTest, WalkWaitsForARowThatThreeMembersCannotRead) {
+TEST_F(ConversionTest, RowThatThreeMembersCannotReadReturnsAfterTheWalk) {
   upgrade_set();
   for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).add_read_fault(home.disk_block, 1, {});
   set.wait_until([&](const SetStatus& status) { return status.members[home.member_index].media_error_count != 0; });
-  // The row is given up after five spare timeouts.
-  set.run_for(4 * set.get_cluster().get_options().engine.spare_timeout);
+  set.run_for(6 * set.get_cluster().get_options().engine.spare_timeout);
+  wait_until_converted();
   for (const uint32_t position : {0, 1, 3}) set.get_disk(get_member(position)).clear_read_faults();
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
   expect_no_loss();
 }
 

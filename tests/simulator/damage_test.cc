@@ -1,6 +1,7 @@
 // Media errors, silent corruption and blocks that are really lost.
 #include <gtest/gtest.h>
 
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -346,6 +347,14 @@ TEST(DataLossTest, AcceptingTheLossUnderLoadAndCrashesGivesNoWrongAnswer) {
       set.start_controller();
       set.wait_until([](const SetStatus& status) { return status.is_active; });
     }
+    set.wait_until([&](const SetStatus& status) {
+      return is_serving(status) && status.checksums.state != ChecksumState::kLoading &&
+             std::ranges::all_of(status.members, [](const MemberStatus& member) {
+               return member.dirty_bytes == 0 &&
+                      (!member.rebuild || member.rebuild->checkpoint_bytes == member.rebuild->total_bytes);
+             });
+    });
+    discard_bad_blocks(set);
     set.wait_for_state(SetState::kHealthy);
     set.stop_load();
     set.wait_until_destaged();

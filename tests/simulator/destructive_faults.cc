@@ -226,10 +226,23 @@ void FaultInjector::add_excess_media_errors() {
   }
 }
 
+Task<> FaultInjector::discard_bad_blocks() {
+  Node* const node = monitor_.get_active_node();
+  if (node == nullptr) co_return;
+  record_command("discard_bad_blocks");
+  uint64_t first_row = 0;
+  do {
+    const Result<DiscardProgress> part =
+        co_await cluster_.call_node(*node, node->controller->discard_bad_blocks("", first_row));
+    first_row = part.ok() ? part->next_row : 0;
+  } while (first_row != 0);
+}
+
 Task<> FaultInjector::repair_data_loss() {
   if (!monitor_.is_data_loss_permitted()) co_return;
   co_await wait_until_destaged(/*skips_damaged_rows=*/true);
   co_await complete_scrub();
+  if (random_.draw_one_in(2)) co_await discard_bad_blocks();
   co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node());
   co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },
                       "the recomputation of the checksums");

@@ -22,6 +22,8 @@ class FaultInjector {
   void stop() { is_stopped_ = true; }
   // Has every remaining media error repaired or listed as a bad block, and overwrites those. The workload has ended.
   Task<> repair_data_loss();
+  // The operator's command, for a run that may have lost data.
+  Task<> discard_bad_blocks();
 
  private:
   using Disks = std::vector<SimulatedDisk*>;

@@ -88,10 +88,16 @@ class RandomRun {
  private:
   Task<> wait_until_healthy() {
     const TimePoint deadline = get_time() + 20s;
+    TimePoint discard_time = get_time() + 5s;
     while (monitor_.count_lost_members() > 0 || monitor_.get_active_node() == nullptr ||
            monitor_.get_status().state != SetState::kHealthy) {
       if (get_time() > deadline) {
         scheduler_.fail("the set does not become healthy after the faults have ended: {}", describe_nodes());
+      }
+      // Permanent damage beyond p holds a copy, and held writes can hold a journal's tail.
+      if (monitor_.is_data_loss_permitted() && get_time() > discard_time) {
+        co_await injector_.discard_bad_blocks();
+        discard_time = get_time() + 2s;
       }
       co_await sleep_for(10ms);
     }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/checksum/row_verifier.h"
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -151,15 +152,6 @@ TEST_F(UnreadableBlockTest, OverwriteOfOneBadBlockKeepsTheOthersOfItsRow) {
   expect_no_loss();
 }
 
-TEST_F(UnreadableBlockTest, CopyOfAMemberWithUndecodableBlocksEnds) {
-  for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
-  const std::string address = set.get_cluster().get_address(set.replace_member(0));
-  set.wait_until([&](const SetStatus& status) { return status.members[0].address == address; });
-  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
-  clear_read_faults();
-  expect_no_loss();
-}
-
 TEST_F(UnreadableBlockTest, BlockWithoutACandidateValueCannotBeResolved) {
   add_read_faults(0);
   for (const uint32_t member : {1, 2}) set.remove_member(member);
@@ -280,7 +272,7 @@ TEST_F(UnreadableTableTest, BadBlocksReturnAlthoughTheirEntriesAreLostMeanwhile)
   }
   set.require_ok(set.call(set.get_controller().start_scrub(1)));
   set.run_for(3s);
-  EXPECT_EQ(set.get_status().checksums.state, ChecksumState::kRecomputing);
+  EXPECT_GT(count_events("checksums_lost"), 0);
   set.run_for(30s);
   set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
   clear_read_faults();
@@ -329,6 +321,9 @@ TEST_F(UnreadableTableTest, BlockThatReturnedWithWrongBytesStaysBadWithoutItsEnt
   set.run_for(3s);
   restart_without_entries();
   set.run_for(3s);
+  // Nothing checks the fourth block until the operator accepts it.
+  EXPECT_EQ(count_failed_reads(), 4);
+  discard_bad_blocks(set);
   EXPECT_EQ(count_failed_reads(), 3);
 }
 
@@ -469,6 +464,7 @@ class DistrustTest : public UnreadableTableTest {
     add_table_faults();
     for (const uint32_t member : {1, 2}) set.replace_member(member);
     set.wait_for_state(SetState::kHealthy);
+    discard_bad_blocks(set);
     clear_read_faults();
   }
 };
@@ -476,7 +472,7 @@ class DistrustTest : public UnreadableTableTest {
 TEST_F(DistrustTest, EndsWhenAScrubHasRepairedTheMember) {
   set.complete_scrub();
   rebuild_without_entries();
-  EXPECT_EQ(count_events("data_lost"), 0);
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
   expect_no_loss();
 }
 
@@ -490,7 +486,8 @@ TEST_F(DistrustTest, OutlastsAScrubWhoseRepairsTheDiskLoses) {
   set.require_ok(set.write_blocks(volume, 0, kRowCount * layout.data_count));
   set.wait_until_destaged();
   rebuild_without_entries();
-  EXPECT_GT(count_events("data_lost"), 0);
+  set.run_for(3s);
+  EXPECT_GT(set.get_status().bad_block_count, 0);
 }
 
 TEST_F(DistrustTest, ReturnedBlocksConfirmThoseOfADistrustedMember) {
@@ -517,6 +514,8 @@ TEST_F(DistrustTest, TakeoverDoesNotCountMediaErrorsAsWrongBlocks) {
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_until([](const SetStatus& status) { return status.bad_block_count == 2 * kRowCount; });
   restart_without_entries();
+  set.run_for(5s);
+  discard_bad_blocks(set);
   expect_no_loss();
 }
 

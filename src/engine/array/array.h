@@ -7,7 +7,6 @@
 #include "engine/array/checksum_queue.h"
 #include "engine/array/home_writer.h"
 #include "engine/array/row_locks.h"
-#include "engine/array/shared_row_set.h"
 #include "engine/array/undetermined_rows.h"
 #include "engine/array/verification_queue.h"
 #include "engine/checksum/checksum_table.h"
@@ -54,14 +53,6 @@ class Array {
   // read-modify-write carries an error of the old parity into the new one.
   bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published,
                          const uint8_t* stored_block = nullptr);
-  void record_placeholders(uint64_t row) {
-    validity.set_codeword_intact(row, false);
-    expired_losses.set_row(row, false);
-  }
-  // Whether the row keeps its intact codeword even if it loses its checksum entries (A7).
-  bool is_loss_provisional(uint64_t row) const {
-    return validity.is_codeword_intact(row) && !expired_losses.contains(row);
-  }
   // The positions among `positions` that have `mark`.
   BitMask get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const;
 
@@ -72,10 +63,6 @@ class Array {
   Overlay overlay;
   RowLocks locks;
   UndeterminedRows undetermined_rows;
-  // Rows with an intact codeword that have no entries, and no longer hold up their computation or a destage.
-  SharedRowSet expired_losses{context.layout.get_row_count()};
-  // When a window last wrote a placeholder, or else the start of the term.
-  std::atomic<TimePoint> placeholder_time = get_time();
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.

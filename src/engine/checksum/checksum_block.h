@@ -102,12 +102,11 @@ struct RowChecksums {
   bool can_verify() const { return check == RowCheck::kEntries || check == RowCheck::kWriteVersion; }
   // Needs can_verify().
   bool verify_block(BlockLocation location, const uint8_t* block) const;
-  // Needs kEntries or `has_hints`.
+  // Needs kEntries.
   bool matches_entry(BlockLocation location, const uint8_t* block) const;
 
   RowCheck check = RowCheck::kNone;
   bool is_loading = false;     // For kParity: the entries will be known once the log is loaded.
-  bool has_hints = false;      // For kParity: `entries` may be outdated, so a match counts and a mismatch does not.
   WriteVersion write_version;  // For kWriteVersion. An empty one accepts every term with its serial.
   // `entries` may be CRCs, which a stale block can match. So a match does not overrule the row's other blocks.
   bool is_unconverted = false;

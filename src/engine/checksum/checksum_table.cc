@@ -136,9 +136,8 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   bool is_row_uncovered = is_uncovered(row);
   if (is_row_uncovered && !was_damaged_) return std::nullopt;
   checksums.check = RowCheck::kParity;
-  if (checksums.is_loading || (is_row_uncovered && get_distrusted_members().is_empty())) return std::nullopt;
+  if (checksums.is_loading || is_row_uncovered) return std::nullopt;
   const auto accept_entries = [&] {
-    checksums.has_hints = is_row_uncovered;
     if (!is_row_uncovered) checksums.check = RowCheck::kEntries;
     return std::nullopt;
   };
@@ -332,6 +331,17 @@ bool ChecksumTable::is_uncovered(uint64_t row) const {
   if (row >= uncovered_end_.load() || row < uncovered_begin_.load()) return false;
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(uncovered_ranges_, [row](RowRange rows) { return rows.overlaps({row, row + 1}); });
+}
+
+void ChecksumTable::accept_unchecked_rows() {
+  const std::lock_guard lock(mutex_);
+  accepted_damage_count_ = damage_count_;
+}
+
+bool ChecksumTable::is_belief_accepted(uint64_t row) const {
+  if (!is_uncovered(row)) return false;
+  const std::lock_guard lock(mutex_);
+  return accepted_damage_count_ == damage_count_;
 }
 
 void ChecksumTable::update_uncovered_bounds() {

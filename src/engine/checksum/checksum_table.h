@@ -110,7 +110,9 @@ class ChecksumTable {
   // A term that lacked rows of the log may have zeroed or merged into a region's current copy, for which no member is
   // to blame.
   bool may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const;
-  BitMask get_distrusted_members() const { return validity_.get_distrusted_members(); }
+  // The operator's consent to believe the rows that are uncovered now without a spare block. Further damage ends it.
+  void accept_unchecked_rows();
+  bool is_belief_accepted(uint64_t row) const;
 
  private:
   struct Region {
@@ -182,6 +184,7 @@ class ChecksumTable {
   std::atomic<bool> was_damaged_ = false;
   bool was_damaged_earlier_ = false;  // Before this term.
   uint64_t damage_count_ = 0;
+  std::optional<uint64_t> accepted_damage_count_;
 };
 
 }  // namespace ecvol

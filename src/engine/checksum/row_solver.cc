@@ -30,28 +30,6 @@ std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, 
   return result;
 }
 
-BitMask find_unconfirmed_blocks(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
-                                const RowEvidence& evidence, BitMask distrusted) {
-  const auto matches_hint = [&](uint32_t position, const uint8_t* block) {
-    return checksums.has_hints && checksums.matches_entry({evidence.row, position}, block);
-  };
-  BitMask unconfirmed = distrusted & evidence.available;
-  for (const uint32_t position : unconfirmed& layout.get_data_positions()) {
-    if (matches_hint(position, evidence.blocks[position])) unconfirmed.erase(position);
-  }
-  if (unconfirmed.is_empty()) return {};
-  // A decoded block is right only if all k sources are.
-  const BitMask missing = layout.get_data_positions() - evidence.available;
-  const Block decoded = Block::allocate();
-  CodewordBuffers outputs;
-  for (const uint32_t position : missing) {
-    outputs[position] = decoded.data();
-    code.compute_positions(kBlockSize, evidence.available, evidence.blocks, BitMask::make_single(position), outputs);
-    if (matches_hint(position, decoded.data())) return {};
-  }
-  return (unconfirmed & layout.get_data_positions()) | missing;
-}
-
 BitMask find_differing_blocks(const RowEvidence& evidence, BitMask sources, const CodewordBuffers& outputs) {
   BitMask differing;
   for (const uint32_t position : evidence.available - sources) {

@@ -29,11 +29,6 @@ BitMask find_corrupt_blocks(const Layout& layout, const RowChecksums& checksums,
 std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
                                  const RowEvidence& evidence, const CodewordBuffers& outputs);
 
-// For a row with exactly k blocks and no entries: the data positions that rest on a `distrusted` block, and that no
-// hint confirms.
-BitMask find_unconfirmed_blocks(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
-                                const RowEvidence& evidence, BitMask distrusted);
-
 // The available blocks outside `sources` that differ from `outputs`.
 BitMask find_differing_blocks(const RowEvidence& evidence, BitMask sources, const CodewordBuffers& outputs);
 

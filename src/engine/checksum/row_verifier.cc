@@ -62,6 +62,8 @@ class RowVerifier {
       // A suspect block may be stale, and could then confirm another stale block or a placeholder.
       if ((usable_ - evidence_.suspect).get_count() >= layout_.data_count || !evidence_.lost.is_empty())
         usable_ = usable_ - evidence_.suspect;
+      if (checksums_.check == RowCheck::kNone && (usable_ - evidence_.doubtful).get_count() >= layout_.data_count)
+        usable_ = usable_ - evidence_.doubtful;
       return;
     }
     for (const uint32_t position : evidence_.available& get_open_positions()) {
@@ -91,11 +93,7 @@ class RowVerifier {
     const BitMask decoded = get_open_positions() - codeword.agreeing;
     if (!checksums_.can_verify()) {
       if (agreeing_count == layout_.data_count && codeword.agreeing != usable_) return false;
-      // The blocks of a former codeword with placeholders agree with each other, so they confirm only a complete row.
-      if ((codeword.agreeing - evidence_.doubtful).get_count() < layout_.data_count &&
-          codeword.agreeing != layout_.get_all_members()) {
-        return false;
-      }
+      if (count_confirming_blocks(layout_, evidence_, codeword.agreeing) < layout_.data_count) return false;
       has_passing_codeword_ = true;
       add_candidates(codeword, get_open_positions());
       // Two codewords share fewer than k blocks.
@@ -180,6 +178,14 @@ class RowVerifier {
 };
 
 }  // namespace
+
+uint32_t count_confirming_blocks(const Layout& layout, const RowEvidence& evidence, BitMask agreeing) {
+  // Stale blocks agree with each other, and so do the zeros of disks that have never got the row.
+  bool counts_doubtful_blocks = agreeing == layout.get_all_members();
+  for (const uint32_t position : agreeing& evidence.doubtful)
+    counts_doubtful_blocks &= !is_all_zero({evidence.blocks[position], kBlockSize});
+  return (counts_doubtful_blocks ? agreeing : agreeing - evidence.doubtful).get_count();
+}
 
 RowVerdict verify_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
                       const RowEvidence& evidence) {

@@ -26,6 +26,9 @@ inline bool can_restore_lost_blocks(const RowChecksums& checksums) {
   return checksums.can_verify() && !checksums.is_unconverted;
 }
 
+// How many of the blocks that agree with a codeword are evidence for it, in a row without entries.
+uint32_t count_confirming_blocks(const Layout& layout, const RowEvidence& evidence, BitMask agreeing);
+
 // Decodes a codeword from each choice of k available blocks. A codeword passes if its data blocks match their entries,
 // and in a row without entries if more than k blocks agree with it or only k exist. The candidates of a data block are
 // its values in the passing codewords, and its stored value unless its entry rejects that. Nothing chooses between two

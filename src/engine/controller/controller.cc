@@ -284,6 +284,18 @@ Task<Result<T>> make_ready_task(Result<T> result) {
   co_return result;
 }
 
+Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::string volume_name, uint64_t first_row) {
+  if (volume_name.empty()) co_return co_await active->get_walker().discard_bad_blocks(first_row, nullptr);
+  const Result<VolumeInfo> volume = active->get_catalog().get_volume_info(volume_name);
+  if (!volume.ok()) co_return volume.status();
+  const Walker::RowPredicate is_in_volume = [&](uint64_t row) {
+    const std::optional<VolumeLocation> location =
+        active->get_catalog().locate_address(active->get_context().layout.get_address({row, 0}));
+    return location && location->name == volume->name;
+  };
+  co_return co_await active->get_walker().discard_bad_blocks(first_row, is_in_volume);
+}
+
 }  // namespace
 
 Controller::Controller(EngineOptions options, ControllerExecutors executors, DiskConnector& connector,
@@ -463,6 +475,12 @@ Task<Result<std::vector<BadBlock>>> Controller::list_bad_blocks(size_t max_count
 Task<Status> Controller::resolve_bad_block(std::string volume_name, uint64_t offset, BadBlockChoice choice) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().resolve_bad_block(volume_name, offset, choice == BadBlockChoice::kStored);
+  });
+}
+
+Task<Result<DiscardProgress>> Controller::discard_bad_blocks(std::string volume_name, uint64_t first_row) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return discard_volume_rows(active, volume_name, first_row);
   });
 }
 

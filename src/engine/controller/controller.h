@@ -9,6 +9,7 @@
 #include "engine/controller/set_status.h"
 #include "engine/disk/disk.h"
 #include "engine/membership/replace_options.h"
+#include "engine/rebuild/discard_progress.h"
 #include "engine/volume/volume.h"
 
 namespace ecvol {
@@ -92,6 +93,9 @@ class Controller {
 
   Task<Result<std::vector<BadBlock>>> list_bad_blocks(size_t max_count);
   Task<Status> resolve_bad_block(std::string volume_name, uint64_t offset, BadBlockChoice choice);
+  // Makes the loss of the bad blocks of one volume final, or of all if `volume_name` is empty, so that their rows are
+  // redundant and writable again. The first call has `first_row` 0, and each further one the `next_row` of the last.
+  Task<Result<DiscardProgress>> discard_bad_blocks(std::string volume_name, uint64_t first_row);
 
  private:
   class Implementation;

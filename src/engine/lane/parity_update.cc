@@ -82,6 +82,7 @@ BitMask get_changed_positions(const Layout& layout, const RowUpdate& update) {
 bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed) {
   const Layout& layout = array.context.layout;
   return !array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost).is_empty() &&
+         array.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kFreeing &&
          (array.validity.is_codeword_intact(row) ||
           !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty());
 }

@@ -73,6 +73,20 @@ Task<Result<std::string>> AlternateDisks::find_disk(uint32_t member, std::string
   co_return status;
 }
 
+Task<Result<DiskHandle>> AlternateDisks::open_disk(uint32_t member) {
+  const Result<std::string> address = co_await find_disk(member, "");
+  if (!address.ok()) co_return address.status();
+  Result<DiskHandle> disk =
+      co_await DiskHandle::open_read_only(table_.connector, *address, context_.options.absence_timeout);
+  if (!disk.ok()) co_return disk.status();
+  // The address may have got another disk since the search.
+  const Result<Superblock> superblock = co_await disk->read_superblock();
+  if (!superblock.ok()) co_return superblock.status();
+  const AlternateRecord* const alternate = table_.state.find_alternate(member);
+  if (alternate != nullptr && table_.is_current_disk(alternate->disk, *superblock)) co_return disk;
+  co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is not the alternate of member {}", *address, member);
+}
+
 Task<Status> AlternateDisks::restore_disk(uint32_t member, std::string address) {
   ECVOL_CHECK(table_.is_changing(), member);
   const Result<std::string> found_address = co_await find_disk(member, address);

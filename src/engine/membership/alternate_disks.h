@@ -19,6 +19,8 @@ class AlternateDisks {
   // Makes the member's alternate its disk. That is searched at `address` alone if the operator has named one. The
   // caller holds the change lock.
   Task<Status> restore_disk(uint32_t member, std::string address = "");
+  // Opens the member's alternate for reading, which disturbs no reservation.
+  Task<Result<DiskHandle>> open_disk(uint32_t member);
 
  private:
   Task<> watch_member(uint32_t member);

@@ -37,6 +37,7 @@ class Membership {
   std::shared_ptr<const MembershipView> get_view() const;
   DiskCommands& get_commands() { return commands_; }
   SparePool& get_spares() { return spares_; }
+  Task<Result<DiskHandle>> open_alternate(uint32_t member) { return alternates_.open_disk(member); }
 
   BitMask get_lost_members() const { return sessions_.get_lost_members(); }
   // Members that are neither connected nor known to be unreachable.

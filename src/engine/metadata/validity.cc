@@ -85,7 +85,6 @@ void Validity::set_codeword_intact(uint64_t row, bool is_intact) {
 
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
-  if (mark == RowMark::kLost) ++loss_count_;
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
   if (mark == RowMark::kUnreadable) {
     if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
@@ -93,15 +92,11 @@ void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
     mark = RowMark::kRepairable;
   }
   change_marks(slot, mark, {row, row + 1}, true);
-  // A damage mark may stand for a parity that a destage did not write.
-  track_write(slot, {row, row + 1});
-  if (mark == RowMark::kLost) track_codeword_change(row);
 }
 
 void Validity::remove_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
   change_marks(slot, mark, {row, row + 1}, false);
-  if (mark == RowMark::kLost) track_codeword_change(row);
 }
 
 void Validity::clear_damage(uint32_t slot, RowRange range) {
@@ -120,6 +115,11 @@ bool Validity::try_omit(uint32_t slot, RowRange range) {
   if (!state.is_omittable) return false;
   if ((state.is_connected || !state.is_invalidatable) && range.end <= state.cursor &&
       count_marks(slot, RowMark::kDirty, range) == 0) {
+    return false;
+  }
+  // The overlay keeps the block, so the damaged ones can be repaired first (A12).
+  if (range.get_count() == 1 && slot < layout_.get_member_count() && is_block_valid(slot, range.begin) &&
+      is_last_redundancy(slot, range.begin)) {
     return false;
   }
   mark_dirty(slot, range);
@@ -145,9 +145,17 @@ void Validity::track_write(uint32_t slot, RowRange range) {
     mark_dirty(tracking_slot, range);
 }
 
-// A placeholder takes the position of a lost block in the codeword.
-void Validity::track_codeword_change(uint64_t row) {
-  for (const uint32_t member : layout_.get_all_members()) track_write(member, {row, row + 1});
+// Whether the row has a damaged block, and fewer than k usable ones without that of `member`.
+bool Validity::is_last_redundancy(uint32_t member, uint64_t row) const {
+  const BitMask invalid = get_invalid_members(row);
+  bool has_damage = false;
+  for (const uint32_t other : invalid) has_damage |= has_mark(other, RowMark::kRepairable, row);
+  if (!has_damage) return false;
+  BitMask unusable = invalid | BitMask::make_single(member);
+  for (const uint32_t other : layout_.get_all_members()) {
+    if (!slots_[other].is_connected) unusable.insert(other);
+  }
+  return unusable.get_count() > layout_.parity_count;
 }
 
 bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
@@ -177,6 +185,17 @@ void Validity::complete_repair(uint32_t slot, uint64_t generation, RowRange rang
   if (slots_[slot].generation != generation) return;
   change_marks(slot, RowMark::kDirty, range, false);
   change_marks(slot, RowMark::kRepairable, range, false);
+}
+
+void Validity::defer_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows) {
+  const std::lock_guard lock(mutex_);
+  if (slots_[slot].generation != generation) return;
+  for (const uint64_t row : rows) {
+    if (!has_mark(slot, RowMark::kDirty, row)) continue;
+    change_marks(slot, RowMark::kRepairable, {row, row + 1}, true);
+    change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
+    change_marks(slot, RowMark::kDirty, {row, row + 1}, false);
+  }
 }
 
 void Validity::suspect_member(uint32_t member, uint64_t row) {
@@ -249,19 +268,15 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   }
   state.cursor = cursor;
   update_summary(slot);
-  for (const RowMark mark : kInvalidMarks) change_marks(slot, mark, {0, layout_.get_row_count()}, false);
+  for (const RowMark mark : kDiskMarks) change_marks(slot, mark, {0, layout_.get_row_count()}, false);
 }
 
 void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
   const std::lock_guard lock(mutex_);
-  const RowRange all_rows{0, layout_.get_row_count()};
   for (const uint32_t slot : {first_slot, second_slot}) {
     ++slots_[slot].generation;
     slots_[slot].is_scrub_outdated = true;
     if (slot < layout_.get_member_count()) slots_[slot].was_distrusted = get_distrusted_members().contains(slot);
-    for (const uint64_t row : list_marks(slot, RowMark::kContradicted, all_rows, SIZE_MAX))
-      mark_dirty(slot, {row, row + 1});
-    change_marks(slot, RowMark::kContradicted, all_rows, false);
   }
   SlotValidity& first = slots_[first_slot];
   SlotValidity& second = slots_[second_slot];

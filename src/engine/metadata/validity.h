@@ -14,7 +14,7 @@ namespace ecvol {
 
 enum class RowMark : uint8_t {
   kDirty,         // The disk missed a write. Invalid until catch-up.
-  kRepairable,    // A media error or a wrong parity. Invalid until it is repaired.
+  kRepairable,    // Unreadable, wrong, or not written because its row is undecodable. Invalid until it is repaired.
   kContradicted,  // The syndrome points at this data block. Invalid, and not repaired without the operator.
   kLost,  // The data block's value is unknown, so tenants get an error. Its bytes may be a valid part of the codeword.
   // These two let a loss be undone without checksum entries (A7), so omitting them is always safe.
@@ -60,8 +60,6 @@ class Validity {
   uint64_t count_marks(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows.get_count(); }
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
   uint64_t count_bad_blocks() const;
-  // Rises before each new kLost mark is visible. A checkpoint that is requested after this call has all counted marks.
-  uint64_t get_loss_count() const { return loss_count_.load(); }
   std::vector<uint64_t> list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const;
   uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
   // The rows behind the cursor that are not dirty.
@@ -79,7 +77,8 @@ class Validity {
 
   // Whether writes to `range` may be left out. If so, the rows are invalid afterwards. This needs a committed
   // checkpoint that records the slot as out of sync, and either an invalid row in the range, or a disconnected disk
-  // that is invalidatable. Every write to a slot is preceded by this call, also when it is repeated.
+  // that is invalidatable. A damaged row keeps k usable blocks. Every write to a slot is preceded by this call, also
+  // when it is repeated.
   bool try_omit(uint32_t slot, RowRange range);
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
@@ -90,6 +89,8 @@ class Validity {
                                std::span<const uint64_t> skipped_rows);
   void complete_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows);
   void complete_repair(uint32_t slot, uint64_t generation, RowRange range);
+  // Makes the dirty ones of these undecodable rows repairable instead, so that the slot can return to sync (A7).
+  void defer_repair(uint32_t slot, uint64_t generation, std::span<const uint64_t> rows);
 
   // A member that has returned wrong bytes in two rows is distrusted: where neither an entry nor a spare parity can
   // check its blocks, they count as wrong. One such row may be the very damage that has cost the entries.
@@ -110,10 +111,10 @@ class Validity {
   void set_invalidatable(uint32_t slot);
   // Forbids omissions if the slot has missed no write.
   bool try_finish_sync(uint32_t slot);
-  // Starts again from `cursor`, with no marks but kLost.
+  // Starts again from `cursor`, with no marks but kLost and kContradicted.
   void reset_slot(uint32_t slot, uint64_t cursor);
-  // Swaps the cursors, the invalid rows and the distrust of two slots without a session. kLost stays with each slot.
-  // If `first_slot` was a tracking slot, `second_slot` is one afterwards.
+  // Swaps the cursors, the invalid rows and the distrust of two slots without a session. kLost and kContradicted stay
+  // with each slot. If `first_slot` was a tracking slot, `second_slot` is one afterwards.
   void exchange_disks(uint32_t first_slot, uint32_t second_slot);
   // From now on, each write to `member` makes its rows dirty in `tracking_slot`, whose disk does not get it (M13).
   void set_tracking_slot(uint32_t member, std::optional<uint32_t> tracking_slot);
@@ -164,7 +165,7 @@ class Validity {
   void remove_unused_intact_marks(RowRange range);
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);
-  void track_codeword_change(uint64_t row);
+  bool is_last_redundancy(uint32_t member, uint64_t row) const;
   void update_summary(uint32_t slot);
 
   const Layout layout_;
@@ -172,7 +173,6 @@ class Validity {
   std::vector<SlotValidity> slots_;
   std::atomic<uint64_t> partly_invalid_members_ = 0;
   std::atomic<uint64_t> distrusted_members_ = 0;
-  std::atomic<uint64_t> loss_count_ = 0;
   bool has_omitted_marks_ = false;
   alignas(64) std::mutex mutex_;  // Serializes the changes.
   uint64_t scrub_cursor_ = 0;

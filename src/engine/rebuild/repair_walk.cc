@@ -8,6 +8,8 @@ namespace {
 // The control thread must keep renewing the lease, so a search yields after this many extents.
 constexpr uint64_t kMaxSearchedExtentCount = 256;
 constexpr size_t kMaxVerifiedRowCount = 32;  // In one window of verify_queued_rows().
+// Windows hold their fences while they wait for an alternate, so one that hangs takes at most a fifth of their time.
+constexpr int kAlternateRetryFactor = 4;
 }  // namespace
 
 uint64_t Walker::count_marked_rows(uint32_t slot) const {
@@ -26,6 +28,21 @@ std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row
   std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kRepairable, range, max_count);
   if (!membership_.is_rebuild_paused()) {
     std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));
+  }
+  std::ranges::sort(rows);
+  rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
+  rows.resize(std::min(rows.size(), max_count));
+  return rows;
+}
+
+std::vector<uint64_t> Walker::list_damaged_rows(uint64_t first_row, std::initializer_list<RowMark> marks) const {
+  const size_t max_count = pacer_.get_window_row_count();
+  std::vector<uint64_t> rows;
+  for (const uint32_t member : context_.layout.get_all_members()) {
+    for (const RowMark mark : marks) {
+      std::ranges::copy(validity_.list_marks(member, mark, {first_row, context_.layout.get_row_count()}, max_count),
+                        std::back_inserter(rows));
+    }
   }
   std::ranges::sort(rows);
   rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
@@ -99,6 +116,10 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
     if (!result.restored_rows.empty()) pacer_.record_restored_rows();
     postponed_count -= result.waiting_rows.size();
     waiting.add_rows(result.waiting_rows, result.awaited_steps);
+    if (const std::vector<uint64_t>& rows = result.undecodable_rows.front(); !rows.empty()) {
+      validity_.defer_repair(slot, generation, rows);
+      array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
+    }
     if (const std::vector<uint64_t>& rows = result.written_rows.front(); result.is_successful && !rows.empty()) {
       validity_.complete_repair(slot, generation, rows);
       for (WaitingRows& other : waiting_rows_) other.remove_rows(rows);
@@ -173,6 +194,47 @@ Task<bool> Walker::verify_queued_rows() {
   }
   // A reader that keeps no ticket queues an undecided row again at once, so a delay follows a pass for such readers.
   co_return has_waiting_reader;
+}
+
+Task<bool> Walker::verify_lost_rows() {
+  has_unverified_losses_ = false;
+  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [this](const WindowPipeline::Window& window) {
+    handle_findings(window.result);
+    return true;
+  });
+  for (uint64_t next_row = 0; !context_.scope.is_stopped();) {
+    std::vector<uint64_t> rows = list_damaged_rows(next_row, {RowMark::kLost});
+    if (rows.empty()) break;
+    next_row = rows.back() + 1;
+    std::erase_if(rows, [this](uint64_t row) {
+      return !array_.get_marked_positions(row, context_.layout.get_all_members(), RowMark::kRepairable).is_empty();
+    });
+    if (rows.empty()) {
+      co_await yield_execution();
+      continue;
+    }
+    if (!co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) break;
+    auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
+    pipeline.add_window(std::move(fence), std::move(rows), false);
+  }
+  co_await pipeline.finish_windows();
+  co_return false;
+}
+
+Task<std::vector<Block>> Walker::read_alternate_blocks(uint32_t member, std::vector<uint64_t> rows) {
+  std::vector<Block> blocks(rows.size());
+  const TimePoint start_time = get_time();
+  if (start_time < alternate_retry_times_[member]) co_return blocks;
+  Result<DiskHandle> disk = co_await membership_.open_alternate(member);
+  Status status = disk.status();
+  for (size_t index = 0; index < rows.size() && status.ok() && !context_.scope.is_stopped(); ++index) {
+    const Block block = Block::allocate();
+    status = co_await disk->read_bytes(context_.layout.get_row_offset(rows[index]), {block.data(), kBlockSize});
+    if (status.ok()) blocks[index] = block;
+    if (absl::IsDataLoss(status)) status = {};
+  }
+  if (!status.ok()) alternate_retry_times_[member] = get_time() + kAlternateRetryFactor * (get_time() - start_time);
+  co_return blocks;
 }
 
 }  // namespace ecvol

@@ -127,6 +127,7 @@ Task<WindowResult> StreamedWindow::write_targets() {
   }
   WindowResult result{.decoded_row_count = rows.size()};
   result.written_rows.assign(targets_.size(), rows);
+  result.undecodable_rows.resize(targets_.size());
   result.is_successful = std::ranges::count(co_await run_all(std::move(writes)), false) == 0;
   co_return result;
 }

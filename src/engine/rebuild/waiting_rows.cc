@@ -4,10 +4,10 @@ namespace ecvol {
 
 void WaitingRows::add_rows(std::span<const uint64_t> rows, BitMask awaited_steps) {
   for (const uint64_t row : rows) rows_.insert_range({row, row + 1});
-  if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kIrreversible)))
-    irreversible_loss_time_ = std::min(irreversible_loss_time_, get_time() + timeouts_.irreversible_loss_delay);
-  if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kPlaceholders)))
-    placeholder_time_ = std::min(placeholder_time_, get_time() + timeouts_.placeholder_delay);
+  if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kTableDiscard)))
+    table_discard_time_ = std::min(table_discard_time_, get_time() + timeouts_.irreversible_loss_delay);
+  if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kLostMarks)))
+    lost_mark_time_ = std::min(lost_mark_time_, get_time() + timeouts_.placeholder_delay);
 }
 
 void WaitingRows::remove_rows(std::span<const uint64_t> rows) {
@@ -24,13 +24,13 @@ LossStep WaitingRows::start_pass() {
   if (!is_retry_due()) return allowed_step_;
   rows_.erase_range({0, row_count_});
   retry_time_ = kNoDeadline;
-  if (get_time() >= placeholder_time_) {
-    placeholder_time_ = kNoDeadline;
-    allowed_step_ = std::max(allowed_step_, LossStep::kPlaceholders);
+  if (get_time() >= lost_mark_time_) {
+    lost_mark_time_ = kNoDeadline;
+    allowed_step_ = std::max(allowed_step_, LossStep::kLostMarks);
   }
-  if (get_time() >= irreversible_loss_time_) {
-    irreversible_loss_time_ = kNoDeadline;
-    allowed_step_ = LossStep::kIrreversible;
+  if (get_time() >= table_discard_time_) {
+    table_discard_time_ = kNoDeadline;
+    allowed_step_ = LossStep::kTableDiscard;
   }
   return allowed_step_;
 }
@@ -40,7 +40,7 @@ void WaitingRows::finish_pass(bool is_complete) {
   if (is_complete) allowed_step_ = LossStep::kNone;
   if (rows_.is_empty()) {
     retry_time_ = kNoDeadline;
-    if (is_complete) placeholder_time_ = irreversible_loss_time_ = kNoDeadline;
+    if (is_complete) lost_mark_time_ = table_discard_time_ = kNoDeadline;
     if (is_complete) retry_interval_ = {};
   } else if (retry_time_ == kNoDeadline) {
     retry_interval_ =

@@ -37,7 +37,7 @@ class WaitingRows {
   void finish_pass(bool is_complete);
 
  private:
-  TimePoint get_step_time() const { return std::min(placeholder_time_, irreversible_loss_time_); }
+  TimePoint get_step_time() const { return std::min(lost_mark_time_, table_discard_time_); }
 
   const Timeouts& timeouts_;
   const uint64_t row_count_;
@@ -46,8 +46,8 @@ class WaitingRows {
   bool is_pass_running_ = false;
   TimePoint retry_time_ = kNoDeadline;
   Duration retry_interval_{};  // Doubles with each retry.
-  TimePoint placeholder_time_ = kNoDeadline;
-  TimePoint irreversible_loss_time_ = kNoDeadline;
+  TimePoint lost_mark_time_ = kNoDeadline;
+  TimePoint table_discard_time_ = kNoDeadline;
   LossStep allowed_step_ = LossStep::kNone;  // From its time until a pass is complete.
 };
 

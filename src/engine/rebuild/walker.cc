@@ -41,6 +41,11 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
 void Walker::start() {
   TaskGroup& tasks = context_.scope.get_tasks();
   Notifier& changed = array_.sessions.changed;
+  for (const std::unique_ptr<WindowWorker>& worker : workers_) {
+    worker->read_alternate = [this, &control = Executor::get_current()](uint32_t member, std::vector<uint64_t> rows) {
+      return run_on(control, read_alternate_blocks(member, std::move(rows)));
+    };
+  }
   for (uint32_t slot = 0; slot < progress_.size(); ++slot) {
     const auto can_start_rebuild = [this, slot] {
       return can_advance_cursor(slot) && !advancing_slots_.contains(slot) &&
@@ -57,6 +62,11 @@ void Walker::start() {
   tasks.spawn(run_passes(
       array_.damage_marked, [this] { return array_.verification_queue.has_rows(); },
       [this] { return verify_queued_rows(); }));
+  const auto can_verify_losses = [this] {
+    return has_unverified_losses_ && validity_.count_bad_blocks() != 0 &&
+           !(array_.checksums.exists() && array_.checksums.is_loading());
+  };
+  tasks.spawn(run_passes(changed, can_verify_losses, [this] { return verify_lost_rows(); }));
   tasks.spawn(follow_membership());
 }
 
@@ -66,7 +76,10 @@ Task<> Walker::follow_membership() {
     const uint64_t ticket = array_.sessions.changed.get_ticket();
     if (context_.scope.is_stopped()) co_return;
     const uint64_t previous_ticket = std::exchange(session_ticket, array_.sessions.session_changed.get_ticket());
-    if (previous_ticket != session_ticket) std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
+    if (previous_ticket != session_ticket) {
+      std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
+      has_unverified_losses_ = true;
+    }
     array_.damage_marked.notify_all();
     co_await array_.sessions.changed.wait(ticket);
   }
@@ -207,9 +220,13 @@ bool Walker::complete_rebuild_window(const WindowJob& job, const WindowPipeline:
   const RowRange range = window.fence->get_range();
   const WindowResult& result = window.result;
   handle_findings(result);
-  // In an outage every row would become dirty.
-  const bool is_blocked =
-      result.has_unreachable_member && result.decoded_row_count == 0 && array_.sessions.has_excess_loss();
+  // In an outage every row would become dirty. A copy loses nothing by skipping the rows that its source lacks.
+  const WindowTarget& first_target = job.targets.front();
+  const bool are_source_rows_dirty =
+      first_target.slot != first_target.member &&
+      validity_.count_marks(first_target.member, RowMark::kDirty, range) == range.get_count();
+  const bool is_blocked = result.has_unreachable_member && result.decoded_row_count == 0 && !are_source_rows_dirty &&
+                          array_.sessions.has_excess_loss();
   if (!result.is_successful || is_blocked) return false;
   for (size_t index = 0; index < job.targets.size(); ++index) {
     const uint32_t slot = job.targets[index].slot;
@@ -217,6 +234,7 @@ bool Walker::complete_rebuild_window(const WindowJob& job, const WindowPipeline:
     if (!window.rows.empty())
       std::ranges::set_difference(window.rows, result.written_rows[index], std::back_inserter(skipped_rows));
     if (!validity_.complete_rebuild_window(slot, progress_generations_[slot], range, skipped_rows)) return false;
+    if (!window.rows.empty()) validity_.defer_repair(slot, progress_generations_[slot], result.undecodable_rows[index]);
     const uint64_t written_count = range.get_count() - skipped_rows.size();
     context_.counters.rebuilt_rows.add(std::min(written_count, result.decoded_row_count));
     context_.counters.zeroed_rows.add(written_count - std::min(written_count, result.decoded_row_count));

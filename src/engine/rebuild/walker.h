@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/membership/membership.h"
+#include "engine/rebuild/discard_progress.h"
 #include "engine/rebuild/waiting_rows.h"
 #include "engine/rebuild/window_pipeline.h"
 #include "engine/rebuild/zero_range_sizer.h"
@@ -26,6 +27,7 @@ class Walker {
   using RegionScrub = std::function<Task<std::optional<uint64_t>>(std::function<bool()> can_continue)>;
   // Names the volume and the offsets of a row's data blocks.
   using RowDescriber = std::function<std::string(uint64_t row)>;
+  using RowPredicate = std::function<bool(uint64_t row)>;
 
   Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
          RowDescriber describe_row, RegionScrub scrub_regions);
@@ -35,6 +37,9 @@ class Walker {
   Task<Status> start_scrub(uint64_t unix_seconds);
   Task<Status> cancel_scrub();
   Task<Status> set_scrub_paused(bool is_paused);
+  // Gives up the unknown blocks of the rows from `first_row` on, for about half of the I/O timeout. A null `selection`
+  // covers all rows.
+  Task<Result<DiscardProgress>> discard_bad_blocks(uint64_t first_row, RowPredicate selection);
 
  private:
   std::optional<WindowTarget> get_target(uint32_t slot) const;
@@ -56,11 +61,20 @@ class Walker {
   uint64_t count_marked_rows(uint32_t slot) const;
   bool has_marked_rows(uint32_t slot) const;
   std::vector<uint64_t> list_marked_rows(uint32_t slot, uint64_t first_row) const;
+  // The first rows from `first_row` on in which a member has one of `marks`.
+  std::vector<uint64_t> list_damaged_rows(uint64_t first_row, std::initializer_list<RowMark> marks) const;
   Task<bool> zero_dirty_free_rows(WindowTarget target);
   // The first run of unallocated extents from `first_row` on whose rows are all dirty, or an empty range.
   Task<RowRange> find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const;
   Task<bool> repair_marked_rows(uint32_t slot);
   Task<bool> verify_queued_rows();
+  // Verifies the rows with lost blocks that no repair visits, because a disk has returned with all of their blocks.
+  Task<bool> verify_lost_rows();
+  Task<std::vector<Block>> read_alternate_blocks(uint32_t member, std::vector<uint64_t> rows);
+
+  // discard_walk.cc
+  // Ends their wait for unreadable blocks. Returns the number of rows that still wait for a member.
+  Task<uint64_t> release_undetermined_rows(const RowPredicate& is_selected);
 
   // scrub_walk.cc
   bool can_scrub() const;
@@ -93,6 +107,8 @@ class Walker {
   std::vector<uint64_t> progress_generations_;  // Of each slot, when its last pass of the rebuild began.
   BitMask advancing_slots_;
   std::deque<WaitingRows> waiting_rows_;  // By slot.
+  std::array<TimePoint, kMaxMemberCount> alternate_retry_times_{};
+  bool has_unverified_losses_ = true;  // A session has changed since verify_lost_rows() started.
   uint64_t parity_mismatch_count_ = 0;
   uint64_t cancelled_scrub_count_ = 0;
 };

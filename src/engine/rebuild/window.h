@@ -13,8 +13,8 @@ class Window {
  public:
   // The rows' fence is exclusive. It admits destages while the window waits for a late member (R6). If `fence` is null,
   // the rows that need such a member are left out instead.
-  Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::span<const uint64_t> rows,
-         const WindowJob& job);
+  Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::span<const uint64_t> rows, const WindowJob& job,
+         const AlternateReader& read_alternate);
   // `failed_members` are read although they are no longer responsive, so that their media errors are repaired.
   Task<WindowResult> process_rows(BitMask failed_members);
 
@@ -27,10 +27,16 @@ class Window {
     std::optional<RowVerdict> verdict;      // Nothing while the row needs more blocks.
     RowEvidence evidence;                   // These four describe what the verdict is based on.
     BitMask unreadable;
-    BitMask marked_lost;  // Includes the provisional marks, which `evidence` may omit.
-    BitMask unread;       // Valid blocks.
-    BitMask writable;     // The blocks of the verdict's codeword that a target may get.
+    BitMask marked_lost;                      // Includes the provisional marks, which `evidence` may omit.
+    BitMask unread;                           // Valid blocks.
+    BitMask writable;                         // The blocks of the verdict's codeword that a target may get.
+    BitMask copyable;                         // The stored blocks that a target may get, whatever their value is.
+    BitMask outdated;                         // The stored blocks that the deferred marks invalidate.
+    std::vector<PositionBlock> other_blocks;  // From the members' incoming and alternate disks.
+    BitMask confirmed_others;                 // Those of them that the verdict rests on.
+    Block stored_candidate;                   // The stored bytes of the copied member's contradicted block.
     bool is_waiting = false;
+    bool stays_dirty = false;  // Its wait ends without the operator, so a target that lacks it is not in sync yet.
     // The marks that follow from the verdict wait until the row's lost marks are durable.
     bool has_deferred_marks = false;
   };
@@ -43,12 +49,41 @@ class Window {
   BitMask try_verify_row(Row& row, const WindowRow& blocks);
   // Returns the members that some row needs.
   BitMask verify_rows();
-  RowVerdict compute_verdict(const RowChecksums& checksums, const RowEvidence& evidence) const;
+  void decide_row(Row& row) const;
+  // Whether the operator lets the row's blocks be believed although nothing checks them.
+  bool has_consent(const Row& row) const;
+  RowVerdict compute_verdict(const Row& row, const RowChecksums& checksums, const RowEvidence& evidence) const;
   // Replaces the verdict if CRC entries or the parity confirm all lost blocks, which have no current entries.
   void try_verify_lost_blocks(Row& row) const;
-  // Gives the lost blocks that were only unreadable their stored values, if neither an entry nor the parity can check
-  // them.
+  // Gives lost blocks their stored values although nothing checks them: in a row that has never had entries, or with
+  // the operator's consent.
   void accept_returned_blocks(Row& row) const;
+
+  // window_other_disks.cc
+  // Adds the blocks of the members' other disks to the rows that the members cannot complete (M13).
+  Task<> read_other_disks();
+  Task<> read_other_disk(uint32_t member, uint32_t slot);
+  void apply_other_blocks(Row& row) const;
+  bool needs_stored_candidate(const Row& row, const WindowTarget& target) const;
+  Task<> read_stored_candidates();
+  // For blocks that the other disks may hold from another codeword.
+  void invalidate_other_disks(const Row& row, BitMask positions);
+
+  // window_losses.cc
+  void handle_unknown_blocks(Row& row);
+  // Returns whether the row still waits for its unreadable blocks before it takes `step`.
+  bool delay_step(const Row& row, LossStep step);
+  void handle_table_row(Row& row);
+  // Whether the stored blocks of a row with unknown ones are free of placeholders, and of values that entries refute.
+  bool has_intact_codeword(const Row& row) const;
+  // Whether the valid blocks define a codeword whose unknown blocks were given up, or await the operator's choice.
+  bool can_extend_codeword(const Row& row) const;
+  void mark_lost(const Row& row, BitMask positions);
+  void discard_unknown_blocks(Row& row);
+  // Returns false if the entries are not in the checksum log within the I/O timeout.
+  Task<bool> log_discarded_entries();
+  void publish_loss_change(const Row& row);
+  void apply_deferred_marks(const Row& row);
 
   // window.cc
   void apply_verdict(Row& row);
@@ -57,25 +92,22 @@ class Window {
   void accept_row(Row& row);
   // Makes those of `positions` valid that were only unreadable, and agree with the verdict.
   void validate_returned_blocks(const Row& row, BitMask positions);
-  void handle_unknown_blocks(Row& row);
-  void discard_table_row(Row& row);
   void report_corruption(const Row& row, BitMask positions);
-  void mark_lost(const Row& row, BitMask positions);
   void mark_invalid(uint64_t row, BitMask positions, RowMark mark);
-  void invalidate_codeword(const Row& row);
-  void apply_deferred_marks(const Row& row);
   // Gives the uncovered and the unconverted rows their entries.
   void set_entries();
   // Returns null if the target's block must not be written.
-  uint8_t* find_target_block(const Row& row, const WindowTarget& target);
+  uint8_t* find_target_block(const Row& row, size_t target_index);
 
   Array& array_;
   const Layout& layout_;
   Channels& channels_;
   RowLocks::Fence* const fence_;
   const WindowJob& job_;
+  const AlternateReader& read_alternate_;
   const std::shared_ptr<WindowReader> reader_;
   std::vector<Row> rows_;
+  std::vector<LogRecord> discard_records_;  // The entries of the discarded blocks.
   bool needs_checkpoint_ = false;
   bool has_reported_loss_ = false;
   bool has_reported_restoration_ = false;

@@ -101,7 +101,7 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
               .published = blocks.published,
               .suspect = blocks.suspect};
   row.marked_lost = evidence.lost;
-  if (row.checksums && !row.checksums->can_verify() && array_.is_loss_provisional(row.row)) evidence.lost = {};
+  if (row.checksums && !row.checksums->can_verify() && array_.validity.is_codeword_intact(row.row)) evidence.lost = {};
   const BitMask unread = blocks.get_unread_positions();
   if (needs_every_block(row) && !(unread & blocks.valid).is_empty()) return unread & blocks.valid;
   if (!evidence.lost.is_empty()) evidence.contradicted = get_marked_data(RowMark::kContradicted);
@@ -109,9 +109,11 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   row.unreadable = blocks.unreadable;
   row.unread = blocks.valid - blocks.present;
   evidence.doubtful = evidence.suspect - array_.get_marked_positions(row.row, evidence.suspect, RowMark::kUnreadable);
-  row.verdict = compute_verdict(row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), evidence);
-  if (unread.is_empty() && row.verdict->known != layout_.get_data_positions()) try_verify_lost_blocks(row);
-  if (unread.is_empty() && row.verdict->known != layout_.get_data_positions()) accept_returned_blocks(row);
+  if (unread.is_empty()) {
+    decide_row(row);
+  } else {
+    row.verdict = compute_verdict(row, row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), evidence);
+  }
   if (row.verdict->known == layout_.get_data_positions()) return {};
   if (unread.is_empty()) {
     // A disconnected member's suspect block may be readable when it returns.
@@ -122,33 +124,47 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   return (unread & blocks.valid).is_empty() ? unread : unread & blocks.valid;
 }
 
-RowVerdict Window::compute_verdict(const RowChecksums& checksums, const RowEvidence& evidence) const {
+void Window::decide_row(Row& row) const {
+  row.verdict = compute_verdict(row, row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), row.evidence);
+  if (row.verdict->known != layout_.get_data_positions()) try_verify_lost_blocks(row);
+  if (row.verdict->known != layout_.get_data_positions()) accept_returned_blocks(row);
+}
+
+bool Window::has_consent(const Row& row) const {
+  if (!row.checksums || row.checksums->is_loading) return false;
+  return (job_.is_discard && row.unread.is_empty()) || array_.checksums.is_belief_accepted(row.row);
+}
+
+RowVerdict Window::compute_verdict(const Row& row, const RowChecksums& checksums, const RowEvidence& evidence) const {
   RowVerdict verdict = verify_row(layout_, array_.context.code, checksums, evidence);
-  RowEvidence sources = evidence;
-  if (sources.available.get_count() > layout_.data_count) sources.available = sources.available - sources.suspect;
-  if (checksums.check != RowCheck::kParity || sources.available.get_count() != layout_.data_count) return verdict;
-  // Suspect blocks that agree are spare ones. As in verify_row(), the doubtful ones confirm only a complete row.
-  if (verdict.differing.is_empty() && (evidence.available == layout_.get_all_members() ||
-                                       (evidence.available - evidence.doubtful).get_count() > layout_.data_count)) {
+  // A row that has never had entries is believed as it is, unless its valid blocks have contradicted each other.
+  const bool needs_spare_block =
+      checksums.check == RowCheck::kParity ||
+      (checksums.check == RowCheck::kNone &&
+       !((row.marked_lost & evidence.available) - evidence.suspect - evidence.lost).is_empty());
+  if (!needs_spare_block ||
+      count_confirming_blocks(layout_, evidence, evidence.available - verdict.differing) > layout_.data_count) {
     return verdict;
   }
-  // The row has lost its entries, and has no spare parity.
-  const BitMask distrusted = layout_.get_positions(evidence.row, array_.checksums.get_distrusted_members());
-  const BitMask unconfirmed =
-      find_unconfirmed_blocks(layout_, array_.context.code, checksums, sources, distrusted - evidence.published);
+  // Nothing checks these blocks (K10). The operator's consent covers all that do not rest on a distrusted member.
+  BitMask unconfirmed = layout_.get_data_positions();
+  if (has_consent(row)) {
+    verdict = verify_row(layout_, array_.context.code, {.check = RowCheck::kNone}, evidence);
+    const BitMask sources = evidence.available - evidence.doubtful;
+    const BitMask distrusted =
+        (layout_.get_positions(row.row, array_.validity.get_distrusted_members()) & sources) - evidence.published;
+    unconfirmed = distrusted.is_empty() ? BitMask{} : distrusted | (unconfirmed - sources);
+  }
   verdict.known = verdict.known - (unconfirmed - evidence.published);
   return verdict;
 }
 
 void Window::try_verify_lost_blocks(Row& row) const {
   RowEvidence evidence = row.evidence;
-  const bool has_returned_block = !(evidence.suspect & evidence.available).is_empty();
-  if (!row.checksums || evidence.lost.is_empty() || !evidence.contradicted.is_empty() || !has_returned_block ||
-      !row.unread.is_empty())
-    return;
+  if (!row.checksums || evidence.lost.is_empty() || !evidence.contradicted.is_empty()) return;
   evidence.lost = {};
   const auto try_checksums = [&](const RowChecksums& checksums) {
-    RowVerdict verdict = compute_verdict(checksums, evidence);
+    RowVerdict verdict = compute_verdict(row, checksums, evidence);
     if (verdict.known != layout_.get_data_positions()) return false;
     // A placeholder fails its check through no fault of its member.
     verdict.differing = verdict.differing | (verdict.corrupt & row.marked_lost);
@@ -159,7 +175,11 @@ void Window::try_verify_lost_blocks(Row& row) const {
   // The conversion gives kLostEntry to a block that had several candidates, so only an unreadable one has a CRC left.
   RowChecksums with_crcs = *row.checksums;
   with_crcs.is_unconverted = true;
-  if (row.checksums->check == RowCheck::kEntries && (row.checksums->is_unconverted || try_checksums(with_crcs))) return;
+  const bool has_returned_block = !(evidence.suspect & evidence.available).is_empty() && row.unread.is_empty();
+  if (row.checksums->check == RowCheck::kEntries &&
+      (row.checksums->is_unconverted || (has_returned_block && try_checksums(with_crcs)))) {
+    return;
+  }
   if (!array_.validity.is_codeword_intact(row.row) || !row.verdict.value().corrupt.is_empty()) return;
   for (const uint32_t position : row.checksums->can_verify() ? row.marked_lost : BitMask{}) {
     if (row.checksums->entries[position] != kLostEntry) return;
@@ -168,19 +188,23 @@ void Window::try_verify_lost_blocks(Row& row) const {
 }
 
 void Window::accept_returned_blocks(Row& row) const {
-  RowEvidence evidence = row.evidence;
-  const bool is_refuted =
-      array_.validity.is_codeword_intact(row.row) &&
-      (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count;
-  if (row.marked_lost.is_empty() || !row.checksums || row.checksums->check == RowCheck::kWriteVersion || is_refuted)
+  if (row.marked_lost.is_empty() || !row.checksums || row.checksums->check == RowCheck::kWriteVersion ||
+      (row.checksums->check != RowCheck::kNone && !has_consent(row))) {
     return;
+  }
+  RowEvidence evidence = row.evidence;
+  const bool is_intact = array_.validity.is_codeword_intact(row.row);
+  // A spare block would have confirmed them.
+  if (is_intact &&
+      (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count)
+    return;
+  const BitMask original = is_intact && has_consent(row) ? evidence.available : evidence.available & evidence.suspect;
   const BitMask distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
-  for (const uint32_t position :
-       (layout_.get_data_positions() & evidence.available & evidence.suspect) - evidence.doubtful - distrusted) {
+  for (const uint32_t position : (layout_.get_data_positions() & original) - evidence.doubtful - distrusted) {
     if (!row.checksums->can_verify() || row.checksums->entries[position] == kLostEntry)
       evidence.published.insert(position);
   }
-  if (evidence.published != row.evidence.published) row.verdict = compute_verdict(*row.checksums, evidence);
+  if (evidence.published != row.evidence.published) row.verdict = compute_verdict(row, *row.checksums, evidence);
 }
 
 }  // namespace ecvol

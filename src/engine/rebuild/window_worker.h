@@ -1,6 +1,7 @@
 // Reads a fenced window from the members, verifies it, and writes the blocks of its targets.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -15,12 +16,15 @@ struct WindowTarget {
   SessionId session_id = kNoSession;
 };
 
-// The steps by which a row stops waiting for its unreadable blocks (A7). Each has a delay of its own.
+// The steps that a row with unreadable blocks takes after a delay of their own. None destroys a volume's block (A7).
 enum class LossStep : uint8_t {
   kNone,
-  kPlaceholders,  // The targets get a codeword with placeholders, which the row's entries can undo.
-  kIrreversible,  // A row without such entries gets lost marks, or a row of the checksum table is discarded.
+  kLostMarks,     // A row without keyed entries gets lost marks, so its reads no longer wait.
+  kTableDiscard,  // A row of the checksum table is left to the merge.
 };
+
+// Reads `rows` from the alternate disk of `member`, on any executor. A block that could not be read is null.
+using AlternateReader = std::function<Task<std::vector<Block>>(uint32_t member, std::vector<uint64_t> rows)>;
 
 // What the windows of one pass do.
 struct WindowJob {
@@ -30,6 +34,8 @@ struct WindowJob {
   bool is_repair = false;
   LossStep allowed_step = LossStep::kNone;
   bool is_scrub = false;  // Sets no entries.
+  // The operator accepts the loss: blocks that nothing can check are believed, and unknown ones get placeholders.
+  bool is_discard = false;
 };
 
 struct WindowResult {
@@ -38,12 +44,16 @@ struct WindowResult {
   bool are_entries_complete = true;                 // Without a target: every row that needed entries has got them.
   BitMask awaited_steps;                            // The values of LossStep for which rows wait.
   std::vector<std::vector<uint64_t>> written_rows;  // For each target, in ascending order.
-  std::vector<uint64_t> waiting_rows;               // Not decodable until a member or an unreadable block returns.
-  std::vector<uint64_t> restored_rows;              // Lost or suspect blocks of theirs are known again.
-  std::vector<uint64_t> parity_mismatch_rows;       // All of their parities contradicted verified data.
+  // For each target, the waiting rows that no unreachable member can complete.
+  std::vector<std::vector<uint64_t>> undecodable_rows;
+  std::vector<uint64_t> waiting_rows;          // Not decodable until a member or an unreadable block returns.
+  std::vector<uint64_t> restored_rows;         // Lost or suspect blocks of theirs are known again.
+  std::vector<uint64_t> parity_mismatch_rows;  // All of their parities contradicted verified data.
   uint64_t decoded_row_count = 0;
   uint64_t repaired_block_count = 0;  // On members other than the targets; marked for their own repair.
   uint64_t corrupt_row_count = 0;
+  uint64_t discarded_row_count = 0;
+  uint64_t blocked_row_count = 0;  // Rows that wait for an unreachable member.
 };
 
 // Makes the ranges of `io` durable on the target. Returns whether that has succeeded.
@@ -70,7 +80,8 @@ class WindowWorker {
   Task<WindowResult> zero_range(RowLocks::Fence& fence, std::vector<WindowTarget> targets);
 
   const ThreadRole role;
-  size_t window_count = 0;  // Kept by the control thread, which gives the next window to the least busy worker.
+  AlternateReader read_alternate;  // Set before the first window.
+  size_t window_count = 0;         // Kept by the control thread, which gives the next window to the least busy worker.
 
  private:
   Array& array_;

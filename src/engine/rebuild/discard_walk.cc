@@ -1,0 +1,78 @@
+// The operator's discard of bad blocks: the only walk that stores placeholders in a volume's rows (A7).
+#include <algorithm>
+
+#include "engine/rebuild/walker.h"
+
+namespace ecvol {
+
+Task<uint64_t> Walker::release_undetermined_rows(const RowPredicate& is_selected) {
+  std::vector<uint64_t> rows = array_.undetermined_rows.list_rows();
+  std::erase_if(rows, std::not_fn(is_selected));
+  for (const uint64_t row : rows) array_.undetermined_rows.accept_loss(row);
+  const TimePoint deadline = get_time() + 2 * context_.options.absence_timeout;
+  while (!rows.empty() && get_time() < deadline) {
+    if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) break;
+    std::erase_if(rows, [&](uint64_t row) { return !array_.undetermined_rows.contains(row); });
+  }
+  co_return rows.size();
+}
+
+Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, RowPredicate selection) {
+  if (array_.checksums.exists() && array_.checksums.is_loading())
+    co_return make_error(ErrorCode::kUnavailable, "the checksums are still loading, and may restore bad blocks");
+  const TimePoint deadline = get_time() + context_.options.io_timeout / 2;
+  DiscardProgress progress;
+  const RowPredicate is_selected = selection ? selection : [](uint64_t) { return true; };
+  if (first_row == 0) progress.blocked_row_count = co_await release_undetermined_rows(is_selected);
+  // Without a spare block, the rebuild would give every row without entries lost marks.
+  if (!selection && array_.checksums.exists() &&
+      membership_.get_lost_members().get_count() >= context_.layout.parity_count) {
+    array_.checksums.accept_unchecked_rows();
+    std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
+  }
+  WindowJob job{.is_repair = true, .is_discard = true};
+  std::vector<uint64_t> generations;
+  for (const uint32_t member : context_.layout.get_all_members()) {
+    if (const std::optional<WindowTarget> target = get_target(member)) {
+      job.targets.push_back(*target);
+      generations.push_back(validity_.get_generation(member));
+    }
+  }
+  if (job.targets.empty()) co_return make_error(ErrorCode::kUnavailable, "no member is reachable");
+  bool is_successful = true;
+  WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
+    const WindowResult& result = window.result;
+    handle_findings(result);
+    progress.discarded_row_count += result.discarded_row_count;
+    progress.blocked_row_count += result.blocked_row_count;
+    for (size_t index = 0; index < job.targets.size() && result.is_successful; ++index)
+      validity_.complete_repair(job.targets[index].slot, generations[index], result.written_rows[index]);
+    is_successful &= result.is_successful;
+    return is_successful;
+  });
+  for (progress.next_row = first_row; is_successful;) {
+    std::vector<uint64_t> rows = list_damaged_rows(progress.next_row, {RowMark::kLost, RowMark::kRepairable});
+    progress.next_row = rows.empty() ? 0 : rows.back() + 1;
+    std::erase_if(rows, [&](uint64_t row) { return !is_selected(row) || array_.undetermined_rows.contains(row); });
+    if (rows.empty()) {
+      co_await yield_execution();
+    } else if (co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) {
+      auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
+      pipeline.add_window(std::move(fence), std::move(rows), false);
+    } else {
+      is_successful = false;
+    }
+    if (progress.next_row == 0 || get_time() >= deadline) break;
+  }
+  co_await pipeline.finish_windows();
+  if (progress.discarded_row_count != 0) {
+    context_.emit_event(EventSeverity::kWarning, "bad_blocks_discarded",
+                        "the bad blocks of {} rows are given up, and read as errors until they are overwritten",
+                        progress.discarded_row_count);
+  }
+  if (!is_successful) co_return context_.make_wait_error("the members that store the discarded rows");
+  ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
+  co_return progress;
+}
+
+}  // namespace ecvol

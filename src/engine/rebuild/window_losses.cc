@@ -1,0 +1,221 @@
+// What a general window does with a row that has unknown blocks. The row keeps its one codeword and every stored block,
+// until those blocks are known again or the operator gives them up (A7).
+#include "engine/rebuild/window.h"
+
+namespace ecvol {
+
+void Window::handle_unknown_blocks(Row& row) {
+  const RowVerdict& verdict = row.verdict.value();
+  const BitMask unknown = layout_.get_data_positions() - verdict.known;
+  const BitMask new_losses = unknown - row.marked_lost;
+  row.is_waiting = true;
+  row.writable = verdict.known - row.evidence.lost;
+  row.copyable = row.evidence.available - row.evidence.suspect - verdict.corrupt - verdict.known;
+  if (!(verdict.known & row.evidence.suspect & row.evidence.available).is_empty())
+    result_.restored_rows.push_back(row.row);
+  // An unreachable member may have the block or the checksums that are needed (A5).
+  if ((!row.unread.is_empty() || !row.checksums || row.checksums->is_loading) &&
+      !(new_losses.is_empty() && can_extend_codeword(row))) {
+    result_.has_unreachable_member = row.stays_dirty = true;
+    ++result_.blocked_row_count;
+    row.outdated = verdict.differing & verdict.known;
+    row.has_deferred_marks = row.checksums && array_.validity.is_codeword_intact(row.row);
+    return;
+  }
+  const RowChecksums& checksums = row.checksums.value();
+  result_.corrupt_row_count += !new_losses.is_empty() && checksums.check != RowCheck::kUnused ? 1 : 0;
+  // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
+  if (checksums.check == RowCheck::kWriteVersion || checksums.check == RowCheck::kUnused) return handle_table_row(row);
+  if (!new_losses.is_empty() && !can_restore_lost_blocks(checksums) && delay_step(row, LossStep::kLostMarks)) return;
+
+  array_.validity.set_codeword_intact(row.row, has_intact_codeword(row));
+  const bool is_intact = array_.validity.is_codeword_intact(row.row);
+  mark_lost(row, new_losses);
+  mark_invalid(row.row, verdict.contradicted, RowMark::kContradicted);
+  row.has_deferred_marks = true;
+  row.writable = verdict.known;
+  // In an intact row, a block that differs is evidence for another value.
+  row.outdated = is_intact ? verdict.differing & verdict.known : verdict.differing;
+  needs_checkpoint_ |= !(row.outdated - row.evidence.suspect).is_empty();
+  if (can_extend_codeword(row)) {
+    // An unreadable block may still return, and so may the entries that would confirm a suspect one.
+    const BitMask kept = checksums.check == RowCheck::kParity
+                             ? row.evidence.suspect
+                             : (row.evidence.suspect - row.evidence.doubtful) & unknown;
+    row.writable = row.writable | (layout_.get_all_members() - kept);
+    row.copyable = row.copyable & verdict.contradicted;
+  } else if (job_.is_discard) {
+    discard_unknown_blocks(row);
+  } else if (is_intact && checksums.can_verify()) {
+    // A former disk has returned with wrong bytes, which are no part of the codeword.
+    for (const uint32_t position : row.copyable& unknown) {
+      if (checksums.entries[position] != kLostEntry &&
+          !checksums.verify_block({row.row, position}, row.evidence.blocks[position]))
+        row.outdated.insert(position);
+    }
+  }
+}
+
+bool Window::delay_step(const Row& row, LossStep step) {
+  if (row.unreadable.is_empty() || job_.is_discard || job_.allowed_step >= step) return false;
+  result_.awaited_steps.insert(static_cast<uint32_t>(step));
+  return true;
+}
+
+void Window::handle_table_row(Row& row) {
+  ChecksumTable& table = array_.checksums;
+  const bool is_undecodable = !row.verdict.value().placeholders.is_empty();
+  const ChecksumGeometry& geometry = table.get_geometry();
+  const bool is_log_row = geometry.find_table_row(layout_, row.row).value() < geometry.log_row_count;
+  const bool may_return = !row.unreadable.is_empty() && !job_.is_discard;
+  if (row.checksums.value().check == RowCheck::kWriteVersion) {
+    // A region may hold the entries that bad blocks need for their return. Those of the log are in memory.
+    if (may_return && !is_log_row && array_.validity.count_bad_blocks() != 0) return;
+    row.stays_dirty = delay_step(row, LossStep::kTableDiscard);
+    if (row.stays_dirty) return;
+    (is_undecodable ? array_.context.counters.undecodable_rows : array_.context.counters.corrupt_rows).add();
+    table.discard_table_row(row.row);
+    array_.context.emit_event(
+        EventSeverity::kCritical, "checksums_lost",
+        "the row at offset {} of the checksum table cannot be decoded; its checksums are recomputed",
+        layout_.get_row_offset(row.row));
+  } else if (!is_undecodable) {
+    table.record_damage();
+  }
+  publish_loss_change(row);
+  // A takeover needs a discarded row of the log until the merge has passed it.
+  if (may_return && is_log_row && table.has_pending_discards()) {
+    result_.awaited_steps.insert(static_cast<uint32_t>(LossStep::kLostMarks));
+    row.stays_dirty = true;
+    return;
+  }
+  invalidate_other_disks(row, layout_.get_all_members());
+  row.has_deferred_marks = needs_checkpoint_ = true;
+  row.outdated = row.verdict.value().differing;
+  row.writable = layout_.get_all_members();
+  row.copyable = {};
+}
+
+bool Window::has_intact_codeword(const Row& row) const {
+  const RowVerdict& verdict = row.verdict.value();
+  const RowChecksums& checksums = row.checksums.value();
+  if (!verdict.contradicted.is_empty()) return false;
+  if (!row.marked_lost.is_empty()) return array_.validity.is_codeword_intact(row.row);
+  if (!checksums.can_verify()) return true;
+  // The state log may have omitted the lost mark of a placeholder.
+  for (const uint32_t position : layout_.get_data_positions() - verdict.known) {
+    if (checksums.entries[position] == kLostEntry) return false;
+  }
+  return (!verdict.placeholders.is_empty() || checksums.is_unconverted) &&
+         (verdict.corrupt.is_empty() || !row.unreadable.is_empty());
+}
+
+bool Window::can_extend_codeword(const Row& row) const {
+  const RowVerdict& verdict = row.verdict.value();
+  const BitMask given_up =
+      layout_.get_data_positions() - verdict.known - verdict.contradicted - row.evidence.contradicted;
+  if (!row.checksums || row.checksums->is_loading || row.checksums->check == RowCheck::kWriteVersion ||
+      !verdict.placeholders.is_empty() || !row.marked_lost.contains_all(given_up) ||
+      array_.validity.is_codeword_intact(row.row)) {
+    return false;
+  }
+  for (const uint32_t position : row.checksums->can_verify() ? given_up : BitMask{}) {
+    if (row.checksums->entries[position] != kLostEntry) return false;
+  }
+  return true;
+}
+
+void Window::mark_lost(const Row& row, BitMask positions) {
+  if (positions.is_empty()) return;
+  for (const uint32_t position : positions)
+    array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+  Counters& counters = array_.context.counters;
+  (row.verdict.value().placeholders.is_empty() ? counters.corrupt_rows : counters.undecodable_rows).add();
+  if (!std::exchange(has_reported_loss_, true)) {
+    array_.context.emit_event(EventSeverity::kCritical, "data_lost",
+                              "{} data blocks of the row at offset {} cannot be determined, and read as errors",
+                              positions.get_count(), layout_.get_row_offset(row.row));
+  }
+  publish_loss_change(row);
+}
+
+// The placeholders are written after a checkpoint that has these marks and entries (A9).
+void Window::discard_unknown_blocks(Row& row) {
+  const RowVerdict& verdict = row.verdict.value();
+  Validity& validity = array_.validity;
+  validity.set_codeword_intact(row.row, false);
+  for (const uint32_t member : layout_.get_all_members()) {
+    validity.remove_mark(member, RowMark::kUnreadable, row.row);
+    // With placeholders, the other blocks no longer imply a second value of a contradicted block.
+    if (!validity.has_mark(member, RowMark::kContradicted, row.row)) continue;
+    validity.add_mark(member, RowMark::kRepairable, row.row);
+    validity.remove_mark(member, RowMark::kContradicted, row.row);
+  }
+  for (const uint32_t position : array_.checksums.exists() ? layout_.get_data_positions() - verdict.known : BitMask{})
+    array_.checksums.set_entry({row.row, position}, kLostEntry, discard_records_);
+  invalidate_other_disks(row, layout_.get_all_members() - verdict.known);
+  publish_loss_change(row);
+  needs_checkpoint_ = true;
+  row.outdated = verdict.differing;
+  row.writable = layout_.get_all_members();
+  row.copyable = {};
+  ++result_.discarded_row_count;
+  result_.restored_rows.push_back(row.row);
+}
+
+Task<bool> Window::log_discarded_entries() {
+  if (discard_records_.empty()) co_return true;
+  ChecksumQueue& queue = array_.checksum_queue;
+  const auto is_logged = std::make_shared<std::atomic<bool>>(false);
+  queue.append_records(std::move(discard_records_), [is_logged, &queue] {
+    *is_logged = true;
+    queue.changed.notify_all();
+  });
+  co_return co_await array_.context.scope.wait_until(
+      queue.changed, [&] { return is_logged->load(); }, array_.context.get_io_deadline());
+}
+
+void Window::publish_loss_change(const Row& row) {
+  array_.overlay.invalidate_reads(row.row);
+  array_.checksum_queue.changed.notify_all();
+  array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
+}
+
+// Leaves only blocks of the verdict's codeword valid, and then lets tenants read the lost blocks that are known again.
+void Window::apply_deferred_marks(const Row& row) {
+  const RowVerdict& verdict = row.verdict.value();
+  mark_invalid(row.row, row.outdated, RowMark::kRepairable);
+  const BitMask restored = verdict.known & row.marked_lost;
+  if (restored.is_empty()) return;
+  const bool is_complete = verdict.known == layout_.get_data_positions();
+  if (!array_.validity.is_codeword_intact(row.row)) {
+    // The blocks that were not compared may be placeholders, or encode them.
+    const BitMask uncertain = restored | layout_.get_parity_positions();
+    for (const uint32_t position : (row.unread | row.unreadable) & uncertain)
+      array_.overlay.try_mark_invalid(row.row, position, std::nullopt, RowMark::kRepairable);
+    invalidate_other_disks(row, (is_complete ? uncertain : restored) - row.confirmed_others);
+  }
+  if (array_.checksums.exists() && !array_.checksums.get_geometry().find_table_row(layout_, row.row)) {
+    // The blocks may have had a CRC or no entry.
+    std::vector<LogRecord> records;
+    for (const uint32_t position : restored) {
+      const BlockLocation location{row.row, position};
+      array_.checksums.set_entry(location, array_.checksums.compute_entry(location, verdict.codeword[position]),
+                                 records);
+    }
+    array_.checksum_queue.append_records(std::move(records), nullptr);
+  }
+  // A reader that has exempted a placeholder from its check starts again before the mark is gone.
+  publish_loss_change(row);
+  for (const uint32_t position : restored)
+    array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+  validate_returned_blocks(row, is_complete ? layout_.get_all_members() : restored);
+  if (!std::exchange(has_reported_restoration_, true)) {
+    array_.context.emit_event(EventSeverity::kInfo, "data_restored",
+                              "{} bad blocks of the row at offset {} are verified, and readable again",
+                              restored.get_count(), layout_.get_row_offset(row.row));
+  }
+  result_.restored_rows.push_back(row.row);
+}
+
+}  // namespace ecvol
