@@ -59,10 +59,9 @@ VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name, con
 }
 
 Status AccessPolicy::admit_client(const NbdClientInfo& client) const {
-  if (client.identity || anonymous == AnonymousAccess::kAll ||
-      (anonymous == AnonymousAccess::kLoopback && client.is_loopback)) {
-    return {};
-  }
+  if (client.identity) return {};
+  if (requires_tls && !client.is_encrypted) return make_error(ErrorCode::kPermissionDenied, "TLS is required");
+  if (anonymous == AnonymousAccess::kAll || (anonymous == AnonymousAccess::kLoopback && client.is_loopback)) return {};
   return make_error(ErrorCode::kPermissionDenied, "a TLS pre-shared key or client certificate is required");
 }
 

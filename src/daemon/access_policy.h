@@ -57,6 +57,7 @@ struct AccessPolicy {
                                                const VolumeAttributes& attributes = {}) const;
 
   AnonymousAccess anonymous = AnonymousAccess::kLoopback;
+  bool requires_tls = false;  // The handshake checks it too, but only for new connections.
   std::map<std::string, IdentityRule> identities;
   std::map<std::string, VolumeRule> volume_rules;  // By pattern.
   bool applies_limits = true;

@@ -55,8 +55,9 @@ Task<Status> AdminApi::run_when_reachable(std::string address, Task<Status> task
 }
 
 void AdminApi::add_volume_operations() {
-  operations_["volume/create"] = [this](RequestArguments& arguments) {
+  operations_["volume/create"] = [this](RequestArguments& arguments) -> Result<Json> {
     VolumeAttributes attributes = read_volume_settings(arguments);
+    ECVOL_RETURN_IF_ERROR(check_settings(attributes));
     attributes.emplace(kSingleWriterDefaultAttribute, "");
     return run_change(arguments,
                       controller_.create_volume(arguments.read_value<std::string>("name"),

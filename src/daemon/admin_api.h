@@ -16,6 +16,7 @@ namespace ecvol {
 
 // The attributes that the arguments of volume/create and volume/set ask for.
 VolumeAttributes read_volume_settings(RequestArguments& arguments);
+Status check_settings(const VolumeAttributes& settings);
 
 struct AdminDependencies {
   Controller& controller;

@@ -10,6 +10,17 @@ namespace {
 constexpr std::array kSettingKeys = {kReadOnlyAttribute,          kSingleWriterAttribute, kMaxIopsAttribute,
                                      kMaxBytesPerSecondAttribute, kIdentitiesAttribute,   kReadOnlyIdentitiesAttribute};
 
+// The rest of a volume's attributes is for its writer's record and the holders of its name.
+constexpr size_t kMaxIdentitiesLength = 1536;
+
+size_t get_identities_length(const VolumeAttributes& attributes) {
+  size_t length = 0;
+  for (const char* key : {kIdentitiesAttribute, kReadOnlyIdentitiesAttribute}) {
+    if (const auto entry = attributes.find(key); entry != attributes.end()) length += entry->second.size();
+  }
+  return length;
+}
+
 Json describe_connections(const ExportedVolume& volume) {
   Json connections = Json::array();
   for (const auto& [client, client_name, role] : volume.list_connections()) {
@@ -83,8 +94,10 @@ Task<Status> set_volume(ExportProvider& provider, Controller& controller, std::s
     for (const char* key : kSettingKeys) {
       if (is_reset) info.attributes.erase(key);
     }
+    const size_t previous_length = get_identities_length(info.attributes);
     for (const auto& [key, value] : settings) info.attributes[key] = value;
-    return Status();
+    // Release 3.0.0 stored longer lists.
+    return get_identities_length(info.attributes) <= previous_length ? Status() : check_settings(info.attributes);
   }));
   co_return (co_await provider.load_volume(name)).status();
 }
@@ -105,6 +118,13 @@ Task<Status> readmit_client(ExportProvider& provider, std::string name, std::str
 }
 
 }  // namespace
+
+Status check_settings(const VolumeAttributes& settings) {
+  if (get_identities_length(settings) <= kMaxIdentitiesLength) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the lists of identities have {} characters, and the limit is {}; use [identity] rules instead",
+                    get_identities_length(settings), kMaxIdentitiesLength);
+}
 
 VolumeAttributes read_volume_settings(RequestArguments& arguments) {
   VolumeAttributes settings;
@@ -164,7 +184,7 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
       run_task(arguments, dependencies_.export_provider.load_volume(volume->identity));
   ECVOL_RETURN_IF_ERROR(exported_volume.status());
   const std::shared_ptr<const AccessPolicy> access = dependencies_.export_provider.get_policy();
-  const WriterRecord record = WriterRecord::parse_attributes(volume->attributes);
+  const WriterRecord record = (*exported_volume)->get_writer_record();
   Json stored_settings = Json::array();
   for (const char* key : kSettingKeys) {
     if (volume->attributes.contains(key)) stored_settings.push_back(key);

@@ -183,6 +183,7 @@ Result<Configuration> load_configuration(const ConfigurationSource& source) {
   for (const Assignment& assignment : assignments) ECVOL_RETURN_IF_ERROR(apply_assignment(configuration, assignment));
   if (!source.disks.empty()) configuration.disks = source.disks;
 
+  configuration.access.requires_tls = configuration.nbd.tls.is_required;
   // Behind a local proxy every client comes from loopback, so configuring credentials ends anonymous access.
   if (std::ranges::count(assignments, kAnonymousKey, &Assignment::key) == 0 &&
       has_client_credentials(configuration.nbd.tls)) {

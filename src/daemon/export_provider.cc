@@ -41,9 +41,13 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
   if (!pools) pools = std::make_shared<ExecutorAdmission>();
   ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
-  auto volume_export =
-      std::make_shared<VolumeExport>(*std::move(volume), *exported_volume, *grant, std::move(request_path));
-  if (address->is_start_notification && !request.is_query) co_await (*exported_volume)->handle_guest_start(*grant);
+  auto volume_export = std::make_shared<VolumeExport>(*volume, *exported_volume, *grant, std::move(request_path));
+  if (request.is_query) co_return volume_export;
+  if (address->is_start_notification) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->handle_guest_start(*grant));
+  } else if (address->identity.empty()) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->hold_name(*grant, address->name, *std::move(volume)));
+  }
   co_return volume_export;
 }
 

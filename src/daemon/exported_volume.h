@@ -1,9 +1,9 @@
 // One volume's clients: their rights, and which of them writes.
 //
-// The writer of a single-writer volume keeps it while it is alive, unless a client with its label begins to write. A
-// former writer keeps its connection, so that it has no reason to open a new one, and its writes fail. That is recorded
-// on the disks before the new writer's first write (C4), and holds until the former writer disconnects properly.
-// journal/single-writer.md has the reasoning.
+// The writer of a single-writer volume keeps it until its last connection ends with NBD_CMD_DISC, or until it is
+// fenced. A fenced client keeps its connection, and its writes fail. A fence ends only by a sign that the client's
+// process has ended, or by the operator. Every change takes effect in memory at once, and is stored in the background.
+// A write waits for the part that it relies on (C4). journal/single-writer.md has the reasoning.
 #pragma once
 
 #include <atomic>
@@ -26,16 +26,14 @@ struct ExportServices {
   TaskGroup& tasks;
   EventHandler record_event;
   std::function<void()> close_revoked_connections;
+  Duration io_timeout = EngineOptions().io_timeout;
 };
 
 // The rights of one connection.
 struct AccessGrant {
-  // The end of a fenced connection that shows that its client is gone.
-  enum class FenceRelease : uint8_t { kNone, kOnDisconnectCommand, kOnClose };
-
   NbdClientInfo client;
   std::string client_name;
-  bool uses_plain_name = false;     // The export name has no identity.
+  bool has_label = false;
   bool has_one_connection = false;  // The client has a label, or is behind a declared proxy (C3).
   NbdExportProperties properties;
   Executor* executor = nullptr;
@@ -45,14 +43,17 @@ struct AccessGrant {
   PeerTransport* transport = nullptr;  // Null unless the connection is open.
   bool is_admission_cancelled = false;
   bool needs_record = false;                 // The replies to its writes wait for record_writer().
+  Duration expired_wait_time{};              // Of its last wait for the record, if that has failed.
   std::optional<TimePoint> contention_time;  // When it first found that another client is the writer.
   // Guarded by the volume's mutex.
-  bool holds_name = false;  // It uses the plain name, and has finished its handshake.
-  bool is_acquiring = false;
-  bool is_writer = false;
-  bool is_superseded = false;  // Another connection has become the writer in its place.
+  std::string held_name;            // The volume's name, if the export name has no identity (V6).
+  bool is_name_lost = false;        // It held the name, and ended without the client's knowledge.
+  bool is_open = false;             // It has finished its handshake, and may send requests.
+  bool is_writer = false;           // It has begun to write for the volume's writer.
+  bool has_start = false;           // A start notification has followed it.
+  bool is_earlier_process = false;  // A start notification has followed another connection of its name.
+  bool is_superseded = false;       // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
   bool has_logged_refusal = false;
-  FenceRelease fence_release = FenceRelease::kNone;
 };
 
 struct VolumeConnection {
@@ -86,13 +87,15 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
   Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const VolumeAddress& address,
                                                  Executor& executor);
-  // A new QEMU process has the grant's name, so the former one has ended.
-  Task<> handle_guest_start(std::shared_ptr<AccessGrant> grant);
-  // These four run on the grant's executor. `handle` keeps the volume from being deleted until the change is recorded.
-  void open_grant(const std::shared_ptr<AccessGrant>& grant, std::shared_ptr<Volume> handle);
+  // These two run on the control executor, before the handshake ends. `handle` keeps the volume from being deleted
+  // until the change is recorded.
+  Task<Status> handle_guest_start(std::shared_ptr<AccessGrant> grant);
+  Task<Status> hold_name(std::shared_ptr<AccessGrant> grant, std::string name, std::shared_ptr<Volume> handle);
+  // These three run on the grant's executor.
+  void open_grant(const std::shared_ptr<AccessGrant>& grant);
   // Fails with kPermissionDenied if the client is fenced, or another one keeps the volume.
   Task<Status> acquire_write_access(std::shared_ptr<AccessGrant> grant);
-  // Stores the writer that has claimed a volume without one. Its first writes run meanwhile.
+  // Returns when the grant's client is stored as the writer. Its first writes run before that.
   Task<Status> record_writer(std::shared_ptr<AccessGrant> grant);
   // `cause` is absent if the grant was never opened.
   void remove_grant(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
@@ -102,9 +105,10 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   Task<Result<std::string>> evict_client(std::string client_name);
   // Lets a fenced client write, and a former holder of the name open it. An empty name selects all of them.
   Task<Status> readmit_client(std::string client_name);
+  WriterRecord get_writer_record() const;
 
  private:
-  using RecordEditor = std::function<Status(WriterRecord&)>;
+  using NameHolder = std::pair<std::string, std::string>;  // The volume's name and the client's.
   struct ClientActivity {
     Duration silence = Duration::max();
     bool is_connected = false;
@@ -114,34 +118,51 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
     std::string client_name;
     bool is_guest = false;  // It has sent a start notification.
   };
+  struct HolderUpdate {
+    std::optional<Status> result;
+    Notifier finished;
+  };
 
-  // `editor` runs with the mutex held.
-  Task<Status> update_record(RecordEditor editor);
-  Task<Status> commit_record(RecordEditor editor);
+  // exported_volume_writer.cc decides who writes.
   Task<Status> become_writer(std::shared_ptr<AccessGrant> grant);
-  Task<Status> check_fence(std::shared_ptr<AccessGrant> grant);
   Task<Status> wait_for_writer_to_leave(std::shared_ptr<AccessGrant> grant, std::string writer);
   // `get_activity` runs with the mutex held.
   Task<bool> detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity);
-  static Task<> fence_if_duplicate(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
-  static Task<> record_guest_start(std::shared_ptr<ExportedVolume> self, std::string name,
-                                   std::shared_ptr<Notifier> finished);
-  static Task<> release_client(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant);
-  static Task<> store_name_holders(std::shared_ptr<ExportedVolume> self, std::shared_ptr<Volume> handle);
+  Task<> fence_duplicate_name(std::shared_ptr<AccessGrant> grant);
   // These require the mutex.
-  bool is_name_held_by(const std::string& client_name) const;
-  void change_name_holder(const std::string& client_name, bool is_holder, std::shared_ptr<Volume> handle);
-  WriterRecord load_record(const VolumeAttributes& attributes) const;
-  bool try_claim_volume(AccessGrant& grant);
-  bool is_writer_detached() const;
+  bool has_open_grant(const std::string& client_name,
+                      const std::function<bool(const AccessGrant&)>& predicate = nullptr) const;
+  Status check_fence(AccessGrant& grant);
+  bool is_unidentified_guest(const AccessGrant& grant) const;
+  void follow_address_change(const AccessGrant& grant);
+  void claim_volume(AccessGrant& grant);
+  void fence_client(const std::string& client_name, bool is_provisional);
+  void handle_connection_end(const AccessGrant& grant, NbdCloseCause cause);
   void add_candidate(const std::string& client_name, bool is_guest);
   void remove_candidate(const std::string& client_name);
-  std::vector<std::string> list_earlier_candidates(const std::string& client_name) const;
-  void fence_earlier_candidates(WriterRecord& record);
-  void record_guests(WriterRecord& record) const;
-  std::vector<std::shared_ptr<AccessGrant>> supersede_older_writers(const AccessGrant& grant);
-  void update_grants();
+  bool is_started_guest(const std::string& client_name) const;
   Status make_refusal(const AccessGrant& grant) const;
+
+  // exported_volume_record.cc stores the writer's record and the holders of the name.
+  static Task<> store_record(std::shared_ptr<ExportedVolume> self);
+  // `is_stored` runs with the mutex held. The wait also ends, without an error, if the record cannot be stored at all.
+  Task<Status> wait_for_record(std::function<bool()> is_stored, AccessGrant* grant = nullptr);
+  static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
+                                  std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update);
+  bool is_set_unavailable() const;
+  // These require the mutex.
+  void apply_record();
+  void start_storing();
+  void load_record(const VolumeAttributes& attributes);
+  void reset_record(WriterRecord record);
+  bool is_record_stored() const { return record_ == stored_record_ && record_ == submitted_record_; }
+  std::optional<std::string> find_unstored_fence() const;
+  Status edit_name_holder(const AccessGrant& grant, VolumeInfo& info);
+  void release_name(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
+                    std::shared_ptr<Volume> handle);
+
+  // These require the mutex.
+  void update_grants();
   void record_event(EventSeverity severity, std::string type, const std::string& message) const;
 
   const ExportServices& services_;
@@ -149,19 +170,23 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   const std::shared_ptr<VolumeStatistics> statistics_ = std::make_shared<VolumeStatistics>();
   mutable std::mutex mutex_;
   VolumeInfo info_;
-  WriterRecord record_;
-  std::string unrecorded_writer_;    // It is the writer of record_, and not yet of the attributes.
-  size_t pending_update_count_ = 0;  // Of update_record().
-  std::string ended_writer_;         // A writer whose last connection it closed itself, or timed out.
+  WriterRecord record_;  // In effect. Call apply_record() after a change of it or of candidates_.
+  // The disks hold one of these two. They differ while a commit is in progress.
+  WriterRecord stored_record_;
+  WriterRecord submitted_record_;
+  bool is_storing_ = false;
+  Status store_error_;        // Why the catalog refuses the record.
+  uint64_t reset_count_ = 0;  // Of reset_record().
+  Notifier record_changed_;
+  std::set<std::string> evicted_clients_;  // Since the record was last stored.
+  std::string ended_writer_;               // A writer whose last connection it closed itself, or timed out.
   TimePoint writer_close_time_;
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;
-  std::vector<WriterCandidate> candidates_;            // Oldest first.
-  std::vector<std::shared_ptr<AccessGrant>> grants_;   // Oldest first.
-  std::map<std::string, bool> unstored_name_holders_;  // Whether each of these clients now holds the name.
+  std::vector<WriterCandidate> candidates_;           // Oldest first.
+  std::vector<std::shared_ptr<AccessGrant>> grants_;  // Oldest first.
   // The stored holders whose connections this process has all seen. Only their entries end with a connection (V6).
-  std::set<std::string> observed_name_holders_;
-  std::set<std::string> lost_name_holders_;  // They lost a connection before their entry was stored.
+  std::set<NameHolder> observed_name_holders_;
 };
 
 }  // namespace ecvol

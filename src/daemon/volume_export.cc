@@ -5,7 +5,7 @@ namespace ecvol {
 std::shared_ptr<RequestOrder> VolumeExport::handle_open(PeerTransport& transport) {
   if (grant_->properties.is_handshake_only) return nullptr;
   grant_->transport = &transport;
-  exported_volume_->open_grant(grant_, volume_);
+  exported_volume_->open_grant(grant_);
   return request_path_.order;
 }
 
@@ -62,11 +62,12 @@ Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
 }
 
 Task<Status> VolumeExport::run_write(RequestDemand demand, Task<Status> write) {
-  if (!grant_->needs_record) return run_request(demand, std::move(write));
-  std::vector<Task<Status>> tasks;
-  tasks.push_back(std::move(write));
-  tasks.push_back(exported_volume_->record_writer(grant_));
-  return run_request(demand, run_all_checked(std::move(tasks)));
+  return run_request(demand, grant_->needs_record ? run_first_write(std::move(write)) : std::move(write));
+}
+
+Task<Status> VolumeExport::run_first_write(Task<Status> write) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await write);
+  co_return co_await exported_volume_->record_writer(grant_);
 }
 
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {

@@ -39,6 +39,7 @@ class VolumeExport final : public NbdExport {
   template <typename T>
   Task<T> run_request(RequestDemand demand, Task<T> request);
   Task<Status> run_write(RequestDemand demand, Task<Status> write);
+  Task<Status> run_first_write(Task<Status> write);
   Status check_grant() const;
 
   const std::shared_ptr<Volume> volume_;

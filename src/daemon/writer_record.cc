@@ -11,6 +11,8 @@ namespace {
 
 constexpr char kWriterAttribute[] = "writer";
 constexpr char kGuestLabelAttribute[] = "guest_label";
+// Replaces kGuestLabelAttribute if that is the writer's label, because the volume table has 256 bytes for each volume.
+constexpr char kGuestAttribute[] = "guest";
 constexpr char kStartedGuestsAttribute[] = "started_guests";
 constexpr char kFencedAttribute[] = "fenced_clients";
 constexpr std::string_view kProvisionalSuffix = "\tprovisional";
@@ -44,6 +46,7 @@ bool have_same_label(const std::string& first_name, const std::string& second_na
 WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) {
   WriterRecord record;
   if (const auto entry = attributes.find(kWriterAttribute); entry != attributes.end()) record.writer = entry->second;
+  if (attributes.contains(kGuestAttribute)) record.guest_label = get_client_label(record.writer);
   if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end())
     record.guest_label = entry->second;
   if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end())
@@ -61,7 +64,8 @@ WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) 
 
 void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kWriterAttribute, writer);
-  store_attribute(attributes, kGuestLabelAttribute, guest_label);
+  store_attribute(attributes, kGuestAttribute, has_guest_label(writer) ? "1" : "");
+  store_attribute(attributes, kGuestLabelAttribute, has_guest_label(writer) ? "" : guest_label);
   store_attribute(attributes, kStartedGuestsAttribute, absl::StrJoin(started_guests, "\n"));
   std::vector<std::string> lines = fenced_clients;
   for (std::string& line : lines) {
@@ -70,12 +74,20 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kFencedAttribute, absl::StrJoin(lines, "\n"));
 }
 
-void WriterRecord::fence_client(const std::string& client_name, bool is_provisional) {
-  provisional_clients.erase(client_name);
-  if (is_fenced(client_name)) return;
-  if (is_provisional) provisional_clients.insert(client_name);
-  if (fenced_clients.size() == kMaxFencedCount) fenced_clients.erase(fenced_clients.begin());
+std::optional<std::string> WriterRecord::fence_client(const std::string& client_name, bool is_provisional) {
+  if (!is_provisional) provisional_clients.erase(client_name);
+  if (is_fenced(client_name)) return std::nullopt;
   fenced_clients.push_back(client_name);
+  if (is_provisional) provisional_clients.insert(client_name);
+  if (provisional_clients.size() <= kMaxProvisionalFenceCount) return std::nullopt;
+  std::string oldest_name = *std::ranges::find_first_of(fenced_clients, provisional_clients);
+  remove_fence(oldest_name);
+  return oldest_name;
+}
+
+void WriterRecord::remove_fence(const std::string& client_name) {
+  provisional_clients.erase(client_name);
+  std::erase(fenced_clients, client_name);
 }
 
 }  // namespace ecvol

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,23 +20,29 @@ std::string get_client_label(const std::string& client_name);
 bool have_same_label(const std::string& first_name, const std::string& second_name);
 
 struct WriterRecord {
-  // Bounded by the size of the attributes. A further client replaces the oldest.
-  static constexpr size_t kMaxFencedCount = 10;
+  // A further provisional fence replaces the oldest.
+  static constexpr size_t kMaxProvisionalFenceCount = 10;
   static constexpr size_t kMaxStartedGuestCount = 3;
 
   static WriterRecord parse_attributes(const VolumeAttributes& attributes);
   void store(VolumeAttributes& attributes) const;
+  bool operator==(const WriterRecord&) const = default;
 
   bool is_fenced(const std::string& client_name) const { return std::ranges::count(fenced_clients, client_name) != 0; }
-  void fence_client(const std::string& client_name, bool is_provisional = false);
+  bool has_guest_label(const std::string& client_name) const {
+    return !guest_label.empty() && guest_label == get_client_label(client_name);
+  }
+  // A fence that exists never becomes provisional. Returns the client whose fence was dropped to make space, if any.
+  std::optional<std::string> fence_client(const std::string& client_name, bool is_provisional);
+  void remove_fence(const std::string& client_name);
 
-  std::string writer;                       // Of a single-writer volume, until it disconnects properly. May be empty.
-  std::string guest_label;                  // Of the last writer that had sent a start notification.
-  std::vector<std::string> started_guests;  // In the order of their start notifications.
-  // They cannot begin to write. The writer is among them while a second client has its name.
+  std::string writer;       // Of a single-writer volume. May be empty.
+  std::string guest_label;  // Of the last writer that had sent a start notification.
+  // The guests that have not written since their start notifications, in that order.
+  std::vector<std::string> started_guests;
+  // They cannot begin to write. The writer is among them while a second process has its name.
   std::vector<std::string> fenced_clients;
-  // Those of them that had no connection when a client with their label replaced them. A start notification ends the
-  // fence.
+  // Those of them that were replaced, and have not tried to write since. A start notification ends the fence.
   std::set<std::string> provisional_clients;
 };
 

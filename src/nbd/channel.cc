@@ -170,7 +170,9 @@ size_t Channel::query_input_capacity() const {
 
 void Channel::buffer_input(size_t capacity) {
   size_t length = read_ahead_.size();
-  if (!is_open() || is_suspended() || length >= capacity) return;
+  if (!socket_ || is_suspended() || length >= capacity) return;
+  // The kernel keeps the input that arrived before a reset, and a failed send may precede its event.
+  if (has_failed_) is_readable_ = true;
   if (read_ahead_buffer_.get_bytes().size() != capacity ||
       read_ahead_buffer_.get_bytes().data() != read_ahead_.data()) {
     PayloadBuffer input(capacity);

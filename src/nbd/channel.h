@@ -53,7 +53,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   // Receives into `buffers`, after their first `offset` bytes, and returns the number of bytes: at most `max_length`,
   // and zero if none are available. The same system call buffers up to `read_ahead_length` bytes that follow.
   size_t receive(std::span<const iovec> buffers, size_t offset, size_t max_length, size_t read_ahead_length);
-  // Moves the kernel's input to memory, decrypted, up to `capacity` bytes in total. receive() still delivers it.
+  // Moves the kernel's input to memory, decrypted, up to `capacity` bytes in total. receive() still delivers it,
+  // unless the socket has failed.
   void buffer_input(size_t capacity);
   // The capacity with which buffer_input() takes all current input. It is at most kNbdMaxPayloadSize.
   size_t query_input_capacity() const;

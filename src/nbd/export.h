@@ -110,6 +110,7 @@ struct NbdClientInfo {
   std::optional<std::string> identity;
   std::string peer_address;
   bool is_loopback = false;
+  bool is_encrypted = false;
   bool is_proxied = false;  // The connection began with a header of the PROXY protocol.
   // The client's IP address in that header, unless it is a loopback address. Any peer can claim one.
   std::string proxied_host;

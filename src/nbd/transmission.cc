@@ -69,10 +69,12 @@ void Transmission::discard_waiting_reads() {
 
 void Transmission::close() {
   if (is_closed_) return;
+  const bool is_lost = channel_.has_peer_closed() || !channel_.is_open();
+  // HAProxy resets the connection right after it has forwarded the command.
+  if (is_lost && is_receiving_ && has_queued_disconnect_command()) close_cause_ = NbdCloseCause::kDisconnectCommand;
   stop_receiving();
   abandon_pending_requests();
   is_closed_ = true;
-  const bool is_lost = channel_.has_peer_closed() || !channel_.is_open();
   if (is_lost && close_cause_ == NbdCloseCause::kServer) {
     close_cause_ = session_.client.is_proxied ? NbdCloseCause::kProxyClose : NbdCloseCause::kClientClose;
     if (channel_.is_peer_unreachable()) close_cause_ = NbdCloseCause::kTimeout;
@@ -130,11 +132,14 @@ void Transmission::finish_turn() {
 // Only a client that ended its requests with NBD_CMD_DISC still expects them to run.
 void Transmission::check_peer_closed() {
   if (!channel_.has_peer_closed() || std::exchange(has_checked_peer_close_, true)) return;
-  if (!is_receiving_) return;
-  channel_.buffer_input(channel_.query_input_capacity());
-  if (find_input_end() == InputEnd::kDisconnectCommand) return;
+  if (!is_receiving_ || has_queued_disconnect_command()) return;
   stop_receiving();
   abandon_pending_requests();
+}
+
+bool Transmission::has_queued_disconnect_command() {
+  channel_.buffer_input(channel_.query_input_capacity());
+  return find_input_end() == InputEnd::kDisconnectCommand;
 }
 
 // The buffered input continues the header or the payload that is being received.

@@ -82,6 +82,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void discard_waiting_reads();
   void abandon_pending_requests();
   void check_peer_closed();
+  bool has_queued_disconnect_command();
   InputEnd find_input_end() const;
   void release_backlog_memory();
 

@@ -32,6 +32,10 @@ class RawClient:
     def close(self) -> None:
         self.socket.close()
 
+    def disconnect(self) -> None:
+        self.socket.sendall(encode_request(DISCONNECT, 0, 0))
+        self.close()
+
     def receive_bytes(self, length: int) -> bytes:
         data = bytearray()
         while len(data) < length:

@@ -129,6 +129,21 @@ def test_reload_adds_and_revokes_access_without_disturbing_others(psk_cluster, w
     assert alice.pread(4096, 0) == BLOCK
 
 
+def test_reload_that_requires_tls_closes_unencrypted_connections(start_cluster, work_directory):
+    key_path, path = work_directory / "keys.psk", work_directory / "ecvold.toml"
+    write_keys(key_path, "alice")
+    settings = f"tls.psk_file = '{key_path}'\naccess.anonymous = 'loopback'\n{IDENTITY_RULES}"
+    cluster = start_configured_cluster(start_cluster, path, settings)
+    plain_client = connect_client(cluster.create_volume("plain", "4MiB"))
+    cluster.create_volume("alice-db", "4MiB")
+    alice = connect_client(make_psk_uri(cluster, "alice", "alice-db", key_path))
+    path.write_text(f"tls.required = true\n{settings}")
+    cluster.run_admin("reload")
+    with pytest.raises(nbd.Error):
+        plain_client.pwrite(BLOCK, 0)
+    alice.pwrite(BLOCK, 0)
+
+
 def test_reload_of_an_empty_file_does_not_remove_authentication(psk_cluster, work_directory):
     client = connect_client(make_psk_uri(psk_cluster, "alice", "alice-db", work_directory / "keys.psk"))
     (work_directory / "ecvold.toml").write_text("")

@@ -1,5 +1,6 @@
 """The catalog on real processes: damage to its blocks, trims, and the commands that change a volume's entry."""
 
+import errno
 import json
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import pytest
 from daemon_support import run_json
 from format_reader import BLOCK_SIZE, read_superblock
 from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
+from raw_client import RawClient
 
 MAP_BLOCK = 257
 
@@ -92,6 +94,29 @@ def test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume(start_clu
     for value in (8, 9):
         write_pattern(f"{uri}+client{value}", value)
         verify_pattern(uri, value)
+
+
+def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_cluster):
+    cluster = start_cluster(data=2, parity=1)
+    cluster.create_volume("lost", "8MiB")
+    uri = cluster.create_volume("db", "8MiB")
+    former_writer = RawClient(f"{uri}+vm1", source_host="127.0.0.2")
+    former_writer.write_range(0, bytes(BLOCK_SIZE))
+    cluster.run_verb("stop", "controller0")
+    for copy in (0, 1):
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 17, copy, lambda block: b"\xee" * BLOCK_SIZE)
+    start_controller(cluster)
+    assert cluster.get_status()["is_catalog_damaged"]
+    successor = RawClient(f"{uri}+vm1")
+    successor.send_write(0, b"\1" * BLOCK_SIZE)
+    assert successor.receive_error() == errno.EPERM
+    assert "volume evict db --client 127.0.0.2+vm1" in cluster.run_admin("events").stdout
+    cluster.run_admin("volume", "evict", "db", "--client", "127.0.0.2+vm1")
+    successor.write_range(0, b"\1" * BLOCK_SIZE)
+    former_writer = RawClient(f"{uri}+vm1", source_host="127.0.0.2")
+    former_writer.send_write(0, bytes(BLOCK_SIZE))
+    assert former_writer.receive_error() == errno.EPERM
 
 
 def test_rename_and_protection_survive_a_restart(cluster):

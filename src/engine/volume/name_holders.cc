@@ -22,7 +22,10 @@ void set_name_holder(VolumeAttributes& attributes, const std::string& client_nam
   std::vector<std::string> holders = list_name_holders(attributes);
   if ((std::erase(holders, client_name) != 0) == is_holder) return;
   if (is_holder) holders.push_back(client_name);
-  while (encode_value(holders).size() > kMaxNameHoldersSize) holders.erase(holders.begin());
+  while (encode_value(holders).size() > kMaxNameHoldersSize) {
+    if (holders.front() != kAnyNameHolder) holders.insert(holders.begin(), kAnyNameHolder);
+    holders.erase(holders.begin() + 1);
+  }
   attributes.erase(kNameHoldersAttribute);
   if (!holders.empty()) attributes[kNameHoldersAttribute] = absl::StrJoin(holders, "\n");
 }

@@ -5,6 +5,8 @@
 
 namespace ecvol {
 
+// Replaces the entries for which a volume's attribute has no space, and stands for every client.
+inline constexpr char kAnyNameHolder[] = "*";
 // The oldest entries are dropped beyond these sizes in bytes.
 inline constexpr size_t kMaxNameHoldersSize = 512;         // Of one volume's attribute.
 inline constexpr size_t kMaxFormerNameHoldersSize = 4000;  // Of the list in the catalog's header.

@@ -1,0 +1,18 @@
+# A client of a plain name reached a later volume
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** After a rename, a restart and a second rename, an idle QEMU read and overwrote a new volume that had taken its volume's name.
+
+**Cause.** Holders were tracked by client and not by name, so a connection of the former name hid one of the new name. The entry was also stored after the handshake, which a crash or a rename
+could precede, and was dropped silently if a list or the volume table was full.
+
+**Fix.** Each connection holds the name that it opened. Its handshake waits for the entry, and fails if the volume has been renamed or the entry has no space. A volume's full list records `*`, which refuses every client.
+
+**What remains.** In an outage or with a damaged catalog the handshake does not wait, because reads must go on, so a crash can lose the entry. The set's list of about 150 former holders still drops its oldest entry:
+a `*` there would refuse the plain name of every volume, including those of running guests, after an ordinary deletion.
+
+**Cost.** Opening a volume without its identity takes one commit of the catalog. This is not measured.
+
+**Tests.** `test_client_of_the_new_name_stays_a_holder_when_one_of_the_former_name_ends`, `test_holder_is_stored_before_its_handshake_ends` and
+`test_holder_beyond_the_space_of_the_list_never_reaches_a_later_volume` in `tests/e2e/test_writer_fences.py`.

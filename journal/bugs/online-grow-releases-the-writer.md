@@ -1,0 +1,17 @@
+# Growing a running guest's disk released its volume
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** After the documented online grow, a protected volume had no writer, and `qemu-io` with another label overwrote the running guest's disk.
+
+**Cause.** Only connections that had written counted for the writer. The grow closes the one that has, before the new one writes. The same rule kept
+a guest the writer after its exit, if it had only read since its last reconnection.
+
+**Fix.** A writer with a label keeps its volume until its last connection ends with `NBD_CMD_DISC`, whether that has written or not. Without a label the former rule
+stays, because every program of a host has the same name, and the exit of `nbdinfo` says nothing about an idle guest.
+
+**What remains.** A program that uses an idle guest's label on its host, after that guest has lost its connection, releases the volume when it exits. It sends the same bytes as the guest would.
+
+**Cost.** None.
+
+**Tests.** `test_writer_keeps_its_volume_until_its_last_connection_ends` in `tests/e2e/test_writer_fences.py`, and `tests/e2e/test_writer_model.py`.

@@ -1,0 +1,242 @@
+// What an ExportedVolume stores in its attributes: the writer's record, and the holders of its name.
+#include "daemon/exported_volume.h"
+#include "engine/volume/name_holders.h"
+
+namespace ecvol {
+namespace {
+
+// For retries, and for changes of the set's state.
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kDamagedCatalogRetryInterval = 1s;
+// The NBD handshake has timed out by then.
+constexpr Duration kNameHolderTimeout = 10s;
+
+}  // namespace
+
+WriterRecord ExportedVolume::get_writer_record() const {
+  const std::lock_guard lock(mutex_);
+  return record_;
+}
+
+bool ExportedVolume::is_set_unavailable() const {
+  return services_.controller.get_status().state == SetState::kUnavailable;
+}
+
+void ExportedVolume::apply_record() {
+  std::vector<std::string>& names = record_.started_guests;
+  names.clear();
+  for (const auto& [name, is_guest] : candidates_) {
+    if (is_guest) names.push_back(name);
+    if (names.size() > WriterRecord::kMaxStartedGuestCount) names.erase(names.begin());
+  }
+  update_grants();
+  start_storing();
+}
+
+void ExportedVolume::start_storing() {
+  if (is_record_stored() || std::exchange(is_storing_, true)) return;
+  services_.tasks.spawn_on(services_.control_executor, store_record(shared_from_this()));
+}
+
+void ExportedVolume::load_record(const VolumeAttributes& attributes) {
+  WriterRecord record = WriterRecord::parse_attributes(attributes);
+  if (record == submitted_record_) {
+    stored_record_ = std::move(record);
+  } else if (record != stored_record_) {
+    reset_record(std::move(record));  // Another controller has served the volume.
+    update_grants();
+  }
+}
+
+// Discards the changes that are not stored. The clients that wait for them have to connect again.
+void ExportedVolume::reset_record(WriterRecord record) {
+  if (record.started_guests != record_.started_guests) {
+    std::erase_if(candidates_, [](const WriterCandidate& candidate) { return candidate.is_guest; });
+    for (const std::string& name : record.started_guests) add_candidate(name, /*is_guest=*/true);
+  }
+  record_ = stored_record_ = submitted_record_ = std::move(record);
+  store_error_ = {};
+  evicted_clients_.clear();
+  ended_writer_.clear();
+  ++reset_count_;
+  record_changed_.notify_all();
+}
+
+Task<> ExportedVolume::store_record(std::shared_ptr<ExportedVolume> self) {
+  // spawn_on() may start this task while its caller holds the mutex.
+  co_await yield_execution();
+  const auto edit_attributes = [&](VolumeInfo& info) {
+    const std::lock_guard lock(self->mutex_);
+    self->load_record(info.attributes);
+    self->submitted_record_ = self->record_;
+    self->record_.store(info.attributes);
+    return Status();
+  };
+  while (true) {
+    const Status status =
+        co_await self->services_.controller.update_volume_attributes(self->identity_, edit_attributes);
+    if (absl::IsUnavailable(status)) {
+      co_await sleep_for(kPollInterval);
+      continue;
+    }
+    const std::lock_guard lock(self->mutex_);
+    self->record_changed_.notify_all();
+    if (status.ok()) {
+      self->stored_record_ = self->submitted_record_;
+      self->store_error_ = {};
+      if (!self->is_record_stored()) continue;
+      self->evicted_clients_.clear();
+    } else if (absl::IsAborted(status) || absl::IsNotFound(status)) {
+      self->reset_record(self->stored_record_);
+      self->update_grants();
+    } else {
+      // The catalog is damaged or full. The next set_info() tries again.
+      self->submitted_record_ = self->stored_record_;
+      if (std::exchange(self->store_error_, status).ok()) {
+        self->record_event(EventSeverity::kWarning, "writer_not_stored",
+                           "a change of controller would forget its writer and its new fences: " + get_message(status));
+      }
+    }
+    self->is_storing_ = false;
+    co_return;
+  }
+}
+
+// The operator's eviction stands in for a fence that the catalog refuses.
+std::optional<std::string> ExportedVolume::find_unstored_fence() const {
+  for (const std::string& name : record_.fenced_clients) {
+    if (stored_record_.is_fenced(name) && submitted_record_.is_fenced(name)) continue;
+    if (store_error_.ok() || !evicted_clients_.contains(name)) return name;
+  }
+  return std::nullopt;
+}
+
+// Like every request, it fails only in an outage, after three quarters of the I/O timeout (S4).
+Task<Status> ExportedVolume::wait_for_record(std::function<bool()> is_stored, AccessGrant* grant) {
+  std::optional<uint64_t> reset_count;
+  // The writes that were queued behind one that has expired are about as old.
+  Duration wait_time = grant == nullptr ? Duration::zero() : std::exchange(grant->expired_wait_time, {});
+  while (true) {
+    const uint64_t ticket = record_changed_.get_ticket();
+    {
+      const std::lock_guard lock(mutex_);
+      if (std::exchange(reset_count, reset_count_).value_or(reset_count_) != reset_count_)
+        co_return absl::AbortedError("the controller has changed");
+      if (is_stored() || !is_storing_) co_return Status();
+    }
+    if (grant != nullptr && grant->transport->query_silence() == Duration::max())
+      co_return absl::AbortedError("the connection has ended");
+    if (wait_time >= services_.io_timeout * 3 / 4 && (grant == nullptr || is_set_unavailable())) {
+      if (grant != nullptr) grant->expired_wait_time = wait_time;
+      co_return absl::UnavailableError("timeout while storing the volume's writer; the change may still take effect");
+    }
+    const TimePoint start_time = get_time();
+    co_await record_changed_.wait(ticket, start_time + kPollInterval);
+    // A pause of the controller does not count.
+    wait_time += std::min(get_time() - start_time, 2 * kPollInterval);
+  }
+}
+
+Task<Status> ExportedVolume::record_writer(std::shared_ptr<AccessGrant> grant) {
+  const std::string& name = grant->client_name;
+  // A client that was replaced meanwhile has written before its successor, which does not rely on this record.
+  const auto is_stored = [&] {
+    return (stored_record_.writer == name && submitted_record_.writer == name) || record_.is_fenced(name);
+  };
+  {
+    const std::lock_guard lock(mutex_);
+    if (record_.writer != name && !record_.is_fenced(name)) co_return absl::AbortedError("the controller has changed");
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_record(is_stored, grant.get()));
+  grant->needs_record = false;
+  co_return Status();
+}
+
+// A set that cannot commit may still answer reads, and neither renames nor deletes a volume. So its clients do not
+// wait.
+Task<Status> ExportedVolume::hold_name(std::shared_ptr<AccessGrant> grant, std::string name,
+                                       std::shared_ptr<Volume> handle) {
+  // The export name may consist of the identity alone.
+  if (name == identity_) co_return Status();
+  {
+    const std::lock_guard lock(mutex_);
+    grant->held_name = name;
+  }
+  const auto update = std::make_shared<HolderUpdate>();
+  services_.tasks.spawn(store_name_holder(shared_from_this(), grant, std::move(handle), update));
+  const TimePoint deadline = get_time() + kNameHolderTimeout;
+  const auto is_finished = [&] { return update->result.has_value(); };
+  while (!co_await update->finished.wait_until(is_finished, get_time() + kPollInterval)) {
+    if (is_set_unavailable()) co_return Status();
+    if (get_time() >= deadline) co_return absl::UnavailableError("timeout while storing the holder of the name");
+  }
+  const Status& status = *update->result;
+  if (status.ok() || absl::IsDataLoss(status)) co_return Status();
+  if (absl::IsAborted(status) || absl::IsNotFound(status)) co_return status;
+  co_return make_error(ErrorCode::kFailedPrecondition, "cannot record the client of the name {0}; open {0}@{1}: {2}",
+                       name, identity_, get_message(status));
+}
+
+void ExportedVolume::release_name(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
+                                  std::shared_ptr<Volume> handle) {
+  grant->is_name_lost = cause && cause != NbdCloseCause::kClientClose && cause != NbdCloseCause::kDisconnectCommand;
+  if (grant->is_name_lost) {
+    observed_name_holders_.erase({grant->held_name, grant->client_name});
+  } else {
+    services_.tasks.spawn_on(services_.control_executor, store_name_holder(shared_from_this(), grant, std::move(handle),
+                                                                           std::make_shared<HolderUpdate>()));
+  }
+}
+
+// Makes the entry of the grant's client agree with its connections. A rename has retired the entries of a former name.
+Status ExportedVolume::edit_name_holder(const AccessGrant& grant, VolumeInfo& info) {
+  const NameHolder holder{grant.held_name, grant.client_name};
+  if (info.name != grant.held_name)
+    return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", grant.held_name);
+  const bool is_held = std::ranges::any_of(grants_, [&](const auto& other) {
+    return other->held_name == grant.held_name && other->client_name == grant.client_name;
+  });
+  if (grant.is_name_lost) {
+    observed_name_holders_.erase(holder);
+    set_name_holder(info.attributes, grant.client_name, true);
+  } else if (!is_held) {
+    // Otherwise another program with this name may be idle, with a connection that it takes for open.
+    if (observed_name_holders_.erase(holder) != 0) set_name_holder(info.attributes, grant.client_name, false);
+  } else if (std::ranges::count(list_name_holders(info.attributes), grant.client_name) == 0) {
+    observed_name_holders_.insert(holder);
+    set_name_holder(info.attributes, grant.client_name, true);
+  }
+  return {};
+}
+
+Task<> ExportedVolume::store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
+                                         std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update) {
+  // spawn_on() may start this task while its caller holds the mutex.
+  co_await yield_execution();
+  const auto edit_attributes = [&](VolumeInfo& info) {
+    handle.reset();
+    const std::lock_guard lock(self->mutex_);
+    return self->edit_name_holder(*grant, info);
+  };
+  while (true) {
+    const Status status =
+        co_await self->services_.controller.update_volume_attributes(self->identity_, edit_attributes);
+    if (!absl::IsUnavailable(status)) update->result = status;
+    update->finished.notify_all();
+    if (status.ok()) co_return;
+    {
+      const std::lock_guard lock(self->mutex_);
+      const bool is_connected = std::ranges::count(self->grants_, grant) != 0;
+      if (absl::IsUnavailable(status) ? !is_connected && !grant->is_name_lost
+                                      : !is_connected || !absl::IsDataLoss(status)) {
+        // A later term may record the client again.
+        self->observed_name_holders_.erase({grant->held_name, grant->client_name});
+        co_return;
+      }
+    }
+    if (absl::IsDataLoss(status)) handle.reset();
+    co_await sleep_for(absl::IsDataLoss(status) ? kDamagedCatalogRetryInterval : kPollInterval);
+  }
+}
+
+}  // namespace ecvol

@@ -1,0 +1,300 @@
+"""What ends a writer's hold on its volume, and what ends a fence."""
+
+import errno
+import os
+import shlex
+import signal
+import socket
+import struct
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from client_support import run_haproxy
+from daemon_support import list_event_types, run_json, start_configured_cluster
+from harness import BIN_DIRECTORY, find_free_port, run_program, wait_until
+from raw_client import DISCONNECT, RawClient, encode_request
+from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
+
+PROXY_HEADER = b"PROXY TCP4 127.0.0.1 127.0.0.1 40000 10809\r\n"
+
+
+@pytest.fixture
+def uri(cluster):
+    return cluster.create_volume("db", "4MiB")
+
+
+def start_proxied_guest(uri, host="127.0.0.1"):
+    client = RawClient(uri, source_host=host, proxy_header=PROXY_HEADER)
+    assert RawClient(f"{uri}+start", source_host=host, proxy_header=PROXY_HEADER).socket.recv(1) == b""
+    return client
+
+
+def wait_for_connection_count(cluster, count):
+    wait_until(lambda: len(show_volume(cluster)["connections"]) == count, f"{count} connections")
+
+
+def set_disk_latency(cluster, latency):
+    for disk in cluster.disks[:6]:
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "latency", latency)
+
+
+def test_disconnect_command_counts_although_a_reset_follows(cluster, uri):
+    writer = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(writer, 1) == 0
+    cluster.run_verb("pause", "controller0")
+    writer.socket.sendall(encode_request(DISCONNECT, 0, 0))
+    writer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    writer.close()
+    cluster.run_verb("resume", "controller0")
+    wait_for_connection_count(cluster, 0)
+    assert show_volume(cluster)["writer"] is None
+
+
+def test_writer_keeps_its_volume_until_its_last_connection_ends(cluster, uri):
+    first_connection = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(first_connection, 1) == 0
+    second_connection = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    first_connection.disconnect()
+    wait_for_connection_count(cluster, 1)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    second_connection.disconnect()
+    wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
+
+
+def test_guest_that_started_first_is_refused_before_its_first_write(cluster, uri):
+    first, second = (start_guest(f"{uri}+vm1", HOSTS[0]) for _ in range(2))
+    assert [write_value(client, 1) for client in (second, first, second)] == [0, errno.EPERM, 0]
+    first.disconnect()
+    wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the name")
+
+
+def test_fence_of_a_duplicate_outlasts_its_connection(cluster, uri):
+    first = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(first, 1) == 0
+    second = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(second, 2) == 0
+    assert show_volume(cluster)["fenced_clients"] == ["127.0.0.1+vm1"]
+    first.close()
+    wait_for_connection_count(cluster, 1)
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 3) == errno.EPERM
+
+
+def test_refused_client_does_not_take_the_volume_while_the_writer_reconnects(cluster, uri):
+    guest, other = start_proxied_guest(f"{uri}+vm1"), RawClient(f"{uri}+other")
+    assert [write_value(client, 1) for client in (guest, other)] == [0, errno.EPERM]
+    time.sleep(5)  # The first refusal is now as old as the silence after which a writer loses its volume.
+    set_disk_latency(cluster, "300ms")
+    guest.send_write(0, b"\2" * 4096)
+    time.sleep(0.05)
+    guest.close()  # Its write is still running.
+    assert write_value(other, 3) == errno.EPERM
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 4) == 0
+
+
+@pytest.mark.parametrize("is_source_connected", [False, True])
+def test_guest_migrates_back_after_a_restart(cluster, uri, is_source_connected):
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    destination = start_guest(f"{uri}+vm1", HOSTS[1])
+    if is_source_connected:
+        assert write_value(destination, 2) == 0
+    restart_controller(cluster)
+    destination = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
+    returned_guest = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert [write_value(client, 3) for client in (destination, returned_guest, destination)] == [0, 0, errno.EPERM]
+
+
+def test_guest_follows_the_address_of_its_proxy(cluster, uri):
+    client = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    for host in (HOSTS[1], HOSTS[0], HOSTS[1]):
+        assert write_value(client, 1) == 0
+        client.close()
+        wait_for_connection_count(cluster, 0)
+        client = RawClient(f"{uri}+vm1", source_host=host, proxy_header=PROXY_HEADER)
+    assert write_value(client, 1) == 0
+    assert show_volume(cluster)["fenced_clients"] == []
+
+
+def test_replaced_guest_stays_refused_at_another_address_of_its_proxy(cluster, uri):
+    for host in HOSTS:
+        assert write_value(start_proxied_guest(f"{uri}+vm1", host), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+vm1", source_host="127.0.0.4", proxy_header=PROXY_HEADER), 2) == errno.EPERM
+
+
+def test_readmission_applies_to_an_open_connection(cluster, uri):
+    guest, successor = (RawClient(f"{uri}+vm1", source_host=host) for host in HOSTS)
+    assert [write_value(client, 1) for client in (guest, successor, guest)] == [0, 0, errno.EPERM]
+    successor.disconnect()
+    cluster.run_admin("volume", "readmit", "db")
+    assert write_value(guest, 2) == 0
+
+
+def test_eviction_outlasts_a_proper_exit_and_later_fences(cluster, uri):
+    assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+    cluster.run_admin("volume", "evict", "db")
+    guest = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(guest, 2) == errno.EPERM
+    guest.disconnect()
+    for index in range(12):
+        assert write_value(RawClient(f"{uri}+client{index}"), 3) == 0
+    assert "fence_dropped" in list_event_types(cluster)
+    assert f"{HOSTS[0]}+vm1" in show_volume(cluster)["fenced_clients"]
+
+
+@pytest.mark.parametrize("has_predecessor", [False, True])
+@pytest.mark.parametrize("fault", ["pause", "outage"])
+def test_first_write_only_waits_in_a_short_fault(start_cluster, work_directory, fault, has_predecessor):
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
+                                       f"engine.io_timeout = '{'5s' if fault == 'pause' else '60s'}'")
+    uri = cluster.create_volume("db", "4MiB")
+    predecessor = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(predecessor, 1) == 0
+    if not has_predecessor:
+        predecessor.disconnect()
+    client = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
+    if fault == "pause":
+        set_disk_latency(cluster, "100ms")
+        client.send_write(0, b"\2" * 4096)
+        time.sleep(0.05)
+        os.kill(cluster.controllers[0]["process_id"], signal.SIGSTOP)
+        time.sleep(6)
+        os.kill(cluster.controllers[0]["process_id"], signal.SIGCONT)
+    else:
+        for disk in cluster.disks[:3]:
+            cluster.run_verb("kill", disk["name"])
+        client.send_write(0, b"\2" * 4096)
+        time.sleep(4)
+        cluster.run_verb("up")
+    assert client.receive_error() == 0
+
+
+def test_first_write_is_acknowledged_after_its_writer_is_stored(cluster, uri):
+    former_writer = RawClient(f"{uri}+former")
+    assert write_value(former_writer, 1) == 0
+    former_writer.disconnect()
+    writer = RawClient(f"{uri}+vm1")
+    set_disk_latency(cluster, "300ms")
+    # The record waits for another change of the catalog, and the write does not.
+    with subprocess.Popen([BIN_DIRECTORY / "ecvol", "--socket", cluster.socket, "volume", "protect", "db"]):
+        time.sleep(0.1)
+        assert write_value(writer, 2) == 0
+        os.kill(cluster.controllers[0]["process_id"], signal.SIGKILL)
+    set_disk_latency(cluster, "0ms")
+    restart_controller(cluster)
+    assert show_volume(cluster)["writer"] == "127.0.0.1+vm1"
+
+
+def test_longest_settings_leave_space_for_a_migration(cluster, uri):
+    identities = [f"host-{index:03}.rack-1.example.net" for index in range(200)]
+    assert "[identity] rules" in cluster.run_admin("volume", "create", "other", "--size", "4KiB", "--identities",
+                                                   ",".join(identities[:100]), expected_status=1).stderr
+    while cluster.run_admin("volume", "set", "db", "--identities", ",".join(identities),
+                            expected_status=None).returncode:
+        del identities[-1 if len(identities) < 120 else -10:]
+    guests = [start_guest(f"{uri}+{'l' * 40}", host) for host in HOSTS]
+    assert [write_value(guest, 1) for guest in (*guests, guests[0])] == [0, 0, errno.EPERM]
+    assert "writer_not_stored" not in list_event_types(cluster)
+
+
+def test_guests_with_long_names_migrate_in_a_full_set(start_cluster):
+    cluster = start_cluster(data=2, parity=1, disk_size="256MiB")
+    cluster.run_verb("stop", "controller0")
+    run_program(BIN_DIRECTORY / "ecvol", "format", "--data", 2, "--parity", 1, "--max-volume-count", 32, "--force",
+                *(disk["uri"] for disk in cluster.disks[:3]))
+    for path in cluster.directory.rglob("members.json"):
+        path.unlink()
+    restart_controller(cluster)
+    uris = [cluster.create_volume(f"{index:02}".ljust(64, "n"), "4KiB") for index in range(32)]
+    guests = []
+    for host in ("127.10.20.101", "127.10.20.102"):
+        for index, volume in enumerate(run_json(cluster, "volume", "list")):
+            guests.append(start_guest(f"{uris[index]}@{volume['identity']}+{'l' * 36}", host))
+            assert write_value(guests[-1], 1) == 0
+            if len(guests) > len(uris):
+                guests[index].disconnect()
+    assert "writer_not_stored" not in list_event_types(cluster)
+
+
+def test_client_of_the_new_name_stays_a_holder_when_one_of_the_former_name_ends(cluster):
+    program = RawClient(cluster.create_volume("staging", "4MiB"))
+    cluster.run_admin("volume", "rename", "staging", "db")
+    idle_client = RawClient(f"{cluster.uri}/db")
+    program.disconnect()
+    restart_controller(cluster)
+    cluster.run_admin("volume", "rename", "db", "db-old")
+    uri = cluster.create_volume("db", "4MiB")
+    assert "earlier volume named db" in run_program("qemu-img", "info", uri, expected_status=1).stderr
+    idle_client.close()
+
+
+def test_holder_is_stored_before_its_handshake_ends(cluster, uri):
+    set_disk_latency(cluster, "300ms")
+    cluster.create_volume("other", "4MiB")
+    clients = [RawClient(f"{uri}+client{index}") for index in range(2)]
+    os.kill(cluster.controllers[0]["process_id"], signal.SIGKILL)
+    set_disk_latency(cluster, "0ms")
+    restart_controller(cluster)
+    assert len(show_volume(cluster)["name_holders"]) == len(clients)
+
+
+def test_holder_beyond_the_space_of_the_list_never_reaches_a_later_volume(cluster, uri):
+    clients = [RawClient(f"{uri}+client{index}") for index in range(60)]
+    restart_controller(cluster)
+    cluster.run_admin("volume", "delete", "db")
+    cluster.create_volume("db", "4MiB")
+    for index in range(len(clients)):
+        with pytest.raises(ConnectionError):
+            RawClient(f"{uri}+client{index}")
+    cluster.run_admin("volume", "readmit", "db")
+    assert write_value(RawClient(f"{uri}+client0"), 1) == 0
+
+
+class StorageDaemon:
+    """A QEMU process with the printed settings. `disk` sends its requests."""
+
+    def __init__(self, cluster, stack, port):
+        settings = run_json(cluster, "volume", "show", "db", "--label", "vm1", "--address", f"127.0.0.1:{port}")
+        words = shlex.split(settings["qemu_arguments"].replace("\\\n", " "))
+        disk_port = find_free_port()
+        self.process = stack.enter_context(subprocess.Popen([
+            "qemu-storage-daemon",
+            *(f"--blockdev={value}" for key, value in zip(words, words[1:]) if key == "-blockdev"),
+            f"--nbd-server=addr.type=inet,addr.host=127.0.0.1,addr.port={disk_port}",
+            "--export=type=nbd,id=disk,node-name=disk0,name=disk,writable=on"]))
+        stack.callback(self.process.kill)
+        uri = f"nbd://127.0.0.1:{disk_port}/disk"
+        wait_until(lambda: run_program("nbdinfo", "--size", uri, expected_status=None).returncode == 0, "QEMU")
+        self.disk = RawClient(uri)
+
+    def shut_down(self):
+        self.disk.close()
+        self.process.terminate()
+        self.process.wait(timeout=60)
+
+
+def test_qemu_migrates_between_two_hosts_with_haproxy(start_cluster):
+    cluster = start_cluster("--standby")
+    cluster.create_volume("db", "4MiB")
+    with ExitStack() as stack:
+        ports = []
+        for host in ("192.0.2.1", "2001:db8::2"):
+            ports.append(find_free_port())
+            prefix = ["env", f"ECVOL_HOST_ADDRESS={host}"]
+            stack.enter_context(run_haproxy(ports[-1], cluster.controllers, prefix=prefix))
+            uri = f"nbd://127.0.0.1:{ports[-1]}/db"
+            # Until its checks have risen, HAProxy sends half of the connections to the standby.
+            wait_until(lambda uri=uri: all(run_program("nbdinfo", "--size", uri, expected_status=None).returncode == 0
+                                           for _ in range(20)), "HAProxy")
+        source = StorageDaemon(cluster, stack, ports[0])
+        for index in range(1, 21):
+            destination = StorageDaemon(cluster, stack, ports[index % 2])
+            assert [write_value(guest.disk, index) for guest in (source, destination)] == [0, 0]
+            source.shut_down()
+            wait_for_connection_count(cluster, 1)
+            assert show_volume(cluster)["fenced_clients"] == []
+            source = destination
+        assert show_volume(cluster)["writer"] == "192.0.2.1+vm1"

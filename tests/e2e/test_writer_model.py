@@ -1,0 +1,198 @@
+"""Random starts, exits, migrations, evictions, renames, proxy reloads and failovers, against a model of who may write.
+
+The model knows processes, which the controller cannot see. A process may write unless its host is evicted, or one that
+started later has written. A program with another label may write only after the last writer has exited properly.
+"""
+
+import errno
+import random
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+import pytest
+
+from daemon_support import run_json
+from harness import wait_until
+from raw_client import RawClient
+
+HOST_NUMBERS = (2, 3, 4)
+VOLUME_COUNT, ROUND_COUNT, STEP_COUNT = 8, 5, 16
+
+
+@dataclass
+class Process:
+    host_number: int
+    serial: int
+    connection: RawClient | None = None
+    was_refused: bool = False
+    # The connection on which it was first refused, or which was open when it was replaced.
+    fenced_connection: RawClient | None = None
+
+
+class VolumeModel:
+    def __init__(self, cluster, index, seed):
+        self.cluster, self.is_proxied = cluster, index % 2 == 0
+        self.random = random.Random(f"{seed} {index}")
+        self.name = f"volume{index}"
+        cluster.create_volume(self.name, "4KiB")
+        self.export_path = urlsplit(self.show_volume()["uri"]).path.partition("+")[0]
+        self.processes, self.evicted_hosts, self.steps = {}, set(), []
+        self.last_serial = self.last_written_serial = self.value = 0
+        self.writer = None  # The last process to write, until it exits properly or is evicted.
+
+    def show_volume(self):
+        return run_json(self.cluster, "volume", "show", self.name)
+
+    def get_host(self, host_number):
+        return f"{'192.0.2' if self.is_proxied else '127.0.0'}.{host_number}"
+
+    def open_connection(self, host_number, suffix="+vm1"):
+        uri, host = f"{self.cluster.uri}{self.export_path}{suffix}", self.get_host(host_number)
+        if self.is_proxied:
+            return RawClient(uri, proxy_header=f"PROXY TCP4 {host} 192.0.2.9 40000 10809\r\n".encode())
+        return RawClient(uri, source_host=host)
+
+    def connect_process(self, process):
+        """Like QEMU, a process reconnects only for a request."""
+        process.connection = process.connection or self.open_connection(process.host_number)
+        return process.connection
+
+    def wait_for_closes(self):
+        expected_count = sum(process.connection is not None for process in self.processes.values())
+        wait_until(lambda: len(self.show_volume()["connections"]) == expected_count, "the end of the connections")
+
+    def lose_connection(self, process):
+        if process.connection:
+            process.connection.close()
+        process.connection = None
+
+    def is_outdated(self, process):
+        return process.serial < self.last_written_serial
+
+    def run_readmit(self, host_number):
+        self.cluster.run_admin("volume", "readmit", self.name, "--client", f"{self.get_host(host_number)}+vm1")
+
+    def start_process(self, host_number):
+        self.last_serial += 1
+        process = self.processes[host_number] = Process(host_number, self.last_serial)
+        self.connect_process(process)
+        assert self.open_connection(host_number, "+vm1+start").socket.recv(1) == b""
+        self.wait_for_closes()
+
+    def read_block(self, process):
+        assert self.connect_process(process).read_range(0, 4096) == bytes([self.value]) * 4096
+
+    def write_block(self, process):
+        connection, value = self.connect_process(process), self.value % 255 + 1
+        connection.send_write(0, bytes([value]) * 4096)
+        if self.is_outdated(process) or process.host_number in self.evicted_hosts:
+            assert connection.receive_error() == errno.EPERM
+            if not process.was_refused:
+                process.was_refused, process.fenced_connection = True, connection
+        else:
+            assert connection.receive_error() == 0
+            self.value, self.writer, self.last_written_serial = value, process, process.serial
+            process.was_refused = False
+
+    def exit_process(self, process):
+        if process.connection:
+            process.connection.disconnect()
+            if self.writer is process:
+                self.writer = None
+        del self.processes[process.host_number]
+        self.wait_for_closes()
+        # The one case that needs the operator: a process has shown that it outlived its replacement, and ends unseen.
+        if (process.was_refused and self.is_outdated(process) and process.host_number not in self.evicted_hosts
+                and process.connection is not process.fenced_connection):
+            self.run_readmit(process.host_number)
+
+    def kill_process(self, process):
+        self.lose_connection(process)
+        self.exit_process(process)
+
+    def grow_disk(self, process):
+        if not self.is_outdated(process):
+            former_connection = self.connect_process(process)
+            process.connection = self.open_connection(process.host_number)
+            former_connection.disconnect()
+            self.wait_for_closes()
+
+    def reload_proxy(self, process):
+        self.lose_connection(process)
+        self.wait_for_closes()
+
+    def evict_process(self, process):
+        self.cluster.run_admin("volume", "evict", self.name, "--client", f"{self.get_host(process.host_number)}+vm1")
+        self.evicted_hosts.add(process.host_number)
+        self.lose_connection(process)
+        if self.writer and self.writer.host_number == process.host_number:
+            self.writer = None
+
+    def readmit_host(self, host_number):
+        if not (process := self.processes.get(host_number)) or not self.is_outdated(process):
+            self.run_readmit(host_number)
+            self.evicted_hosts.remove(host_number)
+            if process:
+                process.was_refused = False
+
+    def rename_volume(self):
+        new_name = self.name.swapcase()
+        self.cluster.run_admin("volume", "rename", self.name, new_name)
+        self.name = new_name
+
+    def write_by_mistake(self):
+        # A direct guest that has lost its connection gets 5 s, and the model has no clock.
+        if self.writer and not self.is_proxied and not self.writer.connection:
+            return
+        connection = self.open_connection(HOST_NUMBERS[0], "+other")
+        connection.send_write(0, bytes([self.value]) * 4096)
+        if not self.writer or self.writer in self.processes.values():
+            assert connection.receive_error() == (errno.EPERM if self.writer else 0)
+        elif connection.receive_error() == 0:
+            self.writer = None  # It had ended without a connection.
+        connection.disconnect()
+        self.wait_for_closes()
+
+    def run_steps(self):
+        for _ in range(STEP_COUNT):
+            host_number = self.random.choice(HOST_NUMBERS)
+            weights = {(self.rename_volume,): 1, (self.write_by_mistake,): 1}
+            if host_number in self.evicted_hosts:
+                weights[(self.readmit_host, host_number)] = 6
+            actions = list(weights.items())
+            if process := self.processes.get(host_number):
+                actions += [((action, process), weight) for action, weight in (
+                    (self.write_block, 8), (self.read_block, 3), (self.exit_process, 5), (self.kill_process, 1),
+                    (self.grow_disk, 2), (self.reload_proxy, 3), (self.evict_process, 1))]
+            else:
+                actions.append(((self.start_process, host_number), 10))
+            action, *arguments = self.random.choices(*zip(*actions))[0]
+            self.steps.append(f"{action.__name__}({host_number})")
+            try:
+                action(*arguments)
+            except AssertionError as error:
+                raise AssertionError(f"{self.name} after {' '.join(self.steps)}: {self.show_volume()}") from error
+
+    def handle_failover(self):
+        self.steps.append("failover")
+        for process in self.processes.values():
+            self.lose_connection(process)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_only_the_latest_process_writes(start_cluster, seed):
+    cluster = start_cluster("--standby", data=2, parity=1)
+    models = [VolumeModel(cluster, index, seed) for index in range(VOLUME_COUNT)]
+    for round_index in range(ROUND_COUNT):
+        with ThreadPoolExecutor(VOLUME_COUNT) as pool:
+            list(pool.map(VolumeModel.run_steps, models))
+        # The end of a connection is stored in the background, by the second later change of the catalog at the latest.
+        for verb in ("protect", "unprotect"):
+            cluster.run_admin("volume", verb, models[0].name)
+        cluster.run_verb("kill", f"controller{round_index % 2}")
+        cluster.select_controller(1 - round_index % 2)
+        cluster.wait_for_state("healthy")
+        cluster.run_verb("restart", f"controller{round_index % 2}")
+        for model in models:
+            model.handle_failover()
