@@ -1,6 +1,7 @@
 # Writes of abandoned connections
 
-[one-connection-and-live-writers.md](one-connection-and-live-writers.md) has since replaced the rule for declared proxies.
+[one-connection-and-live-writers.md](one-connection-and-live-writers.md) has since replaced the rule for declared proxies,
+and [bugs/late-write-behind-a-proxy.md](bugs/late-write-behind-a-proxy.md) that for overlapping writes.
 
 ## Problem
 

@@ -20,6 +20,7 @@ class RateLimiter {
   static constexpr Duration kBurstDuration = 100ms;
 
   void set_limits(RateLimits limits);
+  bool has_limits() const { return has_limits_; }
   bool try_take_tokens(uint64_t byte_count);
   // When to try again. It is at most kBurstDuration, so that new limits apply to waiting requests.
   Duration get_delay() const;

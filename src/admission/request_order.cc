@@ -47,7 +47,7 @@ OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTr
 }
 
 OrderedConnection::~OrderedConnection() {
-  --order_->connection_count_;
+  if (--order_->connection_count_ == 0) order_->write_history_ = {};
   std::erase(order_->single_connections_, this);
   if (--client_state_.connection_count == 0) order_->clients_.erase(client_.name);
 }
@@ -114,8 +114,19 @@ std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange
   return std::nullopt;
 }
 
+bool OrderedConnection::needs_new_connection(RequestRange range) const {
+  if (!range.is_write) return false;
+  if (is_replaced()) return true;
+  const bool is_single_writer = order_->is_single_writer_;
+  if (!is_single_writer && !client_.is_proxied) return false;
+  return order_->write_history_.has_write(range.begin, range.end, [&](const WriteHistory::Origin& origin) {
+    return origin.connection_id != id_ && origin.serial > handshake_serial_ &&
+           !(is_single_writer && label_hash_ != 0 && origin.label_hash == label_hash_);
+  });
+}
+
 bool OrderedConnection::can_start(RequestRange range) {
-  if ((range.is_write && is_replaced()) || find_reservation_expiry(range)) return false;
+  if (needs_new_connection(range) || find_reservation_expiry(range)) return false;
   if (!client_.is_proxied && confirmed_connection_id_ == client_state_.newest_connection_id)
     proxy_confirmed_sequence_ = order_->last_sequence_;
   if (!range.is_write) return true;
@@ -130,7 +141,7 @@ bool OrderedConnection::can_start(RequestRange range) {
 
 Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint deadline) {
   Duration reservation_duration = kFirstReservationDuration;
-  while (!is_cancelled_ && !(range.is_write && is_replaced()) && get_time() < deadline) {
+  while (!is_cancelled_ && !needs_new_connection(range) && get_time() < deadline) {
     if (const std::optional<TimePoint> expiry_time = find_reservation_expiry(range)) {
       co_await order_->changed_.wait(order_->changed_.get_ticket(), *expiry_time);
       continue;
@@ -245,21 +256,31 @@ void OrderedConnection::start_request(OrderedRequest& request, RequestRange rang
   order.foreign_requests_.add_entry(id_, sequence);
   if (range.is_write) {
     order.foreign_writes_.add_entry(id_, sequence);
+    order.write_history_.record_write(range.begin, range.end, {id_, label_hash_, request.serial_});
   } else {
     mark_suspect_connections();
   }
 }
 
-bool OrderedConnection::has_earlier_write(const OrderedRequest& read) const {
-  if (read.range_.is_write || order_->connection_count_ == 1) return false;
-  return std::ranges::any_of(order_->running_writes_, [&](const OrderedRequest* write) {
-    return write->range_.overlaps(read.range_.begin, read.range_.end) && write->connection_id_ != id_ &&
-           write->serial_ < read.serial_;
-  });
+OrderedRequest* OrderedConnection::find_earlier_write(const OrderedRequest& read) const {
+  if (read.range_.is_write || order_->connection_count_ == 1) return nullptr;
+  OrderedRequest* last_write = nullptr;
+  for (OrderedRequest* write : order_->running_writes_) {
+    if (write->range_.overlaps(read.range_.begin, read.range_.end) && write->connection_id_ != id_ &&
+        write->serial_ < read.serial_ && (last_write == nullptr || write->serial_ > last_write->serial_)) {
+      last_write = write;
+    }
+  }
+  return last_write;
 }
 
+// Writes finish in about the order of their start, so a read seldom searches more than twice.
 Task<> OrderedConnection::wait_for_earlier_writes(const OrderedRequest& read) {
-  co_await order_->changed_.wait_until([&] { return !has_earlier_write(read); });
+  while (OrderedRequest* const write = find_earlier_write(read)) {
+    if (write->finished_ == nullptr) write->finished_ = std::make_shared<Notifier>();
+    const std::shared_ptr<Notifier> finished = write->finished_;
+    co_await finished->wait(finished->get_ticket());
+  }
 }
 
 void OrderedConnection::finish_request(OrderedRequest& request) {
@@ -269,7 +290,7 @@ void OrderedConnection::finish_request(OrderedRequest& request) {
   writes.back()->index_ = request.index_;
   writes[request.index_] = writes.back();
   writes.pop_back();
-  if (order_->connection_count_ > 1) order_->changed_.notify_all();
+  if (request.finished_ != nullptr) request.finished_->notify_all();
 }
 
 }  // namespace ecvol

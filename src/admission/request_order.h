@@ -1,7 +1,7 @@
 // Orders the requests of a volume's connections, so that a write of an abandoned connection takes effect before every
 // conflicting request that the client sent afterwards, or never. journal/abandoned-connections.md has the reasoning.
 //
-// The end of a closed connection arrives after its data, so the server cannot wait for it. Three rules replace it:
+// The end of a closed connection arrives after its data, so the server cannot wait for it. Four rules replace it:
 //   C1  A write that overlaps a request of another connection starts only if its own connection is confirmed to have
 //       been open after that request started. A closed socket answers new data with a reset, so the acknowledgement of
 //       any byte confirms that the connection was open when the byte was sent.
@@ -10,8 +10,13 @@
 //       replaced never starts. This needs no acknowledgement, so C1 orders its writes after the reads of other clients
 //       only while the connection is suspect: a read began when it was silent, a client with its label began to read,
 //       or any client began to read while its request was in transit. One confirmation ends that state.
+//   C6  A proxy acknowledges bytes for a closed client, so only a handshake proves that a client behind it is alive. A
+//       write never starts if it overlaps one that another connection started after its own connection's handshake.
+//       On a shared volume this applies only behind a declared proxy. On any other, the fences order the clients that
+//       have one label, so it does not apply between them.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -19,6 +24,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/write_history.h"
 #include "base/notifier.h"
 
 namespace ecvol {
@@ -66,7 +72,8 @@ class OrderedRequest {
   RequestRange range_;
   uint64_t connection_id_ = 0;
   uint64_t serial_ = 0;
-  size_t index_ = 0;  // Of a write, in RequestOrder::running_writes_.
+  size_t index_ = 0;                    // Of a write, in RequestOrder::running_writes_.
+  std::shared_ptr<Notifier> finished_;  // Of a write for which reads wait.
 };
 
 class OrderedConnection;
@@ -77,6 +84,9 @@ class RequestOrder {
   // A write is assumed to overlap the requests that have left the history. A confirmation after a reconnection takes
   // about 100 ms, and the history must cover that time on a busy volume.
   static constexpr size_t kHistoryLength = 8192;
+
+  // Thread-safe.
+  void set_single_writer(bool is_single_writer) { is_single_writer_ = is_single_writer; }
 
  private:
   friend class OrderedConnection;
@@ -114,6 +124,7 @@ class RequestOrder {
     TimePoint expiry_time;
   };
 
+  std::atomic<bool> is_single_writer_ = false;
   std::map<std::string, ClientState> clients_;  // Those with a connection, by name.
   uint32_t last_client_id_ = 0;
   size_t connection_count_ = 0;
@@ -124,6 +135,7 @@ class RequestOrder {
   uint64_t last_sequence_ = 0;
   ForeignSequence foreign_requests_;
   ForeignSequence foreign_writes_;
+  WriteHistory write_history_;  // Of the writes that started while several connections existed.
   std::vector<OrderedRequest*> running_writes_;
   std::vector<Reservation> reservations_;
   std::vector<OrderedConnection*> single_connections_;  // Those to which C3 applies.
@@ -145,9 +157,11 @@ class OrderedConnection {
 
   // Whether C3 keeps every further write from starting.
   bool is_replaced() const { return client_.has_one_connection && client_state_.current_connection_id != id_; }
+  // Whether C3 or C6 keeps this request from ever starting on this connection.
+  bool needs_new_connection(RequestRange range) const;
   bool can_start(RequestRange range);
-  // Returns true when can_start() holds, and false if the connection must be closed instead: it is replaced, it cannot
-  // be confirmed before `deadline`, or cancel_wait() was called. One call waits at a time.
+  // Returns true when can_start() holds, and false if the connection must be closed instead: the request needs a new
+  // one, it cannot be confirmed before `deadline`, or cancel_wait() was called. One call waits at a time.
   Task<bool> wait_until_startable(RequestRange range, TimePoint deadline);
   // Also applies to later calls.
   void cancel_wait();
@@ -155,7 +169,7 @@ class OrderedConnection {
   // Requires can_start(), with no suspension since. A write must reach the volume without one, too.
   void start_request(OrderedRequest& request, RequestRange range);
   // A read may reach the volume once this is false.
-  bool has_earlier_write(const OrderedRequest& read) const;
+  bool has_earlier_write(const OrderedRequest& read) const { return find_earlier_write(read) != nullptr; }
   Task<> wait_for_earlier_writes(const OrderedRequest& read);
   void finish_request(OrderedRequest& request);
 
@@ -178,6 +192,8 @@ class OrderedConnection {
     TimePoint next_step_time;
   };
 
+  // The last to have started.
+  OrderedRequest* find_earlier_write(const OrderedRequest& read) const;
   void mark_suspect_connections();
   bool ignores_reads() const;
   uint64_t get_last_foreign_sequence() const;
@@ -193,6 +209,8 @@ class OrderedConnection {
   const OrderedClient client_;
   RequestOrder::ClientState& client_state_;
   const uint64_t id_;
+  const uint64_t label_hash_ = client_.label.empty() ? 0 : std::hash<std::string>()(client_.label);
+  const uint64_t handshake_serial_ = order_->last_serial_;
   // The connection was open after the requests up to this one started.
   uint64_t confirmed_sequence_;
   // The same for the client's end of a connection through a proxy. Without a declared one, it is only established for

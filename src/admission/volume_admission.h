@@ -66,6 +66,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
       : pools_(std::move(pools)), statistics_(std::move(statistics)) {}
 
   void set_limits(RateLimits limits) { limiter_.set_limits(limits); }
+  bool has_limits() const { return limiter_.has_limits(); }
 
   ReadScheduler& get_read_scheduler() const { return *pools_->read_scheduler; }
 

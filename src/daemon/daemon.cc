@@ -160,7 +160,8 @@ Status Daemon::start_services() {
                          [this] {
                            background_tasks_.spawn_on(threads_.get_service_loop(),
                                                       nbd_server_->close_revoked_connections());
-                         }},
+                         },
+                     .io_timeout = engine_options.io_timeout},
       configuration_.access);
   ECVOL_RETURN_IF_ERROR(create_nbd_server());
   Result<Listener> admin_listener = listen_for_operators(configuration_.socket_path);

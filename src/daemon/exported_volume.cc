@@ -61,7 +61,10 @@ void ExportedVolume::set_policy(std::shared_ptr<const AccessPolicy> policy) {
 
 void ExportedVolume::update_grants() {
   const VolumePolicy policy = policy_->get_volume_policy(info_.name, info_.attributes);
-  if (request_path_.admission) request_path_.admission->set_limits(policy.limits);
+  if (request_path_.admission) {
+    request_path_.admission->set_limits(policy.limits);
+    request_path_.order->set_single_writer(policy.is_single_writer);
+  }
   bool has_revoked_grant = false;
   for (const std::shared_ptr<AccessGrant>& grant : grants_) {
     if (!is_grant_valid(*grant, policy_->authorize_client(grant->client, info_.name, info_.attributes))) {
@@ -82,7 +85,7 @@ ExportedVolume::RequestPath ExportedVolume::get_request_path(Executor& executor,
     if (request_path_.admission) request_path_.admission->set_limits({});
     request_path_ = {&executor, std::make_shared<VolumeAdmission>(pools, statistics_),
                      std::make_shared<RequestOrder>()};
-    request_path_.admission->set_limits(policy_->get_volume_policy(info_.name, info_.attributes).limits);
+    update_grants();
   }
   return request_path_;
 }

@@ -26,7 +26,7 @@ struct ExportServices {
   TaskGroup& tasks;
   EventHandler record_event;
   std::function<void()> close_revoked_connections;
-  Duration io_timeout = EngineOptions().io_timeout;
+  Duration io_timeout{};
 };
 
 // The rights of one connection.

@@ -7,6 +7,7 @@
 #include "admin/disk_arguments.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_limit.h"
+#include "io/connection_log.h"
 #include "nbd/tls.h"
 
 namespace ecvol {
@@ -73,6 +74,7 @@ int run_program(int argument_count, char** arguments) {
   }
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ecvold"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  start_connection_log();
   const Status status = run_daemon(std::move(source), *std::move(configuration));
   return status.ok() ? 0 : report_error(status, kExitError);
 }

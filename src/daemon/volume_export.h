@@ -25,6 +25,7 @@ class VolumeExport final : public NbdExport {
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override;
   void handle_close(NbdCloseCause cause) override;
   OrderedClient describe_client() const override;
+  bool is_rate_limited() const override { return request_path_.admission->has_limits(); }
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;
   void cancel_admission() override;

@@ -1,6 +1,6 @@
 #include "io/acceptor.h"
 
-#include <spdlog/spdlog.h>
+#include "io/connection_log.h"
 
 namespace ecvol {
 
@@ -24,7 +24,7 @@ void Acceptor::handle_events(uint32_t /*events*/) {
     retry_after(1ns);
   } else if (errno != EAGAIN) {
     const std::string reason = std::generic_category().message(errno);
-    spdlog::warn("cannot accept a connection on {}: {}", format_address(listener_.address), reason);
+    get_connection_log()->warn("cannot accept a connection on {}: {}", format_address(listener_.address), reason);
     retry_after(250ms);
   }
 }

@@ -88,6 +88,8 @@ class NbdExport {
   // that does not may wait at a time. The connection is not read while the former waits.
   virtual bool try_admit_request(RequestDemand /*demand*/) { return true; }
   virtual Task<Status> wait_for_admission(RequestDemand /*demand*/) { co_return Status(); }
+  // Admission may then take any time, so a large request passes it before it gets memory or its payload is received.
+  virtual bool is_rate_limited() const { return false; }
   // The waiting requests will not start, and no other follows, so the waits may end at once.
   virtual void cancel_admission() {}
 

@@ -11,7 +11,13 @@ bool MemoryBudget::fits_export_limit(const Export& usage, uint64_t byte_count) c
 }
 
 bool MemoryBudget::fits_guarantee(const Export& usage, uint64_t byte_count) const {
-  return usage.byte_count + byte_count <= guaranteed_bytes_per_export_;
+  return usage.byte_count + byte_count <= guaranteed_bytes_per_export_ &&
+         total_bytes_ + byte_count <= max_total_bytes_ + max_total_bytes_ / 4;
+}
+
+uint64_t MemoryBudget::get_total_limit(const Export& usage) const {
+  return max_total_bytes_ +
+         (usage.byte_count == 0 ? max_total_bytes_ / 8 / kNbdMaxPayloadSize * kNbdMaxPayloadSize : 0);
 }
 
 bool MemoryBudget::try_acquire(const std::string& export_name, uint64_t byte_count) {
@@ -36,7 +42,7 @@ bool MemoryBudget::acquire_or_wait(Waiter& waiter) {
     waiter.is_queued = true;
     usage.waiters.push_back(&waiter);
     if (waiting_exports_.insert(&usage).second) usage.grant_serial = ++last_serial_;
-    grant_waiters(usage);
+    grant_waiters();
   }
   return std::exchange(waiter.is_granted, false);
 }
@@ -58,8 +64,10 @@ bool MemoryBudget::is_delaying_others(const Waiter& read_waiter, const Waiter& w
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(waiting_exports_, [&](const Export* usage) {
     const Waiter& first = *usage->waiters.front();
-    if (first.export_name != read_waiter.export_name) return fits_export_limit(*usage, first.byte_count);
-    return usage->waiters.size() > (read_waiter.is_queued ? 1U : 0U) + (write_waiter.is_queued ? 1U : 0U);
+    if (first.export_name != read_waiter.export_name && first.export_name != write_waiter.export_name)
+      return fits_export_limit(*usage, first.byte_count);
+    return std::ranges::any_of(usage->waiters,
+                               [&](const Waiter* waiter) { return waiter != &read_waiter && waiter != &write_waiter; });
   });
 }
 
@@ -67,7 +75,7 @@ void MemoryBudget::remove_usage(const std::string& export_name, uint64_t byte_co
   Export& usage = exports_.at(export_name);
   total_bytes_ -= byte_count;
   usage.byte_count -= byte_count;
-  grant_waiters(usage);
+  grant_waiters();
   if (usage.byte_count == 0 && usage.waiters.empty()) exports_.erase(export_name);
 }
 
@@ -83,19 +91,20 @@ void MemoryBudget::grant_first_waiter(Export& usage) {
   waiter.on_granted();
 }
 
-void MemoryBudget::grant_waiters(Export& changed_usage) {
-  while (!changed_usage.waiters.empty() && fits_guarantee(changed_usage, changed_usage.waiters.front()->byte_count)) {
-    grant_first_waiter(changed_usage);
-  }
-  while (total_bytes_ < max_total_bytes_) {
+void MemoryBudget::grant_waiters() {
+  // A request within its guarantee does not wait behind a larger one.
+  const auto get_rank = [this](const Export& usage) {
+    return std::tuple(!fits_guarantee(usage, usage.waiters.front()->byte_count), usage.byte_count, usage.grant_serial);
+  };
+  while (true) {
     Export* next = nullptr;
     for (Export* usage : waiting_exports_) {
       if (!fits_export_limit(*usage, usage->waiters.front()->byte_count)) continue;
-      if (next == nullptr ||
-          std::tie(usage->byte_count, usage->grant_serial) < std::tie(next->byte_count, next->grant_serial))
-        next = usage;
+      if (next == nullptr || get_rank(*usage) < get_rank(*next)) next = usage;
     }
-    if (next == nullptr || total_bytes_ + next->waiters.front()->byte_count > max_total_bytes_) return;
+    if (next == nullptr) return;
+    const uint64_t byte_count = next->waiters.front()->byte_count;
+    if (!fits_guarantee(*next, byte_count) && total_bytes_ + byte_count > get_total_limit(*next)) return;
     grant_first_waiter(*next);
   }
 }

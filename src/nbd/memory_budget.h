@@ -13,7 +13,8 @@
 namespace ecvol::nbd {
 
 // Thread-safe. Limits the total, and the share of each export name. The export that holds the least is served first,
-// and the waiters of one export are served in order.
+// and the waiters of one export are served in order. So that slow clients cannot stall a light export, the total may be
+// exceeded by a quarter for an export's guarantee, and for its only request by the largest requests that fit an eighth.
 class MemoryBudget {
  public:
   struct Waiter {
@@ -47,9 +48,10 @@ class MemoryBudget {
 
   bool fits_export_limit(const Export& usage, uint64_t byte_count) const;
   bool fits_guarantee(const Export& usage, uint64_t byte_count) const;
+  uint64_t get_total_limit(const Export& usage) const;
   void remove_usage(const std::string& export_name, uint64_t byte_count);
   void grant_first_waiter(Export& usage);
-  void grant_waiters(Export& changed_usage);
+  void grant_waiters();
 
   const uint64_t max_total_bytes_;
   const uint64_t max_bytes_per_export_;

@@ -1,12 +1,12 @@
 #include "nbd/server.h"
 
 #include <absl/container/btree_map.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <list>
 
 #include "io/acceptor.h"
+#include "io/connection_log.h"
 #include "nbd/transmission.h"
 
 namespace ecvol {
@@ -179,7 +179,8 @@ class NbdServer::Implementation {
     if (Result<nbd::Session> session = co_await negotiate(*connection, client); session.ok()) {
       co_await transmit(*connection, *session);
     } else {
-      spdlog::debug("the NBD handshake of {} ended: {}", client.peer_address, get_message(session.status()));
+      get_connection_log()->debug("the NBD handshake of {} ended: {}", client.peer_address,
+                                  get_message(session.status()));
       connection->channel.close();
     }
     // The server may be destroyed as soon as the mutex is released.

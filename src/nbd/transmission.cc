@@ -1,9 +1,10 @@
 #include "nbd/transmission.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
+
+#include "io/connection_log.h"
 
 namespace ecvol::nbd {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 constexpr size_t kRequestTurnCost = 512;
 // Nobody serves during a drain, and a client repeats the requests whose replies it misses.
 constexpr Duration kDrainReplyTimeout = 250ms;
+
+// The connections that write to an export have a share of memory beside that of its readers, which may be slow.
+constexpr char kWriterShareSuffix[] = "\nwriters";
 
 // A busy volume's connection must get a backlog of single blocks through in one turn, or it falls behind for good.
 size_t get_payload_turn_cost(size_t length) {
@@ -33,7 +37,8 @@ Transmission::Transmission(Channel& channel, const Session& session, Transmissio
       session_(session),
       context_(std::move(context)),
       reads_{.memory_waiter = {.export_name = session.export_name, .on_granted = context_.post_notification}},
-      writes_{.memory_waiter = {.export_name = session.export_name, .on_granted = context_.post_notification}} {
+      writes_{.memory_waiter = {.export_name = session.export_name + kWriterShareSuffix,
+                                .on_granted = context_.post_notification}} {
   channel_.set_watcher(*this);
 }
 
@@ -218,8 +223,8 @@ void Transmission::receive_header() {
   if (received_length_ < sizeof(header_)) return;
   received_length_ = 0;
   if (header_.magic != kRequestMagic) {
-    spdlog::debug("closing the NBD connection of {}: invalid request magic {:#x}", session_.client.peer_address,
-                  uint32_t{header_.magic});
+    get_connection_log()->debug("closing the NBD connection of {}: invalid request magic {:#x}",
+                                session_.client.peer_address, uint32_t{header_.magic});
     close();
   } else if (header_.get_command() == Command::kDisconnect) {
     close_cause_ = NbdCloseCause::kDisconnectCommand;
@@ -242,16 +247,51 @@ bool Transmission::admit_request(Request& request) {
   return true;
 }
 
-// If this fails, release_memory() or the budget's notification leads to another attempt.
-bool Transmission::reserve_memory(Request& request) {
+// Returns false while the request waits. A refused one is refused again when it starts.
+bool Transmission::try_admit_early(Request& request) {
   Direction& direction = get_direction(request);
+  if (!direction.early_admission_result) {
+    if (request.is_rejected() || request.get_buffer_size() <= options_.guaranteed_bytes_per_connection ||
+        !session_.export_handle->is_rate_limited()) {
+      return true;
+    }
+    cancel_memory_wait(direction);
+    wait_for_early_admission(direction, request.get_demand());
+  }
+  request.is_admitted_by_export = direction.early_admission_result.value_or(false);
+  return direction.early_admission_result.has_value();
+}
+
+DetachedTask Transmission::wait_for_early_admission(Direction& direction, RequestDemand demand) {
+  ++running_operation_count_;
+  direction.is_start_pending = true;
+  const Status status = co_await session_.export_handle->wait_for_admission(demand);
+  direction.early_admission_result = status.ok();
+  direction.is_start_pending = is_blocked_ = false;
+  --running_operation_count_;
+  if (is_closed_) {
+    finished_.notify_all();
+  } else {
+    loop_.schedule_batch(*this);
+  }
+}
+
+// If this fails, release_memory(), the admission or the budget's notification leads to another attempt.
+bool Transmission::reserve_memory(Request& request) {
+  if (!try_admit_early(request)) return false;
+  Direction& direction = get_direction(request);
+  std::string& share_name = direction.memory_waiter.export_name;
+  if (has_written_ && direction.shared_bytes == 0 && !direction.is_waiting_for_memory &&
+      share_name != writes_.memory_waiter.export_name) {
+    share_name = writes_.memory_waiter.export_name;
+  }
   const uint64_t byte_count = PayloadBuffer::get_allocation_size(request.get_buffer_size());
   if (direction.guaranteed_bytes + byte_count <= options_.guaranteed_bytes_per_connection) {
     direction.guaranteed_bytes += request.guaranteed_bytes = byte_count;
     return true;
   }
   if (direction.shared_bytes + byte_count > options_.max_bytes_per_connection) return false;
-  if (!direction.is_waiting_for_memory && !context_.memory_budget.try_acquire(session_.export_name, byte_count)) {
+  if (!direction.is_waiting_for_memory && !context_.memory_budget.try_acquire(share_name, byte_count)) {
     // A request that fits the guarantee waits for this connection's own requests, never for other connections.
     if (byte_count <= options_.guaranteed_bytes_per_connection) return false;
     direction.memory_waiter.byte_count = byte_count;
@@ -259,6 +299,7 @@ bool Transmission::reserve_memory(Request& request) {
   }
   if (direction.is_waiting_for_memory && !context_.memory_budget.acquire_or_wait(direction.memory_waiter)) return false;
   direction.is_waiting_for_memory = false;
+  direction.early_admission_result.reset();
   direction.shared_bytes += request.shared_bytes = byte_count;
   return true;
 }
@@ -288,7 +329,8 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
   if (!request->is_rejected()) {
     const RequestRange range = request->get_range();
     const bool has_range = range.begin != range.end;
-    const bool is_admitted = !has_range || session_.export_handle->try_admit_request(request->get_demand());
+    const bool is_admitted = !has_range || request->is_admitted_by_export ||
+                             session_.export_handle->try_admit_request(request->get_demand());
     const bool is_ordered = has_range && order_;
     Status status;
     if (!is_admitted || (is_ordered && !order_->can_start(range)))
@@ -299,6 +341,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
         co_await order_->wait_for_earlier_writes(request->order);
       status = co_await request->execute();
       if (is_ordered) order_->finish_request(request->order);
+      has_written_ |= range.is_write && status.ok();
     }
     ECVOL_CHECK(&Executor::get_current() == &loop_);
     request->set_result(status);
@@ -340,10 +383,15 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
   if (status.ok() && order_ &&
       !co_await order_->wait_until_startable(request.get_range(), get_time() + options_.transfer_timeout)) {
     if (order_->is_replaced() && !is_abandoned_) {
-      spdlog::info(
+      get_connection_log()->info(
           "closing the NBD connection of {} at a write, because client {} has opened another one; programs that run "
           "together need different labels",
           session_.client.peer_address, session_.export_handle->describe_client().name);
+    } else if (order_->needs_new_connection(request.get_range()) && !is_abandoned_) {
+      get_connection_log()->info(
+          "closing the NBD connection of {} at a write, because another connection has written to that range; "
+          "connections that write the same blocks must reconnect by themselves, or reach a --shared volume directly",
+          session_.client.peer_address);
     }
     is_abandoned_ = true;
   }
@@ -387,7 +435,8 @@ void Transmission::send_replies() {
 void Transmission::release_memory(Request& request) {
   Direction& direction = get_direction(request);
   request.release_buffer();
-  if (request.shared_bytes > 0) context_.memory_budget.release(session_.export_name, request.shared_bytes);
+  if (request.shared_bytes > 0)
+    context_.memory_budget.release(direction.memory_waiter.export_name, request.shared_bytes);
   direction.guaranteed_bytes -= std::exchange(request.guaranteed_bytes, 0);
   direction.shared_bytes -= std::exchange(request.shared_bytes, 0);
   is_blocked_ = false;
@@ -427,12 +476,12 @@ void Transmission::check_transfer() {
   if (is_transfer_finished() || channel_.is_suspended()) return;
   const uint64_t shared_bytes = reads_.shared_bytes + writes_.shared_bytes;
   if (get_time() >= transfer_.start_time + options_.transfer_timeout) {
-    spdlog::warn("closing the NBD connection of {}: a transfer took more than {} s", session_.client.peer_address,
-                 to_seconds(options_.transfer_timeout));
+    get_connection_log()->warn("closing the NBD connection of {}: a transfer took more than {} s",
+                               session_.client.peer_address, to_seconds(options_.transfer_timeout));
     close();
   } else if (shared_bytes > 0 && transfer_.byte_count == payload_byte_count_ + channel_.query_acknowledged_position() &&
              context_.memory_budget.is_delaying_others(reads_.memory_waiter, writes_.memory_waiter)) {
-    spdlog::warn(
+    get_connection_log()->warn(
         "closing the NBD connection of {}: it has transferred nothing for {} s, and holds {} bytes of memory "
         "that other connections wait for",
         session_.client.peer_address, to_seconds(options_.stall_timeout), shared_bytes);

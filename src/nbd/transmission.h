@@ -22,7 +22,7 @@ struct TransmissionContext {
 
 // Lives on the export's event loop. A request passes through: header, memory reservation, payload, the export's
 // admission, the order between connections, execution, reply. Reads wait in a queue of their own, without a buffer, so
-// that no write waits behind them (C5).
+// that no write waits behind them (C5). Under a rate limit, a large request passes the admission before it gets memory.
 class Transmission final : private DescriptorWatcher, private BatchHandler, private PeerTransport {
  public:
   Transmission(Channel& channel, const Session& session, TransmissionContext context);
@@ -41,6 +41,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   struct Request : ServerRequest, CachedFrame {
     using ServerRequest::ServerRequest;
     bool is_admitted = false;
+    bool is_admitted_by_export = false;
     uint64_t guaranteed_bytes = 0;  // Its memory is charged to the connection's guarantee or to the shared budget.
     uint64_t shared_bytes = 0;
     uint64_t output_end_position = 0;
@@ -54,7 +55,8 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
     uint64_t guaranteed_bytes = 0;
     uint64_t shared_bytes = 0;
     bool is_waiting_for_memory = false;
-    bool is_start_pending = false;  // A request is in wait_for_start().
+    bool is_start_pending = false;               // A request is in wait_for_start() or wait_for_early_admission().
+    std::optional<bool> early_admission_result;  // For the request that gets memory next.
   };
   using RequestQueue = std::deque<std::unique_ptr<Request>>;
 
@@ -98,6 +100,8 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void receive_requests();
   void receive_header();
   bool admit_request(Request& request);
+  bool try_admit_early(Request& request);
+  DetachedTask wait_for_early_admission(Direction& direction, RequestDemand demand);
   bool reserve_memory(Request& request);
   size_t receive_payload();
   void start_reads();
@@ -125,6 +129,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool is_closed_ = false;
   bool has_received_this_turn_ = false;
   bool has_checked_peer_close_ = false;
+  bool has_written_ = false;
   bool is_abandoned_ = false;  // The requests in wait_for_start() must not start.
   NbdCloseCause close_cause_ = NbdCloseCause::kServer;
   std::optional<OrderedConnection> order_;

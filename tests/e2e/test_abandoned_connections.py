@@ -27,6 +27,21 @@ def wait_for_connection_count(cluster, count):
     wait_until(lambda: run_json(cluster, "volume", "show", "db")["open_count"] == count, f"{count} connections")
 
 
+def create_shared_volume(cluster):
+    cluster.run_admin("volume", "create", "db", "--size", "4MiB", "--shared")
+    return f"{cluster.uri}/db"
+
+
+def write_or_reconnect(client, uri, data):
+    """Repeats the write once on a new connection if the server closes this one. Returns the open connection."""
+    try:
+        client.write_range(0, data)
+    except ConnectionError:
+        client = RawClient(uri)
+        client.write_range(0, data)
+    return client
+
+
 def abandon_delayed_write(client, data):
     """The kernel delivers the write, and then the end of the connection, for about a second after the close."""
     client.socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 256 * KIB)
@@ -68,7 +83,7 @@ def test_read_after_a_lost_connection_waits_for_its_running_write(cluster):
 
 
 def test_connections_that_share_blocks_and_reconnect_in_turn_all_keep_working(cluster):
-    uri = cluster.create_volume("db", "4MiB")
+    uri = create_shared_volume(cluster)
     clients = [RawClient(uri) for _ in range(3)]
     for value in range(1, 121):
         if value % 20 == 0:
@@ -79,7 +94,7 @@ def test_connections_that_share_blocks_and_reconnect_in_turn_all_keep_working(cl
 
 
 def test_qemu_and_libnbd_accept_replies_that_began_as_probes(cluster):
-    uri = cluster.create_volume("db", "4MiB")
+    uri = create_shared_volume(cluster)
     commands = [word for _ in range(100) for word in ("-c", "aio_write -P 1 0 4k", "-c", "write -z 0 4k")]
     with ThreadPoolExecutor() as pool:
         qemu_runs = [pool.submit(run_program, "qemu-io", "-f", "raw", *commands, uri) for _ in range(2)]
@@ -141,6 +156,8 @@ def slow_down_proxied_connection(cluster, process, bytes_per_second, buffer_size
 def test_late_writes_through_haproxy_never_follow_their_repetition(cluster, proxy, work_directory, closing_side,
                                                                    buffer_size, replacement):
     process, uri = proxy
+    if replacement == "already_open":  # Only a shared volume lets a client repeat a write on an older connection.
+        cluster.run_admin("volume", "set", "db", "--shared")
     client = RawClient(f"{cluster.uri}/db") if replacement == "already_open" else None
     old_client = RawClient(uri)
     slow_down_proxied_connection(cluster, process, 512 * KIB, buffer_size)
@@ -169,10 +186,53 @@ def test_clients_through_haproxy_that_share_blocks_all_keep_working(cluster, pro
     cluster.run_admin("volume", "set", "db", "--shared")
     clients = [RawClient(f"{uri}+client{index}") for index in range(3)]
     for value in range(1, 13):
-        clients[value % 3].write_range(0, bytes([value]) * 4096)
+        clients[value % 3] = write_or_reconnect(clients[value % 3], f"{uri}+client{value % 3}", bytes([value]) * 4096)
         assert clients[(value + 1) % 3].read_range(0, 4096) == bytes([value]) * 4096
+    options = f"driver=nbd,server.type=inet,server.host=127.0.0.1,server.port={urlsplit(uri).port},reconnect-delay=60"
+    commands = [word for _ in range(100) for word in ("-c", "aio_write -P 1 0 4k", "-c", "write -z 0 4k")]
+    with ThreadPoolExecutor() as pool:
+        qemu_runs = [pool.submit(run_program, "qemu-io", *commands, "--image-opts", f"{options},export=db+vm{index}")
+                     for index in range(3)]
+    assert not any("failed" in run.result().stdout for run in qemu_runs)
     run_program("fio", "--ioengine=nbd", "--rw=randrw", "--size=1m", "--iodepth=8", "--time_based", "--runtime=2",
-                *(word for index in range(3) for word in (f"--name=job{index}", f"--uri={uri}+job{index}")))
+                *(word for index in range(3)
+                  for word in (f"--name=job{index}", f"--uri={uri}+job{index}", f"--offset={index}m")))
+
+
+def hold_write(relay, uri):
+    """Leaves a write of ones to block 0 in the relay, and closes its connection. Returns the relay's session."""
+    client = RawClient(uri)
+    session = relay.hold_last_session()
+    client.send_write(0, b"\1" * 4096)
+    client.close()
+    return session
+
+
+@pytest.mark.parametrize("route", [
+    "no_label", "other_label", "shared_haproxy",
+    pytest.param("shared", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="an undeclared proxy looks like a live client of a shared volume"))])
+def test_write_that_a_relay_holds_never_overwrites_a_newer_one(cluster, proxy, route):
+    if route.startswith("shared"):
+        cluster.run_admin("volume", "set", "db", "--shared")
+    old_label, new_label = ("+first", "+second") if route in ("other_label", "shared_haproxy") else ("", "")
+    client = RawClient(f"{cluster.uri}/db{new_label}")
+    with Relay(proxy[1] if route == "shared_haproxy" else cluster.uri) as relay:
+        session = hold_write(relay, f"nbd://{relay.address}/db{old_label}")
+        client.write_range(0, b"\2" * 4096)
+        client.disconnect()
+        session.deliver_requests()
+    assert RawClient(f"{cluster.uri}/db+reader").read_range(0, 4096) == b"\2" * 4096
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live writer is not disconnected for another's read")
+def test_read_of_another_client_fixes_the_outcome_of_a_held_write(cluster):
+    reader = RawClient(cluster.create_volume("db", "4MiB") + "+backup")
+    with Relay(cluster.uri) as relay:
+        session = hold_write(relay, f"nbd://{relay.address}/db+vm1")
+        first_data = reader.read_range(0, 4096)
+        session.deliver_requests()
+    assert reader.read_range(0, 4096) == first_data
 
 
 @pytest.mark.parametrize("route", ["label", "haproxy"])

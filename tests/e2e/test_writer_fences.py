@@ -164,7 +164,7 @@ def test_first_write_only_waits_in_a_short_fault(start_cluster, work_directory, 
         time.sleep(6)
         os.kill(cluster.controllers[0]["process_id"], signal.SIGCONT)
     else:
-        for disk in cluster.disks[:3]:
+        for disk in cluster.disks[:4]:  # Three disks could still take the p + 1 copies of a small record.
             cluster.run_verb("kill", disk["name"])
         client.send_write(0, b"\2" * 4096)
         time.sleep(4)
@@ -201,13 +201,7 @@ def test_longest_settings_leave_space_for_a_migration(cluster, uri):
 
 
 def test_guests_with_long_names_migrate_in_a_full_set(start_cluster):
-    cluster = start_cluster(data=2, parity=1, disk_size="256MiB")
-    cluster.run_verb("stop", "controller0")
-    run_program(BIN_DIRECTORY / "ecvol", "format", "--data", 2, "--parity", 1, "--max-volume-count", 32, "--force",
-                *(disk["uri"] for disk in cluster.disks[:3]))
-    for path in cluster.directory.rglob("members.json"):
-        path.unlink()
-    restart_controller(cluster)
+    cluster = start_cluster("--format-argument=--max-volume-count=32", data=2, parity=1)
     uris = [cluster.create_volume(f"{index:02}".ljust(64, "n"), "4KiB") for index in range(32)]
     guests = []
     for host in ("127.10.20.101", "127.10.20.102"):

@@ -26,6 +26,7 @@ class Process:
     serial: int
     connection: RawClient | None = None
     was_refused: bool = False
+    is_overtaken: bool = False  # Another label has written last, and after its connection was opened.
     # The connection on which it was first refused, or which was open when it was replaced.
     fenced_connection: RawClient | None = None
 
@@ -55,7 +56,8 @@ class VolumeModel:
 
     def connect_process(self, process):
         """Like QEMU, a process reconnects only for a request."""
-        process.connection = process.connection or self.open_connection(process.host_number)
+        if not process.connection:
+            process.connection, process.is_overtaken = self.open_connection(process.host_number), False
         return process.connection
 
     def wait_for_closes(self):
@@ -90,10 +92,17 @@ class VolumeModel:
             assert connection.receive_error() == errno.EPERM
             if not process.was_refused:
                 process.was_refused, process.fenced_connection = True, connection
+        elif process.is_overtaken:  # The write might be a late one, so it has to be repeated on a new connection.
+            with pytest.raises(ConnectionError):
+                connection.receive_error()
+            self.reload_proxy(process)
+            self.write_block(process)
         else:
             assert connection.receive_error() == 0
             self.value, self.writer, self.last_written_serial = value, process, process.serial
             process.was_refused = False
+            for other_process in self.processes.values():
+                other_process.is_overtaken = False
 
     def exit_process(self, process):
         if process.connection:
@@ -114,7 +123,8 @@ class VolumeModel:
     def grow_disk(self, process):
         if not self.is_outdated(process):
             former_connection = self.connect_process(process)
-            process.connection = self.open_connection(process.host_number)
+            process.connection = None
+            self.connect_process(process)
             former_connection.disconnect()
             self.wait_for_closes()
 
@@ -147,10 +157,14 @@ class VolumeModel:
             return
         connection = self.open_connection(HOST_NUMBERS[0], "+other")
         connection.send_write(0, bytes([self.value]) * 4096)
+        error = connection.receive_error()
+        # A writer that has ended without a connection may still hold the volume.
         if not self.writer or self.writer in self.processes.values():
-            assert connection.receive_error() == (errno.EPERM if self.writer else 0)
-        elif connection.receive_error() == 0:
-            self.writer = None  # It had ended without a connection.
+            assert error == (errno.EPERM if self.writer else 0)
+        if error == 0:
+            self.writer = None
+            for process in self.processes.values():
+                process.is_overtaken = True
         connection.disconnect()
         self.wait_for_closes()
 

@@ -164,12 +164,34 @@ TEST_F(RequestOrderTest, OneConfirmationEndsTheSuspectState) {
 
 TEST_F(RequestOrderTest, AcknowledgementsOfADeclaredProxyNeverConfirmAConnection) {
   TestClient proxied(order, proxied_client);
-  run_request(older, kWrite);
   run_request(proxied, kWrite);
-  proxied.close_socket(/*proxy_byte_count=*/2);
   run_request(older, kWrite);
+  run_request(proxied, kOtherWrite);
   run_request(proxied, kWrite);
-  EXPECT_EQ(proxied.executed_count, 1U);
+  EXPECT_EQ(proxied.executed_count, 2U);
+  TestClient reconnected(order, proxied_client);
+  tasks.spawn(reconnected.run_request(kWrite));
+  EXPECT_EQ(reconnected.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, AcknowledgementsNeverConfirmAWriteToASingleWriterVolume) {
+  order->set_single_writer(true);
+  run_request(newer, kWrite);
+  // These make the history merge its entries.
+  for (uint64_t index = 0; index < 4 * WriteHistory::kCapacity; ++index)
+    run_request(newer, {(10 + 2 * index) * 4096, (11 + 2 * index) * 4096, true});
+  run_request(older, kWrite);
+  EXPECT_EQ(older.executed_count, 0U);
+  EXPECT_EQ(newer.executed_count, 1 + 4 * WriteHistory::kCapacity);
+}
+
+TEST_F(RequestOrderTest, DestinationOfAMigrationKeepsItsConnection) {
+  order->set_single_writer(true);
+  TestClient source(order, labelled_client);
+  TestClient destination(order, {.name = "other host+vm1", .label = "vm1", .has_one_connection = true});
+  run_request(source, kWrite);
+  run_request(destination, kWrite);
+  EXPECT_EQ(destination.executed_count, 1U);
 }
 
 TEST_F(RequestOrderTest, ConnectionOfAnotherClientIsNoReconnection) {
@@ -231,6 +253,16 @@ TEST_F(RequestOrderTest, ReadWaitsForTheRunningWriteOfAnotherConnection) {
   EXPECT_EQ(newer.executed_count, 0U);
   executor.advance_time(1ms);
   EXPECT_EQ(newer.executed_count, 1U);
+}
+
+TEST_F(RequestOrderTest, WaitingReadIsResumedOnlyByAWriteThatItWaitsFor) {
+  tasks.spawn(older.run_request(kWrite, 1s));
+  tasks.spawn(newer.run_request(kRead));
+  OrderedRequest write;
+  older.connection.start_request(write, kOtherWrite);
+  const size_t post_count = executor.get_post_count();
+  older.connection.finish_request(write);
+  EXPECT_EQ(executor.get_post_count(), post_count);
 }
 
 TEST_F(RequestOrderTest, ConnectionsOnDisjointRangesNeedNoProbe) {

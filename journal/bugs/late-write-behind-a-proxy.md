@@ -1,0 +1,25 @@
+# A closed connection's write overwrote a newer one behind a proxy
+
+**Found by** the authors, who documented it as a limit. An independent tester (a model) of the clients showed it with a relay that adds 300 ms.
+
+**Symptom.** A client sent a write through a proxy and closed its socket. The write arrived after a newer, acknowledged one and overwrote it: for a client without a label behind an
+undeclared proxy, and between the clients of a shared volume behind HAProxy.
+
+**Cause.** A proxy acknowledges bytes in its client's place. The server waited 60 to 150 ms for the proxy to notice the close, and no time is long enough.
+
+**Fix.** A handshake is the only sign of life that passes a proxy. So a write that overlaps one which another connection started after this connection's handshake closes its connection (C6).
+That holds for every client of a single-writer volume, and behind a declared proxy on a shared one. The history of written ranges merges entries when it is full, and so never forgets a write.
+
+**Still open.** Both cases have expected failures in `tests/e2e/test_abandoned_connections.py`.
+
+| Case | Why |
+|---|---|
+| A shared volume behind an undeclared proxy (`test_write_that_a_relay_holds_never_overwrites_a_newer_one[shared]`) | The proxy sends the same bytes and acknowledgements as a direct client whose connections write one block in turn, as those of `nbd-client` and fio do. C6 would disconnect these, and they do not reconnect. |
+| Another client's read precedes the late write (`test_read_of_another_client_fixes_the_outcome_of_a_held_write`) | With C6 for reads, `nbdinfo` or a backup would disconnect a live writer. The late write was never acknowledged, and overwrites no newer one. |
+
+**Rejected for the first case**, by reasoning only. A reused cookie would prove that a reply has arrived, but libnbd never reuses one, and other clients reuse them without waiting.
+Comparing payloads finds only a client that repeats the same bytes. A TLS key update is answered only with the client's next request.
+
+**Cost.** Several connections that write the same blocks need a `--shared` volume and a direct path, or must reconnect by themselves. A volume with several connections keeps up to 8,192 ranges. The time for that is not measured.
+
+**Tests.** `test_write_that_a_relay_holds_never_overwrites_a_newer_one`, and `RequestOrderTest.Acknowledgements*` and `WriteHistoryTest.*` in `tests/unit/admission`.

@@ -1,0 +1,81 @@
+"""A client that waits for its rate limit, its link or the log holds up no other client."""
+
+import fcntl
+import os
+import select
+import socket
+import subprocess
+import threading
+from contextlib import suppress
+
+import pytest
+
+from daemon_support import run_json, start_configured_cluster
+from harness import BIN_DIRECTORY, MIB, find_free_port, run_ecvol, wait_until
+from raw_client import READ, RawClient, encode_request
+
+
+def send_write_in_background(client, data):
+    def send_write():
+        with suppress(OSError):
+            client.send_write(0, data)
+
+    threading.Thread(target=send_write, daemon=True).start()
+
+
+@pytest.mark.parametrize("request_type", ["read", "write"])
+def test_requests_that_wait_for_a_rate_limit_hold_no_memory(start_cluster, work_directory, request_type):
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml", "nbd.max_total_bytes = '32MiB'")
+    cluster.run_admin("volume", "create", "limited", "--size", "32MiB", "--max-bandwidth", "1B/s")
+    limited, other = RawClient(f"{cluster.uri}/limited"), RawClient(cluster.create_volume("other", "8MiB"))
+    limited.write_range(0, bytes(4096))  # It uses up the limit for an hour.
+    if request_type == "read":
+        limited.socket.sendall(encode_request(READ, 0, 32 * MIB))
+    else:
+        send_write_in_background(limited, b"\1" * 32 * MIB)
+    top_command = ("volume", "top", "-n", 1, "--interval", "200ms")
+    wait_until(lambda: any(volume["limited_fraction"] for volume in run_json(cluster, *top_command)), "the wait")
+    assert other.read_range(0, 8 * MIB) == bytes(8 * MIB)
+    cluster.run_admin("volume", "set", "limited", "--reset")
+    assert limited.receive_error() == 0
+
+
+def test_slow_reader_does_not_hold_up_the_writer(start_cluster, work_directory):
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
+                                       "nbd.max_bytes_per_export = '32MiB'\nnbd.transfer_timeout = '10m'")
+    uri = cluster.create_volume("db", "32MiB")
+    writer, reader = RawClient(f"{uri}+vm1"), RawClient(f"{uri}+backup")
+    reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * 1024)
+    reader.socket.sendall(encode_request(READ, 0, 32 * MIB))
+    assert reader.receive_error() == 0
+    received_length = 0
+    for send_request in (lambda: send_write_in_background(writer, b"\1" * 4 * MIB),
+                         lambda: writer.socket.sendall(encode_request(READ, 0, 4 * MIB))):
+        send_request()
+        while not select.select([writer.socket], [], [], 0.05)[0]:
+            received_length += len(reader.receive_bytes(32 * 1024))
+            assert received_length < 16 * MIB
+        assert writer.receive_error() == 0
+    assert reader.receive_bytes(32 * MIB - received_length) == bytes(32 * MIB - received_length)
+
+
+def test_blocked_log_does_not_hold_up_a_volume(cluster, work_directory):
+    cluster.create_volume("db", "4MiB")
+    cluster.run_verb("stop", "controller0")
+    read_end, write_end = os.pipe()
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
+    port, socket_path = find_free_port(), work_directory / "admin.sock"
+    command = [BIN_DIRECTORY / "ecvold", "--listen", f"127.0.0.1:{port}", "--socket", socket_path,
+               *(disk["uri"] for disk in cluster.disks[:6])]
+    with subprocess.Popen(command, stderr=write_end) as process:
+        try:
+            wait_until(lambda: run_ecvol("--socket", socket_path, "volume", "list",
+                                         expected_status=None).returncode == 0, "the controller")
+            replaced_client, client = (RawClient(f"nbd://127.0.0.1:{port}/db+vm1") for _ in range(2))
+            with pytest.raises(ConnectionError):  # The close is logged.
+                replaced_client.write_range(0, b"\1" * 4096)
+            assert client.read_range(0, 4096) == bytes(4096)
+        finally:
+            process.kill()
+            os.close(read_end)
+            os.close(write_end)
