@@ -161,6 +161,57 @@ TEST_F(ReplacedDiskTest, FormerDiskReturnsWhilePOthersAreDead) {
   set_.verify_volumes();
 }
 
+TEST_F(ReplacedDiskTest, FormerDiskIsKeptWhileADamagedRowNeedsIt) {
+  const auto [block, home] = find_block(0);
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.wait_for_member_state(0, MemberState::kInSync);
+  set_.restart_controller();
+  set_.run_for(1s);
+  EXPECT_EQ(set_.get_status().members[0].former_address, cluster_.get_address(original_));
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().clear_media_errors();
+  set_.wait_until([](const SetStatus& status) { return status.members[0].former_address.empty(); });
+  set_.verify_set();
+}
+
+TEST_F(ReplacedDiskTest, AbsentCopyIsKeptWhileItHasABlockThatItsSourceHasLost) {
+  const auto [block, home] = find_block(0);
+  SimulatedDisk& target = set_.replace_member(0);
+  wait_for_quarter(set_, 0, 3);
+  target.power_off();
+  for (SimulatedDisk* disk : {&original_, &set_.get_disk(1), &set_.get_disk(2)})
+    disk->get_media().set_media_error(home.disk_block);
+  set_.complete_scrub();
+  set_.run_for(2 * cluster_.get_options().engine.spare_timeout + 1s);
+  EXPECT_EQ(set_.get_status().members[0].incoming_address, cluster_.get_address(target));
+  EXPECT_THAT(get_message(set_.call(get_controller().cancel_replacement(0, true))), HasSubstr("damaged rows need"));
+}
+
+TEST_F(ReplacedDiskTest, NoSpareReplacesAMemberWhoseTwoDisksAreBothNeeded) {
+  const auto [block, home] = find_block(0);
+  const uint64_t next_disk_block = set_.find_home(volume_, block + 1).disk_block;
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.wait_for_member_state(0, MemberState::kInSync);
+  set_.require_ok(set_.write_blocks(volume_, block + 1));
+  set_.wait_until_destaged();
+  set_.remove_member(0);
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(next_disk_block);
+  set_.read_blocks(volume_, block + 1).IgnoreError();
+  set_.require_ok(set_.call(get_controller().add_spare(cluster_.add_disk())));
+  set_.run_for(2 * cluster_.get_options().engine.spare_timeout + 1s);
+  EXPECT_EQ(set_.get_status().spare_addresses.size(), 1);
+  EXPECT_THAT(get_message(set_.call(get_controller().replace_disk(0, cluster_.add_disk(), {}))),
+              HasSubstr("damaged rows need"));
+  original_.power_on();
+  set_.get_disk(0).power_on();
+  set_.wait_for_state(SetState::kHealthy);
+  set_.run_for(3s);
+  set_.verify_volumes();
+}
+
 TEST_F(ReplacedDiskTest, SecondReplacementKeepsTheFirstInPlaceOfTheDeadOriginal) {
   set_.remove_member(0);
   SimulatedDisk& first = set_.replace_member(0);

@@ -86,7 +86,7 @@ bool MemberTable::has_absence_expired(uint32_t slot, Duration timeout) const {
 
 bool MemberTable::is_replaceable(uint32_t member) const {
   return state.slots[member].is_out_of_sync && check_failure_budget(member).ok() &&
-         has_absence_expired(member, context.options.spare_timeout);
+         has_absence_expired(member, context.options.spare_timeout) && check_retention(member).ok();
 }
 
 // A row without a damage mark has k other blocks, as long as at most p members are lost.

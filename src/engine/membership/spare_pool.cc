@@ -146,7 +146,7 @@ Task<Status> SparePool::remove_spare(std::string address) {
 
 // The target of a copy takes the member over with its progress, whereas a spare would start from zero.
 bool SparePool::needs_spare(uint32_t member) const {
-  return !table_.is_being_copied(member) && table_.is_replaceable(member) && table_.check_retention(member).ok();
+  return !table_.is_being_copied(member) && table_.is_replaceable(member);
 }
 
 bool SparePool::needs_copy(uint32_t member) const {
