@@ -10,14 +10,14 @@ constexpr uint64_t kTrimSize = 256 * kKiB;
 
 class EvictionTest : public testing::Test {
  protected:
-  EvictionTest() {
+  explicit EvictionTest(uint64_t seed = 1) : set_(make_options(seed)) {
     for (uint64_t offset = 0; offset < volume_.size; offset += set_.get_status().extent_bytes)
       set_.require_ok(set_.write_blocks(volume_, offset / kBlockSize));
     set_.wait_until_destaged();
   }
 
-  static ClusterOptions make_options() {
-    ClusterOptions options = make_cluster_options(4, 2);
+  static ClusterOptions make_options(uint64_t seed) {
+    ClusterOptions options = make_cluster_options(4, 2, seed);
     options.separate_destage_thread_count = 7;
     options.stripe_area_size = 16 * kMiB;
     options.format.extent_stripe_count = 128;
@@ -52,8 +52,8 @@ class EvictionTest : public testing::Test {
 
   uint64_t get_eviction_count() { return set_.get_status().counters.at("evictions"); }
 
-  const Duration absence_timeout_ = make_options().engine.absence_timeout;
-  TestSet set_{make_options()};
+  const Duration absence_timeout_ = make_options(1).engine.absence_timeout;
+  TestSet set_;
   VolumeModel& volume_ = set_.create_volume("volume", 48 * kMiB);
 };
 
@@ -72,7 +72,13 @@ TEST_F(EvictionTest, BacklogOfAThreadWithLittleCpuTimeEvictsNoMember) {
   EXPECT_EQ(get_eviction_count(), 0);
 }
 
-TEST_F(EvictionTest, BacklogAtTheSlowestOfSimilarDisksEvictsNoMember) {
+class SeededEvictionTest : public testing::WithParamInterface<uint64_t>, public EvictionTest {
+ protected:
+  SeededEvictionTest() : EvictionTest(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededEvictionTest, testing::Range<uint64_t>(1, 13));
+
+TEST_P(SeededEvictionTest, BacklogAtTheSlowestOfSimilarDisksEvictsNoMember) {
   for (uint32_t member = 0; member < 6; ++member) limit_home_write_rate(member, member == 2 ? 120us : 60us);
   EXPECT_GT(trim_volume(), 2 * absence_timeout_);
   EXPECT_EQ(get_eviction_count(), 0);

@@ -248,6 +248,7 @@ TEST(JournalDamageTest, RecoveryWaitsIfUnreadableBlocksMayHideTheLastRecord) {
                              (layout.segment_block_count * kBlockSize);
     media.set_media_error(SegmentMap(layout, true).get_entry_offset(segment) / kBlockSize);
     set.get_disk(fragments[1].member).power_off();
+    set.get_disk(fragments[2].member).get_media().flip_bits(fragments[2].header_block + 1);
     wait_until_blocked(set);
     set.get_disk(fragments[1].member).power_on();
     set.verify_set();

@@ -6,28 +6,29 @@
 namespace ecvol::simulator {
 namespace {
 
-// The last record of a 4+2 set is mirrored on three members.
+// The last record of a 4+2 set is mirrored on four members, one of which holds the spare fragment.
 class LostRecordTest : public testing::TestWithParam<uint64_t> {
  protected:
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(4, 2, GetParam());
     options.engine.destage_delay = 30ms;
     options.engine.min_hedge_delay = 50ms;
+    options.engine.max_mirrored_block_count = 2;
     return options;
   }
 
-  void write_record(bool are_checkpoints_written) {
+  void write_record(bool are_checkpoints_written, uint64_t block_count = 1) {
     const DiskDescription& layout = set_.get_cluster().get_layout();
     set_.set_delay_function([&layout, are_checkpoints_written](const OperationInfo& operation) {
       const bool is_journal_write = operation.first_block * kBlockSize - layout.journal_offset < layout.journal_size;
       return operation.is_write() && !is_journal_write && !are_checkpoints_written ? Duration(1min) : Duration();
     });
-    set_.require_ok(set_.write_blocks(volume_, 0));
+    set_.require_ok(set_.write_blocks(volume_, 0, block_count));
     fragments_ = list_data_fragments(set_);
   }
 
-  // Restarts the controller with a flipped bit in one fragment, and without the members of the other two.
-  void lose_record() {
+  // Restarts the controller with a flipped bit in `corrupt_count` fragments, and without the members of the last two.
+  void lose_record(size_t corrupt_count = 2) {
     set_.crash_controller();
     set_.set_delay_function(nullptr);
     for (SimulatedDisk& disk : set_.get_cluster().get_disks()) {
@@ -35,9 +36,10 @@ class LostRecordTest : public testing::TestWithParam<uint64_t> {
       disk.power_off();
       disk.power_on();
     }
-    ASSERT_EQ(fragments_.size(), 3);
-    set_.get_disk(fragments_[0].member).get_media().flip_bits(fragments_[0].header_block + 1);
-    for (const size_t index : {1, 2}) set_.get_disk(fragments_[index].member).power_off();
+    ASSERT_GE(fragments_.size(), corrupt_count + 2);
+    for (const StoredFragment& fragment : std::span(fragments_).first(corrupt_count))
+      set_.get_disk(fragment.member).get_media().flip_bits(fragment.header_block + 1);
+    for (const StoredFragment& fragment : std::span(fragments_).last(2)) set_.get_disk(fragment.member).power_off();
     set_.start_controller();
     set_.run_for(1s);
   }
@@ -45,7 +47,7 @@ class LostRecordTest : public testing::TestWithParam<uint64_t> {
   void expect_wait_for_member() {
     ASSERT_EQ(set_.get_status().state, SetState::kUnavailable);
     EXPECT_NE(set_.get_status().reason.find("ecvol recover"), std::string::npos) << set_.get_status().reason;
-    for (const size_t index : {1, 2}) set_.get_disk(fragments_[index].member).power_on();
+    for (const StoredFragment& fragment : std::span(fragments_).last(2)) set_.get_disk(fragment.member).power_on();
     set_.verify_set();
   }
 
@@ -70,7 +72,16 @@ TEST_P(LostRecordTest, IntentProvesTheCommit) {
   expect_wait_for_member();
 }
 
-// A power loss that tears the only reachable fragment of an unacknowledged write leaves the same bytes (P7).
+// The tenant fails the run if a block reads as its old content (J17).
+TEST_P(LostRecordTest, RecordWithoutAProofSurvivesPDeadMembersAndACorruptFragment) {
+  const uint64_t block_count = GetParam() % 2 == 0 ? 1 : 7;
+  write_record(/*are_checkpoints_written=*/false, block_count);
+  EXPECT_EQ(fragments_.front().header.width > 1, block_count > 1);
+  lose_record(/*corrupt_count=*/1);
+  EXPECT_EQ(set_.read_blocks(volume_, 0, block_count), Status());
+}
+
+// A power loss that tears the reachable fragments of an unacknowledged write leaves the same bytes (P7).
 TEST_P(LostRecordTest, RecordWithoutAProofCountsAsTorn) {
   write_record(/*are_checkpoints_written=*/false);
   lose_record();

@@ -371,8 +371,8 @@ TEST(MembershipTest, QueuedVolumeChangeWaitsForDisksThatReconnect) {
       EXPECT_EQ(co_await change, Status());
     }(set.get_cluster().call_node(set.get_node(), set.get_controller().create_volume(name, kBlockSize))));
   }
-  // One change commits on its two members while the set has no quorum, and the other one is queued behind it.
-  ASSERT_TRUE(set.get_scheduler().run_until([&] { return unused_members.size() == 3; }, 1s));
+  // One change commits on its three members while the set has no quorum, and the other one is queued behind it.
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return unused_members.size() == 2; }, 1s));
   const std::vector<uint32_t> lost_members = unused_members;
   for (const uint32_t index : lost_members) set.get_disk(index).power_off();
   set.run_for(20ms);

@@ -197,10 +197,11 @@ Executor* Tenant::find_conflicting_executor(const Node& node, const VolumeModel&
 
 std::vector<VolumeHistory::WriteId> Tenant::begin_write(VolumeModel& volume, Request request) const {
   const WriteContent content = request.type == RequestType::kWrite ? WriteContent::kPattern : WriteContent::kZeros;
-  if (request.length <= cluster_.get_options().format.max_request_size) {
+  const bool is_aligned = request.offset % kBlockSize == 0 && request.length % kBlockSize == 0;
+  if (request.length <= cluster_.get_options().format.max_request_size || is_aligned || are_atomic_trims_required_) {
     return {volume.history.begin_write(request.offset, request.length, content)};
   }
-  // A longer request is atomic only per block.
+  // A longer request with partial blocks is atomic only per block.
   std::vector<VolumeHistory::WriteId> ids;
   for (uint64_t offset = request.offset, end = request.offset + request.length; offset < end;) {
     const uint64_t length = std::min(end - offset, kBlockSize - offset % kBlockSize);

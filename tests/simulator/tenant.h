@@ -41,6 +41,8 @@ class Tenant {
   // For a load in which one round over all volumes outlasts the I/O timeout. The next two commits of each other volume
   // then extend the bound on a volume's writes: the rounds of two lanes may differ by one.
   void permit_long_rounds() { are_long_rounds_permitted_ = true; }
+  // Also for a long trim that starts or ends inside a block.
+  void require_atomic_trims() { are_atomic_trims_required_ = true; }
 
  private:
   struct Progress {
@@ -82,6 +84,7 @@ class Tenant {
   std::map<std::pair<const Node*, const VolumeModel*>, Progress> progress_;
   std::map<std::pair<const Node*, const VolumeModel*>, Connections> connections_;
   bool are_long_rounds_permitted_ = false;
+  bool are_atomic_trims_required_ = false;
 };
 
 }  // namespace ecvol::simulator

@@ -42,7 +42,7 @@ TEST(UnscannedMemberTest, CopiesOverwriteNoOriginalFragment) {
     std::vector<StoredFragment> fragments = list_data_fragments(set);
     std::erase_if(fragments,
                   [&](const StoredFragment& fragment) { return fragment.header.term != set.get_status().term; });
-    ASSERT_EQ(fragments.size(), 3);
+    ASSERT_EQ(fragments.size(), 4);
     cut_power(set);
 
     // The first holder returns during the scan, and no checkpoint adopts the copies.
@@ -72,6 +72,7 @@ TEST(UnscannedMemberTest, CopiesOverwriteNoOriginalFragment) {
     cut_power(set);
 
     for (const size_t index : {1, 2}) set.get_disk(fragments[index].member).power_off();
+    set.get_disk(fragments[3].member).get_media().flip_bits(fragments[3].header_block + 1);
     set.restart_controller();
     EXPECT_EQ(set.read_blocks(volume, 0), Status()) << "seed=" << seed;
   }

@@ -139,9 +139,10 @@ RecoveredJournal FoundRecords::take_records(const Prefix& prefix, std::vector<Li
     if (!group.payload) {
       if (group.header.width > 1 && group.fragments.rbegin()->first >= group.header.width)
         context_.counters.decoded_records.add();
-      group.payload = decode_fragments(group.header, std::exchange(group.fragments, {}), context_.layout.parity_count);
+      const uint32_t parity_count = context_.layout.parity_count + 1;  // With the spare fragment (J17).
+      group.payload = decode_fragments(group.header, std::exchange(group.fragments, {}), parity_count);
       if (!group.header.slice.empty()) {
-        std::ranges::move(decode_slices(group.header, std::exchange(group.slices, {}), context_.layout.parity_count),
+        std::ranges::move(decode_slices(group.header, std::exchange(group.slices, {}), parity_count),
                           std::back_inserter(*group.payload));
       }
     }

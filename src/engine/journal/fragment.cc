@@ -81,7 +81,7 @@ bool decode_version_1_body(Bytes body, FragmentHeader& header) {
 
 bool is_in_range(const FragmentHeader& header, const Layout& layout) {
   return header.width != 0 && header.width <= layout.get_max_record_width() &&
-         header.index < header.width + layout.parity_count && !header.records.empty() &&
+         header.index < header.width + layout.parity_count + (header.has_crcs ? 0 : 1) && !header.records.empty() &&
          (header.slice.empty() ||
           header.slice.size() == get_slice_size(header.get_group_block_count(), header.width)) &&
          header.get_group_block_count() <= layout.get_max_record_block_count() &&

@@ -66,7 +66,10 @@ Task<> FragmentWriter::run() {
     co_await sleep_for(interval);
     const TimePoint now = get_time();
     const BitMask responsive = get_responsive_members(channels_, now);
-    for (Group& group : groups_) send_fragments(group, responsive, now);
+    // A group that becomes durable may add others.
+    for (size_t index = 0, count = groups_.size(); index < count; ++index)
+      send_fragments(groups_[index], responsive, now);
+    remove_durable_groups();
     // A pause of the controller does not count.
     end_term_if_refused(std::min(now - start_time, 2 * kMaxRetryInterval));
   }
@@ -101,6 +104,10 @@ void FragmentWriter::write_group(RecordHeader record, std::vector<Block> payload
   const TimePoint now = get_time();
   const BitMask responsive = get_responsive_members(channels_, now);
   group.header.width = choose_width(group, responsive);
+  // Until its commit can be proved, a data record that is undecodable counts as torn. So it gets a spare fragment.
+  const BitMask preferred = responsive - sessions_.avoided_members.load();
+  const bool has_spare = stream_ % 2 == 0 && preferred.get_count() > group.header.width + context_.layout.parity_count;
+  group.parity_count = context_.layout.parity_count + (has_spare ? 1 : 0);
   (group.header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
   if (options.helper_channels != nullptr) {
     context_.scope.get_tasks().spawn(encode_on_helper(group));
@@ -160,13 +167,12 @@ void FragmentWriter::encode_group(Group& group) const {
   const uint32_t width = group.header.width;
   const size_t block_count = group.blocks.size();
   if (can_slice(group.header, block_count, width)) {
-    group.slices =
-        encode_slices(std::span(group.blocks).last(block_count % width), width, context_.layout.parity_count);
+    group.slices = encode_slices(std::span(group.blocks).last(block_count % width), width, group.parity_count);
     group.header.slice.resize(get_slice_size(block_count, width));
     group.blocks.resize(block_count / width * width);
   }
-  group.blocks = encode_fragments(std::move(group.blocks), width, context_.layout.parity_count);
-  group.fragments.resize(width + context_.layout.parity_count);
+  group.blocks = encode_fragments(std::move(group.blocks), width, group.parity_count);
+  group.fragments.resize(width + group.parity_count);
   for (uint32_t index = 0; index < group.fragments.size(); ++index) {
     group.fragments[index].checksum = width == 1 && index > 0
                                           ? group.fragments[0].checksum
@@ -175,7 +181,7 @@ void FragmentWriter::encode_group(Group& group) const {
 }
 
 void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint now) {
-  if (context_.scope.is_stopped() || !group.is_encoded) return;
+  if (context_.scope.is_stopped() || !group.is_encoded || !group.on_durable) return;
   const BitMask avoided = sessions_.avoided_members.load();
   const BitMask preferred = responsive - avoided;
   // The source of a finished copy is replaced only once it holds no fragment, so slow members take precedence over it.
@@ -187,7 +193,8 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
     const bool is_resend = fragment.attempt_time != TimePoint::min();
     // A late fragment moves to an unresponsive member only if it has waited so long that its own member is probably
     // hung.
-    const bool may_use_slow_member = !is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay();
+    const bool may_use_slow_member = !has_required_fragments(group) &&
+                                     (!is_outstanding || now - fragment.attempt_time > 4 * channels_.get_hedge_delay());
     const bool is_sent =
         try_send_fragment(group, index, preferred, now) ||
         try_send_fragment(group, index, responsive - preferred - retiring, now) ||
@@ -196,6 +203,7 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
         ((!is_outstanding || now - fragment.attempt_time > context_.timeouts.silence_check_interval) &&
          try_send_fragment(group, index, retiring, now));
     if (is_sent && is_resend) context_.counters.resent_fragments.add();
+    if (!is_sent && has_required_fragments(group)) return std::exchange(group.on_durable, nullptr)();
   }
 }
 
@@ -246,6 +254,7 @@ void FragmentWriter::finish_attempts(uint32_t member) {
     if (!*attempt.is_successful) queue.broken_session_id = attempt.session_id;
     if (attempt.group < first_group_) continue;
     Group& group = groups_[attempt.group - first_group_];
+    if (!group.on_durable) continue;
     Fragment& fragment = group.fragments[attempt.index];
     --fragment.attempt_count;
     if (attempt.session_id == queue.broken_session_id || fragment.is_durable) {
@@ -255,8 +264,17 @@ void FragmentWriter::finish_attempts(uint32_t member) {
       continue;
     }
     fragment.is_durable = true;
-    if (++group.durable_count == group.fragments.size()) std::exchange(group.on_durable, nullptr)();
+    if (++group.durable_count == group.fragments.size()) {
+      std::exchange(group.on_durable, nullptr)();
+    } else if (has_required_fragments(group) && std::ranges::none_of(group.fragments, &Fragment::attempt_count)) {
+      const TimePoint now = get_time();
+      send_fragments(group, get_responsive_members(channels_, now), now);
+    }
   }
+  remove_durable_groups();
+}
+
+void FragmentWriter::remove_durable_groups() {
   for (; !groups_.empty() && !groups_.front().on_durable; ++first_group_) groups_.pop_front();
 }
 

@@ -24,7 +24,8 @@ class FragmentWriter {
   Channels& get_channels() const { return channels_; }
   // Sends late and failed fragments again, until the scope stops.
   Task<> run();
-  // Calls `on_durable` when all fragments are, in any order of the groups and never inside write_group().
+  // Calls `on_durable` when all fragments are, except a spare one that no responsive member takes (J17). It does so in
+  // any order of the groups, and never inside write_group().
   void write_group(RecordHeader record, std::vector<Block> payload, WriteOptions options, Callback on_durable);
 
  private:
@@ -46,6 +47,7 @@ class FragmentWriter {
     Callback on_durable;                         // Null once it is called.
     absl::InlinedVector<Fragment, 4> fragments;  // Only the helper uses them and `blocks` until is_encoded is set.
     bool is_encoded = false;
+    uint32_t parity_count = 0;  // p, or p + 1 with a spare fragment.
     uint32_t durable_count = 0;
     BitMask used_members;  // Hold a durable fragment, or have an attempt.
   };
@@ -67,7 +69,12 @@ class FragmentWriter {
   Task<> encode_on_helper(Group& group);
   void send_fragments(Group& group, BitMask responsive, TimePoint now);
   bool try_send_fragment(Group& group, uint32_t index, BitMask candidates, TimePoint now);
+  // Whether the group tolerates p losses, so that it can do without its remaining fragment.
+  bool has_required_fragments(const Group& group) const {
+    return group.durable_count >= group.header.width + context_.layout.parity_count;
+  }
   void finish_attempts(uint32_t member);
+  void remove_durable_groups();
   // `interval` is the running time since the last call.
   void end_term_if_refused(Duration interval);
 

@@ -102,8 +102,16 @@ bool LagMonitor::is_slow(uint32_t slot, TimePoint now) const {
   if (wait < lag / 2) return false;
   // A member that has just returned has not shown that it is faster.
   const BitMask compared_members = find_sample(now - context_.timeouts.eviction_lag).connected_members;
+  const auto bytes =
+      static_cast<double>(sessions_.get_statistics(slot).submitted_home_bytes - start.slots[slot].answered_bytes);
   uint32_t responsive_count = 0;
   for (const uint32_t member : compared_members& sessions_.get_connected_members()) {
+    // A round that is shorter than a sample interval counts as no wait, so the time for each byte is compared too.
+    const SlotStatistics& statistics = sessions_.get_statistics(member);
+    const auto member_bytes = static_cast<double>(statistics.answered_home_bytes - start.slots[member].answered_bytes);
+    const double member_seconds =
+        to_seconds(statistics.home_write_duration.load() - start.slots[member].write_duration);
+    if (member_bytes != 0 && kStalledCostFactor * member_seconds * bytes > to_seconds(wait) * member_bytes) continue;
     if (get_lag(member, now) <= context_.timeouts.max_responsive_lag &&
         kSlowWaitFactor * get_disk_wait(member, start) <= wait)
       ++responsive_count;

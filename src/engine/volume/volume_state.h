@@ -117,7 +117,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   VolumeBlockRange get_extent_blocks(uint64_t volume_extent) const;
   // The part of `blocks` that consists of whole extents.
   VolumeBlockRange get_whole_extent_blocks(VolumeBlockRange blocks) const;
-  // Zeroes the range atomically. It consists of whole extents, or has at most the maximum request size.
+  bool fits_one_request(VolumeBlockRange blocks) const {
+    return blocks.get_count() <= context_.layout.max_request_block_count;
+  }
+  // Zeroes the range atomically. It consists of whole blocks, or has at most the maximum request size.
   Task<Status> zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position);
   // `deadline` applies to the first part, and each further part gets a full I/O timeout.
   Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline);

@@ -14,25 +14,19 @@ Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
   const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
   if (length <= max_length) co_return co_await zero_part(offset, length, entries_.end());
   // Later writes wait for this entry, so that no part overwrites them. The parts are listed before it.
-  const auto remainder =
-      entries_.insert(entries_.end(), {.blocks = {offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)},
-                                       .kind = WriteKind::kRemainder});
+  const uint64_t end = offset + length;
+  const auto remainder = entries_.insert(
+      entries_.end(),
+      {.blocks = {offset / kBlockSize, divide_rounding_up(end, kBlockSize)}, .kind = WriteKind::kRemainder});
   ++unqueued_count_;
   const absl::Cleanup removal = [&] { remove_entry(remainder); };
-  while (length != 0) {
-    uint64_t part_length = length <= max_length ? length : max_length - offset % kBlockSize;
-    const VolumeBlockRange whole =
-        get_whole_extent_blocks({divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize});
-    if (whole.get_count() != 0) {
-      const uint64_t head_length = whole.begin * kBlockSize - offset;
-      part_length = head_length != 0 ? std::min(part_length, head_length) : whole.get_count() * kBlockSize;
-    }
-    ECVOL_CO_RETURN_IF_ERROR(co_await zero_part(offset, part_length, remainder));
-    offset += part_length;
-    length -= part_length;
+  // The whole blocks are one part, and a partial block at either end is another.
+  for (const uint64_t part_end : {round_up(offset, kBlockSize), end - end % kBlockSize, end}) {
+    if (part_end == offset) continue;
+    ECVOL_CO_RETURN_IF_ERROR(co_await zero_part(offset, part_end - offset, remainder));
+    offset = part_end;
     remainder->blocks.begin = offset / kBlockSize;
     changed_.notify_all();
-    co_await yield_execution();
   }
   co_return Status{};
 }
@@ -54,7 +48,8 @@ Task<Status> VolumeState::zero_part(uint64_t offset, uint64_t length, WriteEntri
   const VolumeBlockRange blocks{offset / kBlockSize, (offset + length) / kBlockSize};
   // A partial block has to be read, which may fail after the trim has committed.
   const bool is_aligned = offset % kBlockSize == 0 && length % kBlockSize == 0;
-  if (is_aligned && get_whole_extent_blocks(blocks).get_count() != 0) return trim_blocks(blocks, position);
+  if (is_aligned && (get_whole_extent_blocks(blocks).get_count() != 0 || !fits_one_request(blocks)))
+    return trim_blocks(blocks, position);
   return write_range(offset, length, {}, position);
 }
 
@@ -77,7 +72,9 @@ Task<Status> VolumeState::trim_blocks(VolumeBlockRange blocks, WriteEntries::ite
   ++unqueued_count_;
   absl::Cleanup removal = [&] { remove_entry(entry); };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
-  if (!services_.is_map_complete || extent_map_.count_mapped_blocks(get_whole_extent_blocks(blocks)) == 0)
+  // The journal alone is atomic for one request.
+  const VolumeBlockRange committed_blocks = fits_one_request(blocks) ? get_whole_extent_blocks(blocks) : blocks;
+  if (!services_.is_map_complete || extent_map_.count_mapped_blocks(committed_blocks) == 0)
     co_return co_await journal_zeros(blocks, entry, deadline);
   if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline))
     co_return context_.make_wait_error("an earlier trim");

@@ -53,8 +53,8 @@ TEST(FragmentTest, AHeaderIsValidOnlyUnchangedAndWhereItWasWritten) {
 }
 
 TEST(FragmentTest, RefusesFieldsOutOfRange) {
-  EXPECT_TRUE(is_accepted({.width = 1, .index = 4, .records = {{}}}));
-  EXPECT_FALSE(is_accepted({.width = 1, .index = 5, .records = {{}}}));
+  EXPECT_TRUE(is_accepted({.width = 1, .index = 5, .records = {{}}}));
+  EXPECT_FALSE(is_accepted({.width = 1, .index = 6, .records = {{}}}));
   EXPECT_FALSE(is_accepted({.width = 0, .records = {{}}}));
   EXPECT_FALSE(is_accepted({.width = 25, .records = {{}}}));
   EXPECT_FALSE(is_accepted({.width = 1}));
