@@ -13,7 +13,7 @@ before the second process writes, and ends only with `NBD_CMD_DISC` or `volume r
 one host fence its destination when it reconnects. Letting a direct close end the fence trusts a reset, which a network fault causes too.
 
 **What remains.** If the first process has no connection when the second writes, it can take the volume back. Its reconnection has the same bytes as one of the second process.
-Refusing that would refuse every guest that is started again after a crash of its host. A first process that has sent no start notification and has not written is not noticed either.
+Refusing that would refuse every guest that is started again after a crash of its host. The expected failure is `test_duplicate_without_a_connection_never_takes_the_volume_back`. A first process that has sent no start notification and has not written is not noticed either.
 
 **Cost.** The second process's first write takes 2 s. A killed duplicate needs `volume readmit`.
 

@@ -10,7 +10,7 @@ could precede, and was dropped silently if a list or the volume table was full.
 **Fix.** Each connection holds the name that it opened. Its handshake waits for the entry, and fails if the volume has been renamed or the entry has no space. A volume's full list records `*`, which refuses every client.
 
 **What remains.** In an outage or with a damaged catalog the handshake does not wait, because reads must go on, so a crash can lose the entry. The set's list of about 150 former holders still drops its oldest entry:
-a `*` there would refuse the plain name of every volume, including those of running guests, after an ordinary deletion.
+a `*` there would refuse the plain name of every volume, including those of running guests, after an ordinary deletion. `NameHoldersTest.HolderOfADeletedVolumeOutlastsManyLaterDeletions` is its expected failure.
 
 **Cost.** Opening a volume without its identity takes one commit of the catalog. This is not measured.
 

@@ -16,9 +16,9 @@
 **Rejected.** The host's name in a PROXY header of version 2 needs no setting, but renames every client, so stored fences would no longer apply.
 
 **What remains.** A guest without start notifications stays fenced on a host that it left without a connection, until `volume readmit`. Its return has the same bytes
-as the reconnection of a replaced guest, which has to be refused (`test_idle_guest_that_was_replaced_stays_fenced`).
+as the reconnection of a replaced guest, which has to be refused (`test_idle_guest_that_was_replaced_stays_fenced`). Its expected failure is `test_guest_without_start_notifications_migrates_back_after_a_restart`.
 
 **Cost.** A guest that its host starts automatically after a crash now takes the volume from its replacement, as one on any other host does.
 
-**Tests.** `test_guest_migrates_back_after_a_restart`, `test_guest_follows_the_address_of_its_proxy`, `test_replaced_guest_stays_refused_at_another_address_of_its_proxy` and
+**Tests.** `test_guest_migrates_back_after_a_restart`, `test_guest_follows_the_address_of_its_proxy` and
 `test_readmission_applies_to_an_open_connection` in `tests/e2e/test_writer_fences.py`, and `tests/e2e/test_writer_model.py`.

@@ -1,5 +1,7 @@
 #include "admission/request_order.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/status.h"
@@ -83,6 +85,8 @@ bool OrderedConnection::has_unconfirmed_successor() const {
 }
 
 OrderedConnection::Confirmation OrderedConnection::get_needed_confirmation(RequestRange range) const {
+  // C6 and the fences order it after the other clients' writes.
+  if (client_.is_proxied && ignores_reads()) return Confirmation::kNone;
   const bool has_successor = has_unconfirmed_successor();
   const uint64_t begin_sequence =
       has_successor ? std::min(proxy_confirmed_sequence_, confirmed_sequence_) : confirmed_sequence_;
@@ -105,8 +109,9 @@ OrderedConnection::Confirmation OrderedConnection::get_needed_confirmation(Reque
   return confirmation;
 }
 
-std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange range) const {
+std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange range, uint64_t own_id) const {
   for (const RequestOrder::Reservation& reservation : order_->reservations_) {
+    if (reservation.id >= own_id) break;
     if (reservation.range.overlaps(range.begin, range.end) && get_time() < reservation.expiry_time) {
       return reservation.expiry_time;
     }
@@ -125,8 +130,8 @@ bool OrderedConnection::needs_new_connection(RequestRange range) const {
   });
 }
 
-bool OrderedConnection::can_start(RequestRange range) {
-  if (needs_new_connection(range) || find_reservation_expiry(range)) return false;
+bool OrderedConnection::is_confirmed(RequestRange range) {
+  if (needs_new_connection(range)) return false;
   if (!client_.is_proxied && confirmed_connection_id_ == client_state_.newest_connection_id)
     proxy_confirmed_sequence_ = order_->last_sequence_;
   if (!range.is_write) return true;
@@ -140,24 +145,43 @@ bool OrderedConnection::can_start(RequestRange range) {
 }
 
 Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint deadline) {
+  std::vector<RequestOrder::Reservation>& reservations = order_->reservations_;
+  uint64_t own_id = UINT64_MAX;
+  const auto reserve_range = [&](RequestRange reserved_range, TimePoint expiry_time) {
+    if (own_id == UINT64_MAX) reservations.push_back({.id = own_id = ++order_->last_reservation_id_});
+    *std::ranges::lower_bound(reservations, own_id, {}, &RequestOrder::Reservation::id) = {reserved_range, own_id,
+                                                                                           expiry_time};
+  };
+  const auto release_range = [&] {
+    if (own_id == UINT64_MAX) return;
+    reservations.erase(
+        std::ranges::lower_bound(reservations, std::exchange(own_id, UINT64_MAX), {}, &RequestOrder::Reservation::id));
+    order_->changed_.notify_all();
+  };
+  const absl::Cleanup release_at_return = [&] { release_range(); };
+  const TimePoint starvation_time = get_time() + kFirstReservationDuration;
   Duration reservation_duration = kFirstReservationDuration;
   while (!is_cancelled_ && !needs_new_connection(range) && get_time() < deadline) {
-    if (const std::optional<TimePoint> expiry_time = find_reservation_expiry(range)) {
+    if (const std::optional<TimePoint> expiry_time = find_reservation_expiry(range, own_id)) {
+      if (own_id == UINT64_MAX && get_time() >= starvation_time) reserve_range(range, kNoDeadline);
       co_await order_->changed_.wait(order_->changed_.get_ticket(), *expiry_time);
       continue;
     }
-    if (can_start(range)) co_return true;
+    if (is_confirmed(range)) co_return true;
     // Without the history of the time until the confirmation, every request would void it.
     const bool is_history_short = order_->last_sequence_ - confirmed_sequence_ > RequestOrder::kHistoryLength &&
                                   reservation_duration == kRepeatedReservationDuration;
-    order_->reservations_.push_back(
-        {is_history_short ? RequestRange{0, UINT64_MAX} : range, id_, get_time() + reservation_duration});
+    // Those that wait for its former reservation have to learn the expiry.
+    if (own_id != UINT64_MAX) order_->changed_.notify_all();
+    reserve_range(is_history_short ? RequestRange{0, UINT64_MAX} : range, get_time() + reservation_duration);
     is_confirming_ = true;
     const bool had_probes = co_await confirm_connection(get_needed_confirmation(range), deadline);
     is_confirming_ = false;
-    std::erase_if(order_->reservations_, [this](const auto& entry) { return entry.connection_id == id_; });
-    order_->changed_.notify_all();
     if (!had_probes) break;
+    // It precedes the reservations that were made meanwhile.
+    if (!is_cancelled_ && !find_reservation_expiry(range, own_id) && is_confirmed(range))
+      co_return get_time() < deadline;
+    release_range();
     reservation_duration = kRepeatedReservationDuration;
   }
   co_return false;

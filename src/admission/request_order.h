@@ -118,9 +118,10 @@ class RequestOrder {
     uint64_t current_connection_id = 0;  // The last to open or to start a write.
   };
   // Holds back the requests that overlap a write while that is being confirmed, because they would void the result.
+  // A request that has waited long for reservations holds back the later ones too, and they wait in that order.
   struct Reservation {
     RequestRange range;
-    uint64_t connection_id = 0;
+    uint64_t id = 0;
     TimePoint expiry_time;
   };
 
@@ -137,7 +138,8 @@ class RequestOrder {
   ForeignSequence foreign_writes_;
   WriteHistory write_history_;  // Of the writes that started while several connections existed.
   std::vector<OrderedRequest*> running_writes_;
-  std::vector<Reservation> reservations_;
+  std::vector<Reservation> reservations_;  // In the order of their ids.
+  uint64_t last_reservation_id_ = 0;
   std::vector<OrderedConnection*> single_connections_;  // Those to which C3 applies.
   Notifier changed_;
 };
@@ -159,14 +161,15 @@ class OrderedConnection {
   bool is_replaced() const { return client_.has_one_connection && client_state_.current_connection_id != id_; }
   // Whether C3 or C6 keeps this request from ever starting on this connection.
   bool needs_new_connection(RequestRange range) const;
-  bool can_start(RequestRange range);
-  // Returns true when can_start() holds, and false if the connection must be closed instead: the request needs a new
-  // one, it cannot be confirmed before `deadline`, or cancel_wait() was called. One call waits at a time.
+  bool can_start(RequestRange range) { return !find_reservation_expiry(range, UINT64_MAX) && is_confirmed(range); }
+  // Returns true when the request can start, and false if the connection must be closed instead: the request needs a
+  // new one, it cannot be confirmed before `deadline`, or cancel_wait() was called. One call waits at a time.
   Task<bool> wait_until_startable(RequestRange range, TimePoint deadline);
   // Also applies to later calls.
   void cancel_wait();
 
-  // Requires can_start(), with no suspension since. A write must reach the volume without one, too.
+  // Requires that one of those two has returned true, with no suspension since. A write must reach the volume without
+  // one, too.
   void start_request(OrderedRequest& request, RequestRange range);
   // A read may reach the volume once this is false.
   bool has_earlier_write(const OrderedRequest& read) const { return find_earlier_write(read) != nullptr; }
@@ -199,7 +202,9 @@ class OrderedConnection {
   uint64_t get_last_foreign_sequence() const;
   bool has_unconfirmed_successor() const;
   Confirmation get_needed_confirmation(RequestRange range) const;
-  std::optional<TimePoint> find_reservation_expiry(RequestRange range) const;
+  bool is_confirmed(RequestRange range);
+  // Ignores the reservations from `own_id` on.
+  std::optional<TimePoint> find_reservation_expiry(RequestRange range, uint64_t own_id) const;
   void collect_acknowledgements();
   void advance_proxy_round(uint64_t acknowledged_position);
   Task<bool> confirm_connection(Confirmation confirmation, TimePoint deadline);

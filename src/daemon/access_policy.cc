@@ -54,7 +54,6 @@ VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name, con
   load_attribute(attributes, kSingleWriterAttribute, policy.is_single_writer);
   load_attribute(attributes, kMaxIopsAttribute, policy.limits.max_iops);
   load_attribute(attributes, kMaxBytesPerSecondAttribute, policy.limits.max_bytes_per_second);
-  if (!applies_limits) policy.limits = {};
   return policy;
 }
 

@@ -252,6 +252,7 @@ void Daemon::handle_event(const Event& event) {
   event_log_.record_event(event);
   if (event.effect == EventEffect::kStateChange) check_health();
   if (event.effect == EventEffect::kDeposition) {
+    for (const std::shared_ptr<ExportedVolume>& volume : export_provider_->list_volumes()) volume->handle_deposition();
     background_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections());
   }
 }

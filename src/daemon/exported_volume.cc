@@ -62,7 +62,7 @@ void ExportedVolume::set_policy(std::shared_ptr<const AccessPolicy> policy) {
 void ExportedVolume::update_grants() {
   const VolumePolicy policy = policy_->get_volume_policy(info_.name, info_.attributes);
   if (request_path_.admission) {
-    request_path_.admission->set_limits(policy.limits);
+    request_path_.admission->set_limits(policy_->applies_limits ? policy.limits : RateLimits());
     request_path_.order->set_single_writer(policy.is_single_writer);
   }
   bool has_revoked_grant = false;
@@ -97,7 +97,7 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   ECVOL_RETURN_IF_ERROR(properties.status());
   const std::string client_name = format_client_name(client, address.client_label);
   const auto former_holder = std::ranges::find_if(info_.former_name_holders, [&](const std::string& name) {
-    return name == client_name || name == kAnyNameHolder;
+    return normalize_client_name(name) == client_name || name == kAnyNameHolder;
   });
   if (address.identity.empty() && former_holder != info_.former_name_holders.end()) {
     return make_error(

@@ -84,6 +84,9 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void set_info(VolumeInfo info);
   void set_policy(std::shared_ptr<const AccessPolicy> policy);
 
+  // A writer that has closed its connection may return to another controller.
+  void handle_deposition();
+
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
   Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const VolumeAddress& address,
                                                  Executor& executor);
@@ -133,12 +136,13 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   bool has_open_grant(const std::string& client_name,
                       const std::function<bool(const AccessGrant&)>& predicate = nullptr) const;
   Status check_fence(AccessGrant& grant);
-  bool is_unidentified_guest(const AccessGrant& grant) const;
+  bool is_unidentified_guest(const std::string& name) const;
   void follow_address_change(const AccessGrant& grant);
   void claim_volume(AccessGrant& grant);
   void fence_client(const std::string& client_name, bool is_provisional);
   void handle_connection_end(const AccessGrant& grant, NbdCloseCause cause);
   void add_candidate(const std::string& client_name, bool is_guest);
+  void keep_guest_identified(const std::string& client_name);
   void remove_candidate(const std::string& client_name);
   bool is_started_guest(const std::string& client_name) const;
   Status make_refusal(const AccessGrant& grant) const;

@@ -56,10 +56,14 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
       if (grant->may_write) co_return Status();
       if (grant->is_writer) break;
       ECVOL_CO_RETURN_IF_ERROR(check_fence(*grant));
-      follow_address_change(*grant);
+      // Behind a proxy on its own host, that is more likely than a successor without start notifications.
+      const auto may_have_moved = [&] {
+        return grant->client.is_proxied && grant->client.proxied_host.empty() && is_unidentified_guest(name);
+      };
+      if (may_have_moved()) follow_address_change(*grant);
       const std::string& writer = record_.writer;
       if (writer.empty() || writer == name || writer == awaited_writer ||
-          (have_same_label(writer, name) && !is_unidentified_guest(*grant))) {
+          (have_same_label(writer, name) && !may_have_moved())) {
         claim_volume(*grant);
         break;
       }
@@ -92,17 +96,20 @@ Status ExportedVolume::check_fence(AccessGrant& grant) {
     if (grant.has_label && (!is_started_guest(name) || grant.is_earlier_process)) grant.is_superseded = true;
     apply_record();
   }
-  return grant.is_superseded || record_.is_fenced(name) ? make_refusal(grant) : Status();
+  if (grant.is_superseded || record_.is_fenced(name)) return make_refusal(grant);
+  const auto fenced_name = std::ranges::find_if(
+      record_.fenced_clients, [&](const std::string& other_name) { return have_same_label(other_name, name); });
+  if (fenced_name == record_.fenced_clients.end() || !is_unidentified_guest(name)) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "client {} has sent no start notification, and may be the fenced {} at another address; once no "
+                    "outdated process with that label runs, use `ecvol volume readmit {}`",
+                    name, *fenced_name, info_.name);
 }
 
-// A proxy on the client's host may reach each controller from another address. So a name that has a guest's label, and
-// has sent no start notification, belongs to a process that is known by another name.
-bool ExportedVolume::is_unidentified_guest(const AccessGrant& grant) const {
-  const std::string& name = grant.client_name;
-  if (!grant.client.is_proxied || !grant.client.proxied_host.empty() || name == record_.writer ||
-      is_started_guest(name)) {
-    return false;
-  }
+// A host may reach each controller from another address. So a name that has a guest's label, and has sent no start
+// notification, may belong to a process that is known by another name.
+bool ExportedVolume::is_unidentified_guest(const std::string& name) const {
+  if (name == record_.writer || is_started_guest(name)) return false;
   return record_.has_guest_label(name) || std::ranges::any_of(candidates_, [&](const WriterCandidate& candidate) {
            return candidate.is_guest && have_same_label(candidate.client_name, name);
          });
@@ -110,17 +117,15 @@ bool ExportedVolume::is_unidentified_guest(const AccessGrant& grant) const {
 
 // Renames the guest's process, if only one is known, and that has no connection.
 void ExportedVolume::follow_address_change(const AccessGrant& grant) {
-  if (!is_unidentified_guest(grant)) return;
   const std::string& name = grant.client_name;
-  std::set<std::string> known_names(record_.fenced_clients.begin(), record_.fenced_clients.end());
-  known_names.insert(record_.writer);
+  std::set<std::string> known_names = {record_.writer};
   for (const WriterCandidate& candidate : candidates_) {
     if (candidate.is_guest) known_names.insert(candidate.client_name);
   }
   std::erase_if(known_names, [&](const std::string& other) { return !have_same_label(other, name); });
   if (known_names.size() != 1) return;
   const std::string& former_name = *known_names.begin();
-  if (record_.is_fenced(former_name) || has_open_grant(former_name)) return;
+  if (has_open_grant(former_name)) return;
   if (record_.writer == former_name) record_.writer = name;
   remove_candidate(former_name);
   add_candidate(name, /*is_guest=*/true);
@@ -249,6 +254,18 @@ void ExportedVolume::add_candidate(const std::string& client_name, bool is_guest
   candidates_.push_back({client_name, is_guest});
 }
 
+// For a guest that may write again after a readmission. It precedes every guest that has started meanwhile.
+void ExportedVolume::keep_guest_identified(const std::string& client_name) {
+  if (!record_.has_guest_label(client_name) || is_started_guest(client_name)) return;
+  remove_candidate(client_name);
+  candidates_.insert(candidates_.begin(), {client_name, /*is_guest=*/true});
+}
+
+void ExportedVolume::handle_deposition() {
+  const std::lock_guard lock(mutex_);
+  ended_writer_.clear();
+}
+
 void ExportedVolume::remove_candidate(const std::string& client_name) {
   std::erase_if(candidates_, [&](const WriterCandidate& candidate) { return candidate.client_name == client_name; });
 }
@@ -337,11 +354,7 @@ Task<Result<std::string>> ExportedVolume::evict_client(std::string client_name) 
     }
     if (record_.writer == client_name) {
       record_.writer.clear();
-      // After a readmission it precedes every guest that has started meanwhile.
-      if (record_.has_guest_label(client_name) && !is_started_guest(client_name)) {
-        remove_candidate(client_name);
-        candidates_.insert(candidates_.begin(), {client_name, /*is_guest=*/true});
-      }
+      keep_guest_identified(client_name);
     }
     fence_client(client_name, /*is_provisional=*/false);
     evicted_clients_.insert(client_name);
@@ -376,6 +389,7 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
                            "client '{:.200}' of volume '{}' is not fenced; the fenced clients are [{}]", client_name,
                            info_.name, absl::StrJoin(record_.fenced_clients, ", "));
     }
+    if (record_.is_fenced(client_name) && client_name != record_.writer) keep_guest_identified(client_name);
     std::erase_if(record_.fenced_clients, is_selected);
     std::erase_if(record_.provisional_clients, is_selected);
     apply_record();

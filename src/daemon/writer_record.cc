@@ -32,11 +32,21 @@ std::string get_client_label(const std::string& client_name) {
   return position != std::string::npos && client_name[position] == '+' ? client_name.substr(position + 1) : "";
 }
 
+std::string normalize_client_name(std::string client_name) {
+  constexpr std::string_view kMappedPrefix = "::ffff:";
+  const size_t host_begin = client_name.rfind('@') + 1;
+  const std::string host = client_name.substr(host_begin, client_name.find('+', host_begin) - host_begin);
+  if (host.starts_with(kMappedPrefix) && host.find('.') != std::string::npos)
+    client_name.erase(host_begin, kMappedPrefix.size());
+  return client_name;
+}
+
 std::string format_client_name(const NbdClientInfo& client, const std::string& label) {
   const Result<HostPort> address = parse_host_port(client.peer_address);
   const std::string peer_host = address.ok() ? address->host : client.peer_address;
-  return fmt::format("{}{}{}", client.identity ? fmt::format("{:.100}@", absl::CHexEscape(*client.identity)) : "",
-                     client.proxied_host.empty() ? peer_host : client.proxied_host, label.empty() ? "" : "+" + label);
+  return normalize_client_name(
+      fmt::format("{}{}{}", client.identity ? fmt::format("{:.100}@", absl::CHexEscape(*client.identity)) : "",
+                  client.proxied_host.empty() ? peer_host : client.proxied_host, label.empty() ? "" : "+" + label));
 }
 
 bool have_same_label(const std::string& first_name, const std::string& second_name) {
@@ -54,7 +64,10 @@ WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) 
   if (const auto entry = attributes.find(kFencedAttribute); entry != attributes.end()) {
     record.fenced_clients = absl::StrSplit(entry->second, '\n');
   }
+  record.writer = normalize_client_name(record.writer);
+  for (std::string& name : record.started_guests) name = normalize_client_name(name);
   for (std::string& name : record.fenced_clients) {
+    name = normalize_client_name(name);
     if (!name.ends_with(kProvisionalSuffix)) continue;
     name.resize(name.size() - kProvisionalSuffix.size());
     record.provisional_clients.insert(name);

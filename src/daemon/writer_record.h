@@ -14,6 +14,8 @@ namespace ecvol {
 
 // "[IDENTITY@]HOST[+LABEL]": all that stays the same when a client connects again.
 std::string format_client_name(const NbdClientInfo& client, const std::string& label);
+// Writes an IPv4 address as a listener for IPv4 reports it. Release 3.0.0 stored the form that one for IPv6 reports.
+std::string normalize_client_name(std::string client_name);
 // Empty if the client has none.
 std::string get_client_label(const std::string& client_name);
 // Whether two results of format_client_name() have one label, as the source and the destination of a migration do.

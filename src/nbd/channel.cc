@@ -260,6 +260,13 @@ Duration Channel::query_silence() const {
   tcp_info info{};
   socklen_t size = sizeof(info);
   if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  // While the peer's window is closed, Linux sends no keepalives, and doubles the interval of its window probes. So
+  // the peer is silent only once it has left one unanswered until the next.
+  int unsent_length = 0;
+  if (ioctl(socket_.get(), SIOCOUTQNSD, &unsent_length) == 0 && unsent_length > 0 && info.tcpi_unacked == 0 &&
+      info.tcpi_probes < 2) {
+    return {};
+  }
   return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
 }
 

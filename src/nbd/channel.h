@@ -71,7 +71,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   uint64_t query_acknowledged_position() const;
   // Sends a keepalive after every second of silence. A vanished peer still has 2 minutes.
   void enable_frequent_keepalives();
-  // The time since the peer's last packet. Zero for a socket without TCP.
+  // The time since the peer's last packet. Zero for a socket without TCP, and for a peer that answers
+  // the probes of its closed window.
   Duration query_silence() const;
   // Rounds down to whole TCP segments, unless `length` is below one or the socket has none.
   size_t round_to_segments(size_t length) const;

@@ -14,8 +14,8 @@ import pytest
 
 from client_support import run_haproxy
 from daemon_support import list_event_types, run_json, start_configured_cluster
-from harness import BIN_DIRECTORY, find_free_port, run_program, wait_until
-from raw_client import DISCONNECT, RawClient, encode_request
+from harness import BIN_DIRECTORY, MIB, find_free_port, run_program, wait_until
+from raw_client import DISCONNECT, READ, RawClient, encode_request
 from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
 
 PROXY_HEADER = b"PROXY TCP4 127.0.0.1 127.0.0.1 40000 10809\r\n"
@@ -82,6 +82,15 @@ def test_fence_of_a_duplicate_outlasts_its_connection(cluster, uri):
     assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 3) == errno.EPERM
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reconnection of the second guest")
+def test_duplicate_without_a_connection_never_takes_the_volume_back(cluster, uri):
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    second = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(second, 2) == 0
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 3) == errno.EPERM
+
+
 def test_refused_client_does_not_take_the_volume_while_the_writer_reconnects(cluster, uri):
     guest, other = start_proxied_guest(f"{uri}+vm1"), RawClient(f"{uri}+other")
     assert [write_value(client, 1) for client in (guest, other)] == [0, errno.EPERM]
@@ -107,6 +116,15 @@ def test_guest_migrates_back_after_a_restart(cluster, uri, is_source_connected):
     assert [write_value(client, 3) for client in (destination, returned_guest, destination)] == [0, 0, errno.EPERM]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reconnection of the replaced guest")
+def test_guest_without_start_notifications_migrates_back_after_a_restart(cluster, uri):
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 1) == 0
+    restart_controller(cluster)
+    destination = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
+    assert write_value(destination, 2) == 0
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 3) == 0
+
+
 def test_guest_follows_the_address_of_its_proxy(cluster, uri):
     client = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
     for host in (HOSTS[1], HOSTS[0], HOSTS[1]):
@@ -118,11 +136,53 @@ def test_guest_follows_the_address_of_its_proxy(cluster, uri):
     assert show_volume(cluster)["fenced_clients"] == []
 
 
-def test_replaced_guest_stays_refused_at_another_address_of_its_proxy(cluster, uri):
+@pytest.mark.parametrize("proxy_header", [PROXY_HEADER, b""], ids=["proxied", "direct"])
+@pytest.mark.parametrize("has_successor_exited", [False, True])
+def test_replaced_guest_stays_refused_at_another_address(cluster, uri, proxy_header, has_successor_exited):
     for host in HOSTS:
-        assert write_value(start_proxied_guest(f"{uri}+vm1", host), 1) == 0
+        guest = start_proxied_guest(f"{uri}+vm1", host)
+        assert write_value(guest, 1) == 0
+    guest.disconnect() if has_successor_exited else guest.close()
     wait_for_connection_count(cluster, 0)
-    assert write_value(RawClient(f"{uri}+vm1", source_host="127.0.0.4", proxy_header=PROXY_HEADER), 2) == errno.EPERM
+    assert write_value(RawClient(f"{uri}+vm1", source_host="127.0.0.4", proxy_header=proxy_header), 2) == errno.EPERM
+
+
+def test_fence_applies_to_the_ipv6_form_of_an_ipv4_address(cluster, uri):
+    header = b"PROXY TCP4 192.0.2.1 192.0.2.9 40000 10809\r\n"
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=header), 1) == 0
+    cluster.run_admin("volume", "evict", "db")
+    header = b"PROXY TCP6 ::ffff:192.0.2.1 ::ffff:192.0.2.9 40000 10809\r\n"
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=header), 2) == errno.EPERM
+
+
+def test_writer_that_takes_no_replies_keeps_its_volume(cluster):
+    uri = cluster.create_volume("db", "32MiB")
+    writer = RawClient(f"{uri}+vm1")
+    assert write_value(writer, 1) == 0
+    writer.socket.sendall(encode_request(READ, 0, 32 * MIB))
+    # The probes of its closed window are more than 5 s apart by then.
+    end_time = time.monotonic() + 20
+    while time.monotonic() < end_time:
+        assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+
+
+def test_close_of_a_writer_is_forgotten_when_another_controller_serves(start_cluster):
+    cluster = start_cluster("--standby")
+    uri = cluster.create_volume("db", "4MiB")
+    cluster.run_admin("volume", "protect", "db")
+    assert write_value(RawClient(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    cluster.run_verb("pause", "controller0")
+    cluster.select_controller(1)
+    cluster.wait_for_state("healthy")
+    writer = RawClient(f"{cluster.uri}/db+vm1")
+    assert write_value(writer, 2) == 0
+    cluster.run_verb("resume", "controller0")
+    cluster.select_controller(0)
+    cluster.wait_for_state("standby")
+    cluster.run_verb("kill", "controller1")
+    cluster.wait_for_state("healthy")
+    assert write_value(RawClient(f"{uri}+other"), 3) == errno.EPERM
 
 
 def test_readmission_applies_to_an_open_connection(cluster, uri):

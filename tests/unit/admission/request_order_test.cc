@@ -285,6 +285,29 @@ TEST_F(RequestOrderTest, ContinuousOverlappingReadsDoNotStarveAWrite) {
   EXPECT_EQ(older.executed_count, 1U);
 }
 
+TEST_F(RequestOrderTest, ContinuousConfirmationsDoNotStarveALargerRead) {
+  // One of the two writers is always waiting for an acknowledgement.
+  const std::array<std::pair<TestClient*, RequestRange>, 2> writers = {{{&older, kWrite}, {&newer, kOtherWrite}}};
+  TestClient small_reader(order, {.name = "small reader"});
+  TestClient large_reader(order, {.name = "large reader"});
+  std::array<size_t, 2> started_counts{};
+  for (size_t round = 0; round < 100 && large_reader.executed_count == 0; ++round) {
+    const auto& [writer, range] = writers[round % 2];
+    writer->acknowledge_sent_bytes();
+    executor.advance_time(50ms);
+    if (writer->executed_count == started_counts[round % 2]) {
+      ++started_counts[round % 2];
+      writer->acknowledge_sent_bytes();
+      tasks.spawn(small_reader.run_request({range.begin, range.end, false}));
+      tasks.spawn(writer->run_request(range));
+    }
+    if (round == 1) tasks.spawn(large_reader.run_request({kWrite.begin, kOtherWrite.end, false}));
+  }
+  EXPECT_GT(older.executed_count, 0U);
+  EXPECT_EQ(large_reader.executed_count, 1U);
+  executor.advance_time(1h);
+}
+
 TEST_F(RequestOrderTest, UnreachableClientDelaysOthersOnlyBriefly) {
   older.close_socket();
   run_request(newer, kWrite);
