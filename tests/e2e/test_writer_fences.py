@@ -98,7 +98,8 @@ def test_refused_client_does_not_take_the_volume_while_the_writer_reconnects(clu
     set_disk_latency(cluster, "300ms")
     guest.send_write(0, b"\2" * 4096)
     time.sleep(0.05)
-    guest.close()  # Its write is still running.
+    guest.close()
+    time.sleep(0.05)  # The controller sees the close while the write is still running.
     assert write_value(other, 3) == errno.EPERM
     assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 4) == 0
 
