@@ -10,6 +10,9 @@
 | A controller of copies took the originals over when the copies were refreshed. | One change of both superblocks, with one nonce, counted as proof that two addresses are one disk. | The nonce must be the standby's own, or both must change five times in a row, less than a lease apart. |
 | `ecvol check` passed an incomplete copy. | It read the missing members at their recorded addresses. | It follows addresses only if every listed member is at its recorded one. |
 
+The first version of that proof also accepted the old nonce after a failed write, so a copy on a full file system led to the originals. An independent tester (a model) found that.
+A failed write now proves nothing, and the next attempt uses another disk.
+
 **What no controller can decide.** A copy of all disks has the same bytes as the set after a crash at that moment, so only state outside the disks can
 show that it is older. A controller without the file therefore serves it, and so does one that crashed before its next write of the file. Closing that second would
 put a write to the system disk before each acknowledgement. One original that returns to the address at which its copy has run, without serial numbers,

@@ -12,6 +12,9 @@ like the backup of a drive that had lost its first MiB.
 partition at 1 MiB of a member. An older backup without a valid first slot is rejected if the same disk's superblock is also at 2 MiB. A drive
 that contains a member at 1 MiB is not blank, even if its first MiB is zero.
 
+The first version let `--force` overwrite the drive of an absent member of a running set, because that drive now had no superblock. An independent tester (a model) found
+that. The check for a running set now uses the partition's superblock.
+
 **What remains.** Until its first start with version 4, a stopped member of version 2 or 3 on which somebody creates a partition at 1 MiB
 appears through that partition as a member whose backup is damaged. Its bytes do not show the difference.
 

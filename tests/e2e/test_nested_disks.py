@@ -41,6 +41,15 @@ def test_whole_drive_is_not_the_member_on_its_partition(start_cluster, version):
     assert "starts at 1 MiB" in run_ecvol("format", "--data", 5, *addresses, expected_status=1).stderr
 
 
+def test_force_refuses_the_drive_of_an_absent_member(start_cluster):
+    cluster = start_cluster("--extra-disks", 2, **GEOMETRY)
+    cluster.run_admin("disk", "offline", 0)
+    member_image = read_images(cluster)[0]
+    examine_image(cluster, (bytes(BACKUP_OFFSET) + member_image)[:len(member_image)], 1)
+    addresses = [cluster.disks[index]["uri"] for index in (0, -1, -2)]
+    assert "in use" in run_ecvol("format", "--force", "--data", 2, "--parity", 1, *addresses, expected_status=1).stderr
+
+
 def test_new_partition_on_a_member_is_not_that_member(start_cluster):
     cluster = start_stopped_set(start_cluster, None)
     partition_image = read_images(cluster)[0][BACKUP_OFFSET:]

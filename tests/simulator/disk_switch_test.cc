@@ -80,6 +80,40 @@ TEST_F(InterruptedSwitchTest, AdoptionStartsTheSetWithoutThePreviousDisk) {
   set_.verify_volumes();
 }
 
+TEST_F(InterruptedSwitchTest, AdoptionReturnsToThePreviousDiskWithoutTheNewOne) {
+  target_.power_off();
+  source_.power_on();
+  const std::vector addresses = {cluster_.get_address(source_), cluster_.get_address(set_.get_disk(1))};
+  set_.require_ok(set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses)).status());
+  set_.select_node(cluster_.start_controller(addresses));
+  for (int count = 0; count < 40 && !is_serving(set_.get_status()); ++count) {
+    set_.run_for(500ms);
+    if (set_.get_status().outage_cause == OutageCause::kRecoveryBlocked)
+      set_.require_ok(set_.call(set_.get_controller().accept_journal_loss()));
+  }
+  ASSERT_EQ(set_.get_status().state, SetState::kDegraded) << describe_status(set_.get_status());
+  set_.verify_volumes();
+}
+
+TEST(DiskSwitchTest, SlowDisksDoNotSwitchWhileRequestsWouldWaitForIt) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 500ms));
+  VolumeModel& volume = set.create_full_volume();
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  SimulatedDisk& source = set.get_disk(0);
+  SimulatedDisk& target = set.replace_member(0);
+  for (SimulatedDisk* disk : {&source, &target})
+    disk->set_delay_function([](const OperationInfo&) { return Duration(28ms); });
+  for (uint64_t block = 0; block < 400; ++block) {
+    ASSERT_EQ(set.read_blocks(volume, block % 64), Status());
+    set.run_for(20ms);
+  }
+  const RebuildStatus rebuild = set.get_status().members[0].rebuild.value();
+  ASSERT_EQ(rebuild.checkpoint_bytes, rebuild.total_bytes);
+  for (SimulatedDisk* disk : {&source, &target}) disk->set_delay_function(nullptr);
+  set.run_for(2s);
+  EXPECT_TRUE(has_member_disk(set, 0, target));
+}
+
 TEST(DiskSwitchTest, ProgressOfACopyStaysCompleteDuringItsSwitch) {
   TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 200ms));
   set.create_full_volume();

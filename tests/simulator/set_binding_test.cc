@@ -139,6 +139,16 @@ TEST_F(SetBindingTest, CopiesThatAreRefreshedDoNotLeadToTheOriginals) {
   expect_refusal(OutageCause::kCopiedSet);
 }
 
+TEST_F(SetBindingTest, CopyThatRefusesWritesDoesNotLeadToTheOriginals) {
+  stop_controller();
+  const std::vector<std::string> copies = add_copies(copy_images());
+  SimulatedDisk& copy = cluster_.get_disk(copies[0]);
+  copy.set_delay_function([](const OperationInfo& operation) { return operation.is_write() ? Duration(1h) : 0ns; });
+  forbid_writes(members_);
+  set_.select_node(cluster_.start_controller(copies));
+  expect_refusal(OutageCause::kCopiedSet);
+}
+
 TEST_F(SetBindingTest, CheckOfAnIncompleteCopyDoesNotReadTheOriginals) {
   stop_controller();
   std::vector<std::string> copies = add_copies(copy_images());

@@ -175,7 +175,12 @@ Task<Result<Superblock>> DiskHandle::read_superblock() {
     if (nested_backup.ok() && nested_backup->disk_uuid == superblock->disk_uuid)
       superblock = make_error(ErrorCode::kNotFound, "no valid superblock");
   }
-  has_nested_disk_ = !superblock.ok() && decode_superblock_slots(backup).ok();
+  shifted_superblock_.reset();
+  for (const Bytes pair : {primary, backup}) {
+    if (superblock.ok()) break;
+    if (Result<Superblock> shifted = decode_superblock_slots(pair); shifted.ok())
+      shifted_superblock_ = *std::move(shifted);
+  }
   if (!superblock.ok() && *unreadable_counts[0] != 0)
     co_return make_error(ErrorCode::kDataLoss, "disk {}: media error in the superblock", address_);
   if (!superblock.ok()) co_return add_disk_address(superblock.status(), address_);
@@ -238,10 +243,11 @@ Task<Status> DiskHandle::check_blank(Uuid set_uuid) {
   if (absl::IsUnimplemented(superblock.status()))
     co_return make_error(ErrorCode::kFailedPrecondition, "{}; --force overwrites it", get_message(superblock.status()));
   if (!absl::IsNotFound(superblock.status())) co_return superblock.status();
-  if (has_nested_disk_) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "disk {} contains a disk of a set that starts at 1 MiB, such as a partition; --force overwrites it", address_);
+  if (shifted_superblock_) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "disk {} overlaps a disk of a set, as a drive does with a partition that starts at 1 MiB; "
+                         "--force overwrites it",
+                         address_);
   }
   const uint64_t size = get_size() / kBlockSize * kBlockSize;
   const AlignedBuffer area(std::min(kSignatureAreaSize, size));

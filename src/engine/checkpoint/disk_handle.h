@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "engine/disk/disk.h"
@@ -61,6 +62,8 @@ class DiskHandle {
   MetadataErrors get_superblock_errors() const { return superblock_errors_; }
   // Whether media errors may have hidden a newer superblock from it. A write would destroy that one.
   bool may_hide_newer_superblock() const { return may_hide_newer_superblock_; }
+  // If it found none: that of an overlapping disk, such as a partition at 1 MiB of this one.
+  const std::optional<Superblock>& get_shifted_superblock() const { return shifted_superblock_; }
   // Reads the slots that this handle has written, and compares them with what it wrote.
   Task<Result<MetadataErrors>> verify_superblocks();
   // Increments write_count, which selects the disk's older slot (M1).
@@ -99,7 +102,7 @@ class DiskHandle {
   DiskConnectOptions options_;
   MetadataErrors superblock_errors_;
   bool may_hide_newer_superblock_ = false;
-  bool has_nested_disk_ = false;  // The last read_superblock() found only that of a disk which starts at 1 MiB.
+  std::optional<Superblock> shifted_superblock_;
   std::map<uint64_t, std::shared_ptr<const AlignedBuffer>> written_slots_;  // By offset.
   DiskActivity* activity_ = nullptr;
   Duration stuck_timeout_{};

@@ -46,6 +46,21 @@ Status check_assembly(const Assembly& assembly, const std::vector<FoundDisk>& di
       assembly.disk_by_member.size(), layout.get_member_count(), layout.data_count);
 }
 
+// Undoes the pending switch of a member that is in sync, if only its previous disk is listed. The new disk may have
+// received journal fragments.
+void undo_switch(Checkpoint& checkpoint, const std::map<Uuid, std::string>& address_by_uuid) {
+  for (const auto& [member, outgoing_disk] : checkpoint.pending_switches) {
+    MemberRecord& record = checkpoint.slots[member];
+    if (address_by_uuid.contains(record.disk_uuid) || !address_by_uuid.contains(outgoing_disk.disk_uuid) ||
+        record.is_out_of_sync || outgoing_disk.is_out_of_sync) {
+      continue;
+    }
+    record.disk_uuid = outgoing_disk.disk_uuid;
+    record.confirmed = outgoing_disk.confirmed;
+    record.has_lost_fragments = true;
+  }
+}
+
 // `superblock` was read from the disk before, and has its new UUID and addresses.
 Task<Status> rewrite_disk(DiskConnector& connector, std::string address, Superblock superblock) {
   const auto check_unchanged = [&](const Superblock& current) {
@@ -78,6 +93,7 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     disks.push_back({addresses[index], &*superblocks[index]});
     address_by_uuid[superblocks[index]->disk_uuid] = addresses[index];
   }
+  for (Result<Superblock>& superblock : superblocks) undo_switch(superblock->checkpoint, address_by_uuid);
   const Assembly assembly = assemble_set(disks);
   ECVOL_CO_RETURN_IF_ERROR(check_assembly(assembly, disks));
 

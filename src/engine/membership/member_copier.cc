@@ -3,6 +3,12 @@
 #include "engine/membership/member_connector.h"
 
 namespace ecvol {
+namespace {
+
+// From the end of the source's session to the start of the target's, if both disks have to confirm.
+constexpr int kSwitchRoundTripCount = 16;
+
+}  // namespace
 
 MemberCopier::MemberCopier(MemberTable& table)
     : table_(table),
@@ -66,6 +72,15 @@ BitMask MemberCopier::get_retiring_members() const {
   return is_at_end ? BitMask::make_single(table_.state.copied_member) : BitMask{};
 }
 
+// With p members lost, requests wait for the whole switch.
+bool MemberCopier::would_switch_fail_requests() const {
+  const uint32_t member = table_.state.copied_member;
+  const Duration latency = std::max(table_.slots[member].latency.mean, table_.slots[incoming_slot_].latency.mean);
+  return table_.has_session(member) && !sessions_.has_excess_loss() &&
+         sessions_.get_connected_members().get_count() == table_.layout.data_count &&
+         kSwitchRoundTripCount * latency > context_.options.io_timeout / 2;
+}
+
 void MemberCopier::update_copy(bool may_switch) {
   if (!table_.has_copy() && may_switch && !table_.is_changing()) resume_copy();
   if (!table_.has_copy()) return;
@@ -85,7 +100,7 @@ void MemberCopier::update_copy(bool may_switch) {
     return;
   }
   if (!may_switch || table_.is_changing() || !table_.has_session(incoming_slot_) || !sessions_.has_quorum() ||
-      !table_.can_switch()) {
+      !table_.can_switch() || would_switch_fail_requests()) {
     return;
   }
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.

@@ -22,6 +22,7 @@ class MemberCopier {
 
  private:
   void resume_copy();
+  bool would_switch_fail_requests() const;
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
   Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence);
   Task<Status> confirm_switch(const MemberRecord& record, uint64_t sequence);

@@ -46,7 +46,8 @@ Task<Result<bool>> is_superblock_changing(DiskHandle& disk, Duration lease_durat
 }
 
 Task<Status> check_disk_unused(DiskConnector& connector, DiskHandle& disk, Duration default_lease_duration) {
-  const Result<Superblock> superblock = co_await disk.read_superblock();
+  Result<Superblock> superblock = co_await disk.read_superblock();
+  if (const std::optional<Superblock>& shifted = disk.get_shifted_superblock()) superblock = *shifted;
   const Status& status = superblock.status();
   if (absl::IsNotFound(status)) co_return Status{};
   if (!status.ok() && !absl::IsUnimplemented(status) && !absl::IsDataLoss(status)) co_return status;

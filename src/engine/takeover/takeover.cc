@@ -30,7 +30,8 @@ Task<std::optional<uint64_t>> renew_nonce(DiskConnector& connector, std::string 
   Result<ReservedDisk> reserved = co_await reserve_checked_disk(connector, address, timeout, check_unchanged);
   // After a failure the two addresses are still indistinguishable, and the caller tries again.
   if (!reserved.ok()) co_return std::nullopt;
-  (co_await reserved->disk.write_promise(reserved->superblock, reserved->superblock.promised_term)).IgnoreError();
+  if (!(co_await reserved->disk.write_promise(reserved->superblock, reserved->superblock.promised_term)).ok())
+    co_return std::nullopt;
   co_return reserved->superblock.promise_nonce;
 }
 
@@ -161,6 +162,7 @@ Task<bool> Standby::check_for_originals(const DiskScan& scan) {
   disks.reserve(scan.disks.size());
   for (const auto& [member, index] : scan.assembly.disk_by_member) disks.push_back({member, scan.disks[index].address});
   disks.insert(disks.end(), scan.assembly.duplicates.begin(), scan.assembly.duplicates.end());
+  if (!disks.empty()) std::ranges::rotate(disks, disks.begin() + failed_renewal_count_ % disks.size());
   for (const auto& [member, address] : disks) {
     const std::string& recorded_address = newest.checkpoint.slots[member].address;
     const Observation& given = observer_.observe_address(address);
@@ -180,6 +182,7 @@ Task<bool> Standby::check_for_originals(const DiskScan& scan) {
                     fmt::format("checking whether {} and {} are the same disk", address, recorded_address));
     if (is_idle) {
       renewed_nonce_ = co_await renew_nonce(connector_, address, superblock, options_.absence_timeout);
+      if (!renewed_nonce_) ++failed_renewal_count_;
       co_await scope_.sleep_for(timeouts_.slow_probe_duration);
     }
     co_return true;

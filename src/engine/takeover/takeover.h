@@ -118,6 +118,7 @@ class Standby {
   std::set<std::string> trusted_addresses_;
   Status set_conflict_;  // It lasts, because the intended set's disks may be the ones that stop answering.
   std::optional<uint64_t> renewed_nonce_;
+  uint32_t failed_renewal_count_ = 0;  // Gives the next attempt another disk.
   // The last takeover from this checkpoint has failed on unreadable metadata, so the next ones try every member.
   std::optional<CheckpointId> blocked_id_;
   Status blocking_error_;  // Of an attempt with every member.
