@@ -32,6 +32,11 @@ def start_proxied_guest(uri, host="127.0.0.1"):
     return client
 
 
+def reset_connection(client):
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.close()
+
+
 def wait_for_connection_count(cluster, count):
     wait_until(lambda: len(show_volume(cluster)["connections"]) == count, f"{count} connections")
 
@@ -46,8 +51,7 @@ def test_disconnect_command_counts_although_a_reset_follows(cluster, uri):
     assert write_value(writer, 1) == 0
     cluster.run_verb("pause", "controller0")
     writer.socket.sendall(encode_request(DISCONNECT, 0, 0))
-    writer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    writer.close()
+    reset_connection(writer)
     cluster.run_verb("resume", "controller0")
     wait_for_connection_count(cluster, 0)
     assert show_volume(cluster)["writer"] is None
@@ -95,11 +99,12 @@ def test_refused_client_does_not_take_the_volume_while_the_writer_reconnects(clu
     guest, other = start_proxied_guest(f"{uri}+vm1"), RawClient(f"{uri}+other")
     assert [write_value(client, 1) for client in (guest, other)] == [0, errno.EPERM]
     time.sleep(5)  # The first refusal is now as old as the silence after which a writer loses its volume.
-    set_disk_latency(cluster, "300ms")
-    guest.send_write(0, b"\2" * 4096)
-    time.sleep(0.05)
-    guest.close()
-    time.sleep(0.05)  # The controller sees the close while the write is still running.
+    set_disk_latency(cluster, "400ms")
+    for delay in (0.25, 0.05):
+        guest.send_write(0, b"\2" * 4096)
+        time.sleep(delay)
+    reset_connection(guest)
+    time.sleep(0.2)  # The first write's reply closes the connection, while the second write is still running.
     assert write_value(other, 3) == errno.EPERM
     assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 4) == 0
 
