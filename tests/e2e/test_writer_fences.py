@@ -244,9 +244,12 @@ def test_first_write_is_acknowledged_after_its_writer_is_stored(cluster, uri):
     former_writer.disconnect()
     writer = RawClient(f"{uri}+vm1")
     set_disk_latency(cluster, "300ms")
-    # The record waits for another change of the catalog, and the write does not.
-    with subprocess.Popen([BIN_DIRECTORY / "ecvol", "--socket", cluster.socket, "volume", "protect", "db"]):
-        time.sleep(0.1)
+    with ExitStack() as stack:
+        # The record waits for these changes of the catalog, and the write does not.
+        for index in range(5):
+            stack.enter_context(subprocess.Popen([BIN_DIRECTORY / "ecvol", "--socket", cluster.socket, "volume",
+                                                  "create", f"other{index}", "--size", "4KiB"]))
+        time.sleep(0.2)
         assert write_value(writer, 2) == 0
         os.kill(cluster.controllers[0]["process_id"], signal.SIGKILL)
     set_disk_latency(cluster, "0ms")
