@@ -57,6 +57,18 @@ TEST(SpareUseTest, MembersThatExchangeAddressesWithSparesKeepTheirRows) {
   }
 }
 
+TEST(SpareUseTest, RepeatedReadsOfOneUnreadableRowMakeNoMemberFailing) {
+  TestSet set(3, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t disk_block = set.find_home(volume, 1).disk_block;
+  for (const uint32_t member : {0, 1, 2}) set.get_disk(member).get_media().set_media_error(disk_block);
+  set.complete_scrub();
+  const uint64_t error_count = set.get_status().members[0].media_error_count;
+  ASSERT_GT(error_count, 0);
+  for (int count = 0; count < 3; ++count) set.complete_scrub();
+  EXPECT_EQ(set.get_status().members[0].media_error_count, error_count);
+}
+
 TEST(SpareUseTest, OnlyTheCancelledCopyOfAFailingMemberStaysCancelled) {
   TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 5s));
   set.create_full_volume();

@@ -83,7 +83,8 @@ void WindowReader::submit_queued_requests(uint32_t member) {
   while (!is_cancelled_ && !reads.queued_requests.empty() && reads.outstanding_count < kSplitRequestCount) {
     Request request = std::move(reads.queued_requests.front());
     reads.queued_requests.pop_front();
-    MemberIo io{.counts_media_error = false};
+    // A known damaged block would be counted at each split and each retry. A new one is counted in a later split.
+    MemberIo io;
     uint64_t next_row = rows_[request.front().row_index].row;
     for (BlockRead& read : request) {
       const uint64_t row = rows_[read.row_index].row;
@@ -91,8 +92,8 @@ void WindowReader::submit_queued_requests(uint32_t member) {
       for (; next_row <= row; ++next_row) {
         io.add_range(layout_.get_row_offset(next_row), kBlockSize);
         io.add_block(Block::allocate());
+        io.counts_media_error &= !array_.validity.has_mark(member, RowMark::kRepairable, next_row);
       }
-      io.counts_media_error |= rows_[read.row_index].valid.contains(layout_.get_position(row, member));
       read.buffer_index = io.blocks.size() - 1;
     }
     ++reads.outstanding_count;
