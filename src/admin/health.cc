@@ -221,9 +221,8 @@ HealthReport assess_health(const SetStatus& status) {
   for (const MemberStatus& member : status.members) {
     if (!member.incoming_address.empty()) report.summary += fmt::format("; member {} is being copied", member.index);
   }
-  if (status.bad_block_count > 0) {
-    report.summary =
-        fmt::format("{} cannot be read; {}", format_count(status.bad_block_count, "block"), report.summary);
+  if (const uint64_t count = status.bad_block_count + status.unreadable_block_count; count > 0) {
+    report.summary = fmt::format("{} cannot be read; {}", format_count(count, "block"), report.summary);
     report.code = "BAD_BLOCKS";
     report.severity = EventSeverity::kCritical;
     // Restoring redundancy is more urgent, because it prevents further loss.
@@ -249,7 +248,7 @@ HealthReport assess_health(const SetStatus& status) {
 HealthExitStatus get_health_exit_status(const SetStatus& status) {
   if (status.state == SetState::kStandby) return HealthExitStatus::kUnknown;
   if (status.state == SetState::kUnavailable || status.state == SetState::kRecovering || status.bad_block_count != 0 ||
-      status.is_catalog_damaged) {
+      status.unreadable_block_count != 0 || status.is_catalog_damaged) {
     return HealthExitStatus::kRequestsFail;
   }
   const bool is_healthy = status.state == SetState::kHealthy && assess_health(status).severity == EventSeverity::kInfo;

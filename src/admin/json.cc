@@ -13,11 +13,11 @@ namespace ecvol {
       incoming_disk_uuid, dirty_bytes, read_bytes, written_bytes, media_error_count, checksum_error_count, model, \
       serial_number, slot, latency_seconds, is_slow, disconnect_count, failure_symptom, is_unreliable,            \
       same_drive_members
-#define ECVOL_SET_FIELDS                                                                                          \
-  state, reason, is_active, set_uuid, term, data_count, parity_count, tolerated_failure_count, capacity_bytes,    \
-      free_bytes, freeing_bytes, unerased_journal_bytes, extent_bytes, volume_count, destage_backlog_bytes,       \
-      bad_block_count, is_catalog_damaged, members, spare_addresses, spares, scrub, checksums, is_rebuild_paused, \
-      pacer, pacer_limit, counters, former_drives, duplicate_disks, outage_cause
+#define ECVOL_SET_FIELDS                                                                                               \
+  state, reason, is_active, set_uuid, term, data_count, parity_count, tolerated_failure_count, capacity_bytes,         \
+      free_bytes, freeing_bytes, unerased_journal_bytes, extent_bytes, volume_count, destage_backlog_bytes,            \
+      bad_block_count, unreadable_block_count, is_catalog_damaged, members, spare_addresses, spares, scrub, checksums, \
+      is_rebuild_paused, pacer, pacer_limit, counters, former_drives, duplicate_disks, outage_cause
 #define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
 #define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);
 #define ECVOL_FOR_EACH_FIELD(action, ...) NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(action, __VA_ARGS__))

@@ -32,8 +32,15 @@ Status wait_for_scrub(CommandContext& context) {
     const Result<SetStatus> status = client.get_status();
     ECVOL_RETURN_IF_ERROR(status.status());
     if (is_serving(*status) && status->scrub.state == ScrubState::kIdle) {
-      context.print_result(status->scrub, "Scrub " + format_scrub_status(status->scrub) + ".");
-      if (status->scrub.corrupt_row_count > 0 || was_cancelled(status->scrub)) context.exit_code = kExitError;
+      if (status->scrub.completed_count == 0 && !was_cancelled(status->scrub))
+        return make_error(ErrorCode::kFailedPrecondition, "no scrub has run; start one with `ecvol scrub start`");
+      std::string text = "Scrub " + format_scrub_status(status->scrub) + ".";
+      if (status->bad_block_count > 0)
+        text += fmt::format("\nThe set has {}. Run `ecvol bad-block list`.",
+                            format_count(status->bad_block_count, "bad block"));
+      context.print_result(status->scrub, text);
+      if (status->scrub.corrupt_row_count > 0 || status->bad_block_count > 0 || was_cancelled(status->scrub))
+        context.exit_code = kExitError;
       return {};
     }
     if (Clock::now() >= deadline) {
@@ -99,7 +106,7 @@ void add_rebuild_commands(CLI::App& app, CommandContext& context) {
     return run_scrub_start(context, *is_waiting);
   }).add_flag("--wait", *is_waiting, "Continue as `scrub wait`");
   add_admin_command(scrub, context,
-                    {"wait", "Wait for the scrub's end, and exit with 1 if it found corrupt rows or was cancelled",
+                    {"wait", "Wait for the scrub's end, and exit with 1 if it was cancelled or leaves bad blocks",
                      "ecvol scrub wait"},
                     [&context] { return wait_for_scrub(context); });
   add_pause_commands(scrub, context);

@@ -8,6 +8,7 @@
 #include <climits>
 #include <random>
 
+#include "admin/health.h"
 #include "admin/volume_address.h"
 #include "base/units.h"
 #include "cli/client_settings.h"
@@ -175,10 +176,12 @@ Status run_bad_block_discard(const CommandContext& context, Json arguments) {
                       "repeat this command",
                       total.discarded_row_count, total.blocked_row_count);
   }
-  context.print_result(
-      {{"discarded_row_count", total.discarded_row_count}},
-      fmt::format("Discarded the bad blocks of {} rows. They read as errors until they are overwritten.",
-                  total.discarded_row_count));
+  const std::string text =
+      total.discarded_row_count == 0
+          ? "No further block had to be given up."
+          : fmt::format("Gave up the bad blocks of {}. They read as errors until they are overwritten.",
+                        format_count(total.discarded_row_count, "row"));
+  context.print_result({{"discarded_row_count", total.discarded_row_count}}, text);
   return {};
 }
 

@@ -28,9 +28,11 @@ def test_discard_gives_up_the_blocks_of_one_volume_and_ends_a_copy(cluster):
     for pattern, uri in enumerate(uris.values(), 0x51):
         write_pattern(uri, pattern)
     cluster.empty_cache()
+    assert "no scrub has run" in cluster.run_admin("scrub", "wait", expected_status=1).stderr
     for pattern in (0x51, 0x52):
         damage_first_row(cluster, pattern)
     cluster.run_admin("scrub", "start", "--wait", expected_status=1)
+    assert "bad block" in cluster.run_admin("scrub", "start", "--wait", expected_status=1).stdout
     blocks = run_json(cluster, "bad-block", "list")
     assert {block["volume_name"] for block in blocks} == set(uris)
     assert "bad-block discard" in run_json(cluster, "health", expected_status=2)["action"]

@@ -242,7 +242,7 @@ Task<> FaultInjector::repair_data_loss() {
   if (!monitor_.is_data_loss_permitted()) co_return;
   co_await wait_until_destaged(/*skips_damaged_rows=*/true);
   co_await complete_scrub();
-  if (random_.draw_one_in(2)) co_await discard_bad_blocks();
+  if (random_.draw_one_in(2) || monitor_.get_status().undestageable_bytes != 0) co_await discard_bad_blocks();
   co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node());
   co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },
                       "the recomputation of the checksums");

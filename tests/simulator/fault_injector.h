@@ -98,7 +98,9 @@ class FaultInjector {
   Task<> add_failing_sectors();
   Task<> degrade_disk();
   Task<> add_transient_media_errors();
+  Task<> disturb_unreadable_rows(Disks failing_disks, Duration duration);
   BlockRange draw_unreadable_range();
+  BlockRange draw_volume_range();
 
   // silent_faults.cc
   Disks select_disk_to_corrupt();

@@ -262,6 +262,19 @@ TEST_F(CandidateTest, RebuildKeepsTheDecodedValue) {
   expect_no_loss();
 }
 
+TEST_F(CandidateTest, WriteWithoutTheParityMembersKeepsTheDecodedValue) {
+  corrupt_block(0);
+  set.complete_scrub();
+  for (const uint32_t position : {4, 5}) set.remove_member(layout.get_member(first_row, position));
+  set.require_ok(set.write_blocks(volume, layout.strip_block_count));
+  set.run_for(1s);
+  for (const uint32_t position : {4, 5}) set.get_disk(layout.get_member(first_row, position)).power_on();
+  set.wait_for_state(SetState::kHealthy);
+  set.wait_until_destaged();
+  EXPECT_EQ(resolve_block(0, BadBlockChoice::kDecoded), Status());
+  expect_no_loss();
+}
+
 // Both parities miss a write, so the stored value is the right one.
 TEST_F(CandidateTest, CopyKeepsTheStoredValue) {
   for (const uint32_t position : {4, 5}) {

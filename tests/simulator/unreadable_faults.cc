@@ -77,25 +77,33 @@ Task<> FaultInjector::degrade_disk() {
 }
 
 // More than p members cannot read the same range for a time. Requests may fail meanwhile, but afterwards every block
-// must be readable without an operator. No other fault starts until then, but a rebuild may be running.
+// must be readable without an operator. A rebuild may be running, and replaced disks may return. Errors that outlast
+// the engine's timers also overlap a copy, a spare or an absence.
 Task<> FaultInjector::add_transient_media_errors() {
-  if (random_.draw_one_in(2)) co_await kill_disks();
+  TaskGroup other_faults;
+  const bool is_long = random_.draw_one_in(2);
+  if (is_long && random_.draw_one_in(3)) {
+    other_faults.spawn(return_replaced_disks());
+  } else if (random_.draw_one_in(2)) {
+    co_await kill_disks();
+  }
   co_await sleep_for(draw_fault_duration());
   monitor_.poll_status();
   const uint64_t dead_count = std::ranges::count_if(
       monitor_.get_set_disks(), [&](const SimulatedDisk* disk) { return monitor_.has_fault(*disk); });
   const uint64_t min_count = parity_count_ + 1 - std::min<uint64_t>(dead_count, parity_count_);
   const Disks disks = select_disks(random_.draw_between(min_count, min_count + 1), /*is_destructive=*/false);
-  if (disks.empty()) co_return;
-  record_fault("add_transient_media_errors", disks);
+  if (disks.empty()) co_return co_await other_faults.join();
+  record_fault(is_long ? "add_long_media_errors" : "add_transient_media_errors", disks);
   monitor_.begin_unreadable_rows();
-  const BlockRange range = draw_unreadable_range();
+  const BlockRange range = is_long ? draw_volume_range() : draw_unreadable_range();
+  const Duration max_duration = is_long ? 8 * options_.spare_timeout : options_.io_timeout;
   const ReadFault fault{.delay = random_.draw_choice<Duration>({0ms, 0ms, options_.absence_timeout / 10}),
-                        .duration = random_.draw_duration(1ms, options_.io_timeout),
+                        .duration = random_.draw_duration(1ms, max_duration),
                         .is_cleared_by_write = random_.draw_one_in(2)};
   for (SimulatedDisk* disk : disks) disk->add_read_fault(range.first_block, range.block_count, fault);
-  TaskGroup other_faults;
   if (random_.draw_one_in(2)) other_faults.spawn(start_scrub());
+  if (is_long) other_faults.spawn(disturb_unreadable_rows(disks, fault.duration));
   co_await sleep_for(fault.duration / 2);
   if (random_.draw_one_in(4)) other_faults.spawn(crash_controller());
   co_await sleep_for(fault.duration / 2 + fault.delay);
@@ -118,6 +126,45 @@ Task<> FaultInjector::add_transient_media_errors() {
       },
       "the return of the unreadable blocks");
   monitor_.record_readable_rows();
+}
+
+// Copies one of the `failing_disks`, adds a spare, or interrupts another disk, for at most `duration`.
+Task<> FaultInjector::disturb_unreadable_rows(Disks failing_disks, Duration duration) {
+  co_await sleep_for(random_.draw_duration({}, duration / 4));
+  monitor_.poll_status();
+  const uint64_t method = random_.draw_below(3);
+  if (method == 0) {
+    const Disks disks = select_disks(1, /*is_destructive=*/false);
+    if (disks.empty()) co_return;
+    record_fault("interrupt_disk_beside_media_errors", disks);
+    co_await interrupt_disk(*disks[0], {}, random_.draw_duration({}, duration / 2));
+    release_disks(disks);
+    co_return;
+  }
+  const std::optional<uint32_t> index = find_member_index(*random_.draw_element(failing_disks));
+  if (!index) co_return;
+  const std::string address = cluster_.add_disk();
+  const Status status =
+      co_await call_active_node(fmt::format("add {} for member {}", address, *index), [&](Controller& controller) {
+        return method == 1 ? controller.add_spare(address) : controller.replace_disk(*index, address, {});
+      });
+  if (status.ok()) record_command(method == 1 ? "add_spare" : "copy_disk");
+}
+
+// Rows of the catalog and of volumes. The checksum table would be given up, after which p dead disks need the operator.
+FaultInjector::BlockRange FaultInjector::draw_volume_range() {
+  const VolumeArea volume_area(cluster_);
+  const DiskDescription& layout = cluster_.get_layout();
+  const uint64_t area_block = layout.stripe_area_offset / kBlockSize;
+  const uint64_t max_count = layout.stripe_area_size / kBlockSize;
+  BlockRange range{0, 0};
+  while (!volume_area.contains(range.first_block)) range.first_block = area_block + random_.draw_below(max_count);
+  for (const uint64_t count = random_.draw_between(1, max_count);
+       range.block_count < count && volume_area.contains(range.first_block + range.block_count);) {
+    ++range.block_count;
+  }
+  scheduler_.trace("the unreadable range is block={}+{}", range.first_block, range.block_count);
+  return range;
 }
 
 // The range excludes the superblocks and the state log, without which a disk counts as failed.

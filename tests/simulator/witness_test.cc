@@ -1,6 +1,7 @@
 // Intents that hold witnesses in place of the new parity (invariants W1 to W4).
 #include <gtest/gtest.h>
 
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -247,6 +248,23 @@ TEST(WitnessTest, ReplayWaitsForUnreadableBlocksThatAReplacedMemberNeeds) {
       set.verify_set();
     }
   }
+}
+
+TEST(WitnessTest, ScrubPassesARowWhoseReplayWaitsAndDiscardEndsTheWait) {
+  RowSet set;
+  for (const uint32_t position : {kFirstParity, kSecondParity}) set.delay_row_writes(position);
+  set.write_position(0);
+  set.cut_power();
+  for (const uint32_t position : {1U, kFirstParity, kSecondParity})
+    set.get_row_disk(position).add_read_fault(set.home.disk_block, 1, {});
+  set.restart_controller();
+  ASSERT_EQ(set.get_counter("undetermined_rows"), 1);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 1);
+  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  set.wait_until_destaged();
+  EXPECT_EQ(set.read_blocks(set.volume, kBlock), Status());
+  EXPECT_EQ(set.get_status().bad_block_count, 1);
 }
 
 // Returns the time for which the stop refuses clients.

@@ -1,5 +1,6 @@
 #include "engine/controller/controller.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "engine/controller/active_set.h"
@@ -63,7 +64,10 @@ class Controller::Implementation {
     SetStatus status = active ? SetStatus{} : standby_status_;
     std::vector<DuplicateDisk> duplicate_disks = duplicate_disks_;
     lock.unlock();
-    if (active) status = active->get_status();
+    if (active) {
+      status = active->get_status();
+      status.unreadable_block_count = active->get_walker().get_unreadable_block_count();
+    }
     status.duplicate_disks = std::move(duplicate_disks);
     if (active && active->get_context().scope.is_stopped()) {
       status.state = SetState::kStandby;
@@ -284,6 +288,17 @@ Task<Result<T>> make_ready_task(Result<T> result) {
   co_return result;
 }
 
+std::vector<BadBlock> list_failing_blocks(ActiveSet& active, size_t max_count) {
+  const Layout& layout = active.get_context().layout;
+  std::vector<BadBlock> blocks = active.list_bad_blocks(max_count);
+  for (const BlockLocation block : active.get_walker().list_unreadable_blocks(max_count - blocks.size())) {
+    if (const std::optional<VolumeLocation> location = active.get_catalog().locate_address(layout.get_address(block)))
+      blocks.push_back({location->name, location->offset, layout.get_member(block.row, block.position)});
+  }
+  std::ranges::sort(blocks, {}, [](const BadBlock& block) { return std::tie(block.volume_name, block.offset); });
+  return blocks;
+}
+
 Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::string volume_name, uint64_t first_row) {
   if (volume_name.empty()) co_return co_await active->get_walker().discard_bad_blocks(first_row, nullptr);
   const Result<VolumeInfo> volume = active->get_catalog().get_volume_info(volume_name);
@@ -468,7 +483,7 @@ Task<Status> Controller::set_scrub_paused(bool is_paused) {
 Task<Result<std::vector<BadBlock>>> Controller::list_bad_blocks(size_t max_count) {
   return implementation_->run_operation(
       Implementation::Requirement::kService, [max_count](const ActivePointer& active) {
-        return make_ready_task<std::vector<BadBlock>>(active->list_bad_blocks(max_count));
+        return make_ready_task<std::vector<BadBlock>>(list_failing_blocks(*active, max_count));
       });
 }
 

@@ -139,7 +139,8 @@ struct SetStatus {
   uint64_t destage_backlog_bytes = 0;
   uint64_t undestageable_bytes = 0;  // The part of the backlog that waits for damaged rows.
   uint64_t bad_block_count = 0;
-  bool is_catalog_damaged = false;  // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
+  uint64_t unreadable_block_count = 0;  // Further blocks that fail, because their damaged rows lack a lost member.
+  bool is_catalog_damaged = false;      // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
   std::vector<MemberStatus> members;
   std::vector<std::string> spare_addresses;
   std::vector<SpareStatus> spares;               // Only the active controller probes them.

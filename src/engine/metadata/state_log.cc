@@ -55,7 +55,8 @@ std::optional<StateLog> SnapshotBuilder::encode_next_part() {
 }
 
 bool SnapshotBuilder::has_grouped_damage() const {
-  return std::ranges::any_of(sets_, [](const EncodedSet& set) { return set.group_row_count != 0; });
+  return std::ranges::any_of(
+      sets_, [](const EncodedSet& set) { return set.group_row_count != 0 && set.mark != RowMark::kIntact; });
 }
 
 uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
@@ -73,6 +74,7 @@ uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
 }
 
 uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
+  if (set.mark == RowMark::kIntact) return encode_next_intact_group(set);
   const uint64_t row_count = layout_.get_row_count();
   const uint32_t slot = validity_.find_slot(set.log_index, set.mark);
   const std::vector<uint64_t> rows = validity_.list_marks(slot, set.mark, {set.next_row, row_count}, 1);
@@ -102,6 +104,37 @@ uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
   return kGroupCost;
 }
 
+// The mark means nothing in a row without lost blocks, and a lost block of a row without it may never return (A7).
+uint64_t SnapshotBuilder::encode_next_intact_group(EncodedSet& set) {
+  const uint64_t row_count = layout_.get_row_count();
+  uint64_t lost_row = row_count;
+  for (const uint32_t member : layout_.get_all_members()) {
+    for (const uint64_t row : validity_.list_marks(member, RowMark::kLost, {set.next_row, lost_row}, 1)) lost_row = row;
+  }
+  if (lost_row == row_count) {
+    set.open_range.end = row_count;
+    encode_open_range(set);
+    set.next_row = UINT64_MAX;
+    return kGroupCost;
+  }
+  // A large group is examined one extent at a time.
+  const RowRange rows{lost_row, std::min(row_count, round_up(lost_row + 1, layout_.get_extent_row_count()))};
+  set.next_row = rows.end;
+  uint64_t cost = layout_.get_member_count() * kGroupCost;
+  if (validity_.count_marks(0, RowMark::kIntact, rows) == rows.get_count()) return cost;
+  for (const uint32_t member : layout_.get_all_members()) {
+    const std::vector<uint64_t> lost_rows = validity_.list_marks(member, RowMark::kLost, rows, SIZE_MAX);
+    cost += lost_rows.size();
+    if (std::ranges::all_of(lost_rows, [this](uint64_t row) { return validity_.is_codeword_intact(row); })) continue;
+    const uint64_t begin = lost_row / set.group_row_count * set.group_row_count;
+    set.open_range.end = begin;
+    encode_open_range(set);
+    set.open_range.begin = set.next_row = std::min(row_count, begin + set.group_row_count);
+    break;
+  }
+  return cost;
+}
+
 void SnapshotBuilder::encode_open_range(EncodedSet& set) {
   const RowRange range = set.open_range;
   // Only data blocks can be lost.
@@ -117,9 +150,12 @@ uint64_t SnapshotBuilder::get_damage_length() {
 }
 
 bool SnapshotBuilder::shrink_largest_set() {
-  if (std::erase_if(sets_, [](const EncodedSet& set) { return std::ranges::count(kOptionalMarks, set.mark) != 0; }) !=
-      0)
+  if (std::erase_if(sets_, [](const EncodedSet& set) { return set.mark == RowMark::kUnreadable; }) != 0) return true;
+  EncodedSet& intact_rows = *std::ranges::find(sets_, RowMark::kIntact, &EncodedSet::mark);
+  if (intact_rows.group_row_count == 0 && validity_.count_bad_blocks() != 0) {
+    intact_rows = {.mark = RowMark::kIntact, .group_row_count = layout_.get_extent_row_count()};
     return true;
+  }
   EncodedSet* largest = nullptr;
   for (EncodedSet& set : sets_) {
     if (set.encoder.get_bytes().empty() || set.group_row_count >= layout_.get_row_count()) continue;

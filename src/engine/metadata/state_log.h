@@ -30,7 +30,8 @@ struct StateLog {
 // The result always fits `max_length`, if that is at least 3 KiB. For that, the builder widens the dirty rows (M12),
 // and records damage in whole groups of rows (M8), both in the log only. With `has_checksums` it omits a group that is
 // only partly damaged, because the checksums find that damage again, and it keeps up to half of the length for the
-// dirty rows. Otherwise it widens the damage marks to the group, and only if they alone exceed the length.
+// dirty rows. Otherwise it widens the damage marks to the group, and only if they alone exceed the length. Before
+// that, it records every row as intact, except in the groups that have a lost block in a row that is not.
 class SnapshotBuilder {
  public:
   using DamageOverflowHandler = std::function<void(uint32_t slot, RowMark mark)>;
@@ -56,7 +57,8 @@ class SnapshotBuilder {
     Encoder encoder;
   };
 
-  // These two return the cost of their step.
+  // These three return the cost of their step.
+  uint64_t encode_next_intact_group(EncodedSet& set);
   uint64_t encode_next_bitmap(EncodedSet& set);
   uint64_t encode_next_group(EncodedSet& set);
   void encode_open_range(EncodedSet& set);

@@ -85,6 +85,9 @@ void Validity::set_codeword_intact(uint64_t row, bool is_intact) {
 
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
+  // The state log may record the row as intact although it is not marked in memory.
+  if (mark == RowMark::kLost && !is_codeword_intact(row))
+    record_change(get_mark_set(0, RowMark::kIntact), RowMark::kIntact, {row, row + 1}, false);
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
   if (mark == RowMark::kUnreadable) {
     if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
@@ -299,20 +302,25 @@ void Validity::set_tracking_slot(uint32_t member, std::optional<uint32_t> tracki
   slots_[member].tracking_slot = tracking_slot.value_or(kNoSlot);
 }
 
-void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion) {
-  auto& [rows, log_index, changes] = get_mark_set(slot, mark);
-  const bool was_empty = rows.is_empty();
-  if (!(is_insertion ? rows.insert_range(range) : rows.erase_range(range))) return;
+void Validity::record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion) {
   const auto kind = is_insertion ? MarkChange::Kind::kInsert : MarkChange::Kind::kErase;
-  if (rows.is_empty()) {
-    // The log may hold widened marks, which must not outlast the exact ones (M12).
-    changes.assign(1, {log_index, mark, kind, 0, layout_.get_row_count()});
-  } else if (!changes.empty() && changes.back().kind == kind &&
-             changes.back().first_row + changes.back().row_count == range.begin) {
+  std::vector<MarkChange>& changes = mark_set.changes;
+  if (!changes.empty() && changes.back().kind == kind &&
+      changes.back().first_row + changes.back().row_count == range.begin) {
     changes.back().row_count += range.get_count();
   } else {
-    changes.push_back({log_index, mark, kind, range.begin, range.get_count()});
+    changes.push_back({mark_set.log_index, mark, kind, range.begin, range.get_count()});
   }
+}
+
+void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion) {
+  MarkSet& mark_set = get_mark_set(slot, mark);
+  RowSet& rows = mark_set.rows;
+  const bool was_empty = rows.is_empty();
+  if (!(is_insertion ? rows.insert_range(range) : rows.erase_range(range))) return;
+  // The log may hold widened marks, which must not outlast the exact ones (M12).
+  if (rows.is_empty()) mark_set.changes.clear();
+  record_change(mark_set, mark, rows.is_empty() ? RowRange{0, layout_.get_row_count()} : range, is_insertion);
   if (was_empty || rows.is_empty()) update_summary(slot);
   if (is_insertion) return;
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, range, false);

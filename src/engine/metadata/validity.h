@@ -160,7 +160,8 @@ class Validity {
   MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
-  // The mutex is held for these six.
+  // The mutex is held for these seven.
+  static void record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion);
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
   void remove_unused_intact_marks(RowRange range);
   void mark_dirty(uint32_t slot, RowRange range);

@@ -104,7 +104,9 @@ Task<bool> Walker::advance_scrub() {
   const auto has_pending_repairs = [this] {
     for (const uint32_t member : context_.layout.get_all_members()) {
       const WaitingRows& waiting = waiting_rows_[member];
-      const uint64_t settled_count = waiting.has_pending_step() ? 0 : waiting.get_count();
+      uint64_t settled_count = waiting.has_pending_step() ? 0 : waiting.get_count();
+      for (const uint64_t row : array_.undetermined_rows.list_rows())
+        settled_count += validity_.has_mark(member, RowMark::kRepairable, row) ? 1 : 0;
       if (get_target(member) && validity_.count_marks(member, RowMark::kRepairable) > settled_count) return true;
     }
     return false;
@@ -137,8 +139,9 @@ Task<Status> Walker::start_scrub(uint64_t unix_seconds) {
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} is not in sync; a scrub needs every member",
                          *lost.begin());
   }
-  if (!scrub.is_started)
-    scrub = {.is_started = true, .completed_count = scrub.completed_count, .start_unix_seconds = unix_seconds};
+  // An unfinished scrub starts again, because the rows behind its cursor may have been damaged since.
+  if (scrub.is_started) ++cancelled_scrub_count_;
+  scrub = {.is_started = true, .completed_count = scrub.completed_count, .start_unix_seconds = unix_seconds};
   co_return co_await set_scrub_paused(false);
 }
 

@@ -14,6 +14,8 @@ constexpr uint64_t kMaxReportedMismatchCount = 64;  // Beyond this, only each po
 // A rebuild waits for one behind it if their distance is at most its own remaining rows divided by this. That delays
 // its end by at most this fraction, and saves a second read of the survivors.
 constexpr uint64_t kJoinDistanceDivisor = 4;
+// A target limits its rebuild if its writes take this many times as long as the rest of the windows' work.
+constexpr int kWriteBoundFactor = 7;
 
 std::vector<uint64_t> list_rows(RowRange range) {
   std::vector<uint64_t> rows(range.get_count());
@@ -48,7 +50,7 @@ void Walker::start() {
   }
   for (uint32_t slot = 0; slot < progress_.size(); ++slot) {
     const auto can_start_rebuild = [this, slot] {
-      return can_advance_cursor(slot) && !advancing_slots_.contains(slot) &&
+      return can_advance_cursor(slot) && !advancing_slots_.contains(slot) && !should_yield_to_rebuild(slot) &&
              !should_wait_for_rebuild(find_rebuild_group(slot), validity_.get_cursor(slot));
     };
     tasks.spawn(
@@ -68,6 +70,7 @@ void Walker::start() {
   };
   tasks.spawn(run_passes(changed, can_verify_losses, [this] { return verify_lost_rows(); }));
   tasks.spawn(follow_membership());
+  tasks.spawn(count_unreadable_blocks());
 }
 
 Task<> Walker::follow_membership() {
@@ -139,9 +142,21 @@ BitMask Walker::find_other_rebuilds(BitMask group) const {
   BitMask members;
   if (!context_.layout.get_all_members().contains_all(group)) return members;
   for (const uint32_t member : context_.layout.get_all_members() - group) {
-    if (can_advance_cursor(member)) members.insert(member);
+    if (can_advance_cursor(member) && !should_yield_to_rebuild(member)) members.insert(member);
   }
   return members;
+}
+
+bool Walker::should_yield_to_rebuild(uint32_t slot) const {
+  if (!is_write_bound(slot)) return false;
+  for (const uint32_t member : context_.layout.get_all_members()) {
+    if (!is_write_bound(member) && can_advance_cursor(member)) return true;
+  }
+  return false;
+}
+
+bool Walker::is_write_bound(uint32_t slot) const {
+  return write_bound_slots_.contains(slot) && progress_generations_[slot] == validity_.get_generation(slot);
 }
 
 bool Walker::should_wait_for_rebuild(BitMask group, uint64_t row) const {
@@ -156,12 +171,16 @@ Task<bool> Walker::advance_cursors(BitMask group) {
   const uint64_t row_count = context_.layout.get_row_count();
   const uint64_t first_row = validity_.get_cursor(*group.begin());
   WindowJob job;
+  std::deque<std::atomic<Duration::rep>> write_times;
   for (const uint32_t slot : group) {
-    const std::optional<WindowTarget> target = get_target(slot);
+    std::optional<WindowTarget> target = get_target(slot);
     if (!target) co_return false;
+    target->write_time = &write_times.emplace_back(0);
     job.targets.push_back(*target);
     const uint64_t generation = validity_.get_generation(slot);
-    if (std::exchange(progress_generations_[slot], generation) != generation) progress_[slot].decoded_bytes = 0;
+    if (std::exchange(progress_generations_[slot], generation) == generation) continue;
+    progress_[slot].decoded_bytes = 0;
+    write_bound_slots_.erase(slot);
   }
   advancing_slots_ = advancing_slots_ | group;
   ZeroRangeSizer zero_sizer(context_.options, ZeroRangeSizer::Mode::kPipelined);
@@ -169,8 +188,22 @@ Task<bool> Walker::advance_cursors(BitMask group) {
   uint64_t rate_row = first_row;
   uint64_t bytes_per_second = 0;
   RebuildEstimate estimate(array_);
+  TimePoint sample_time = get_time();
+  Duration window_time{};
+  const auto sample_write_times = [&](const WindowPipeline::Window& window) {
+    if (!window.rows.empty()) window_time += window.duration;
+    if (window_time == Duration{} || get_time() - sample_time < context_.options.absence_timeout) return;
+    for (size_t index = 0; index < job.targets.size(); ++index) {
+      const Duration write_time(write_times[index].exchange(0));
+      write_bound_slots_.erase(job.targets[index].slot);
+      if (write_time > kWriteBoundFactor * (window_time - write_time))
+        write_bound_slots_.insert(job.targets[index].slot);
+    }
+    std::tie(sample_time, window_time) = std::pair(get_time(), Duration{});
+  };
   WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
     if (!complete_rebuild_window(job, window)) return false;
+    sample_write_times(window);
     const RowRange range = window.fence->get_range();
     if (window.rows.empty()) zero_sizer.add_sample(range.get_count(), window.duration);
     const Duration elapsed = get_time() - rate_time;
@@ -189,7 +222,11 @@ Task<bool> Walker::advance_cursors(BitMask group) {
   });
 
   uint64_t row = first_row;
-  while (row < row_count && !membership_.is_rebuild_paused() && !should_wait_for_rebuild(group, row)) {
+  const auto must_yield = [&] {
+    return std::ranges::any_of(job.targets,
+                               [&](const WindowTarget& target) { return should_yield_to_rebuild(target.slot); });
+  };
+  while (row < row_count && !membership_.is_rebuild_paused() && !should_wait_for_rebuild(group, row) && !must_yield()) {
     // A window ends at the cursor of a rebuild that waits for this one.
     uint64_t end_row = row_count;
     for (const uint32_t member : find_other_rebuilds(group) - advancing_slots_) {

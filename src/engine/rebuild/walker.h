@@ -34,6 +34,11 @@ class Walker {
   void start();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 
+  // The data blocks of damaged rows that wait for a lost member, and so have no lost marks (A5). None in an outage.
+  std::vector<BlockLocation> list_unreadable_blocks(size_t max_count) const;
+  // Their number at the last poll, up to a limit. Thread-safe.
+  uint64_t get_unreadable_block_count() const { return unreadable_block_count_.load(); }
+
   Task<Status> start_scrub(uint64_t unix_seconds);
   Task<Status> cancel_scrub();
   Task<Status> set_scrub_paused(bool is_paused);
@@ -47,6 +52,7 @@ class Walker {
   Task<> run_passes(Notifier& notifier, std::function<bool()> has_work, std::function<Task<bool>()> run_pass);
   // Starts the repairs that a change of the membership makes possible.
   Task<> follow_membership();
+  Task<> count_unreadable_blocks();
   void handle_findings(const WindowResult& result);
 
   // A group is a set of slots with the same cursor, which one read of the survivors rebuilds.
@@ -54,6 +60,9 @@ class Walker {
   BitMask find_other_rebuilds(BitMask group) const;
   // Whether another rebuild is so close behind `row` that `group` stops there to join it.
   bool should_wait_for_rebuild(BitMask group, uint64_t row) const;
+  // Whether the slot's disk limits its rebuild, so that it would slow down another one whose disk does not.
+  bool should_yield_to_rebuild(uint32_t slot) const;
+  bool is_write_bound(uint32_t slot) const;
   Task<bool> advance_cursors(BitMask group);
   bool complete_rebuild_window(const WindowJob& job, const WindowPipeline::Window& window);
 
@@ -106,9 +115,11 @@ class Walker {
   std::vector<RebuildProgress> progress_;
   std::vector<uint64_t> progress_generations_;  // Of each slot, when its last pass of the rebuild began.
   BitMask advancing_slots_;
+  BitMask write_bound_slots_;             // Their writes took most of the time of their last windows.
   std::deque<WaitingRows> waiting_rows_;  // By slot.
   std::array<TimePoint, kMaxMemberCount> alternate_retry_times_{};
   bool has_unverified_losses_ = true;  // A session has changed since verify_lost_rows() started.
+  std::atomic<uint64_t> unreadable_block_count_ = 0;
   uint64_t parity_mismatch_count_ = 0;
   uint64_t cancelled_scrub_count_ = 0;
 };

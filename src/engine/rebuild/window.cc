@@ -55,6 +55,12 @@ Task<WindowResult> Window::process_rows(BitMask failed_members) {
 }
 
 void Window::apply_verdict(Row& row) {
+  // A replay may wait for an unreadable block until the operator discards it (W4), and a scrub must end before that.
+  if (!row.verdict && job_.is_scrub && array_.undetermined_rows.contains(row.row) &&
+      !array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kUnreadable).is_empty()) {
+    ++result_.corrupt_row_count;
+    return;
+  }
   if (!row.verdict) {
     result_.has_unreachable_member = true;
     ++result_.blocked_row_count;

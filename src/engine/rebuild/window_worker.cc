@@ -9,6 +9,7 @@ namespace ecvol {
 
 Task<bool> write_durably(Channels& channels, WindowTarget target, MemberIo io) {
   if (io.ranges.empty()) co_return true;
+  const TimePoint start_time = get_time();
   const bool needs_flush = io.ranges.size() > 1;
   io.operation = DiskOperation::kWrite;
   io.force_unit_access = !needs_flush;
@@ -16,6 +17,7 @@ Task<bool> write_durably(Channels& channels, WindowTarget target, MemberIo io) {
   Status status = co_await channels.execute(target.slot, target.session_id, std::move(io));
   if (status.ok() && needs_flush)
     status = co_await channels.execute(target.slot, target.session_id, {.operation = DiskOperation::kFlush});
+  if (target.write_time != nullptr) *target.write_time += (get_time() - start_time).count();
   co_return status.ok();
 }
 

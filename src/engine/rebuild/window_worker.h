@@ -1,6 +1,7 @@
 // Reads a fenced window from the members, verifies it, and writes the blocks of its targets.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -14,6 +15,7 @@ struct WindowTarget {
   uint32_t slot = 0;
   uint32_t member = 0;
   SessionId session_id = kNoSession;
+  std::atomic<Duration::rep>* write_time = nullptr;  // If set, it gets the durations of the windows' writes added.
 };
 
 // The steps that a row with unreadable blocks takes after a delay of their own. None destroys a volume's block (A7).

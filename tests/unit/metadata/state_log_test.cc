@@ -160,6 +160,26 @@ TEST_F(SnapshotBuilderTest, LossOfWholeExtentsIsRecordedExactlyInLittleSpace) {
   EXPECT_EQ(list_marks(restored_, 5, RowMark::kLost), list_marks(validity_, 5, RowMark::kLost));
 }
 
+TEST_F(SnapshotBuilderTest, OverflowKeepsIntactRowsIntactAndMakesNoOtherLossIntact) {
+  constexpr uint64_t kDiscardedRow = 3'000'000;
+  constexpr uint64_t kLaterDiscardedRow = 4'000'000;
+  std::vector<uint64_t> rows(20'000);
+  for (uint64_t& row : rows) {
+    row = generator_() % 2'000'000;
+    validity_.set_codeword_intact(row, true);
+    validity_.add_mark(layout_.get_member(row, 0), RowMark::kLost, row);
+  }
+  validity_.add_mark(layout_.get_member(kDiscardedRow, 0), RowMark::kLost, kDiscardedRow);
+  validity_.take_changes(checkpoint_);
+  const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
+  EXPECT_LE(log.bytes.size(), 3 * kKiB);
+  validity_.add_mark(layout_.get_member(kLaterDiscardedRow, 0), RowMark::kLost, kLaterDiscardedRow);
+  restore_log(log);
+  for (const uint64_t row : rows) ASSERT_TRUE(restored_.is_codeword_intact(row)) << row;
+  EXPECT_FALSE(restored_.is_codeword_intact(kDiscardedRow));
+  EXPECT_FALSE(restored_.is_codeword_intact(kLaterDiscardedRow));
+}
+
 TEST_F(SnapshotBuilderTest, ChangesOfConsecutiveRowsAreMerged) {
   for (uint64_t row = 0; row < 10'000; ++row) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) validity_.add_mark(2, mark, row);
