@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -127,20 +128,34 @@ TEST(DiskSwitchTest, ProgressOfACopyStaysCompleteDuringItsSwitch) {
   EXPECT_EQ(rebuild.checkpoint_bytes, rebuild.total_bytes);
 }
 
-TEST(DiskSwitchTest, CopyBecomesTheMemberWhilePOthersAreDead) {
-  TestSet set(6, 2);
+void verify_switch_under_load(uint32_t data_count, uint32_t dead_count) {
+  TestSet set(data_count, 2);
   set.create_full_volume();
-  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  for (uint32_t member = 1; member <= dead_count; ++member) set.remove_member(member);
   SimulatedDisk& source = set.get_disk(0);
   set.start_load();
   SimulatedDisk& target = set.replace_member(0);
   set.run_for(3s);
-  ASSERT_TRUE(has_member_disk(set, 0, target)) << describe_status(set.get_status());
+  ASSERT_TRUE(has_member_disk(set, 0, target)) << "the copy has not switched: " << describe_status(set.get_status());
   source.power_off();
   set.run_for(100ms);
   EXPECT_EQ(set.stop_load().error_count, 0);
   set.restart_controller();
   set.verify_volumes();
+}
+
+TEST(DiskSwitchTest, CopyBecomesTheMemberWhilePOthersAreDead) {
+  verify_switch_under_load(6, 2);
+}
+
+TEST(DiskSwitchTest, CopyBecomesTheMemberWhileOnlyItsSourceCouldTakeASpareFragment) {
+  verify_switch_under_load(3, 1);
+  verify_switch_under_load(4, 2);
+}
+
+// journal/bugs/copy-waits-for-a-pause-in-the-writes.md
+TEST(DiskSwitchTest, CopyBecomesTheMemberWhileEveryRecordNeedsItsSource) {
+  expect_known_bug("the copy has not switched", [] { verify_switch_under_load(3, 2); });
 }
 
 TEST(DiskSwitchTest, CopyBecomesTheMemberUnderLoadBesideSlowMembers) {
