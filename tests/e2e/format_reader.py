@@ -101,6 +101,7 @@ def parse_superblock(body, version):
     superblock.has_segment_table = version >= 2 and reader.read_int()
     superblock.erased_disks = reader.read_list(reader.read_int) if version >= 2 else []
     superblock.rotates_lanes = reader.read_int() if version >= 3 else 0
+    superblock.has_lost_catalog_record = reader.read_int() if version >= 4 else 0
     if version >= 2:
         start = reader.tell()
         superblock.checksums = reader.read_struct(

@@ -17,8 +17,10 @@ constexpr uint64_t kMapBlock = 2;
 // Two written volumes of two extents each.
 class CatalogSet : public TestSet {
  public:
-  CatalogSet(uint32_t data_count, uint32_t parity_count)
-      : TestSet(data_count, parity_count),
+  // A test that forges blocks needs a set without checksums, which would refute them.
+  CatalogSet(uint32_t data_count, uint32_t parity_count, bool has_checksums = true)
+      : TestSet(has_checksums ? make_cluster_options(data_count, parity_count)
+                              : remove_checksums(make_cluster_options(data_count, parity_count))),
         layout(read_superblock(get_disk(0))->layout),
         first(create_volume("first", 2 * layout.get_extent_size())),
         second(create_volume("second", 2 * layout.get_extent_size())) {
@@ -129,7 +131,7 @@ TEST(CatalogDamageTest, FlippedBitInOneCopyIsRepaired) {
       for (const uint64_t index : {kHeaderBlock, kTableBlock, kMapBlock}) {
         for (const uint32_t copy : {0, 1}) {
           SCOPED_TRACE(fmt::format("p={} version 1: {} index={} copy={}", parity_count, is_version_1, index, copy));
-          CatalogSet set(3, parity_count);
+          CatalogSet set(3, parity_count, /*has_checksums=*/!is_version_1);
           if (is_version_1) set.convert_to_version_1();
           const Home home = set.get_home(set.locate_block(index, copy));
           const Block block = set.get_block(home);
@@ -144,10 +146,13 @@ TEST(CatalogDamageTest, FlippedBitInOneCopyIsRepaired) {
   }
 }
 
-TEST(CatalogDamageTest, WriteThatBothCopiesLostIsDecodedFromParity) {
+class LostCatalogWriteTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasChecksums, LostCatalogWriteTest, testing::Bool());
+
+TEST_P(LostCatalogWriteTest, WriteThatBothCopiesLostIsDecodedFromParity) {
   for (const uint64_t index : {kHeaderBlock, kTableBlock, kMapBlock}) {
     // One parity suffices for a block with a block header.
-    CatalogSet set(3, 1);
+    CatalogSet set(3, 1, GetParam());
     const std::array homes = {set.get_home(set.locate_block(index, 0)), set.get_home(set.locate_block(index, 1))};
     const Block old_block = set.get_block(homes[0]);
     set.start_set();
@@ -181,7 +186,7 @@ TEST(CatalogDamageTest, WriteThatBothCopiesLostLeavesAnUnwrittenBlockOfItsRowEmp
 
 TEST(CatalogDamageTest, MisdirectedWritesAndZerosAreRepaired) {
   for (const bool is_version_1 : {false, true}) {
-    CatalogSet set(3, 2);
+    CatalogSet set(3, 2, /*has_checksums=*/!is_version_1);
     if (is_version_1) set.convert_to_version_1();
     const std::array homes = {set.get_home(set.locate_block(kMapBlock, 0)),
                               set.get_home(set.locate_block(kMapBlock, 1))};
@@ -199,7 +204,7 @@ TEST(CatalogDamageTest, WrongParityIsRepaired) {
 }
 
 TEST(CatalogDamageTest, DifferentCopiesOfVersion1WithoutParityAreNotBelieved) {
-  CatalogSet set(3, 1);
+  CatalogSet set(3, 1, /*has_checksums=*/false);
   set.convert_to_version_1();
   const Home home = set.get_home(set.locate_block(kTableBlock, 0));
   const Block block = set.get_block(home);
@@ -252,7 +257,7 @@ TEST(CatalogDamageTest, CrashDuringTheRestorationFreesNoRecoverableExtent) {
 TEST(CatalogDamageTest, ContradictingOwnersAreNeitherServedNorFreed) {
   // A second owner of the first volume's range, a range after that volume's end, and an id that was never given out.
   for (const ExtentOwner wrong_owner : {ExtentOwner{1, 0}, ExtentOwner{1, 2}, ExtentOwner{7, 0}}) {
-    CatalogSet set(3, 2);
+    CatalogSet set(3, 2, /*has_checksums=*/false);
     auto owners = set.decode_block<ExtentMapBlock>(kMapBlock);
     *std::ranges::find_if(owners, [](ExtentOwner owner) { return owner.volume_id == 2 && owner.volume_extent == 0; }) =
         wrong_owner;

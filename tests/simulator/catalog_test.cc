@@ -33,6 +33,23 @@ TEST(CatalogTest, IdentityIsNeverReused) {
   EXPECT_EQ(set.call(set.get_controller().open_volume(identity)).status().code(), ErrorCode::kNotFound);
 }
 
+TEST(CatalogTest, RestoredCopyOfTheSetReusesNoIdentity) {
+  TestSet set(3, 2);
+  set.require_ok(set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)));
+  std::vector<DiskImage> images;
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) images.push_back(disk.get_media().copy_image());
+  set.restart_controller();
+  set.require_ok(set.call(set.get_controller().create_volume("alice", kVolumeSize)));
+  const std::string identity = get_info(set, "alice").identity;
+  set.restart_controller();
+  EXPECT_EQ(get_info(set, "alice").identity, identity);
+  set.crash_controller();
+  for (uint32_t index = 0; index < images.size(); ++index) set.get_disk(index).restore_image(images[index]);
+  set.restart_controller();
+  set.create_volume("bob", kVolumeSize);
+  EXPECT_EQ(set.call(set.get_controller().open_volume(identity)).status().code(), ErrorCode::kNotFound);
+}
+
 TEST(CatalogTest, RenameKeepsIdentityAttributesAndData) {
   TestSet set(3, 2);
   VolumeModel& volume = set.create_volume("old", kVolumeSize);

@@ -32,7 +32,7 @@ TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
   ASSERT_FALSE(rows.empty());
   flip_bit(set, layout, 0, rows.front());
   for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
-  set.restart_controller();
+  set.restart_and_accept_checksum_loss();
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
   EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 0);
@@ -56,7 +56,7 @@ TEST(LogDamageTest, DistrustMakesNoLossFinal) {
   const uint32_t member = layout.get_member(rows[0], 1);
   for (const uint64_t row : std::span(rows).first(4)) flip_bit(set, layout, member, row);
   for (const uint32_t distance : {1, 2}) set.get_disk((member + distance) % 6).power_off();
-  set.restart_controller();
+  set.restart_and_accept_checksum_loss();
   for (const uint32_t distance : {1, 2}) set.replace_member((member + distance) % 6);
   set.wait_for_state(SetState::kHealthy);
   EXPECT_GT(set.get_status().members[member].checksum_error_count, 1);

@@ -110,7 +110,7 @@ TEST_F(UncachedTableTest, RowWithinPLossesGivesNoWrongAnswerAfterTheTableIsLost)
   const uint64_t corrupt_row_count = kMemberCount - 1;
   for (uint32_t index = 0; index < corrupt_row_count; ++index)
     corrupt_block(1 + index, get_volume_rows().begin + index);
-  set.restart_controller();
+  set.restart_and_accept_checksum_loss();
   set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kRecomputing; });
   const auto count_failed_reads = [&] {
     uint64_t count = 0;

@@ -87,7 +87,7 @@ TEST_F(ChecksumSalvageTest, LostWriteVersionsCostNoBlock) {
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
     flip_bit(0, sequence % geometry.log_row_count);
   for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
-  set.restart_controller();
+  set.restart_and_accept_checksum_loss();
   rebuild_members();
   set.complete_scrub();
   discard_bad_blocks(set);

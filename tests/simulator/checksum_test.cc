@@ -288,7 +288,7 @@ TEST_P(ChecksumTest, CorruptLogBlockBesideTwoDeadDisksLosesNoData) {
   const uint64_t row = geometry.get_array_row(superblock.layout, table_row);
   set.get_disk(superblock.layout.get_member(row, 0)).get_media().flip_bits(get_disk_block(row));
   for (const uint32_t position : {1, 2}) set.get_disk(superblock.layout.get_member(row, position)).power_off();
-  set.restart_controller();
+  set.restart_and_accept_checksum_loss();
   EXPECT_FALSE(set.read_blocks(volume, 0).ok());
   for (const uint32_t position : {1, 2}) set.replace_member(superblock.layout.get_member(row, position));
   set.wait_for_state(SetState::kHealthy);
@@ -310,11 +310,11 @@ TEST(LargeDamageTest, MemberOfGarbageBesideTwoDeadDisksGivesNoWrongAnswer) {
          ++row)
       set.get_disk(index % kMemberCount).get_media().corrupt_block(layout.get_row_offset(row) / kBlockSize);
     for (const uint32_t distance : {1, 3}) set.remove_member((index + distance) % kMemberCount);
-    if (index >= kMemberCount) set.restart_controller();
+    if (index >= kMemberCount) set.restart_and_accept_checksum_loss();
     for (const uint32_t distance : {1, 3})
       set.replace_member((index + distance) % kMemberCount, {.accept_data_loss = true});
     set.run_for(50ms);
-    set.restart_controller();
+    set.restart_and_accept_checksum_loss();
     set.wait_for_state(SetState::kHealthy);
     wait_for_checksums(set);
     discard_bad_blocks(set);

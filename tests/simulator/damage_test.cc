@@ -347,6 +347,7 @@ TEST(DataLossTest, AcceptingTheLossUnderLoadAndCrashesGivesNoWrongAnswer) {
       set.start_controller();
       set.wait_until([](const SetStatus& status) { return status.is_active; });
     }
+    set.accept_checksum_loss_until_serving();
     set.wait_until([&](const SetStatus& status) {
       return is_serving(status) && status.checksums.state != ChecksumState::kLoading &&
              std::ranges::all_of(status.members, [](const MemberStatus& member) {

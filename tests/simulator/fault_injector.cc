@@ -188,6 +188,13 @@ Task<> FaultInjector::repeat_until_accepted(std::string description, AdminOperat
 Task<> FaultInjector::run_operator() {
   while (!is_stopped_) {
     co_await sleep_for(random_.draw_duration(20ms, 60ms));
+    // Only permanent media errors beyond p may cost the checksum log.
+    if (monitor_.is_data_loss_permitted() && monitor_.get_status().reason.find("checksum") != std::string::npos &&
+        monitor_.get_status().state == SetState::kUnavailable) {
+      const Status status = co_await call_active_node(
+          "give the checksums up", [](Controller& controller) { return controller.accept_journal_loss(); });
+      if (status.ok()) record_command("accept_checksum_loss");
+    }
     for (uint32_t index = 0; index < cluster_.get_member_count() && monitor_.get_active_node() != nullptr; ++index) {
       const MemberStatus& member = monitor_.get_status().members[index];
       const auto is_due = [&](const std::string& address, Duration delay) {

@@ -98,6 +98,23 @@ TEST_F(DeletedVolumeTest, IsErasedAfterACrashThatFollowsTheCommand) {
   EXPECT_EQ(count_secrets(read_log_regions(set_)), 0);
 }
 
+class TrimmedDeletedVolumeTest : public DeletedVolumeTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithCrash, TrimmedDeletedVolumeTest, testing::Bool());
+
+TEST_P(TrimmedDeletedVolumeTest, IsErasedAlthoughItHasNoExtent) {
+  {
+    const std::shared_ptr<Volume> volume = *set_.call(set_.get_controller().open_volume("deleted"));
+    set_.require_ok(set_.call(volume->write_zeroes(0, volume->get_size())));
+  }
+  set_.wait_until_destaged();
+  set_.run_for(200ms);
+  ASSERT_GT(count_secrets(read_log_regions(set_)), 0);
+  delete_volume();
+  if (GetParam()) set_.restart_controller();
+  wait_until_erased();
+  EXPECT_EQ(count_secrets(read_log_regions(set_)), 0);
+}
+
 TEST_F(DeletedVolumeTest, IsErasedFromMembersThatWereAbsent) {
   set_.remove_member(1);
   set_.remove_member(3);

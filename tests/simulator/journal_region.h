@@ -15,8 +15,9 @@ struct StoredFragment {
   FragmentHeader header;
 };
 
-// The fragments of the untrimmed data records of volumes, by member and then in the order of their blocks.
-inline std::vector<StoredFragment> list_data_fragments(TestSet& set) {
+// The fragments of the untrimmed data records of volumes, or of the catalog, by member and then in the order of their
+// blocks.
+inline std::vector<StoredFragment> list_data_fragments(TestSet& set, bool is_catalog = false) {
   std::vector<StoredFragment> fragments;
   for (uint32_t member = 0; member < set.get_cluster().get_member_count(); ++member) {
     const Superblock superblock = *read_superblock(set.get_disk(member));
@@ -29,7 +30,7 @@ inline std::vector<StoredFragment> list_data_fragments(TestSet& set) {
           block ? decode_fragment_header(hash, block, superblock.disk_uuid, offset, layout) : std::nullopt;
       if (!header) continue;
       const RecordHeader& record = header->records.front();
-      if (record.journal != 0 && record.journal % 2 == 0 &&
+      if ((record.journal == 0) == is_catalog && record.journal % 2 == 0 &&
           record.sequence >= superblock.checkpoint.journals[record.journal].tail) {
         fragments.push_back({member, offset / kBlockSize, *std::move(header)});
       }

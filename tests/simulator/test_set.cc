@@ -185,6 +185,21 @@ void TestSet::restart_controller() {
   wait_until(is_serving);
 }
 
+void TestSet::restart_and_accept_checksum_loss() {
+  crash_controller();
+  start_controller();
+  accept_checksum_loss_until_serving();
+}
+
+void TestSet::accept_checksum_loss_until_serving() {
+  wait_until([this](const SetStatus& status) {
+    // The wait may have ended since the status was reported.
+    if (status.reason.find("checksum") != std::string::npos && status.state == SetState::kUnavailable)
+      std::ignore = call(get_controller().accept_journal_loss());
+    return is_serving(status);
+  });
+}
+
 Node& TestSet::depose_controller() {
   Node& old_node = get_node();
   for (uint32_t index = 0; index < get_cluster().get_member_count(); ++index) {

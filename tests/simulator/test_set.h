@@ -79,6 +79,9 @@ class TestSet {
   void select_node(Node& node) { node_ = &node; }
   // Crashes the controller if it runs, and waits until a new one serves.
   void restart_controller();
+  // The same, with an operator who gives the checksums up if the takeover waits for them.
+  void restart_and_accept_checksum_loss();
+  void accept_checksum_loss_until_serving();
   // Cuts the selected controller off from every member, and waits until a new one is healthy. Returns the old one.
   Node& depose_controller();
   // Powers the member's disk off and waits until it is absent.

@@ -133,12 +133,13 @@ void Catalog::add_entry(VolumeEntry volume) {
 
 Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
   if (const auto found = volume_ids_.find(name); found != volume_ids_.end()) return &entries_.at(found->second);
-  uint32_t volume_id = 0;
-  if (name.starts_with(identity_prefix_) && absl::SimpleAtoi(name.substr(identity_prefix_.size()), &volume_id) &&
-      name == get_identity(volume_id)) {
-    const auto found = entries_.find(volume_id);
+  uint64_t number = 0;
+  if (name.starts_with(identity_prefix_) && absl::SimpleAtoi(name.substr(identity_prefix_.size()), &number)) {
+    const auto found = entries_.find(static_cast<uint32_t>(number));
     // A volume loses its name when its deletion starts.
-    if (found != entries_.end() && volume_ids_.contains(found->second.volume.name)) return &found->second;
+    if (found != entries_.end() && name == get_identity(found->second.volume) &&
+        volume_ids_.contains(found->second.volume.name))
+      return &found->second;
   }
   if (totals_.is_damaged)
     return make_error(ErrorCode::kDataLoss, "volume {} is not in the intact part of the damaged catalog",
@@ -158,7 +159,7 @@ void Catalog::update_totals() {
 Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, std::shared_ptr<void> owner) {
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) return entry.status();
-  return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, get_identity((*entry)->volume.id),
+  return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, get_identity((*entry)->volume),
                                         (*entry)->state, (*entry)->open_count);
 }
 
@@ -172,7 +173,7 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .size_bytes = volume.size,
           .allocated_bytes = std::min(volume.size, entry.allocated_extent_count * layout_.get_extent_size()),
           .open_count = *entry.open_count,
-          .identity = get_identity(volume.id),
+          .identity = get_identity(volume),
           .attributes = volume.attributes,
           .former_name_holders = std::move(former_name_holders)};
 }
@@ -256,6 +257,7 @@ Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttri
                          quote_name(name), layout_.max_volume_count);
   }
   VolumeEntry volume{store_.get_last_volume_id() + 1, size, std::move(name), std::move(attributes)};
+  Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&volume.nonce), sizeof(volume.nonce)});
   co_return co_await change_volume(std::move(volume), count_extents(size), deadline);
 }
 
@@ -408,6 +410,11 @@ Task<Status> Catalog::delete_volume(std::string name) {
 Task<> Catalog::commit_deletion(Entry entry) {
   const uint32_t volume_id = entry.volume.id;
   co_await run_on(entry.state->get_executor(), entry.state->retire_volume());
+  // The journal still has what the volume has trimmed, and no extent would remind a later controller of that (J10).
+  if (entries_.at(volume_id).allocated_extent_count == 0) {
+    journal_space_.request_erasure();
+    if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
+  }
   retire_name(entry.volume);
   if (!co_await store_.erase_volume(volume_id)) co_return;
   std::vector<uint32_t> extents;

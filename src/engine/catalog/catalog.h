@@ -40,6 +40,8 @@ class Catalog {
   void set_system_extents(std::vector<ExtentRun> runs) { system_extents_ = std::move(runs); }
   // May be called again after a failure.
   Task<Status> load_catalog(TimePoint deadline);
+  // Returns false unless load_catalog() fails for lack of the operator's consent.
+  bool accept_unconfirmed_blocks() { return store_.accept_unconfirmed_blocks(); }
   const CatalogTotals& get_totals() const { return totals_; }
 
   // Turns zeroed extents that no volume has reserved into system extents: the fewest runs, as near to the end of the
@@ -81,7 +83,9 @@ class Catalog {
   using AttributeBatch = std::map<uint32_t, VolumeAttributes>;  // The new attributes, by volume id.
 
   void add_entry(VolumeEntry volume);
-  std::string get_identity(uint32_t volume_id) const { return identity_prefix_ + std::to_string(volume_id); }
+  std::string get_identity(const VolumeEntry& volume) const {
+    return identity_prefix_ + std::to_string(uint64_t{volume.nonce} << 32 | volume.id);
+  }
   VolumeInfo describe_entry(const Entry& entry) const;
   Result<Entry*> find_entry(const std::string& name);
   uint64_t count_extents(uint64_t size) const { return divide_rounding_up(size, layout_.get_extent_size()); }
@@ -110,18 +114,23 @@ class Catalog {
   void load_volumes();
   // Finds the free extents, and starts to free those of deleted volumes. The catalog is not damaged.
   void load_unowned_extents();
+  Task<> store_unknown_owners(std::vector<uint32_t> extents);
   bool is_system_extent(uint32_t extent) const;
   Task<> commit_restoration();
   // Runs `rewrite`, a store that changes no volume, so that drain() waits for it.
   Task<bool> rewrite_rows(Task<bool> rewrite);
   Task<> store_outdated_rows();
+  Task<> rewrite_undecodable_rows();
   Task<> repair_bad_blocks();
   Task<bool> repair_extent(uint32_t extent);
   Task<bool> wait_until_trimmed(TimePoint deadline);
+  // Waits until no recovery needs the catalog's records that are committed now. Returns false if the scope stops.
+  Task<bool> wait_for_catalog_destage();
   // ExtentDrainer::drain_extents() in the lane of `volume`, or in every volume lane if that is null.
   Task<std::vector<uint32_t>> drain_extents(const std::vector<uint32_t>& extents, const VolumeState* volume);
   Task<> free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume);
-  Task<bool> start_zeroing(std::vector<uint32_t> extents);
+  bool is_deleted(const VolumeState& volume) const;
+  Task<bool> start_zeroing(std::vector<uint32_t> extents, bool erases_journal);
   Task<> zero_extents();
   Task<bool> commit_free_extents(std::vector<uint32_t> extents);
 

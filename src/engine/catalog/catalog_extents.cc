@@ -26,6 +26,7 @@ void append_zero_ranges(std::vector<RowRange>& ranges, RowRange rows) {
 
 Task<Status> Catalog::load_catalog(TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await store_.load_blocks(deadline));
+  store_.report_wrong_blocks();
   for (const ExtentRun run : system_extents_) reserved_extent_count_ += run.count;
   totals_.is_damaged = !store_.get_damage().empty();
   services_.is_map_complete = !totals_.is_damaged;
@@ -38,6 +39,7 @@ Task<Status> Catalog::load_catalog(TimePoint deadline) {
     load_unowned_extents();
     context_.scope.get_tasks().spawn(store_outdated_rows());
   }
+  context_.scope.get_tasks().spawn(rewrite_undecodable_rows());
   context_.scope.get_tasks().spawn(repair_bad_blocks());
   update_totals();
   co_return Status{};
@@ -70,11 +72,12 @@ bool Catalog::is_system_extent(uint32_t extent) const {
 }
 
 void Catalog::load_unowned_extents() {
+  const bool has_lost_record = journal_space_.get_region_state().has_lost_catalog_record;
   std::vector<uint32_t> freeing_extents;
   for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
     const ExtentOwner owner = store_.get_extent_owner(extent);
     if (is_system_extent(extent) || entries_.contains(owner.volume_id)) continue;
-    if (owner.volume_id == ExtentOwner::kFree) {
+    if (owner.volume_id == ExtentOwner::kFree && !has_lost_record) {
       array_.set_extent_state(extent, ExtentState::kFree);
       free_extents_.insert(free_extents_.end(), extent);
     } else {
@@ -82,7 +85,16 @@ void Catalog::load_unowned_extents() {
       freeing_extents.push_back(extent);
     }
   }
+  if (has_lost_record) context_.scope.get_tasks().spawn(store_unknown_owners(freeing_extents));
   if (!freeing_extents.empty()) context_.scope.get_tasks().spawn(free_extents(std::move(freeing_extents), nullptr));
+}
+
+// Any free extent may have been allocated by the lost record. Afterwards the map itself says which are not zeroed yet.
+Task<> Catalog::store_unknown_owners(std::vector<uint32_t> extents) {
+  Task<bool> store = store_.store_extent_owners(std::move(extents), {ExtentOwner::kUnknown, 0});
+  if (!co_await rewrite_rows(std::move(store)) || !co_await wait_for_catalog_destage()) co_return;
+  journal_space_.set_catalog_record_lost(false);
+  array_.checkpointer.request_checkpoint(Urgency::kNextInterval);
 }
 
 Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t volume_extent) {
@@ -159,6 +171,11 @@ Task<bool> Catalog::wait_until_trimmed(TimePoint deadline) {
   co_return std::ranges::count(co_await run_all(std::move(waits)), false) == 0;
 }
 
+Task<bool> Catalog::wait_for_catalog_destage() {
+  if (!co_await catalog_lane_.wait_until_trimmed(kNoDeadline)) co_return false;
+  co_return (co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok();
+}
+
 Task<std::vector<uint32_t>> Catalog::drain_extents(const std::vector<uint32_t>& extents, const VolumeState* volume) {
   std::vector<Task<std::vector<uint32_t>>> drains;
   for (size_t index = 0; index < volume_lanes_.size(); ++index) {
@@ -186,17 +203,25 @@ Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<Volu
     // What remains waits for a member, and no allocation waits for it.
     blocked_extent_count_ += extents.size() - std::exchange(blocked_count, extents.size());
     changed_.notify_all();
-    if (context_.scope.is_stopped() || !co_await start_zeroing(std::move(drained_extents))) co_return;
+    // The journal is erased for a deleted volume, and not for each trim (J10).
+    const bool erases_journal = !volume || is_deleted(*volume);
+    if (context_.scope.is_stopped() || !co_await start_zeroing(std::move(drained_extents), erases_journal)) co_return;
     if (blocked_count != 0) co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval);
   }
   retired_volumes_.erase(reference);
 }
 
-Task<bool> Catalog::start_zeroing(std::vector<uint32_t> extents) {
+// A volume loses its name when its deletion starts.
+bool Catalog::is_deleted(const VolumeState& volume) const {
+  return std::ranges::none_of(volume_ids_,
+                              [&](const auto& name) { return entries_.at(name.second).state.get() == &volume; });
+}
+
+Task<bool> Catalog::start_zeroing(std::vector<uint32_t> extents, bool erases_journal) {
   if (extents.empty()) co_return true;
-  // The journal is erased for a deleted volume, and not for each trim (J10).
-  if (!trimmed_extents_.contains(extents.front())) journal_space_.request_erasure();
-  if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok()) co_return false;
+  if (erases_journal) journal_space_.request_erasure();
+  // If the record that took the extents from their volume were lost, that volume would have them again (V2).
+  if (!co_await wait_for_catalog_destage()) co_return false;
   for (const uint32_t extent : extents) array_.set_extent_state(extent, ExtentState::kFreeing);
   const bool is_zeroing = !unzeroed_extents_.empty();
   unzeroed_extents_.insert(extents.begin(), extents.end());

@@ -21,6 +21,8 @@ static_assert(kPackedOwnerSize * kExtentEntriesPerBlock <= kCatalogBodySize);
 constexpr size_t kMaxEntryCountSize = 2;
 // Holds VolumeEntry::trimmed_blocks on disk.
 constexpr char kTrimAttribute[] = "trim";
+// The same for VolumeEntry::nonce.
+constexpr char kNonceAttribute[] = "nonce";
 
 struct [[gnu::packed]] BlockHeader {
   std::array<char, 8> magic;
@@ -63,6 +65,7 @@ StoredEntry to_stored(const VolumeEntry& entry) {
   StoredEntry stored{entry.id, entry.size, entry.name, to_stored(entry.attributes)};
   if (const VolumeBlockRange blocks = entry.trimmed_blocks; blocks.get_count() != 0)
     stored.attributes.push_back({kTrimAttribute, fmt::format("{} {}", blocks.begin, blocks.end)});
+  if (entry.nonce != 0) stored.attributes.push_back({kNonceAttribute, std::to_string(entry.nonce)});
   return stored;
 }
 
@@ -73,6 +76,11 @@ bool extract_trimmed_blocks(VolumeEntry& entry) {
   VolumeBlockRange& blocks = entry.trimmed_blocks;
   return absl::SimpleAtoi(numbers.first, &blocks.begin) && absl::SimpleAtoi(numbers.second, &blocks.end) &&
          blocks.begin < blocks.end && blocks.end <= entry.size / kBlockSize;
+}
+
+bool extract_nonce(VolumeEntry& entry) {
+  const auto attribute = entry.attributes.extract(kNonceAttribute);
+  return attribute.empty() || absl::SimpleAtoi(attribute.mapped(), &entry.nonce);
 }
 
 std::vector<uint8_t> encode_body(const CatalogHeader& header) {
@@ -123,7 +131,7 @@ std::optional<CatalogBlock> decode_volume_table(Bytes body, bool has_block_heade
     entries.push_back({entry.id, entry.size, std::move(entry.name), {}});
     for (StoredAttribute& attribute : entry.attributes)
       entries.back().attributes[std::move(attribute.key)] = std::move(attribute.value);
-    if (!extract_trimmed_blocks(entries.back())) return std::nullopt;
+    if (!extract_trimmed_blocks(entries.back()) || !extract_nonce(entries.back())) return std::nullopt;
   }
   return entries;
 }

@@ -34,6 +34,8 @@ struct VolumeEntry {
   std::string name;
   VolumeAttributes attributes;
   VolumeBlockRange trimmed_blocks{};  // Of a trim in progress. They read as zeros whatever their extents hold (V8).
+  // Random, and a part of the identity, because an older copy of the set gives `id` out again. 0 before format 4.
+  uint32_t nonce = 0;
 };
 
 // An extent whose volume does not exist is being freed (V2).

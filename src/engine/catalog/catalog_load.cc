@@ -6,6 +6,7 @@
 #include <set>
 
 #include "engine/catalog/catalog_arbiter.h"
+#include "engine/catalog/catalog_entries.h"
 #include "engine/catalog/catalog_store.h"
 
 namespace ecvol {
@@ -19,7 +20,43 @@ constexpr uint32_t kLostHeaderIdGap = 1 << 24;
 }  // namespace
 
 Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await load_rows(/*reads_every_block=*/false, deadline));
+  if (doubt_.index) ECVOL_CO_RETURN_IF_ERROR(co_await load_rows(/*reads_every_block=*/true, deadline));
+  while (doubt_.has_unreachable_member && get_time() < deadline) {
+    co_await context_.scope.sleep_for(context_.timeouts.redundant_read_timeout);
+    ECVOL_CO_RETURN_IF_ERROR(co_await load_rows(/*reads_every_block=*/true, deadline));
+  }
+  is_waiting_for_consent_ = false;
+  if (doubt_.has_pending_member || (doubt_.has_unreachable_member && array_.sessions.has_excess_loss())) {
+    co_return context_.make_wait_error(
+        fmt::format("enough members to read block {} of the catalog", doubt_.index.value_or(0)));
+  }
+  if (doubt_.unconfirmed_index) {
+    is_waiting_for_consent_ = true;
+    co_return make_error(ErrorCode::kUnavailable,
+                         "block {} has lost its checksum, and only one member confirms it; bring a missing disk back, "
+                         "or use the block although it may be outdated with 'ecvol recover --accept-data-loss'",
+                         *doubt_.unconfirmed_index);
+  }
+  if (header_.is_being_restored) {
+    record_damage("its restoration was interrupted");
+    has_lost_volumes_ = true;
+  }
+  check_volume_table();
+  check_extent_map();
+  co_return Status{};
+}
+
+bool CatalogStore::accept_unconfirmed_blocks() {
+  are_unconfirmed_blocks_accepted_ |= is_waiting_for_consent_;
+  return is_waiting_for_consent_;
+}
+
+Task<Status> CatalogStore::load_rows(bool reads_every_block, TimePoint deadline) {
   damage_.clear();
+  doubt_ = {};
+  wrong_blocks_.clear();
+  written_rows_.clear();
   header_ = {};
   is_header_lost_ = false;
   has_lost_volumes_ = false;
@@ -42,78 +79,90 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
     std::vector<uint64_t> numbers(2 * count);
     std::iota(numbers.begin(), numbers.begin() + count, first_row);
     std::iota(numbers.begin() + count, numbers.end(), first_row + get_second_copy_row());
-    const std::vector<CatalogRow> rows =
-        co_await read_catalog_rows(array_, lane_.get_channels(), std::move(numbers), deadline);
+    const Result<std::vector<CatalogRow>> rows =
+        co_await read_catalog_rows(array_, lane_.get_channels(), std::move(numbers), reads_every_block,
+                                   std::max(deadline, get_time() + context_.options.absence_timeout));
+    if (!rows.ok()) co_return rows.status();
     for (uint64_t index = 0; index < count; ++index) {
       if (context_.scope.is_stopped()) co_return context_.make_wait_error("the catalog");
-      ECVOL_CO_RETURN_IF_ERROR(load_row(rows[index], rows[count + index], cached_blocks));
+      load_row((*rows)[index], (*rows)[count + index], cached_blocks);
       // The lease is renewed on this executor.
-      if (index % 16 == 15) co_await yield_execution();
+      co_await yield_execution();
     }
-    deadline = std::max(deadline, get_time() + context_.options.absence_timeout);
   }
-  if (header_.is_being_restored) {
-    record_damage("its restoration was interrupted");
-    has_lost_volumes_ = true;
-  }
-  check_volume_table();
-  check_extent_map();
   co_return Status{};
 }
 
-Status CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
-                              const std::map<uint64_t, Block>& cached_blocks) {
-  const std::array copies = {RowDecodings(context_, first), RowDecodings(context_, second)};
+void CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
+                            const std::map<uint64_t, Block>& cached_blocks) {
+  BitMask cached_positions;
+  for (const uint32_t position : layout_.get_data_positions()) {
+    if (cached_blocks.contains(layout_.get_address({first.row, position}))) cached_positions.insert(position);
+  }
+  const ConfirmedBlocks confirmed(context_, first, second, cached_positions);
+  std::vector<RowDecodings> copies;
   std::vector<Block> data;
-  bool is_changing = false;
   for (const uint32_t position : layout_.get_data_positions()) {
     const uint64_t index = layout_.get_address({first.row, position});
-    Block& block = data.emplace_back();
     if (index >= layout_.get_catalog_block_count()) {
-      block = Block::get_zero_block();
+      data.push_back(Block::get_zero_block());
       continue;
     }
-    if (const auto cached = cached_blocks.find(index); cached != cached_blocks.end()) {
-      block = cached->second;
-      is_changing = true;
+    CatalogChoice choice{.is_confirmed = true};
+    if (cached_positions.contains(position)) {
+      choice.block = cached_blocks.at(index);
     } else if (first.published.contains(position) || second.published.contains(position)) {
-      block = (first.published.contains(position) ? first : second).blocks[position];
+      choice.block = (first.published.contains(position) ? first : second).blocks[position];
+    } else if (confirmed.has_entry(position)) {
+      choice.block = confirmed.get_block(index, position);
     } else {
-      block = choose_catalog_block(index, position, copies[0], copies[1], header_.have_all_blocks_headers);
+      while (copies.size() < 2) copies.emplace_back(context_, copies.empty() ? first : second);
+      choice = choose_catalog_block(index, position, copies[0], copies[1], header_.have_all_blocks_headers,
+                                    layout_.parity_count);
     }
-    // A member that returns, or the catch-up of one, may decide the content.
-    const auto is_waiting = [&](const CatalogRow& row) {
-      return row.present.get_count() < layout_.data_count && !row.lost.contains(position) &&
-             !row.unreachable.is_empty();
-    };
-    if (!block && (is_waiting(first) || is_waiting(second)))
-      return context_.make_wait_error(fmt::format("enough members to read block {} of the catalog", index));
-    if (!block || !decode_block(index, block)) {
-      block = {};
+    if (!choice.block || !choice.is_confirmed) {
+      doubt_.index = index;
+      doubt_.has_unreachable_member |= !(first.unreachable | second.unreachable).is_empty();
+      doubt_.has_pending_member |= !(first.pending | second.pending).is_empty();
+    }
+    // A degraded set of format version 1 has no further evidence.
+    if (choice.block && !choice.is_confirmed && first.checksums.check != RowCheck::kNone) {
+      if (!are_unconfirmed_blocks_accepted_) doubt_.unconfirmed_index = index;
+      outdated_rows_.insert(first.row);
+    }
+    if (choice.block && decode_block(index, choice.block)) {
+      data.push_back(std::move(choice.block));
+    } else {
       record_lost_block(index);
       outdated_rows_.insert(first.row);
     }
   }
-  if (!std::ranges::all_of(data, [](const Block& block) { return static_cast<bool>(block); })) return {};
-  for (const RowDecodings& copy : copies) {
-    if (is_changing) {
-      // The stored row is older than `data`, so only its own parity can show that one of its blocks is wrong.
-      if (!copy.is_consistent()) outdated_rows_.insert(first.row);
-      continue;
-    }
-    const CatalogRow& row = copy.get_row();
-    const BitMask wrong_positions = copy.find_wrong_positions(data);
-    if (!wrong_positions.is_empty()) outdated_rows_.insert(first.row);
-    // The parity of a row with a lost block was computed from arbitrary bytes.
-    for (const uint32_t position : row.lost.is_empty() ? wrong_positions - row.published : BitMask{}) {
-      const uint32_t member = layout_.get_member(row.row, position);
-      ++array_.sessions.get_statistics(member).checksum_error_count;
-      context_.emit_event(EventSeverity::kWarning, "catalog_block_repaired",
-                          "member {} has a wrong block of the catalog at offset {}, which is being rewritten", member,
-                          layout_.get_row_offset(row.row));
-    }
+  if (data.size() != layout_.data_count) return;
+  for (const CatalogRow* row : {&first, &second}) compare_row(*row, data, !cached_positions.is_empty());
+}
+
+// Has `row` rewritten if it does not hold `data`.
+void CatalogStore::compare_row(const CatalogRow& row, const std::vector<Block>& data, bool is_changing) {
+  if (is_changing) {
+    // The stored row is older than `data`, so only its own parity can show that one of its blocks is wrong.
+    if (!is_row_consistent(context_, row)) outdated_rows_.insert(row.row % get_second_copy_row());
+    return;
   }
-  return {};
+  const BitMask wrong_positions = find_wrong_positions(context_, row, data);
+  if (!wrong_positions.is_empty()) outdated_rows_.insert(row.row % get_second_copy_row());
+  // The parity of a row with a lost block was computed from arbitrary bytes.
+  for (const uint32_t position : row.lost.is_empty() ? wrong_positions - row.published : BitMask{})
+    wrong_blocks_.push_back({row.row, position});
+}
+
+void CatalogStore::report_wrong_blocks() {
+  for (const auto [row, position] : std::exchange(wrong_blocks_, {})) {
+    const uint32_t member = layout_.get_member(row, position);
+    ++array_.sessions.get_statistics(member).checksum_error_count;
+    context_.emit_event(EventSeverity::kWarning, "catalog_block_repaired",
+                        "member {} has a wrong block of the catalog at offset {}, which is being rewritten", member,
+                        layout_.get_row_offset(row));
+  }
 }
 
 // The header comes first.
@@ -121,6 +170,7 @@ bool CatalogStore::decode_block(uint64_t index, const Block& block) {
   const std::optional<uint64_t> generation = verify_block_header(index, block);
   generation_ = std::max(generation_, generation.value_or(0));
   if (!generation && has_same_content(block, Block::get_zero_block())) return true;
+  written_rows_.insert(layout_.locate_block(index).row);
   if (!generation && header_.have_all_blocks_headers) return false;
   if (!generation) outdated_rows_.insert(layout_.locate_block(index).row);
   std::optional<CatalogBlock> content = decode_catalog_block(index, block, layout_);

@@ -1,4 +1,4 @@
-// Recovers from a catalog that was unreadable at the takeover because of transient media errors (V9).
+// Recovers from a catalog that was unreadable at the takeover because of media errors or absent members (V9).
 #pragma once
 
 #include <functional>
@@ -7,7 +7,7 @@
 
 namespace ecvol {
 
-// While `is_damaged`, loads the catalog again whenever some of its blocks have been repaired. If it is intact then, the
+// While `is_damaged`, loads the catalog again whenever a member may supply more of it. If it is intact then, the
 // term ends, and the next one serves every volume. `lane` is the catalog's, and the task runs on its executor.
 Task<> end_term_if_catalog_recovers(Array& array, Lane& lane, std::function<bool()> is_damaged);
 

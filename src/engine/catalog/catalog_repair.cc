@@ -41,6 +41,16 @@ Task<> Catalog::store_outdated_rows() {
   co_await rewrite_rows(store_.store_outdated_rows());
 }
 
+// Such a row may be only in this controller's memory. Its records keep it until the members can store it (V10).
+Task<> Catalog::rewrite_undecodable_rows() {
+  while (co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval)) {
+    if (totals_.is_damaged) continue;
+    for (const uint64_t row : store_.list_undecodable_rows()) {
+      if (services_.is_closed || !array_.sessions.has_quorum() || !co_await rewrite_rows(store_.store_row(row))) break;
+    }
+  }
+}
+
 Task<> Catalog::repair_bad_blocks() {
   Duration pass_duration{};
   // With many bad blocks a pass is long, and it then takes a twentieth of the time.
@@ -86,7 +96,7 @@ Task<bool> Catalog::repair_extent(uint32_t extent) {
                            layout_.get_address(location) % layout_.get_extent_block_count();
     if (block * kBlockSize < volume.size) continue;
     // The lookup fails once the volume's deletion has started. A deletion that starts later waits for the write.
-    const Result<Entry*> current = find_entry(get_identity(volume.id));
+    const Result<Entry*> current = find_entry(get_identity(volume));
     if (!current.ok()) break;
     const std::shared_ptr<VolumeState> state = (*current)->state;
     if (!(co_await run_on(state->get_executor(), state->zero_padding_block(block))).ok()) break;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/array/row_reader.h"
+
 namespace ecvol {
 namespace {
 
@@ -11,10 +13,11 @@ constexpr Duration kMemberPollInterval = 10ms;
 // Shared with the disk requests, which outlive the read if a member is late.
 class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
  public:
-  CatalogRowReader(Array& array, Channels& channels, const std::vector<uint64_t>& rows)
+  CatalogRowReader(Array& array, Channels& channels, const std::vector<uint64_t>& rows, bool reads_every_block)
       : array_(array),
         layout_(array.context.layout),
         channels_(channels),
+        reads_every_block_(reads_every_block),
         rows_(rows.size()),
         failed_positions_(rows.size()) {
     for (size_t index = 0; index < rows.size(); ++index) rows_[index].row = rows[index];
@@ -24,14 +27,22 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
     TimePoint redundant_read_deadline = kNoDeadline;
     while (true) {
       const uint64_t ticket = answered_.get_ticket();
-      const bool is_decodable = refresh_rows();
+      const bool is_decodable = refresh_rows() && !reads_every_block_;
       if (array_.context.scope.is_stopped() || get_time() >= std::min(deadline, redundant_read_deadline)) break;
       for (const uint32_t member : layout_.get_all_members()) submit_reads(member);
-      if (is_decodable && std::ranges::max(request_counts_) == 0) break;
+      if (std::ranges::max(request_counts_) == 0) break;
       redundant_read_deadline =
           is_decodable ? std::min(redundant_read_deadline, get_time() + array_.context.timeouts.redundant_read_timeout)
                        : kNoDeadline;
       co_await answered_.wait(ticket, std::min({deadline, redundant_read_deadline, get_time() + kMemberPollInterval}));
+    }
+    for (CatalogRow& row : rows_) {
+      for (const uint32_t position : row.unreachable) {
+        if (session_ids_[layout_.get_member(row.row, position)] != kNoSession) row.pending.insert(position);
+      }
+      const BitMask marked = array_.get_marked_positions(row.row, row.present - row.published, RowMark::kRepairable);
+      row.doubtful = marked - array_.get_marked_positions(row.row, marked, RowMark::kUnreadable);
+      row.present = row.present - row.doubtful;
     }
     co_return std::exchange(rows_, {});
   }
@@ -60,13 +71,13 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
     return is_decodable;
   }
 
-  // Whether an undecodable row needs a block whose media error may have ended since an earlier term marked it (V9).
+  // Whether to read a marked block, whose media error may have ended (V9).
   bool should_retry_block(size_t row_index, uint32_t member) const {
     const CatalogRow& row = rows_[row_index];
     const Validity& validity = array_.validity;
-    return (row.present | row.unreachable).get_count() < layout_.data_count &&
+    return reads_every_block_ &&
            !(row.present | failed_positions_[row_index]).contains(layout_.get_position(row.row, member)) &&
-           validity.has_mark(member, RowMark::kUnreadable, row.row) &&
+           validity.has_mark(member, RowMark::kRepairable, row.row) && row.row < validity.get_cursor(member) &&
            !validity.has_mark(member, RowMark::kDirty, row.row);
   }
 
@@ -117,6 +128,7 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
   Array& array_;
   const Layout& layout_;
   Channels& channels_;
+  const bool reads_every_block_;
   std::vector<CatalogRow> rows_;           // Empty once the read has ended.
   std::vector<BitMask> failed_positions_;  // By row index. They have had a media error in this read.
   std::array<SessionId, kMaxMemberCount> session_ids_{};
@@ -127,10 +139,17 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
 
 }  // namespace
 
-Task<std::vector<CatalogRow>> read_catalog_rows(Array& array, Channels& channels, std::vector<uint64_t> rows,
-                                                TimePoint deadline) {
-  const auto reader = std::make_shared<CatalogRowReader>(array, channels, rows);
-  co_return co_await reader->read_rows(deadline);
+Task<Result<std::vector<CatalogRow>>> read_catalog_rows(Array& array, Channels& channels, std::vector<uint64_t> rows,
+                                                        bool reads_every_block, TimePoint deadline) {
+  const auto reader = std::make_shared<CatalogRowReader>(array, channels, rows, reads_every_block);
+  std::vector<CatalogRow> results = co_await reader->read_rows(deadline);
+  const std::vector<std::optional<RowChecksums>> checksums = co_await read_checksums(array, channels, rows);
+  for (size_t index = 0; index < results.size(); ++index) {
+    const std::optional<RowChecksums>& row_checksums = checksums[index];
+    if (!row_checksums) co_return array.context.make_wait_error("enough members to read the checksums of the catalog");
+    results[index].checksums = *row_checksums;
+  }
+  co_return results;
 }
 
 }  // namespace ecvol

@@ -105,11 +105,33 @@ Task<bool> CatalogStore::store_row(uint64_t row) {
   return store_blocks(std::move(indexes));
 }
 
+std::vector<uint64_t> CatalogStore::list_undecodable_rows() const {
+  const BitMask connected = array_.sessions.get_connected_members() & layout_.get_all_members();
+  const auto is_decodable = [&](uint64_t row) {
+    BitMask positions = layout_.get_positions(row, connected - array_.validity.get_invalid_members(row));
+    if (positions.get_count() >= layout_.data_count) return true;
+    for (const auto& [position, block] : array_.overlay.get_blocks(row)) {
+      if (block) positions.insert(position);
+    }
+    BitMask cached;
+    for (const uint32_t position : layout_.get_data_positions()) {
+      if (lane_.find_cached_block(layout_.get_address({row, position})) != nullptr) cached.insert(position);
+    }
+    return std::max(positions.get_count(), cached.get_count()) >= layout_.data_count;
+  };
+  std::vector<uint64_t> rows;
+  for (const uint64_t row : written_rows_) {
+    if (!is_decodable(row) || !is_decodable(row + get_second_copy_row())) rows.push_back(row);
+  }
+  return rows;
+}
+
 Task<bool> CatalogStore::store_blocks(std::vector<uint64_t> indexes) {
   ECVOL_CHECK(damage_.empty());
   std::vector<BlockWrite> writes;
   for (const uint64_t index : indexes) {
     const Block block = encode_block(index);
+    written_rows_.insert(layout_.locate_block(index).row);
     writes.push_back({index, block});
     writes.push_back({index + get_second_copy_address(), block});
   }

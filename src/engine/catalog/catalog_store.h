@@ -17,8 +17,13 @@ class CatalogStore {
   CatalogStore(Array& array, Lane& lane)
       : array_(array), context_(array.context), layout_(context_.layout), lane_(lane) {}
 
-  // Fails if too few members are reachable, and may then be called again.
+  // The checksum log is loaded. Absent members that may decide a block are awaited until `deadline`. Fails if too few
+  // members are reachable, or if a block has no entry and only one member confirms it, and may then be called again.
   Task<Status> load_blocks(TimePoint deadline);
+  // Lets the next loads believe such blocks. Returns false unless the last load has failed because of one.
+  bool accept_unconfirmed_blocks();
+  // Counts the wrong blocks that the load has found as errors of their members.
+  void report_wrong_blocks();
   // Empty unless a block is lost or blocks contradict each other. What is in doubt has then been left out of the table
   // and the map, and only restore_catalog() may store anything.
   const std::string& get_damage() const { return damage_; }
@@ -52,15 +57,28 @@ class CatalogStore {
   // Stores all blocks of `row`, which is in either copy. The destage of a full row reads nothing, so it also replaces a
   // wrong parity.
   Task<bool> store_row(uint64_t row);
+  // The rows of the first copy that hold a block other than zeros, and of which either copy has fewer than k blocks on
+  // the connected members and in the journal.
+  std::vector<uint64_t> list_undecodable_rows() const;
 
  private:
+  // The blocks that a load could not decide.
+  struct Doubt {
+    std::optional<uint64_t> index;              // Of one of them.
+    std::optional<uint64_t> unconfirmed_index;  // Of one whose use needs the operator's consent.
+    bool has_unreachable_member = false;        // It may decide one of them.
+    bool has_pending_member = false;            // The same for one that is connected, and has not answered.
+  };
+
   uint64_t get_second_copy_row() const { return layout_.get_catalog_extent_count() * layout_.get_extent_row_count(); }
   uint64_t get_second_copy_address() const { return get_second_copy_row() * layout_.data_count; }
   ExtentOwner& get_mutable_owner(uint32_t extent) {
     return extent_map_[extent / kExtentEntriesPerBlock][extent % kExtentEntriesPerBlock];
   }
 
-  Status load_row(const CatalogRow& first, const CatalogRow& second, const std::map<uint64_t, Block>& cached_blocks);
+  Task<Status> load_rows(bool reads_every_block, TimePoint deadline);
+  void load_row(const CatalogRow& first, const CatalogRow& second, const std::map<uint64_t, Block>& cached_blocks);
+  void compare_row(const CatalogRow& row, const std::vector<Block>& data, bool is_changing);
   [[nodiscard]] bool decode_block(uint64_t index, const Block& block);
   void record_damage(std::string description);
   void record_lost_block(uint64_t index);
@@ -82,10 +100,15 @@ class CatalogStore {
   Lane& lane_;
   WriteStream stream_;
   std::string damage_;
+  Doubt doubt_;
+  bool is_waiting_for_consent_ = false;
+  bool are_unconfirmed_blocks_accepted_ = false;
+  std::vector<BlockLocation> wrong_blocks_;
   bool is_header_lost_ = false;
   bool is_header_changed_ = false;
   bool has_lost_volumes_ = false;
   std::set<uint64_t> outdated_rows_;  // Of the first copy.
+  std::set<uint64_t> written_rows_;   // The same.
   uint64_t generation_ = 0;           // The highest of any block.
   CatalogHeader header_;
   std::vector<VolumeTableBlock> table_;

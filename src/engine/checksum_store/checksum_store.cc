@@ -1,12 +1,6 @@
 #include "engine/checksum_store/checksum_store.h"
 
-#include "engine/checksum_store/log_loader.h"
-
 namespace ecvol {
-namespace {
-// A full log of 1 GiB takes 26 CPUs about 0.7 s (journal/checksums.md).
-constexpr double kMaxLoadedBytesPerSecond = 1.5e9;
-}  // namespace
 
 ChecksumStore::ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record)
     : array_(array),
@@ -77,7 +71,8 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
   TaskGroup log_task;
   log_task.spawn(log_->run());
 
-  const bool is_complete = co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head);
+  const bool is_complete =
+      co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head, log_wait_);
   if (!context_.scope.is_stopped()) {
     array_.checksums.finish_load(is_complete);
     array_.checksums_loaded.notify_all();
@@ -104,11 +99,24 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
 }
 
 Task<bool> ChecksumStore::wait_until_loaded(TimePoint deadline) {
-  const uint64_t log_size = (record_.log_head - record_.log_tail) * context_.layout.data_count * kBlockSize;
-  const bool can_finish = static_cast<double>(log_size) <= kMaxLoadedBytesPerSecond * to_seconds(deadline - get_time());
-  co_return can_finish ? co_await context_.scope.wait_until(
-                             progressed_, [this] { return is_loaded_.load(); }, deadline)
-                       : is_loaded_.load();
+  return context_.scope.wait_until(progressed_, [this] { return is_loaded_.load(); }, deadline);
+}
+
+std::string ChecksumStore::describe_log_wait() const {
+  if (log_wait_.row_count == 0) return {};
+  return fmt::format(
+      "the row at offset {} of the checksum log has more than {} missing, unreadable or wrong blocks; bring a missing "
+      "disk back, or give all checksums up with 'ecvol recover --accept-data-loss'",
+      context_.layout.get_row_offset(log_wait_.row), context_.layout.parity_count);
+}
+
+bool ChecksumStore::accept_log_loss() {
+  if (log_wait_.row_count == 0) return false;
+  context_.emit_event(EventSeverity::kCritical, "data_loss_accepted",
+                      "the row at offset {} of the checksum log is given up",
+                      context_.layout.get_row_offset(log_wait_.row));
+  log_wait_.is_loss_accepted = true;
+  return true;
 }
 
 Task<bool> ChecksumStore::drain(TimePoint deadline) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "engine/checksum_store/log_loader.h"
 #include "engine/checksum_store/table_merger.h"
 
 namespace ecvol {
@@ -19,8 +20,12 @@ class ChecksumStore {
   void start(bool was_stopped_cleanly);
   // Gives a set of format version 1 a table in the zeroed `geometry.extents`, with every row uncovered.
   Task<Status> create_table(ChecksumGeometry geometry);
-  // Also true for a set without a table. False at once if the log is too long to be loaded by `deadline`.
+  // Also true for a set without a table.
   Task<bool> wait_until_loaded(TimePoint deadline);
+  // Empty unless the load waits for a row of the log that has more than p losses.
+  std::string describe_log_wait() const;
+  // Ends that wait, and has all checksums recomputed. Returns false if there is none.
+  bool accept_log_loss();
   // Ends all writes, so that no row is half written at a clean stop.
   Task<bool> drain(TimePoint deadline);
 
@@ -34,6 +39,7 @@ class ChecksumStore {
   const std::vector<Channels*> channels_;
   Executor& control_executor_;
   ChecksumRecord& record_;
+  LogWait log_wait_;
   std::optional<ChecksumLog> log_;
   std::optional<TableMerger> merger_;
   std::atomic<bool> is_loaded_ = true;

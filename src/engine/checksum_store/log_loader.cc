@@ -1,10 +1,13 @@
 #include "engine/checksum_store/log_loader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
 
 #include "engine/array/row_reader.h"
+#include "engine/checksum_store/session_ids.h"
 
 namespace ecvol {
 namespace {
@@ -21,11 +24,12 @@ using Chunk = std::vector<std::vector<LogRecord>>;
 
 class LogLoader {
  public:
-  LogLoader(Array& array, std::vector<Channels*> channels)
+  LogLoader(Array& array, std::vector<Channels*> channels, LogWait& wait)
       : array_(array),
         layout_(array.context.layout),
         geometry_(array.checksums.get_geometry()),
-        channels_(std::move(channels)) {}
+        channels_(std::move(channels)),
+        wait_(wait) {}
 
   Task<bool> load_rows(uint64_t tail, uint64_t head) {
     while (head > tail) {
@@ -50,30 +54,19 @@ class LogLoader {
   Task<bool> read_chunk(Channels& channels, uint64_t begin, uint64_t end, Chunk& chunk) {
     std::vector<RowRead> rows(end - begin);
     for (uint64_t sequence = begin; sequence < end; ++sequence) rows[sequence - begin] = make_read(sequence);
-    for (const RowRead& row : rows) remove_repairable_marks(row.row, RowMark::kRepairable);
+    for (const RowRead& row : rows) {
+      const BitMask valid_members =
+          array_.sessions.get_connected_members() - array_.validity.get_invalid_members(row.row);
+      if (valid_members.get_count() < layout_.data_count) remove_repairable_marks(row.row, RowMark::kRepairable);
+    }
     rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
     const uint64_t region_span = geometry_.get_region_span(layout_);
     for (uint64_t sequence = end; sequence-- > begin;) {
       RowRead& row = rows[sequence - begin];
-      bool has_term = false;
-      while (!row.is_successful || !record_term(sequence, row)) {
-        if (array_.context.scope.is_stopped()) co_return false;
-        remove_repairable_marks(row.row, RowMark::kUnreadable);
-        const std::vector<RowRead> again = co_await read_rows(
-            array_, channels, {make_read(sequence)},
-            {.deadline = array_.context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
-        row = again.front();
-        // A stale block that passes for any term spoils every decoding, until the other blocks have given the term.
-        if (row.is_damaged && !(row.present & layout_.get_data_positions()).is_empty() &&
-            !std::exchange(has_term, true)) {
-          record_term(sequence, row);
-          continue;
-        }
-        if (row.is_damaged && get_time() >= damage_deadline_) break;
-        if (!row.is_successful) co_await array_.context.scope.sleep_for(array_.context.options.reconnect_grace);
-      }
+      if (!row.is_successful || !record_term(sequence, row)) row = co_await repeat_read(channels, sequence);
+      if (array_.context.scope.is_stopped()) co_return false;
       // The other rows still give hints.
       if (!row.is_successful) {
         discard_row(row.row);
@@ -91,6 +84,57 @@ class LogLoader {
       }
     }
     co_return true;
+  }
+
+  // Returns an unsuccessful read if the row is given up or the scope stops.
+  Task<RowRead> repeat_read(Channels& channels, uint64_t sequence) {
+    Context& context = array_.context;
+    bool has_term = false;
+    bool is_waiting = false;
+    const absl::Cleanup end_wait = [&] { wait_.row_count -= is_waiting ? 1 : 0; };
+    RowRead row = make_read(sequence);
+    for (Duration delay = context.options.reconnect_grace; !context.scope.is_stopped();) {
+      remove_repairable_marks(row.row, RowMark::kUnreadable);
+      const std::vector<SessionId> session_ids = list_session_ids(array_);
+      const std::vector<RowRead> rows = co_await read_rows(
+          array_, channels, {make_read(sequence)},
+          {.deadline = context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
+      row = rows.front();
+      if (row.is_successful && record_term(sequence, row)) co_return row;
+      if (row.is_successful) continue;
+      // A stale block that passes for any term spoils every decoding, until the other blocks have given the term.
+      if (row.is_damaged && !(row.present & layout_.get_data_positions()).is_empty() &&
+          !std::exchange(has_term, true)) {
+        record_term(sequence, row);
+        continue;
+      }
+      if (row.is_damaged) {
+        // One discarded row uncovers every row of the array, so the others are not worth a wait.
+        if (wait_.is_loss_accepted || !is_complete_ || is_array_uncovered_) break;
+        if (!may_row_return(row.row) && session_ids == list_session_ids(array_)) break;
+        wait_.row = row.row;
+        if (!std::exchange(is_waiting, true)) ++wait_.row_count;
+      }
+      co_await context.scope.sleep_for(delay);
+      if (row.is_damaged) delay = std::min(2 * delay + 1ms, context.timeouts.min_repair_pass_interval);
+    }
+    co_return make_read(sequence);
+  }
+
+  // Whether a block of the row is unreadable, or is on an absent or a replaced disk.
+  bool may_row_return(uint64_t row) const {
+    const Validity& validity = array_.validity;
+    uint32_t missed_count = 0;
+    bool may_return = false;
+    for (const uint32_t member : layout_.get_all_members()) {
+      const bool is_dirty = validity.has_mark(member, RowMark::kDirty, row);
+      const bool is_replaced = row >= validity.get_cursor(member);
+      missed_count += is_dirty || is_replaced ? 1 : 0;
+      may_return |= !is_dirty && (is_replaced || array_.sessions.get_session_id(member) == kNoSession ||
+                                  validity.has_mark(member, RowMark::kUnreadable, row));
+    }
+    // More than p members lack a row only after the operator has accepted the loss of one (M3).
+    return may_return && missed_count <= layout_.parity_count;
   }
 
   // Gives each region without a write version that of its newer copy, whose entries then serve as hints (K7).
@@ -140,9 +184,7 @@ class LogLoader {
   // No window runs during the load, so the loader itself reads the blocks again without which a row is undecodable.
   // Their write versions reveal the wrong ones. Only the blocks that have `required_mark` become valid.
   void remove_repairable_marks(uint64_t row, RowMark required_mark) {
-    const BitMask invalid_members = array_.validity.get_invalid_members(row);
-    if ((array_.sessions.get_connected_members() - invalid_members).get_count() >= layout_.data_count) return;
-    for (const uint32_t member : invalid_members) {
+    for (const uint32_t member : array_.validity.get_invalid_members(row)) {
       if (array_.validity.has_mark(member, required_mark, row))
         array_.validity.remove_mark(member, RowMark::kRepairable, row);
     }
@@ -181,16 +223,17 @@ class LogLoader {
   const Layout& layout_;
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
-  // A discarded row uncovers every row of the array, so disconnected members and unreadable blocks get as long to
-  // return as the waiting requests can bear within their reply bound.
-  const TimePoint damage_deadline_ = get_time() + 2 * array_.context.options.io_timeout / 3;
+  LogWait& wait_;
+  const bool is_array_uncovered_ =
+      array_.checksums.get_coverage().uncovered_rows.get_count() == layout_.get_row_count();
   std::atomic<bool> is_complete_ = true;
 };
 
 }  // namespace
 
-Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head) {
-  LogLoader loader(array, std::move(channels));
+Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head,
+                             LogWait& wait) {
+  LogLoader loader(array, std::move(channels), wait);
   co_return co_await loader.load_rows(tail, head);
 }
 

@@ -7,8 +7,16 @@
 
 namespace ecvol {
 
-// Uses the executors of all `channels`, and waits for members while more than p are lost. Returns false if a row of the
-// log is damaged or the scope stops.
-Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head);
+// The load's wait for a row that an absent member or an unreadable block may still supply (K7). Thread-safe.
+struct LogWait {
+  std::atomic<uint32_t> row_count = 0;
+  std::atomic<uint64_t> row = 0;  // The last one that was awaited.
+  std::atomic<bool> is_loss_accepted = false;
+};
+
+// Uses the executors of all `channels`, and waits without a deadline for the rows that may return. Returns false if a
+// row of the log is discarded or the scope stops.
+Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head,
+                             LogWait& wait);
 
 }  // namespace ecvol

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/array/row_reader.h"
+#include "engine/checksum_store/session_ids.h"
 
 namespace ecvol {
 namespace {
@@ -14,13 +15,6 @@ constexpr uint64_t kMaxConcurrentMergeCount = 16;
 
 uint32_t get_next_copy(WriteVersion write_version) {
   return write_version.is_empty() ? 0 : 1 - write_version.get_copy();
-}
-
-std::vector<SessionId> list_session_ids(const Array& array) {
-  std::vector<SessionId> ids;
-  for (const uint32_t member : array.context.layout.get_all_members())
-    ids.push_back(array.sessions.get_session_id(member));
-  return ids;
 }
 }  // namespace
 

@@ -145,9 +145,8 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   });
   journal_maintenance_.start();
   tasks.spawn(pacer_.run());
+  ECVOL_CO_RETURN_IF_ERROR(co_await load_checksums());
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
-  // A long log loads while the set serves, and reads are verified by parity until then.
-  co_await checksum_store_.wait_until_loaded(get_time() + context_.timeouts.checksum_load_timeout);
   if (!array_.checksums.exists() && context_.options.added_checksum_table) tasks.spawn(add_checksum_table());
   is_serving_ = true;
   status_handler_();
@@ -190,6 +189,11 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
 }
 
 Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
+  // An extent is used only after a checkpoint has recorded the commit of its allocation (V1).
+  if (const std::vector<JournalState> stored = space_.get_states();
+      !stored.empty() && journals.front().state.complete_sequence < stored.front().complete_sequence) {
+    space_.set_catalog_record_lost(true);
+  }
   if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); })) {
     // One lane for each foreground thread gives the largest group commits.
     const size_t lane_count = std::min<size_t>(1 + foreground_channels_.size(), context_.layout.get_max_lane_count());
@@ -235,25 +239,32 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   co_return Status{};
 }
 
+// The catalog is verified by its checksums, so nothing is served before them (V4).
+Task<Status> ActiveSet::load_checksums() {
+  while (!co_await checksum_store_.wait_until_loaded(get_time() + context_.options.absence_timeout)) {
+    if (context_.scope.is_stopped()) co_return context_.make_wait_error("the checksum log");
+    set_recovery_problem(checksum_store_.describe_log_wait());
+  }
+  set_recovery_problem("");
+  co_return Status{};
+}
+
 Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
   // After a media error the catalog may need a slow member, which takes several round trips to connect and answer.
   Status status =
       co_await catalog_->load_catalog(get_time() + (has_slow_members ? 10 : 2) * context_.options.absence_timeout);
   // The walker waits for the first attempt, which tells it the free extents. It may be what makes the catalog readable.
-  context_.scope.get_tasks().spawn(start_walker());
+  context_.scope.get_tasks().spawn(scrub_estimate_.sample_progress(membership_.get_scrub_record()));
+  if (!context_.scope.is_stopped()) walker_.start();
   while (!status.ok() && !context_.scope.is_stopped()) {
     set_recovery_problem("the catalog is unreadable: " + get_message(status));
+    co_await context_.scope.sleep_for(context_.timeouts.redundant_read_timeout);
     status = co_await catalog_->load_catalog(context_.get_io_deadline());
   }
   context_.scope.get_tasks().spawn(end_term_if_catalog_recovers(
       array_, lanes_.front(), [this]() -> bool { return catalog_->get_totals().is_damaged; }));
   set_recovery_problem("");
   co_return status;
-}
-
-Task<> ActiveSet::start_walker() {
-  context_.scope.get_tasks().spawn(scrub_estimate_.sample_progress(membership_.get_scrub_record()));
-  if (co_await checksum_store_.wait_until_loaded(kNoDeadline)) walker_.start();
 }
 
 // A set of format version 1 gets its table as soon as it has the space.
@@ -289,6 +300,7 @@ void ActiveSet::set_recovery_problem(std::string problem) {
 }
 
 Task<Status> ActiveSet::accept_journal_loss() {
+  if (checksum_store_.accept_log_loss() || (catalog_ && catalog_->accept_unconfirmed_blocks())) co_return Status{};
   ECVOL_CO_RETURN_IF_ERROR(recovery_.accept_loss());
   sessions_.changed.notify_all();
   co_return Status{};

@@ -63,8 +63,8 @@ class ActiveSet {
   bool is_ready_to_scan(BitMask slow_members) const;
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask slow_members);
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
+  Task<Status> load_checksums();
   Task<Status> load_catalog(bool has_slow_members);
-  Task<> start_walker();
   Task<> add_checksum_table();
   Task<> abort_blocked_drain();
   void set_recovery_problem(std::string problem);

@@ -126,13 +126,23 @@ SetStatus ActiveSet::get_status() const {
     status.unerased_journal_bytes = space_.count_unerased_bytes();
     status.volume_count = catalog_->get_totals().volume_count;
   } else {
+    // A member that is still connecting may be only slow.
+    uint32_t lost_count = 0;
+    for (const MemberStatus& member : status.members) {
+      const Member& state = view->slots[member.index].member;
+      lost_count += checkpoint.slots[member.index].is_out_of_sync || state.is_in_state(ConnectionState::kUnreachable) ||
+                    state.is_in_state(ConnectionState::kFailed) || state.is_in_state(ConnectionState::kOffline);
+    }
     const std::lock_guard lock(problem_mutex_);
-    status.state = recovery_problem_.empty() ? SetState::kRecovering : SetState::kUnavailable;
-    status.reason = recovery_problem_.empty() ? "replaying the journal" : "recovery is waiting: " + recovery_problem_;
-    if (recovery_problem_.empty()) {
+    if (!recovery_problem_.empty()) {
+      status.state = SetState::kUnavailable;
+      status.reason = "recovery is waiting: " + recovery_problem_;
+      if (status.outage_cause == OutageCause::kNone) status.outage_cause = OutageCause::kRecoveryBlocked;
+    } else if (status.state != SetState::kUnavailable || lost_count <= layout.parity_count) {
+      status.state = SetState::kRecovering;
+      status.reason =
+          status.checksums.state == ChecksumState::kLoading ? "loading the checksum log" : "replaying the journal";
       status.outage_cause = OutageCause::kNone;
-    } else if (status.outage_cause == OutageCause::kNone) {
-      status.outage_cause = OutageCause::kRecoveryBlocked;
     }
   }
   return status;

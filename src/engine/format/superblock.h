@@ -111,10 +111,13 @@ struct JournalRegionState {
   std::vector<uint64_t> erased_disks;
   bool rotates_lanes =
       false;  // Selects the function from a volume to its lane. Only a start with empty journals sets it.
+  // The operator has given up a record of the catalog, so an extent that it calls free may hold data (V2).
+  bool has_lost_catalog_record = false;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.has_segment_table, self.erased_disks);
     if (archive.has_version(3)) archive(self.rotates_lanes);
+    if (archive.has_version(4)) archive(self.has_lost_catalog_record);
   }
 };
 

@@ -215,6 +215,11 @@ void JournalSpace::request_erasure() {
   changed.notify_all();
 }
 
+void JournalSpace::set_catalog_record_lost(bool is_lost) {
+  const std::lock_guard lock(states_mutex_);
+  region_state_.has_lost_catalog_record = is_lost;
+}
+
 std::optional<uint64_t> JournalSpace::get_pending_erasure(uint32_t member, const Uuid& disk_uuid) const {
   const std::lock_guard lock(states_mutex_);
   if (region_state_.erased_disks[member] == disk_uuid.low) return std::nullopt;

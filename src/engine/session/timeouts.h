@@ -38,7 +38,6 @@ struct Timeouts {
         recent_heartbeat_duration(options.lease_duration / 3),
         duplicate_probe_interval(4 * options.absence_timeout),
         first_checkpoint_timeout(2 * options.absence_timeout),
-        checksum_load_timeout(options.lease_duration / 4),
         redundant_read_timeout(options.absence_timeout / 8),
         drain_timeout(4 * options.io_timeout),
         stop_zeroing_timeout(options.io_timeout / 4),
@@ -92,7 +91,6 @@ struct Timeouts {
   Duration duplicate_probe_interval;
 
   Duration first_checkpoint_timeout;  // Then a recovery checks whether too few members are connected.
-  Duration checksum_load_timeout;     // Then the set serves while the checksum log loads.
   Duration redundant_read_timeout;    // For further members' blocks of a row that is already decodable.
   Duration drain_timeout;
   Duration stop_zeroing_timeout;  // Then a stop no longer waits for a large amount of zeroing.

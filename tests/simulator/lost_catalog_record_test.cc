@@ -1,0 +1,68 @@
+// A lost record of the catalog gives no volume another's data, and none its own zeroed extents (V1, V2).
+#include <gtest/gtest.h>
+
+#include "simulator/journal_region.h"
+
+namespace ecvol::simulator {
+namespace {
+
+class LostCatalogRecordTest : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.engine.destage_delay = 200ms;
+    return options;
+  }
+  // Restarts the controller with a flipped bit in every fragment of the catalog's untrimmed records.
+  void lose_catalog_records() {
+    set.crash_controller();
+    for (const StoredFragment& fragment : list_data_fragments(set, /*is_catalog=*/true))
+      set.get_disk(fragment.member).get_media().flip_bits(fragment.header_block + 1);
+    set.start_controller();
+    set.wait_until([](const SetStatus& status) { return status.is_active && status.state != SetState::kRecovering; });
+    if (!is_serving(set.get_status())) set.require_ok(set.call(set.get_controller().accept_journal_loss()));
+    set.wait_until(is_serving);
+  }
+
+  TestSet set{make_options()};
+  const uint64_t extent_size = set.get_status().extent_bytes;
+};
+
+class LostAllocationTest : public LostCatalogRecordTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(CrashDelayMilliseconds, LostAllocationTest, testing::Values(0, 1, 2, 5, 10, 20, 500));
+
+// The tenant fails the run at a wrong answer.
+TEST_P(LostAllocationTest, FirstWriteReachesNoOtherVolume) {
+  VolumeModel& first = set.get_tenant().add_volume("first", extent_size);
+  set.require_ok(set.call(set.get_controller().create_volume(first.name, first.size)));
+  VolumeModel& second = set.create_volume("second", extent_size);
+  set.wait_until_destaged();
+  ASSERT_EQ(set.write_blocks(first, 0, 2), Status());
+  lose_catalog_records();
+  set.run_for(std::chrono::milliseconds(GetParam()));
+  set.restart_controller();
+  ASSERT_EQ(set.write_blocks(second, 3), Status());
+  EXPECT_EQ(set.read_blocks(second, 0, 2), Status());
+  set.wait_until([](const SetStatus& status) { return status.freeing_bytes == 0; });
+  set.verify_set();
+  EXPECT_EQ(set.get_status().counters.at("freed_extents"), 0);
+}
+
+TEST_F(LostCatalogRecordTest, VolumeWhoseExtentsAreZeroedDoesNotReturn) {
+  VolumeModel& volume = set.get_tenant().add_volume("deleted", extent_size);
+  set.require_ok(set.call(set.get_controller().create_volume(volume.name, volume.size)));
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.get_node().open_volumes.clear();
+  bool is_zeroed = false;
+  set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+    is_zeroed |= operation.operation == DiskOperation::kWriteZeroes && set.is_in_volume_area(operation);
+  });
+  set.require_ok(set.call(set.get_controller().delete_volume(volume.name)));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_zeroed; }, 10s));
+  lose_catalog_records();
+  EXPECT_EQ(set.get_status().volume_count, 0);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
