@@ -41,7 +41,8 @@ class ChecksumReader:
     def read_versioned_block(self, table_row, position):
         block = self.read_block(self.rows[table_row], position)
         crc, term, serial = struct.unpack_from("<IIQ", block)
-        assert crc == compute_crc(struct.pack("<QQ", self.rows[table_row], position) + block[4:])
+        masks = [0] + [mask for first_term, mask in getattr(self.table, "header_masks", []) if first_term <= term]
+        assert crc ^ masks[-1] == compute_crc(struct.pack("<QQ", self.rows[table_row], position) + block[4:])
         return (term, serial), block[16:BLOCK_SIZE]
 
     def apply_record(self, kind, key, value):

@@ -53,9 +53,10 @@ void stop_and_store_crc_entries(TestSet& set) {
   std::vector<RowUpdate> log_rows;
   for (size_t offset = 0; offset < payload.size(); offset += layout.data_count * kBlockPayloadSize) {
     const uint64_t sequence = record.log_head + log_rows.size();
-    log_rows.push_back(
-        encode_table_row(context, record.geometry.get_array_row(layout, sequence % record.geometry.log_row_count),
-                         {static_cast<uint32_t>(context.term), sequence}, payload.subspan(offset), kBlockPayloadSize));
+    log_rows.push_back(encode_table_row(context,
+                                        record.geometry.get_array_row(layout, sequence % record.geometry.log_row_count),
+                                        {static_cast<uint32_t>(context.term), sequence}, record.header_masks,
+                                        payload.subspan(offset), kBlockPayloadSize));
   }
   for (const uint32_t member : layout.get_all_members())
     set.require_ok(scheduler.run_task(append_log_rows(set, member, log_rows)));

@@ -428,7 +428,9 @@ TEST_P(DiscardedTableRowTest, LaterTermDistrustsNoMember) {
       const uint64_t row = geometry.get_array_row(layout, geometry.get_copy_table_row(layout, region, copy) + 1);
       for (const uint32_t position : layout.get_data_positions()) {
         DiskMedia& media = set.get_disk(layout.get_member(row, position)).get_media();
-        last_rows[verify_write_version({row, position}, get_content(media.get_block(get_disk_block(row))))
+        last_rows[verify_write_version({row, position},
+                                       read_superblock(set.get_disk(0))->checkpoint.checksums.header_masks,
+                                       get_content(media.get_block(get_disk_block(row))))
                       .value_or(WriteVersion{})] = row;
       }
     }

@@ -39,9 +39,10 @@ Status write_table_rows(const Context& context, const ChecksumRecord& record, co
   const Layout& layout = context.layout;
   const ChecksumGeometry& geometry = record.geometry;
   const auto write_row = [&](uint64_t table_row, WriteVersion write_version, std::span<const LogRecord> records) {
-    const RowUpdate update = encode_table_row(context, geometry.get_array_row(layout, table_row), write_version,
-                                              {reinterpret_cast<const uint8_t*>(records.data()), records.size_bytes()},
-                                              kLogBlockRecordCount * kLogRecordSize);
+    const RowUpdate update =
+        encode_table_row(context, geometry.get_array_row(layout, table_row), write_version, record.header_masks,
+                         {reinterpret_cast<const uint8_t*>(records.data()), records.size_bytes()},
+                         kLogBlockRecordCount * kLogRecordSize);
     Status status;
     for (const auto& [position, block] : update.blocks) {
       const BackingFile& file = *files[layout.get_member(update.row, position)];
@@ -65,6 +66,7 @@ Result<Superblock> set_log_head(const BackingFile& file, double log_fraction) {
   Result<Superblock> superblock = decode_superblock_slots(slots.get_bytes());
   if (!superblock.ok()) return superblock;
   ChecksumRecord& record = superblock->checkpoint.checksums;
+  record.set_header_mask(kTerm, static_cast<uint32_t>(superblock->set_uuid.low));
   record.log_head = static_cast<uint64_t>(std::ceil(record.geometry.get_max_log_length() * log_fraction));
   do {
     const uint64_t region_count = record.geometry.get_region_count(superblock->layout);

@@ -392,7 +392,8 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
       const bool is_checked = row->verified.contains(id.location.position);
       const bool is_intact =
           row->is_successful && (is_checked ? read_write_version(block.data())
-                                            : verify_write_version(id.location, block.data())) == id.write_version;
+                                            : verify_write_version(id.location, array.checksums.get_header_masks(),
+                                                                   block.data())) == id.write_version;
       blocks[id.index] = {id.write_version, is_intact ? block : Block()};
     } else {
       is_complete = false;

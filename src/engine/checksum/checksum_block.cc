@@ -21,9 +21,10 @@ BlockHeader read_header(const uint8_t* block) {
   return header;
 }
 
-uint32_t compute_block_crc(BlockLocation location, const uint8_t* block) {
+uint32_t compute_block_crc(BlockLocation location, std::span<const HeaderMask> masks, const uint8_t* block) {
   const std::array<uint64_t, 2> prefix = {location.row, location.position};
-  return compute_crc32c(Bytes(block, kBlockSize).subspan(offsetof(BlockHeader, term)),
+  return find_header_mask(masks, read_header(block).term) ^
+         compute_crc32c(Bytes(block, kBlockSize).subspan(offsetof(BlockHeader, term)),
                         compute_crc32c({reinterpret_cast<const uint8_t*>(prefix.data()), sizeof(prefix)}));
 }
 
@@ -44,10 +45,11 @@ uint32_t compute_crc_entry(const uint8_t* block) {
   return compute_crc32c({block, kBlockSize}) ^ zero_crc;
 }
 
-void write_block_header(BlockLocation location, WriteVersion write_version, uint8_t* block) {
+void write_block_header(BlockLocation location, WriteVersion write_version, std::span<const HeaderMask> masks,
+                        uint8_t* block) {
   BlockHeader header{0, write_version.term, write_version.serial};
   std::memcpy(block, &header, sizeof(header));
-  header.crc = compute_block_crc(location, block);
+  header.crc = compute_block_crc(location, masks, block);
   std::memcpy(block, &header, sizeof(header));
 }
 
@@ -56,8 +58,9 @@ WriteVersion read_write_version(const uint8_t* block) {
   return {header.term, header.serial};
 }
 
-std::optional<WriteVersion> verify_write_version(BlockLocation location, const uint8_t* block) {
-  if (read_header(block).crc != compute_block_crc(location, block)) return std::nullopt;
+std::optional<WriteVersion> verify_write_version(BlockLocation location, std::span<const HeaderMask> masks,
+                                                 const uint8_t* block) {
+  if (read_header(block).crc != compute_block_crc(location, masks, block)) return std::nullopt;
   return read_write_version(block);
 }
 
@@ -70,7 +73,7 @@ bool RowChecksums::matches_entry(BlockLocation location, const uint8_t* block) c
 bool RowChecksums::verify_block(BlockLocation location, const uint8_t* block) const {
   if (check == RowCheck::kEntries) return matches_entry(location, block);
   ECVOL_CHECK(check == RowCheck::kWriteVersion);
-  const std::optional<WriteVersion> found = verify_write_version(location, block);
+  const std::optional<WriteVersion> found = verify_write_version(location, header_masks, block);
   return found && found->serial == write_version.serial &&
          (write_version.is_empty() || found->term == write_version.term);
 }

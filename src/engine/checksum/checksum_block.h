@@ -73,11 +73,13 @@ uint32_t compute_crc_entry(const uint8_t* block);
 // The entry of a block whose value is unknown, so that its check fails even without its lost mark (M8).
 inline constexpr uint32_t kLostEntry = UINT32_MAX;
 
-// Binds the payload of a block of the table or the log to its location and its write version.
-void write_block_header(BlockLocation location, WriteVersion write_version, uint8_t* block);
+// Binds the payload of a block of the table or the log to its set, its location and its write version.
+void write_block_header(BlockLocation location, WriteVersion write_version, std::span<const HeaderMask> masks,
+                        uint8_t* block);
 WriteVersion read_write_version(const uint8_t* block);
 // The same, or nothing if the block fails its CRC.
-std::optional<WriteVersion> verify_write_version(BlockLocation location, const uint8_t* block);
+std::optional<WriteVersion> verify_write_version(BlockLocation location, std::span<const HeaderMask> masks,
+                                                 const uint8_t* block);
 template <typename Element>
 std::span<const Element> get_block_payload(const Block& block) {
   return {reinterpret_cast<const Element*>(block.data() + kChecksumHeaderSize),
@@ -108,6 +110,7 @@ struct RowChecksums {
   RowCheck check = RowCheck::kNone;
   bool is_loading = false;     // For kParity: the entries will be known once the log is loaded.
   WriteVersion write_version;  // For kWriteVersion. An empty one accepts every term with its serial.
+  std::span<const HeaderMask> header_masks;  // For kWriteVersion.
   // `entries` may be CRCs, which a stale block can match. So a match does not overrule the row's other blocks.
   bool is_unconverted = false;
   std::array<uint32_t, kMaxMemberCount> entries;

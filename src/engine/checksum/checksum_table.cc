@@ -25,6 +25,7 @@ void add_bounded_range(std::vector<RowRange>& ranges, RowRange rows) {
 void ChecksumTable::create(const ChecksumRecord& record) {
   ECVOL_CHECK(!exists() && record.geometry.exists());
   geometry_ = record.geometry;
+  header_masks_ = record.header_masks;
   region_span_ = geometry_.get_region_span(layout_);
   region_block_count_ = geometry_.get_region_block_count(layout_);
   regions_ = std::vector<Region>(geometry_.get_region_count(layout_));
@@ -114,6 +115,7 @@ void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksu
   if (!write_version) return;
   checksums.check = RowCheck::kWriteVersion;
   checksums.write_version = *write_version;
+  checksums.header_masks = header_masks_;
 }
 
 std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
@@ -275,14 +277,14 @@ WriteVersion ChecksumTable::get_region_write_version(uint64_t region) const {
   return regions_[region].write_version;
 }
 
-std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(uint64_t region_index,
-                                                                                size_t max_count) {
+std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(uint64_t region_index, size_t max_count,
+                                                                                bool is_merge_required) {
   Region& region = regions_[region_index];
   const std::lock_guard lock(get_shard(region_index).mutex);
   ECVOL_CHECK(region.frozen_changes == nullptr);
   insert_loaded_entries(region);
   if (region.write_version.is_empty()) region.changes.forget_cleared_ranges();
-  if (!region.discarded_rows.empty() || region.changes.has_cleared_ranges() ||
+  if (is_merge_required || !region.discarded_rows.empty() || region.changes.has_cleared_ranges() ||
       region.changes.get_entries().size() > max_count) {
     region.frozen_changes = std::make_unique<RegionChanges>(std::exchange(region.changes, {}));
     return std::nullopt;
@@ -383,7 +385,7 @@ void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
 
 bool ChecksumTable::may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const {
   return exists() && was_damaged_earlier_ && uncovered_end_ != 0 && geometry_.find_table_row(layout_, location.row) &&
-         (is_all_zero({block, kBlockSize}) || verify_write_version(location, block));
+         (is_all_zero({block, kBlockSize}) || verify_write_version(location, header_masks_, block));
 }
 
 void ChecksumTable::discard_table_row(uint64_t row) {

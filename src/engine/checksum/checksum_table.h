@@ -39,6 +39,7 @@ class ChecksumTable {
   void create(const ChecksumRecord& record);
   bool exists() const { return exists_.load(); }
   const ChecksumGeometry& get_geometry() const { return geometry_; }
+  std::span<const HeaderMask> get_header_masks() const { return header_masks_; }
   uint64_t get_cached_bytes() const { return cached_block_count_.load() * kBlockSize; }
 
   // Fills `checksums` for `positions`, or returns the block that must first be added to `blocks`.
@@ -73,8 +74,9 @@ class ChecksumTable {
   // Merging, by one task.
   WriteVersion get_region_write_version(uint64_t region) const;
   // Returns the locations of the region's changes if there are at most `max_count` and they can be logged again.
-  // Otherwise it sets the changes aside for a merge.
-  std::optional<std::vector<BlockLocation>> list_or_freeze_changes(uint64_t region, size_t max_count);
+  // Otherwise, or with `is_merge_required`, it sets the changes aside for a merge.
+  std::optional<std::vector<BlockLocation>> list_or_freeze_changes(uint64_t region, size_t max_count,
+                                                                   bool is_merge_required = false);
   std::optional<uint32_t> find_unfrozen_entry(BlockLocation location) const;
   // `blocks` are all those of the region, and are not shared.
   void apply_frozen_changes(uint64_t region, std::span<const Block> blocks) const;
@@ -163,6 +165,7 @@ class ChecksumTable {
   const uint64_t cache_size_;
   PoolReserve* const cache_reserve_;
   ChecksumGeometry geometry_;
+  std::vector<HeaderMask> header_masks_;
   uint64_t region_span_ = 0;
   uint64_t region_block_count_ = 0;
   uint64_t shard_slot_count_ = 0;

@@ -48,7 +48,8 @@ uint64_t ChecksumLog::count_due_steps() const {
 
 bool ChecksumLog::may_have_begun_step() const {
   const uint64_t length = record_.predict_log_length(layout_, geometry_.get_step_interval(layout_));
-  return record_.was_damaged || length + geometry_.get_log_window() > geometry_.get_target_log_length();
+  return record_.was_damaged || record_.has_earlier_headers ||
+         length + geometry_.get_log_window() > geometry_.get_target_log_length();
 }
 
 ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
@@ -57,6 +58,7 @@ ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
   record.later_uncovered_rows = {coverage.later_uncovered_rows.begin(), coverage.later_uncovered_rows.end()};
   record.unconverted_row_count = array_.checksums.get_unconverted_rows().get_count();
   record.was_damaged = coverage.was_damaged;
+  record.has_earlier_headers = has_earlier_headers_;
   return record;
 }
 
@@ -116,7 +118,7 @@ Task<bool> ChecksumLog::try_start_write() {
   std::vector<RowUpdate> updates;
   for (size_t index = 0; index < records.size(); index += row_record_count_, ++head) {
     updates.push_back(encode_table_row(array_.context, geometry_.get_array_row(layout_, head % geometry_.log_row_count),
-                                       {static_cast<uint32_t>(array_.context.term), head},
+                                       {static_cast<uint32_t>(array_.context.term), head}, record_.header_masks,
                                        payload.subspan(index * kLogRecordSize), kLogBlockRecordCount * kLogRecordSize));
   }
   array_.context.counters.checksum_log_rows.add(updates.size());
@@ -176,6 +178,11 @@ Task<bool> ChecksumLog::commit_step(MergeStep step) {
   const uint64_t step_count = committed_step_count_;
   co_return co_await array_.context.scope.wait_until(array_.checksum_queue.changed,
                                                      [&] { return committed_step_count_ > step_count; });
+}
+
+void ChecksumLog::record_rewritten_headers() {
+  has_earlier_headers_ = false;
+  array_.checksum_queue.changed.notify_all();
 }
 
 void ChecksumLog::close() {

@@ -32,8 +32,11 @@ class ChecksumLog {
   Task<bool> commit_step(MergeStep step);
   // The steps that should have begun by now and have not.
   uint64_t count_due_steps() const;
-  // Only then may a step begin before it is due.
+  // Only with one of these two may a step begin before it is due.
   bool is_damage_committed() const { return is_damage_committed_; }
+  bool has_earlier_headers() const { return has_earlier_headers_; }
+  // A pass that began in this term has ended.
+  void record_rewritten_headers();
   // Whether a controller that crashed may have begun the next step.
   bool may_have_begun_step() const;
   // Lets run() return after the writes that are in flight.
@@ -73,6 +76,7 @@ class ChecksumLog {
   std::optional<MergeStep> step_;
   uint64_t committed_step_count_ = 0;
   bool is_damage_committed_ = record_.was_damaged;
+  bool has_earlier_headers_ = record_.has_earlier_headers;
   bool is_closed_ = false;
   bool has_started_last_write_ = false;
 };

@@ -2,18 +2,21 @@
 
 namespace ecvol {
 
-ChecksumStore::ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record)
+ChecksumStore::ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record,
+                             const Uuid& set_uuid)
     : array_(array),
       context_(array.context),
       channels_(std::move(channels)),
       control_executor_(Executor::get_current()),
-      record_(record) {
+      record_(record),
+      set_uuid_(set_uuid) {
   context_.scope.watch(progressed_);
 }
 
 void ChecksumStore::open_table() {
   if (!record_.geometry.exists()) return;
   is_loaded_ = false;
+  record_.set_header_mask(static_cast<uint32_t>(context_.term), static_cast<uint32_t>(set_uuid_.low));
   array_.checksums.create(record_);
   // Wrong blocks that an earlier term has marked are not read again, so they count here. Media errors do not.
   for (const uint32_t member : context_.layout.get_all_members()) {

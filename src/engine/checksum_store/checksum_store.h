@@ -12,9 +12,10 @@ namespace ecvol {
 class ChecksumStore {
  public:
   // Every checkpoint carries `record`, which belongs to the control thread.
-  ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record);
+  ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record, const Uuid& set_uuid);
 
-  // Opens the set's table, if it has one. This precedes the replay of the journals.
+  // Opens the set's table, if it has one, before the replay of the journals. A checkpoint is committed between this and
+  // start(), unless the table is new.
   void open_table();
   // Loads the log in the background. The previous controller's lease has ended.
   void start(bool was_stopped_cleanly);
@@ -39,6 +40,7 @@ class ChecksumStore {
   const std::vector<Channels*> channels_;
   Executor& control_executor_;
   ChecksumRecord& record_;
+  const Uuid set_uuid_;
   LogWait log_wait_;
   std::optional<ChecksumLog> log_;
   std::optional<TableMerger> merger_;

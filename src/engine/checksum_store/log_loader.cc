@@ -175,9 +175,10 @@ class LogLoader {
   WriteVersion find_newest_write_version(const RowRead& row) const {
     WriteVersion write_version;
     for (const uint32_t position : row.present & layout_.get_data_positions())
-      write_version =
-          std::max(write_version,
-                   verify_write_version({row.row, position}, row.blocks[position].data()).value_or(WriteVersion{}));
+      write_version = std::max(
+          write_version,
+          verify_write_version({row.row, position}, array_.checksums.get_header_masks(), row.blocks[position].data())
+              .value_or(WriteVersion{}));
     return write_version;
   }
 

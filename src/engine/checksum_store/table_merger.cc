@@ -84,15 +84,22 @@ void TableMerger::close() {
 Task<> TableMerger::run() {
   Scope& scope = array_.context.scope;
   const auto has_work = [&] {
-    return is_closed_ || log_.count_due_steps() != 0 || (table_.has_pending_discards() && log_.is_damage_committed());
+    // The pass for the headers waits for every member, because a merge gives up the blocks that it cannot decode.
+    return is_closed_ || log_.count_due_steps() != 0 || (table_.has_pending_discards() && log_.is_damage_committed()) ||
+           (log_.has_earlier_headers() && array_.sessions.get_lost_members().is_empty());
   };
+  const uint64_t pass_step_count = geometry_.get_step_count(layout_) + geometry_.get_section_step_count(layout_) - 1;
   uint64_t next_region = log_.get_record().next_region;
   uint64_t discard_count = 0;
-  uint64_t remaining_step_count = 0;  // Until a pass has ended that began after those discards.
+  // Until a pass has ended that began after those discards, and after the last header mask.
+  uint64_t remaining_step_count = log_.has_earlier_headers() ? pass_step_count : 0;
   TaskGroup commit;
-  while (co_await scope.wait_until(array_.checksum_queue.changed, has_work) && !is_closed_) {
+  while (!scope.is_stopped() && !is_closed_) {
+    const TimePoint poll_time =
+        log_.has_earlier_headers() ? get_time() + array_.context.options.absence_timeout : kNoDeadline;
+    if (!co_await scope.wait_until(array_.checksum_queue.changed, has_work, poll_time) || is_closed_) continue;
     if (const uint64_t count = table_.get_discard_count(); std::exchange(discard_count, count) != count)
-      remaining_step_count = geometry_.get_step_count(layout_) + geometry_.get_section_step_count(layout_) - 1;
+      remaining_step_count = pass_step_count;
     auto step = std::make_unique<Step>(next_region, get_step_end(next_region));
     next_region = step->end_region % geometry_.get_region_count(layout_);
     const uint64_t visitor_count = std::clamp<uint64_t>(log_.count_due_steps(), 1, kMaxConcurrentMergeCount);
@@ -118,7 +125,9 @@ Task<> TableMerger::visit_regions(Step& step) {
   while (step.next_region < step.end_region && !array_.context.scope.is_stopped()) {
     const uint64_t region = step.next_region++;
     WriteVersion write_version = table_.get_region_write_version(region);
-    if (const auto locations = table_.list_or_freeze_changes(region, max_relogged_count)) {
+    const bool has_earlier_headers = log_.has_earlier_headers() && !write_version.is_empty() &&
+                                     write_version.term < table_.get_header_masks().back().first_term;
+    if (const auto locations = table_.list_or_freeze_changes(region, max_relogged_count, has_earlier_headers)) {
       std::ranges::copy(*locations, std::back_inserter(step.records.locations));
     } else {
       RegionMerge& merge = step.merges.emplace_back(array_, region);
@@ -142,23 +151,31 @@ Task<> TableMerger::commit_step(std::unique_ptr<Step> step, std::optional<uint64
     table_.finish_merge(step->merges.front().region, step->merges.front().write_version);
     co_await yield_execution();
   }
-  if (discard_count) table_.finish_discards(*discard_count);
+  if (!discard_count) co_return;
+  table_.finish_discards(*discard_count);
+  log_.record_rewritten_headers();
 }
 
 Task<bool> TableMerger::read_old_blocks(Channels& channels, std::vector<TableBlockId> ids, TableBlocks& blocks) {
   Context& context = array_.context;
   const Sessions& sessions = array_.sessions;
-  // The merge makes the loss of a block final, so members that are reconnecting get `absence_timeout` to return.
+  // The merge gives a block's entries up, so reconnecting members and marked blocks get `absence_timeout` to return.
+  const auto has_marked_block = [&](const TableBlockId& id) {
+    return !array_.get_marked_positions(id.location.row, layout_.get_all_members(), RowMark::kRepairable).is_empty();
+  };
   TimePoint damage_deadline = kNoDeadline;
   do {
     const std::vector<SessionId> session_ids = list_session_ids(array_);
+    // The read queues a damaged row for a window, which may remove its marks before the read returns (A10).
+    const bool had_marked_block = std::ranges::any_of(ids, has_marked_block);
     const RowReadOptions options{.deadline = context.get_io_deadline(), .waits_for_members = true};
     if (!co_await read_table_blocks(array_, channels, ids, options, blocks)) continue;
     std::erase_if(ids, [&](const TableBlockId& id) { return static_cast<bool>(blocks.at(id.index).block); });
     const bool has_reconnecting_member = list_session_ids(array_) != session_ids ||
                                          !sessions.out_of_sync_members.load().contains_all(sessions.get_lost_members());
     damage_deadline = std::min(damage_deadline, get_time() + context.options.absence_timeout);
-    if (ids.empty() || !has_reconnecting_member || get_time() >= damage_deadline) co_return true;
+    const bool may_return = has_reconnecting_member || had_marked_block || std::ranges::any_of(ids, has_marked_block);
+    if (ids.empty() || !may_return || get_time() >= damage_deadline) co_return true;
   } while (co_await context.scope.sleep_for(context.options.reconnect_grace));
   co_return false;
 }
@@ -196,7 +213,7 @@ Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
     // A disk may share this thread's CPU.
     co_await yield_execution();
     const auto row_blocks = std::span(new_blocks).subspan(updates.size() * layout_.data_count, layout_.data_count);
-    updates.push_back(complete_table_row(context, row, merge.write_version, row_blocks));
+    updates.push_back(complete_table_row(context, row, merge.write_version, table_.get_header_masks(), row_blocks));
   }
   if (context.scope.is_stopped()) co_return;
   mark_region_allocated(region);

@@ -8,7 +8,7 @@ constexpr Duration kFencePollInterval = 2ms;
 }  // namespace
 
 RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion write_version,
-                             std::span<Block> data_blocks) {
+                             std::span<const HeaderMask> masks, std::span<Block> data_blocks) {
   const Layout& layout = context.layout;
   ECVOL_CHECK(data_blocks.size() == layout.data_count);
   RowUpdate update{.row = row};
@@ -16,7 +16,7 @@ RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion 
   CodewordBuffers buffers;
   for (const uint32_t position : layout.get_all_members()) {
     const bool is_data = position < layout.data_count;
-    if (is_data) write_block_header({row, position}, write_version, data_blocks[position].data());
+    if (is_data) write_block_header({row, position}, write_version, masks, data_blocks[position].data());
     update.blocks.push_back({position, is_data ? std::move(data_blocks[position]) : Block::allocate()});
     buffers[position] = update.blocks.back().block.data();
   }
@@ -25,8 +25,8 @@ RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion 
   return update;
 }
 
-RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion write_version, Bytes payload,
-                           size_t block_payload_size) {
+RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion write_version,
+                           std::span<const HeaderMask> masks, Bytes payload, size_t block_payload_size) {
   ECVOL_CHECK(block_payload_size <= kBlockSize - kChecksumHeaderSize);
   std::vector<Block> blocks(context.layout.data_count);
   for (Block& block : blocks) {
@@ -35,7 +35,7 @@ RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion wr
     block = Block::allocate();
     std::fill(std::ranges::copy(part, block.data() + kChecksumHeaderSize).out, block.data() + kBlockSize, 0);
   }
-  return complete_table_row(context, row, write_version, blocks);
+  return complete_table_row(context, row, write_version, masks, blocks);
 }
 
 RowUpdate make_zero_row(const Layout& layout, uint64_t row) {

@@ -11,10 +11,10 @@ namespace ecvol {
 
 // Takes the k `data_blocks`, which are not shared, writes their headers, and adds the parity.
 RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion write_version,
-                             std::span<Block> data_blocks);
+                             std::span<const HeaderMask> masks, std::span<Block> data_blocks);
 // `payload` is divided among the row's data blocks, `block_payload_size` bytes for each, and padded with zeros.
-RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion write_version, Bytes payload,
-                           size_t block_payload_size);
+RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion write_version,
+                           std::span<const HeaderMask> masks, Bytes payload, size_t block_payload_size);
 RowUpdate make_zero_row(const Layout& layout, uint64_t row);
 
 // Belongs to one executor. Its rows are in the overlay until it is destroyed.

@@ -63,7 +63,7 @@ ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, E
       journal_maintenance_(context_, sessions_, space_, checkpointer_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
              assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
-      checksum_store_(array_, helper_channels_, membership_.get_checksum_record()),
+      checksum_store_(array_, helper_channels_, membership_.get_checksum_record(), set_uuid_),
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
           [this] { return read_pacer_inputs(); }, [this] { return count_requests(); }),

@@ -36,6 +36,17 @@ std::optional<uint64_t> ChecksumGeometry::find_table_row(const Layout& layout, u
   return std::nullopt;
 }
 
+uint32_t find_header_mask(std::span<const HeaderMask> masks, uint32_t term) {
+  const auto later = std::ranges::upper_bound(masks, term, {}, &HeaderMask::first_term);
+  return later == masks.begin() ? 0 : std::prev(later)->mask;
+}
+
+void ChecksumRecord::set_header_mask(uint32_t term, uint32_t mask) {
+  if (header_masks.size() == kMaxHeaderMaskCount || (!header_masks.empty() && header_masks.back().mask == mask)) return;
+  header_masks.push_back({term, mask});
+  has_earlier_headers = log_head != 0;
+}
+
 bool ChecksumRecord::is_valid(const Layout& layout) const {
   if (!geometry.exists()) return true;
   uint64_t next_extent = layout.get_first_volume_extent();
@@ -58,7 +69,9 @@ bool ChecksumRecord::is_valid(const Layout& layout) const {
          is_in_range(pass_heads.size(), geometry.get_section_count(layout)) &&
          std::ranges::max(pass_heads) <= log_head && next_region % geometry.step_region_count == 0 &&
          next_region < geometry.get_region_count(layout) && uncovered_rows.begin <= uncovered_rows.end &&
-         next_row <= layout.get_row_count() && unconverted_row_count <= layout.get_row_count();
+         next_row <= layout.get_row_count() && unconverted_row_count <= layout.get_row_count() &&
+         header_masks.size() <= kMaxHeaderMaskCount &&
+         std::ranges::is_sorted(header_masks, {}, &HeaderMask::first_term);
 }
 
 uint64_t ChecksumRecord::count_uncovered_rows() const {

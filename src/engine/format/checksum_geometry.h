@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "engine/format/layout.h"
@@ -87,6 +88,17 @@ struct ChecksumGeometry {
   std::optional<uint64_t> find_table_row(const Layout& layout, uint64_t array_row) const;
 };
 
+// Binds the blocks of the table and the log that are written from `first_term` on to one set (K10).
+struct HeaderMask {
+  uint32_t first_term = 0;
+  uint32_t mask = 0;
+  static void visit_fields(auto& self, auto& archive) { archive(self.first_term, self.mask); }
+};
+// Keeps the list within the superblock. A set gains one each time that it is adopted.
+inline constexpr size_t kMaxHeaderMaskCount = 32;
+// 0 before the first of `masks`.
+uint32_t find_header_mask(std::span<const HeaderMask> masks, uint32_t term);
+
 // A part of the checkpoint.
 struct ChecksumRecord {
   ChecksumGeometry geometry;
@@ -100,6 +112,8 @@ struct ChecksumRecord {
   bool was_damaged = false;                    // The uncovered rows had entries, which were lost.
   BitMask distrusted_members;                  // While that is so: they have returned wrong bytes in several rows.
   uint64_t unconverted_row_count = 0;          // The array's last rows, which may have CRC entries of format version 2.
+  std::vector<HeaderMask> header_masks{};      // In ascending order of their terms.
+  bool has_earlier_headers = false;            // The table or the log may still have blocks from before the last mask.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.geometry, self.log_tail, self.log_head);
@@ -111,9 +125,12 @@ struct ChecksumRecord {
     archive(self.next_region, self.uncovered_rows.begin, self.uncovered_rows.end, self.was_damaged,
             self.distrusted_members);
     if (archive.has_version(3)) archive(self.unconverted_row_count, self.later_uncovered_rows);
+    if (archive.has_version(4)) archive(self.header_masks, self.has_earlier_headers);
   }
   bool is_valid(const Layout& layout) const;
   uint64_t count_uncovered_rows() const;
+  // Makes `mask` that of the blocks of `term` and later ones. No block has such a term yet.
+  void set_header_mask(uint32_t term, uint32_t mask);
   // Records the next step, which began when log_head was `start_sequence`.
   void advance_merge(const Layout& layout, uint64_t start_sequence);
   // The greatest length that the log reaches until the running passes have ended, if it grows by `step_row_count`
