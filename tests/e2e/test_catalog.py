@@ -15,15 +15,16 @@ from raw_client import RawClient
 MAP_BLOCK = 257
 
 
-def edit_catalog_block(cluster, index, copy, edit):
-    """Replaces a block of a stopped set by the result of `edit`, and returns the member that holds it."""
+def edit_catalog_block(cluster, index, copy, edit, is_parity=False):
+    """Replaces a block of a stopped set, or its first parity, by the result of `edit`. Returns its member."""
     with open(cluster.disks[0]["file"], "rb") as disk:
         state = read_superblock(disk.read(2 * MIB))
     strip = state.strip_block_count
     extent_block_count = state.extent_stripe_count * state.data_count * strip
     address = index + copy * -(-(MAP_BLOCK + -(-state.extent_count // 512)) // extent_block_count) * extent_block_count
     row = address // (strip * state.data_count) * strip + address % strip
-    member = (address // strip % state.data_count + row // strip) % (state.data_count + state.parity_count)
+    position = state.data_count if is_parity else address // strip % state.data_count
+    member = (position + row // strip) % (state.data_count + state.parity_count)
     journal_end = 8 + 2 * state.state_log_block_count + state.segment_count * state.segment_block_count
     with Path(cluster.disks[member]["file"]).open("r+b") as disk:
         disk.seek((-(-journal_end // strip) * strip + row) * BLOCK_SIZE)
@@ -65,10 +66,10 @@ def test_volume_of_a_lost_table_block_is_restored_by_a_command(start_cluster):
     cluster = start_cluster(data=2, parity=1)
     write_pattern(cluster.create_volume("db", "8MiB"), 7)
     cluster.run_verb("stop", "controller0")
-    # The neighbour in the row is damaged too, so that parity cannot decode the block.
+    # The parity is damaged too, so that it cannot decode the block.
     for copy in (0, 1):
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
-        edit_catalog_block(cluster, 17, copy, lambda block: b"\xee" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
     start_controller(cluster)
     health = run_json(cluster, "health", expected_status=None)
     assert health["code"] == "CATALOG_DAMAGED"
@@ -88,7 +89,7 @@ def test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume(start_clu
     cluster.run_verb("stop", "controller0")
     for copy in (0, 1):
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
-        edit_catalog_block(cluster, 17, copy, lambda block: b"\xee" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
     start_controller(cluster)
     assert cluster.get_status()["is_catalog_damaged"]
     for value in (8, 9):
@@ -105,7 +106,7 @@ def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_clus
     cluster.run_verb("stop", "controller0")
     for copy in (0, 1):
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
-        edit_catalog_block(cluster, 17, copy, lambda block: b"\xee" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
     start_controller(cluster)
     assert cluster.get_status()["is_catalog_damaged"]
     successor = RawClient(f"{uri}+vm1")

@@ -3,7 +3,7 @@
 
 #include "engine/catalog/catalog_arbiter.h"
 #include "engine/catalog/catalog_format.h"
-#include "simulator/test_set.h"
+#include "simulator/discard_bad_blocks.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -186,6 +186,10 @@ TEST(CatalogEvidenceTest, ChangeThatOneMemberHoldsSurvivesItsLossAndARestart) {
     set.replace_member(dead_member, {.accept_data_loss = true});
     set.wait_until(is_serving);
     ASSERT_FALSE(set.get_status().is_catalog_damaged);
+    // The checksum log's last rows had the same losses, so only the operator can accept the unchecked rows.
+    set.run_for(1s);
+    discard_bad_blocks(set);
+    set.wait_for_state(SetState::kHealthy);
     EXPECT_EQ(set.get_scheduler().run_task(set.get_tenant().verify_volume(set.get_node(), volume)), Status());
   }
 }

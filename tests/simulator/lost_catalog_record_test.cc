@@ -48,6 +48,26 @@ TEST_P(LostAllocationTest, FirstWriteReachesNoOtherVolume) {
   EXPECT_EQ(set.get_status().counters.at("freed_extents"), 0);
 }
 
+TEST_F(LostCatalogRecordTest, AllocationIsProvedBeforeItsExtentIsWritten) {
+  VolumeModel& volume = set.create_volume("first", extent_size);
+  set.wait_until_destaged();
+  const uint64_t journal_offset = set.get_cluster().get_layout().journal_offset;
+  set.set_delay_function([=](const OperationInfo& operation) {
+    return operation.is_write() && operation.first_block * kBlockSize < journal_offset ? 20ms : 0ms;
+  });
+  ASSERT_EQ(set.write_blocks(volume, 0), Status());
+  set.crash_controller();
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
+  set.set_delay_function(nullptr);
+  const std::vector<StoredFragment> fragments = list_data_fragments(set, /*is_catalog=*/true);
+  ASSERT_FALSE(fragments.empty());
+  for (const StoredFragment& fragment : fragments)
+    set.get_disk(fragment.member).get_media().flip_bits(fragment.header_block + 1);
+  set.start_controller();
+  set.run_for(1s);
+  EXPECT_EQ(set.get_status().state, SetState::kUnavailable);
+}
+
 TEST_F(LostCatalogRecordTest, VolumeWhoseExtentsAreZeroedDoesNotReturn) {
   VolumeModel& volume = set.get_tenant().add_volume("deleted", extent_size);
   set.require_ok(set.call(set.get_controller().create_volume(volume.name, volume.size)));

@@ -108,7 +108,9 @@ Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t vol
   array_.set_extent_state(extent, ExtentState::kAllocated);
   ++entries_.at(volume_id).allocated_extent_count;
   Task<bool> store = store_.store_extent_owners({extent}, {volume_id, volume_extent});
-  if (!co_await store) co_return context_.make_wait_error("the catalog");
+  // The checkpoint lets a recovery notice if the record is lost, and the free extent holds data (V1).
+  if (!co_await store || !(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok())
+    co_return context_.make_wait_error("the catalog");
   context_.counters.allocated_extents.add();
   co_return extent;
 }

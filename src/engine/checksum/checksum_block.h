@@ -108,8 +108,8 @@ struct RowChecksums {
   bool matches_entry(BlockLocation location, const uint8_t* block) const;
 
   RowCheck check = RowCheck::kNone;
-  bool is_loading = false;     // For kParity: the entries will be known once the log is loaded.
-  WriteVersion write_version;  // For kWriteVersion. An empty one accepts every term with its serial.
+  bool is_loading = false;                   // For kParity: the entries will be known once the log is loaded.
+  WriteVersion write_version;                // For kWriteVersion. An empty one accepts every term with its serial.
   std::span<const HeaderMask> header_masks;  // For kWriteVersion.
   // `entries` may be CRCs, which a stale block can match. So a match does not overrule the row's other blocks.
   bool is_unconverted = false;
