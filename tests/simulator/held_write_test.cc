@@ -124,6 +124,32 @@ TEST_F(HeldWriteTest, WritesBeyondOneRecordFailOnlyInDamagedRows) {
   expect_no_loss();
 }
 
+// The records of two earlier terms admit only a compaction record, which these blocks exceed (J14).
+TEST_F(HeldWriteTest, MoreBlocksThanOneRecordStopNoWriteAtTheTermLimit) {
+  const uint64_t stripe_count = layout.get_max_record_block_count();
+  const uint64_t stripe_block_count = layout.data_count * layout.strip_block_count;
+  const uint64_t last_block = volume.size / kBlockSize - 1;
+  for (const uint32_t member : layout.get_all_members())
+    set.get_disk(member).add_read_fault(disk_block, stripe_count * layout.strip_block_count, {});
+  // No home write is settled, so no record is trimmed.
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && set.is_in_volume_area(operation) ? 90ms : 0ms;
+  });
+  set.require_ok(set.write_blocks(volume, last_block));
+  for (uint64_t stripe = 0; stripe < stripe_count; ++stripe)
+    set.start_request(volume, {RequestType::kWrite, stripe * stripe_block_count * kBlockSize, 2 * kBlockSize});
+  set.run_for(20ms);
+  ASSERT_GT(set.get_status().undestageable_bytes, layout.get_max_record_block_count() * kBlockSize);
+  set.restart_controller();
+  set.require_ok(set.write_blocks(volume, last_block));
+  set.run_for(20ms);
+  set.restart_controller();
+  set.set_delay_function(nullptr);
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(set.write_blocks(volume, last_block - 30, 30), Status());
+  for (const uint32_t member : layout.get_all_members()) set.get_disk(member).clear_read_faults();
+  expect_no_loss();
+}
+
 // The crash leaves the row's parity old, and only its witnesses in the intent.
 class UndeterminedWriteTest : public HeldWriteTest {
  protected:

@@ -83,6 +83,11 @@ class JournalSpace final : public JournalTracker {
 
   // Succeeds if k members have `block_count` unreserved blocks above `floor` segments.
   bool try_reserve(uint64_t block_count, uint32_t floor);
+  // The same for a journal at its term limit. Each further recovery may take a segment below the floor, so this needs
+  // half of the segments above `floor` to be free.
+  bool try_reserve_beyond_term_limit(uint64_t block_count, uint32_t floor) {
+    return !is_half_full(floor) && try_reserve(block_count, floor);
+  }
   void release_reservation(uint64_t block_count) { reserved_block_count_ -= block_count; }
   // Whether a refused fragment may still get a segment in this term, because a trim is coming or fewer than k members
   // are usable.

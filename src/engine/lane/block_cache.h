@@ -23,7 +23,8 @@ struct CacheBudget {
   alignas(64) std::atomic<uint64_t> unsettled_bytes = 0;  // Data that is published and not yet trimmed.
   // Cached blocks of undestageable rows. They are not in dirty_bytes, so they hold up no other write (P7).
   alignas(64) std::atomic<uint64_t> undestageable_bytes = 0;
-  // Lanes whose intents are refused, and whose undetermined rows leave no space in a compaction record.
+  // Journals that refuse ordinary records, and whose undetermined rows or undestageable blocks exceed a compaction
+  // record.
   std::atomic<uint32_t> blocked_lane_count = 0;
   // Lanes whose large request has waited long for journal space. Other writes leave the freed space to them.
   alignas(64) std::atomic<uint32_t> starved_lane_count = 0;

@@ -205,8 +205,11 @@ Task<> Destager::rejournal_undetermined_rows() {
   const uint64_t block_count =
       std::max<uint64_t>(reserved_block_count_, count_payload_blocks(undetermined_rows_) +
                                                     2 * divide_rounding_up(undetermined_rows_.size(), max_row_count));
-  const bool is_compaction = !try_reserve_intent(block_count);
-  is_blocked_ = is_compaction && additional_count.value_or(0) == 0;
+  const bool exceeds_record = additional_count.value_or(0) == 0;
+  const bool is_compaction =
+      !try_reserve_intent(block_count) &&
+      !(exceeds_record && space_.try_reserve_beyond_term_limit(block_count, floors_.internal_admission));
+  is_blocked_ = is_compaction && exceeds_record;
   if (is_blocked_) ++budget_.blocked_lane_count;
   if (is_compaction && !(additional_count && can_compact_intents())) co_return;
   for (std::span remaining(undetermined_rows_); !remaining.empty();) {

@@ -24,6 +24,7 @@ Task<> Rejournaler::run_passes() {
     if (is_pass_due() && co_await run_pass()) pass_time_ = get_time();
     if (!co_await context_.scope.sleep_for(get_rejournal_interval(context_.options))) break;
   }
+  write_queue_.set_blocked(false);
   is_running_ = false;
 }
 

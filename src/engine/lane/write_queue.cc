@@ -93,16 +93,22 @@ Task<> WriteQueue::run() {
   abort_requests();
 }
 
+bool WriteQueue::has_only_undestageable_blocks() const {
+  return budget_.undestageable_bytes != 0 && budget_.dirty_bytes == 0 && budget_.unsettled_bytes == 0;
+}
+
+void WriteQueue::set_blocked(bool is_blocked) {
+  if (std::exchange(is_blocked_, is_blocked) != is_blocked) budget_.blocked_lane_count += is_blocked ? 1 : -1;
+}
+
 void WriteQueue::update_stall_time(bool has_appended, TimePoint now) {
-  const bool is_stalled = !has_appended && !streams_.empty() && budget_.undestageable_bytes != 0 &&
-                          budget_.dirty_bytes == 0 && budget_.unsettled_bytes == 0;
+  const bool is_stalled = !has_appended && !streams_.empty() && has_only_undestageable_blocks();
   stall_time_ = is_stalled ? std::optional(stall_time_.value_or(now)) : std::nullopt;
 }
 
 // Within an absence timeout, the rejournaling and the checkpoints have freed all the space that they can.
 bool WriteQueue::is_blocked_by_damage() const {
   return budget_.blocked_lane_count != 0 ||
-         (is_compaction_too_large_ && journal_.is_at_term_limit() && cache_.get_undestageable_block_count() != 0) ||
          (stall_time_ && get_time() > *stall_time_ + context_.options.absence_timeout);
 }
 
@@ -202,13 +208,18 @@ Task<size_t> WriteQueue::rejournal_blocks(std::span<const uint64_t> addresses) {
   DataRecord record;
   std::vector<DirtyAccount*> accounts;
   const uint64_t reserved_count = 1 + record_limit_.payload_block_count;
-  const bool is_compaction = !try_reserve(reserved_count, floors_.internal_admission);
-
+  const bool is_reserved = try_reserve(reserved_count, floors_.internal_admission);
+  const bool is_compaction = !is_reserved && try_build_compaction(record, accounts);
+  // Blocks that exceed a compaction record could never leave the records of earlier terms otherwise (J14).
+  if (!is_reserved && !is_compaction &&
+      !(is_compaction_too_large_ && space_.try_reserve_beyond_term_limit(reserved_count, floors_.internal_admission))) {
+    set_blocked(is_compaction_too_large_ && (journal_.is_at_term_limit() || has_only_undestageable_blocks()));
+    co_return 0;
+  }
+  set_blocked(false);
   if (!is_compaction) {
     addresses = addresses.first(std::min(addresses.size(), record_limit_.payload_block_count));
     cache_.copy_undestageable_blocks(addresses, record.writes, accounts);
-  } else if (!try_build_compaction(record, accounts)) {
-    co_return 0;
   }
   if (record.writes.empty()) {
     space_.release_reservation(reserved_count);
@@ -239,6 +250,10 @@ bool WriteQueue::try_build_compaction(DataRecord& record, std::vector<DirtyAccou
   const bool fits_record = block_count <= get_max_record_write_count(context_.layout) &&
                            measure_writes(record.writes, limit, size) == block_count;
   is_compaction_too_large_ = !fits_record;
+  if (!fits_record) {
+    record.writes.clear();
+    accounts.clear();
+  }
   return fits_record;
 }
 

@@ -47,6 +47,8 @@ class WriteQueue {
   // Journals a prefix of the undestageable blocks at `addresses` again, in one record. Returns its length, which is 0
   // if the journal refuses the record or the scope stops. One call is in progress at a time.
   Task<size_t> rejournal_blocks(std::span<const uint64_t> addresses);
+  // Whether undestageable blocks hold the tail. Requests of other lanes may wait for it too, through a freed extent.
+  void set_blocked(bool is_blocked);
   // The rows of that record, until it has committed.
   const std::vector<uint64_t>& get_rejournaled_rows() const { return rejournaled_rows_; }
   // Another thread for the per-byte work of a large request, or null if this one should do it.
@@ -84,6 +86,7 @@ class WriteQueue {
   void start_large_request();
   void append_record(DataRecord record, std::vector<DirtyAccount*> accounts, size_t request_count,
                      uint64_t reserved_count, RecordPurpose purpose = RecordPurpose::kRequests);
+  bool has_only_undestageable_blocks() const;  // In all lanes.
   void update_stall_time(bool has_appended, TimePoint now);
   void abort_requests();
 
@@ -112,6 +115,7 @@ class WriteQueue {
   std::optional<TimePoint> large_refusal_time_;  // Since when a large request has found no journal space.
   std::optional<TimePoint>
       stall_time_;  // Since when requests are refused, and the set holds only undestageable blocks.
+  bool is_blocked_ = false;
   bool is_starved_ = false;
   bool is_waiting_for_space_ = false;
   bool is_sleeping_ = false;
