@@ -41,7 +41,8 @@ def test_garbage_on_a_survivor_during_a_rebuild_fails_no_request(memory_director
         size = cluster.get_status()["free_bytes"] // 5 // MIB * MIB
         names = [f"volume{index}" for index in range(4)]
         for name in names:
-            cluster.create_volume(name, size)
+            # The recorder's connections write the same blocks, which closes them on any other volume (C6).
+            cluster.run_admin("volume", "create", name, "--size", size, "--shared")
         command = [BENCH, "history", "record", history_path, "--address", cluster.uri, "--volume", ",".join(names),
                    "--admin", cluster.socket, "--duration", "1h", "--rate", "200", "--max-request-size", "1MiB",
                    "--fill", "--read-back"]

@@ -1,15 +1,17 @@
 """`ecvol-bench history` against a small NBD server that has a chosen defect."""
 
 import json
+import signal
 import socket
 import socketserver
 import struct
+import subprocess
 import threading
 from contextlib import contextmanager, suppress
 
 import pytest
 
-from harness import BIN_DIRECTORY, MIB, run_program
+from harness import BIN_DIRECTORY, MIB, run_program, wait_until
 
 BENCH = BIN_DIRECTORY / "ecvol-bench"
 VOLUME_SIZE = 4 * MIB
@@ -17,6 +19,8 @@ NBD_OPT_GO, NBD_REP_ACK, NBD_REP_INFO, NBD_REP_ERR_UNSUP = 7, 1, 3, 2**31 + 1
 NBD_CMD_READ, NBD_CMD_WRITE, NBD_CMD_TRIM = 0, 1, 4
 TRANSMISSION_FLAGS = 1 | 1 << 5 | 1 << 6  # NBD_FLAG_HAS_FLAGS, NBD_FLAG_SEND_TRIM and NBD_FLAG_SEND_WRITE_ZEROES.
 WRITES_PER_CRASH = 100
+# A wrong read proves nothing if a crash has discarded its reply or that of the write.
+MIN_WRONG_READ_COUNT = 6
 
 
 class DefectiveServer(socketserver.ThreadingTCPServer):
@@ -31,6 +35,8 @@ class DefectiveServer(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), NbdHandler)
         self.defect = defect
         self.content = bytearray(VOLUME_SIZE)
+        self.expected_content = bytearray(VOLUME_SIZE)
+        self.wrong_read_count = 0
         self.snapshot = bytes(VOLUME_SIZE)
         self.write_count = 0
         self.connection_count = 0
@@ -38,7 +44,11 @@ class DefectiveServer(socketserver.ThreadingTCPServer):
 
     def read_bytes(self, offset, length):
         content = self.snapshot if self.defect == "stale" else self.content
-        return bytes(content[offset:offset + length])
+        data = bytes(content[offset:offset + length])
+        self.wrong_read_count += data != self.expected_content[offset:offset + length]
+        # Each wrong range counts once.
+        self.expected_content[offset:offset + length] = data
+        return data
 
     def write_bytes(self, offset, data):
         self.write_count += 1
@@ -86,8 +96,10 @@ class NbdHandler(socketserver.StreamRequestHandler):
                 raise ConnectionAbortedError
             if command == NBD_CMD_READ:
                 data = self.server.read_bytes(offset, length)
-            elif command != NBD_CMD_TRIM or self.server.defect != "ignored_trim":
-                self.server.write_bytes(offset, data)
+            else:
+                self.server.expected_content[offset:offset + length] = data
+                if command != NBD_CMD_TRIM or self.server.defect != "ignored_trim":
+                    self.server.write_bytes(offset, data)
         self.wfile.write(struct.pack(">IIQ", 0x67446698, 0, cookie) + (data if command == NBD_CMD_READ else b""))
 
     def handle(self):
@@ -108,9 +120,25 @@ def run_server(defect):
         server.shutdown()
 
 
+def make_record_command(path, port):
+    return [BENCH, "history", "record", path, "--address", f"127.0.0.1:{port}", "--volume", "a", "--connections", "1"]
+
+
 def record_history(path, port, *arguments, **keywords):
-    return run_program(BENCH, "history", "record", path, "--address", f"127.0.0.1:{port}", "--volume", "a",
-                       "--connections", 1, *arguments, **keywords)
+    return run_program(*make_record_command(path, port), *arguments, **keywords)
+
+
+def record_until_defect_is_served(path, server):
+    command = make_record_command(path, server.server_address[1])
+    with subprocess.Popen([*command, "--duration", "1h", "--rate", "1000", "--fill", "--read-back"]) as recorder:
+        try:
+            wait_until(lambda: server.write_count > WRITES_PER_CRASH, "a crash", timeout=120)
+            if server.defect != "none":
+                wait_until(lambda: server.wrong_read_count >= MIN_WRONG_READ_COUNT, "wrong reads", timeout=240)
+            recorder.send_signal(signal.SIGINT)
+            assert recorder.wait(timeout=120) == 0
+        finally:
+            recorder.kill()
 
 
 @pytest.mark.parametrize("defect, expected_violation", [
@@ -118,8 +146,7 @@ def record_history(path, port, *arguments, **keywords):
     ("ignored_trim", "P1 lost_write")])
 def test_recorded_history_reveals_defect(tmp_path, defect, expected_violation):
     with run_server(defect) as server:
-        record_history(tmp_path / "history", server.server_address[1], "--duration", "3s", "--rate", 1000, "--fill",
-                       "--read-back")
+        record_until_defect_is_served(tmp_path / "history", server)
     result = run_program(BENCH, "history", "check", tmp_path / "history", "--json",
                          expected_status=1 if expected_violation else 0)
     report = json.loads(result.stdout)

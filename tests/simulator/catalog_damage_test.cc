@@ -277,7 +277,8 @@ TEST(CatalogDamageTest, ContradictingOwnersAreNeitherServedNorFreed) {
 }
 
 TEST(CatalogDamageTest, BadBlocksAfterTheEndOfAVolumeRepairThemselves) {
-  TestSet set(3, 1);
+  // With checksums, a window would restore the blocks from their entries of 0.
+  TestSet set(remove_checksums(make_cluster_options(3, 1)));
   VolumeModel& volume = set.create_volume("short", kBlockSize);
   set.fill_volume(volume);
   set.wait_until_destaged();
