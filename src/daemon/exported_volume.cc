@@ -70,11 +70,18 @@ void ExportedVolume::update_grants() {
     if (!is_grant_valid(*grant, policy_->authorize_client(grant->client, info_.name, info_.attributes))) {
       grant->is_revoked = has_revoked_grant = true;
     }
-    if (record_.writer != grant->client_name) grant->is_writer = false;
-    grant->may_write = (grant->is_writer && grant->may_write) ||
-                       (!policy.is_single_writer && !grant->is_superseded && !record_.is_fenced(grant->client_name));
   }
+  update_write_access();
   if (has_revoked_grant) services_.close_revoked_connections();
+}
+
+void ExportedVolume::update_write_access() {
+  const bool is_shared = !policy_->get_volume_policy(info_.name, info_.attributes).is_single_writer;
+  for (const std::shared_ptr<AccessGrant>& grant : grants_) {
+    if (grant->is_writer && record_.writer != grant->client_name) grant->is_writer = false;
+    grant->may_write = (grant->is_writer && grant->may_write) ||
+                       (is_shared && !grant->is_superseded && !record_.is_fenced(grant->client_name));
+  }
 }
 
 ExportedVolume::RequestPath ExportedVolume::get_request_path(Executor& executor,

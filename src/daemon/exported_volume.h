@@ -167,6 +167,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
 
   // These require the mutex.
   void update_grants();
+  void update_write_access();
   void record_event(EventSeverity severity, std::string type, const std::string& message) const;
 
   const ExportServices& services_;

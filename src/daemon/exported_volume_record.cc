@@ -29,7 +29,7 @@ void ExportedVolume::apply_record() {
     if (is_guest) names.push_back(name);
     if (names.size() > WriterRecord::kMaxStartedGuestCount) names.erase(names.begin());
   }
-  update_grants();
+  update_write_access();
   start_storing();
 }
 
@@ -44,7 +44,7 @@ void ExportedVolume::load_record(const VolumeAttributes& attributes) {
     stored_record_ = std::move(record);
   } else if (record != stored_record_) {
     reset_record(std::move(record));  // Another controller has served the volume.
-    update_grants();
+    update_write_access();
   }
 }
 
@@ -88,7 +88,7 @@ Task<> ExportedVolume::store_record(std::shared_ptr<ExportedVolume> self) {
       self->evicted_clients_.clear();
     } else if (absl::IsAborted(status) || absl::IsNotFound(status)) {
       self->reset_record(self->stored_record_);
-      self->update_grants();
+      self->update_write_access();
     } else {
       // The catalog is damaged or full. The next set_info() tries again.
       self->submitted_record_ = self->stored_record_;
