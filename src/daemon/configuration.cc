@@ -170,6 +170,22 @@ bool has_client_credentials(const NbdTlsOptions& tls) {
   return !tls.psk_file.empty() || !tls.ca_file.empty();
 }
 
+Result<SocketAddress> resolve_listen_address(const Configuration& configuration) {
+  const bool may_admit_remote_client =
+      configuration.access.anonymous == AnonymousAccess::kAll || has_client_credentials(configuration.nbd.tls);
+  const Result<HostPort> host_port = parse_host_port(configuration.listen_address);
+  ECVOL_RETURN_IF_ERROR(host_port.status());
+  const Result<std::vector<SocketAddress>> addresses = resolve_address(*host_port);
+  ECVOL_RETURN_IF_ERROR(addresses.status());
+  if (!may_admit_remote_client && !is_loopback(addresses->front())) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "listen address '{}' is not loopback, and clients have no credentials; set tls.psk_file or "
+                      "tls.ca_file, or pass --allow-remote to give every client access to every volume",
+                      configuration.listen_address);
+  }
+  return addresses->front();
+}
+
 Result<Configuration> load_configuration(const ConfigurationSource& source) {
   std::vector<Assignment> assignments;
   if (!source.file_path.empty()) ECVOL_RETURN_IF_ERROR(read_assignments(source.file_path, assignments));

@@ -9,6 +9,7 @@
 #include "admin/client.h"
 #include "daemon/access_policy.h"
 #include "daemon/resources.h"
+#include "io/socket.h"
 #include "nbd/server.h"
 
 namespace ecvol {
@@ -50,5 +51,7 @@ std::vector<std::string> list_keys_needing_restart(Configuration running, Config
 bool has_tls(const NbdTlsOptions& tls);
 // Whether a client can prove an identity.
 bool has_client_credentials(const NbdTlsOptions& tls);
+// Fails with kPermissionDenied if `listen_address` is not loopback, and no remote client could be admitted.
+Result<SocketAddress> resolve_listen_address(const Configuration& configuration);
 
 }  // namespace ecvol

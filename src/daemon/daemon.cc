@@ -41,19 +41,9 @@ Status add_error_context(const Status& status, std::string_view context) {
 }
 
 Result<Listener> listen_for_clients(const Configuration& configuration) {
-  const bool may_admit_remote_client =
-      configuration.access.anonymous == AnonymousAccess::kAll || has_client_credentials(configuration.nbd.tls);
-  const Result<HostPort> host_port = parse_host_port(configuration.listen_address);
-  ECVOL_RETURN_IF_ERROR(host_port.status());
-  const Result<std::vector<SocketAddress>> addresses = resolve_address(*host_port);
-  ECVOL_RETURN_IF_ERROR(addresses.status());
-  if (!may_admit_remote_client && !is_loopback(addresses->front())) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "listen address '{}' is not loopback, and clients have no credentials; set tls.psk_file or "
-                      "tls.ca_file, or pass --allow-remote to give every client access to every volume",
-                      configuration.listen_address);
-  }
-  Result<Listener> listener = listen_on(addresses->front());
+  const Result<SocketAddress> address = resolve_listen_address(configuration);
+  ECVOL_RETURN_IF_ERROR(address.status());
+  Result<Listener> listener = listen_on(*address);
   if (listener.ok()) return listener;
   return make_error(listener.status().code(),
                     "{}; another controller on this machine, a standby too, needs its own listen and http_listen",

@@ -64,6 +64,9 @@ int run_program(int argument_count, char** arguments) {
   if (!configuration.ok()) return report_error(configuration.status(), kExitUsage);
   if (const Status status = nbd::load_tls_credentials(configuration->nbd.tls).status(); !status.ok())
     return report_error(status, kExitUsage);
+  // A failed name lookup may be transient, so it is no error of the configuration.
+  if (const Status status = resolve_listen_address(*configuration).status(); absl::IsPermissionDenied(status))
+    return report_error(status, kExitUsage);
   if (is_printing) {
     fmt::print("{}", format_configuration(*configuration));
     return 0;

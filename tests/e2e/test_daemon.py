@@ -37,7 +37,8 @@ def test_every_configuration_key_is_documented():
     (["--config", "missing.toml"], 2, "missing.toml"),
     (["--set", "hook.program=missing-hook"], 2, "missing-hook"),
     (["--set", "tls.psk_file=missing.psk"], 2, "missing.psk"),
-    (["--set", "listen=0.0.0.0:0"], 1, "--allow-remote"),
+    (["--set", "listen=0.0.0.0:0"], 2, "--allow-remote"),
+    (["--set", "listen=0.0.0.0:0", "--print-config"], 2, "--allow-remote"),
     (["127.0.0.1:1"], 2, "invalid disk '127.0.0.1:1'"),
     (["--set", "listen=nonsense"], 2, "nonsense"),
 ])
