@@ -12,9 +12,17 @@ before the second process writes, and ends only with `NBD_CMD_DISC` or `volume r
 **Rejected.** Superseding every older connection of the name fails a client that moves to a connection which it opened earlier, and lets the source of a migration on
 one host fence its destination when it reconnects. Letting a direct close end the fence trusts a reset, which a network fault causes too.
 
-**What remains.** If the first process has no connection when the second writes, it can take the volume back. Its reconnection has the same bytes as one of the second process.
-Refusing that would refuse every guest that is started again after a crash of its host. The expected failure is `test_duplicate_without_a_connection_never_takes_the_volume_back`. A first process that has sent no start notification and has not written is not noticed either.
+**A first process without a connection.** If it reconnects later, it sends the same bytes as a reconnection of the second process. But QEMU closes its socket before it reconnects. So if the
+writer started while its predecessor had not exited properly, and its original connection answers two probes after a connection without a start notification has opened, that one is superseded.
+The online grow also opens a second connection, and is recognized by the volume's new size. The first attempt probed only at the new connection's write. A busy writer writes
+first, C3 closes its connection, and the evidence is gone. So the write of either connection starts the probes.
 
-**Cost.** The second process's first write takes 2 s. A killed duplicate needs `volume readmit`.
+**What remains.** If the second process has lost its connection too, no fix is possible. "Start, write, close by the proxy, start, write, close by the proxy, connect, write" is also what a guest
+sends that crashed, was started again and saw a reload of HAProxy. QEMU's export name is fixed in the guest's definition, so it cannot carry a value for each process.
+The expected failure is `test_duplicate_is_refused_while_neither_guest_has_a_connection`. A write that already waits for a rate limit when the first process reconnects loses the connection without a probe.
+A first process that has sent no start notification and has not written is not noticed either.
 
-**Tests.** `test_guest_that_started_first_is_refused_before_its_first_write` and `test_fence_of_a_duplicate_outlasts_its_connection` in `tests/e2e/test_writer_fences.py`.
+**Cost.** The second process's first write takes 2 s. A killed duplicate needs `volume readmit`. If the first process returns and writes before the second does, both are refused until it exits.
+A guest that was started after a crash is taken for a duplicate if a proxy keeps its abandoned connection open for 2 s after the probes.
+
+**Tests.** `test_guest_that_started_first_is_refused_before_its_first_write`, `test_duplicate_without_a_connection_never_takes_the_volume_back` and `test_fence_of_a_duplicate_outlasts_its_connection` in `tests/e2e/test_writer_fences.py`.

@@ -9,10 +9,13 @@ could precede, and was dropped silently if a list or the volume table was full.
 
 **Fix.** Each connection holds the name that it opened. Its handshake waits for the entry, and fails if the volume has been renamed or the entry has no space. A volume's full list records `*`, which refuses every client.
 
-**What remains.** In an outage or with a damaged catalog the handshake does not wait, because reads must go on, so a crash can lose the entry. The set's list of about 150 former holders still drops its oldest entry:
-a `*` there would refuse the plain name of every volume, including those of running guests, after an ordinary deletion. `NameHoldersTest.HolderOfADeletedVolumeOutlastsManyLaterDeletions` is its expected failure.
+The set's list of about 150 former holders drops no entry either. While it is full, a volume with holders is neither deleted nor renamed until the operator has declared them ended, which refuses no I/O.
 
-**Cost.** Opening a volume without its identity takes one commit of the catalog. This is not measured.
+**Rejected.** A `*` in the set's list would refuse the plain name of every volume after an ordinary deletion. A Bloom filter of the dropped names does the same once it is saturated, and cannot be cleared.
 
-**Tests.** `test_client_of_the_new_name_stays_a_holder_when_one_of_the_former_name_ends`, `test_holder_is_stored_before_its_handshake_ends` and
-`test_holder_beyond_the_space_of_the_list_never_reaches_a_later_volume` in `tests/e2e/test_writer_fences.py`.
+**What remains.** In an outage or with a damaged catalog the handshake does not wait, because reads must go on, so a crash can lose the entry.
+
+**Cost.** Opening a volume without its identity takes one commit of the catalog. This is not measured. An entry leaves the set's list only by `volume readmit` on a later volume of its name, so a full list tends to stay full.
+
+**Tests.** `test_client_of_the_new_name_stays_a_holder_when_one_of_the_former_name_ends`, `test_holder_is_stored_before_its_handshake_ends`,
+`test_full_list_of_former_holders_refuses_a_deletion_and_forgets_no_client` and `test_holder_beyond_the_space_of_the_list_never_reaches_a_later_volume` in `tests/e2e/test_writer_fences.py`.

@@ -45,6 +45,7 @@ std::vector<VolumeConnection> ExportedVolume::list_connections() const {
 void ExportedVolume::set_info(VolumeInfo info) {
   const std::lock_guard lock(mutex_);
   info_.former_name_holders = info.former_name_holders;
+  info_.size_bytes = info.size_bytes;
   load_record(info.attributes);
   if (info.name != info_.name || info.attributes != info_.attributes) {
     info_ = std::move(info);
@@ -121,6 +122,7 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   grant->properties = *properties;
   grant->properties.supports_multiple_connections &= properties->is_read_only || !grant->has_one_connection;
   grant->properties.is_handshake_only = address.is_start_notification;
+  grant->volume_size = info_.size_bytes;
   grant->executor = &executor;
   grant->may_write = properties->supports_multiple_connections && !record_.is_fenced(grant->client_name);
   return grant;
@@ -133,6 +135,9 @@ void ExportedVolume::record_event(EventSeverity severity, std::string type, cons
 void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
   const std::lock_guard lock(mutex_);
   grant->is_open = true;
+  for (const std::shared_ptr<AccessGrant>& other : grants_) {
+    if (may_be_predecessor(*grant, *other)) other->needs_probe = true;
+  }
   if (grant->has_one_connection && ended_writer_ == grant->client_name) ended_writer_.clear();
   if (grant->properties.is_read_only || grant->may_write || record_.is_fenced(grant->client_name)) return;
   if (grant->client_name != record_.writer) add_candidate(grant->client_name, /*is_guest=*/false);

@@ -36,23 +36,26 @@ struct AccessGrant {
   bool has_label = false;
   bool has_one_connection = false;  // The client has a label, or is behind a declared proxy (C3).
   NbdExportProperties properties;
+  uint64_t volume_size = 0;  // At the handshake.
   Executor* executor = nullptr;
   std::atomic<bool> is_revoked = false;  // The connection must be closed.
   std::atomic<bool> may_write = false;   // Otherwise a write needs acquire_write_access().
   // Used on `executor`.
   PeerTransport* transport = nullptr;  // Null unless the connection is open.
   bool is_admission_cancelled = false;
+  bool needs_probe = false;                  // Its next write needs acquire_write_access(), even with `may_write`.
   bool needs_record = false;                 // The replies to its writes wait for record_writer().
   Duration expired_wait_time{};              // Of its last wait for the record, if that has failed.
   std::optional<TimePoint> contention_time;  // When it first found that another client is the writer.
   // Guarded by the volume's mutex.
-  std::string held_name;            // The volume's name, if the export name has no identity (V6).
-  bool is_name_lost = false;        // It held the name, and ended without the client's knowledge.
-  bool is_open = false;             // It has finished its handshake, and may send requests.
-  bool is_writer = false;           // It has begun to write for the volume's writer.
-  bool has_start = false;           // A start notification has followed it.
-  bool is_earlier_process = false;  // A start notification has followed another connection of its name.
-  bool is_superseded = false;       // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
+  std::string held_name;              // The volume's name, if the export name has no identity (V6).
+  bool is_name_lost = false;          // It held the name, and ended without the client's knowledge.
+  bool is_open = false;               // It has finished its handshake, and may send requests.
+  bool is_writer = false;             // It has begun to write for the volume's writer.
+  bool has_start = false;             // A start notification has followed it.
+  bool may_have_predecessor = false;  // At that time, an earlier process of its name had not exited properly.
+  bool is_earlier_process = false;    // A start notification has followed another connection of its name.
+  bool is_superseded = false;         // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
   bool has_logged_refusal = false;
 };
 
@@ -107,6 +110,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // Fences a client and revokes its grants. An empty name selects the writer. Returns the name.
   Task<Result<std::string>> evict_client(std::string client_name);
   // Lets a fenced client write, and a former holder of the name open it. An empty name selects all of them.
+  // A client that is neither, and has no connection, is removed from the holders of the name.
   Task<Status> readmit_client(std::string client_name);
   WriterRecord get_writer_record() const;
 
@@ -132,6 +136,9 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // `get_activity` runs with the mutex held.
   Task<bool> detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity);
   Task<> fence_duplicate_name(std::shared_ptr<AccessGrant> grant);
+  Task<> detect_predecessor(std::shared_ptr<AccessGrant> grant);
+  // Returns whether the client's socket is still open.
+  Task<bool> probe_connection(std::shared_ptr<AccessGrant> grant);
   // These require the mutex.
   bool has_open_grant(const std::string& client_name,
                       const std::function<bool(const AccessGrant&)>& predicate = nullptr) const;
@@ -140,6 +147,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void follow_address_change(const AccessGrant& grant);
   void claim_volume(AccessGrant& grant);
   void fence_client(const std::string& client_name, bool is_provisional);
+  static bool may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer);
+  void fence_name_of_duplicate(const AccessGrant& duplicate);
   void handle_connection_end(const AccessGrant& grant, NbdCloseCause cause);
   void add_candidate(const std::string& client_name, bool is_guest);
   void keep_guest_identified(const std::string& client_name);
@@ -161,6 +170,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void reset_record(WriterRecord record);
   bool is_record_stored() const { return record_ == stored_record_ && record_ == submitted_record_; }
   std::optional<std::string> find_unstored_fence() const;
+  bool is_disconnected_holder(const VolumeAttributes& attributes, const std::string& client_name) const;
   Status edit_name_holder(const AccessGrant& grant, VolumeInfo& info);
   void release_name(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
                     std::shared_ptr<Volume> handle);

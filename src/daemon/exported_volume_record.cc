@@ -188,6 +188,11 @@ void ExportedVolume::release_name(const std::shared_ptr<AccessGrant>& grant, std
   }
 }
 
+bool ExportedVolume::is_disconnected_holder(const VolumeAttributes& attributes, const std::string& client_name) const {
+  return std::ranges::count(list_name_holders(attributes), client_name) != 0 &&
+         std::ranges::count(grants_, client_name, &AccessGrant::client_name) == 0;
+}
+
 // Makes the entry of the grant's client agree with its connections. A rename has retired the entries of a former name.
 Status ExportedVolume::edit_name_holder(const AccessGrant& grant, VolumeInfo& info) {
   const NameHolder holder{grant.held_name, grant.client_name};

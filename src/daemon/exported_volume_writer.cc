@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "daemon/exported_volume.h"
+#include "engine/volume/name_holders.h"
 
 namespace ecvol {
 namespace {
@@ -50,6 +51,7 @@ Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> g
 
 Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
+  co_await detect_predecessor(grant);
   for (std::string awaited_writer;;) {
     {
       const std::lock_guard lock(mutex_);
@@ -202,25 +204,68 @@ Task<> ExportedVolume::fence_duplicate_name(std::shared_ptr<AccessGrant> grant) 
     }
   }
   for (const std::shared_ptr<AccessGrant>& other : suspects) {
-    const auto get_activity = [&] {
-      return other->transport == nullptr ? ClientActivity{} : ClientActivity{other->transport->query_silence(), true};
-    };
-    // A closed socket sends packets for as long as it has unsent data, but answers data with a reset. After a stall of
-    // the network, those packets can arrive first, so one answer is no proof.
-    bool is_alive = true;
-    for (int round = 0; round < 2 && is_alive; ++round) {
-      if (other->transport != nullptr) other->transport->send_probe();
-      is_alive = co_await detect_live_client(get_time(), get_activity);
-    }
+    const bool is_alive = co_await probe_connection(other);
     const std::lock_guard lock(mutex_);
-    if (!is_alive || !grant->is_writer || !other->is_superseded || record_.is_fenced(name)) continue;
-    fence_client(name, /*is_provisional=*/false);
-    record_event(EventSeverity::kWarning, "duplicate_writer",
-                 fmt::format("a second client named {} has become the writer; neither can write on a new connection "
-                             "until the one at {} exits properly, or until `ecvol volume readmit {}`",
-                             name, other->client.peer_address, info_.name));
-    apply_record();
+    if (is_alive && grant->is_writer && other->is_superseded) fence_name_of_duplicate(*other);
   }
+}
+
+// A guest that was started twice may have had no connection while its successor began to write. To grow its disk, the
+// successor opens a second connection itself.
+bool ExportedVolume::may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer) {
+  return writer.is_writer && writer.may_have_predecessor && !writer.is_earlier_process &&
+         grant.client_name == writer.client_name && grant.executor == writer.executor && grant.is_open &&
+         !grant.properties.is_read_only && !grant.has_start && grant.volume_size == writer.volume_size;
+}
+
+// The predecessor's reconnection differs from the writer's only in that the writer's connection stays open. `grant` is
+// about to write, and may be either of the two, because C3 then closes the writer's connection.
+Task<> ExportedVolume::detect_predecessor(std::shared_ptr<AccessGrant> grant) {
+  std::shared_ptr<AccessGrant> writer;
+  std::vector<std::shared_ptr<AccessGrant>> suspects;
+  grant->needs_probe = false;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto position = std::ranges::find_if(grants_, &AccessGrant::is_writer);
+    if (position == grants_.end() || (*position)->client_name != grant->client_name ||
+        record_.is_fenced(grant->client_name))
+      co_return;
+    writer = *position;
+    for (const std::shared_ptr<AccessGrant>& other : grants_) {
+      if (may_be_predecessor(*other, *writer)) suspects.push_back(other);
+    }
+  }
+  if (suspects.empty() || !co_await probe_connection(writer)) co_return;
+  const std::lock_guard lock(mutex_);
+  for (const std::shared_ptr<AccessGrant>& other : suspects) {
+    if (!may_be_predecessor(*other, *writer)) continue;
+    other->is_superseded = true;
+    if (other == grant) fence_name_of_duplicate(*grant);
+  }
+}
+
+// A closed socket sends packets for as long as it has unsent data, but answers data with a reset. After a stall of the
+// network, those packets can arrive first, so one answer is no proof.
+Task<bool> ExportedVolume::probe_connection(std::shared_ptr<AccessGrant> grant) {
+  const auto get_activity = [&] {
+    return grant->transport == nullptr ? ClientActivity{} : ClientActivity{grant->transport->query_silence(), true};
+  };
+  bool is_alive = true;
+  for (int round = 0; round < 2 && is_alive; ++round) {
+    if (grant->transport != nullptr) grant->transport->send_probe();
+    is_alive = co_await detect_live_client(get_time(), get_activity);
+  }
+  co_return is_alive;
+}
+
+void ExportedVolume::fence_name_of_duplicate(const AccessGrant& duplicate) {
+  if (record_.is_fenced(duplicate.client_name)) return;
+  fence_client(duplicate.client_name, /*is_provisional=*/false);
+  record_event(EventSeverity::kWarning, "duplicate_writer",
+               fmt::format("a second client named {} has become the writer; neither can write on a new connection "
+                           "until the one at {} exits properly, or until `ecvol volume readmit {}`",
+                           duplicate.client_name, duplicate.client.peer_address, info_.name));
+  apply_record();
 }
 
 void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCause cause) {
@@ -288,6 +333,7 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
       if (other->has_start || other->is_writer || other->is_superseded || std::exchange(has_found_disk, true))
         other->is_earlier_process = true;
       other->has_start = true;
+      other->may_have_predecessor = name == record_.writer || is_started_guest(name);
     }
     if (record_.provisional_clients.contains(name) && !has_open_grant(name, &AccessGrant::is_earlier_process))
       record_.remove_fence(name);
@@ -373,6 +419,7 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
   const auto is_selected = [&](const std::string& name) { return client_name.empty() || name == client_name; };
   bool is_known = client_name.empty();
   bool is_name_holder = false;
+  bool is_ended_holder = false;
   {
     const std::lock_guard lock(mutex_);
     is_name_holder = std::ranges::any_of(info_.former_name_holders, is_selected);
@@ -384,7 +431,9 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
       if (grant->is_open && record_.is_fenced(grant->client_name) && grant->client_name != record_.writer)
         add_candidate(grant->client_name, /*is_guest=*/false);
     }
-    if (!is_known) {
+    // A fenced client that is readmitted may be running, so it stays a holder of the name.
+    is_ended_holder = !is_known && is_disconnected_holder(info_.attributes, client_name);
+    if (!is_known && !is_ended_holder) {
       co_return make_error(ErrorCode::kNotFound,
                            "client '{:.200}' of volume '{}' is not fenced; the fenced clients are [{}]", client_name,
                            info_.name, absl::StrJoin(record_.fenced_clients, ", "));
@@ -394,9 +443,12 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
     std::erase_if(record_.provisional_clients, is_selected);
     apply_record();
   }
-  if (is_name_holder) {
+  if (is_name_holder || is_ended_holder) {
     ECVOL_CO_RETURN_IF_ERROR(co_await services_.controller.update_volume_attributes(identity_, [&](VolumeInfo& info) {
       std::erase_if(info.former_name_holders, is_selected);
+      const std::lock_guard lock(mutex_);
+      if (is_ended_holder && is_disconnected_holder(info.attributes, client_name))
+        set_name_holder(info.attributes, client_name, /*is_holder=*/false);
       return Status();
     }));
   }

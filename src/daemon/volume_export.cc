@@ -22,13 +22,13 @@ OrderedClient VolumeExport::describe_client() const {
 }
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
-  return (demand.is_write() ? grant_->may_write.load() : read_scheduler_.can_start_read()) &&
+  return (demand.is_write() ? has_write_access() : read_scheduler_.can_start_read()) &&
          request_path_.admission->try_admit(demand);
 }
 
 Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
-  if (demand.is_write() && !grant_->may_write)
+  if (demand.is_write() && !has_write_access())
     ECVOL_CO_RETURN_IF_ERROR(co_await exported_volume_->acquire_write_access(grant_));
   if (!demand.is_write()) co_await read_scheduler_.wait_for_turn();
   if (!grant_->is_admission_cancelled) co_await request_path_.admission->wait_for_admission(demand, this);

@@ -41,6 +41,7 @@ class VolumeExport final : public NbdExport {
   Task<T> run_request(RequestDemand demand, Task<T> request);
   Task<Status> run_write(RequestDemand demand, Task<Status> write);
   Task<Status> run_first_write(Task<Status> write);
+  bool has_write_access() const { return grant_->may_write && !grant_->needs_probe; }
   Status check_grant() const;
 
   const std::shared_ptr<Volume> volume_;

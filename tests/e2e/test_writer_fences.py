@@ -86,13 +86,46 @@ def test_fence_of_a_duplicate_outlasts_its_connection(cluster, uri):
     assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 3) == errno.EPERM
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reconnection of the second guest")
-def test_duplicate_without_a_connection_never_takes_the_volume_back(cluster, uri):
+def start_guest_after_lost_connection(cluster, uri):
+    """Returns the connection of the second of two guests. The first one may have crashed, or may be idle."""
     assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
     wait_for_connection_count(cluster, 0)
     second = start_proxied_guest(f"{uri}+vm1")
     assert write_value(second, 2) == 0
+    return second
+
+
+@pytest.mark.parametrize("is_successor_idle", [False, True])
+def test_duplicate_without_a_connection_never_takes_the_volume_back(cluster, uri, is_successor_idle):
+    second = start_guest_after_lost_connection(cluster, uri)
+    first = RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER)
+    if not is_successor_idle:
+        with pytest.raises(ConnectionError):  # A newer connection has its name.
+            write_value(second, 2)
+        second = RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER)
+        assert write_value(second, 2) == 0
+    assert write_value(first, 3) == errno.EPERM
+    assert show_volume(cluster)["fenced_clients"] == ["127.0.0.1+vm1"]
+    first.disconnect()
+    wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the name")
+    assert show_volume(cluster)["writer"] == "127.0.0.1+vm1"
+    assert second.read_range(0, 4096) == b"\2" * 4096
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reconnection of the second guest")
+def test_duplicate_is_refused_while_neither_guest_has_a_connection(cluster, uri):
+    start_guest_after_lost_connection(cluster, uri).close()
     assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 3) == errno.EPERM
+
+
+@pytest.mark.parametrize("cause", ["close", "resize"])
+def test_guest_that_was_started_after_a_crash_writes_on_a_new_connection(cluster, uri, cause):
+    first_connection = start_guest_after_lost_connection(cluster, uri)
+    if cause == "close":
+        first_connection.close()
+    else:
+        cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 3) == 0
 
 
 def test_refused_client_does_not_take_the_volume_while_the_writer_reconnects(cluster, uri):
@@ -211,6 +244,22 @@ def test_eviction_outlasts_a_proper_exit_and_later_fences(cluster, uri):
     assert f"{HOSTS[0]}+vm1" in show_volume(cluster)["fenced_clients"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a volume remembers ten replaced clients")
+def test_replaced_client_stays_fenced_after_eleven_later_writers(cluster, uri):
+    for index in range(12):
+        assert write_value(RawClient(f"{uri}+client{index}"), 1) == 0
+    assert write_value(RawClient(f"{uri}+client0"), 2) == errno.EPERM
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the destination of a migration")
+def test_guest_without_start_notification_or_write_stays_replaced_after_a_restart(cluster, uri):
+    first = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    restart_controller(cluster)
+    first.close()
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[1]), 1) == 0
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 2) == errno.EPERM
+
+
 @pytest.mark.parametrize("has_predecessor", [False, True])
 @pytest.mark.parametrize("fault", ["pause", "outage"])
 def test_first_write_only_waits_in_a_short_fault(start_cluster, work_directory, fault, has_predecessor):
@@ -314,6 +363,34 @@ def test_holder_beyond_the_space_of_the_list_never_reaches_a_later_volume(cluste
             RawClient(f"{uri}+client{index}")
     cluster.run_admin("volume", "readmit", "db")
     assert write_value(RawClient(f"{uri}+client0"), 1) == 0
+
+
+def test_full_list_of_former_holders_refuses_a_deletion_and_forgets_no_client(cluster):
+    names = [str(index).ljust(64, "n") for index in range(6)]
+    labels = [str(index).ljust(40, "l") for index in range(6)]
+    for name in names:
+        uri = cluster.create_volume(name, "4KiB")
+        for label in labels:
+            RawClient(f"{uri}+{label}", proxy_header=PROXY_HEADER).close()
+    restart_controller(cluster)
+    for name in names[:-1]:
+        cluster.run_admin("volume", "delete", name)
+    for arguments in (["delete", names[-1]], ["rename", names[-1], "other"]):
+        assert "ecvol volume readmit" in cluster.run_admin("volume", *arguments, expected_status=1).stderr
+    for client_name in run_json(cluster, "volume", "show", names[-1])["name_holders"]:
+        cluster.run_admin("volume", "readmit", names[-1], "--client", client_name)
+    cluster.run_admin("volume", "delete", names[-1])
+    with pytest.raises(ConnectionError):
+        RawClient(f"{cluster.create_volume(names[0], '4KiB')}+{labels[0]}")
+
+
+def test_readmission_of_a_fenced_client_keeps_it_as_a_holder(cluster, uri):
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    cluster.run_admin("volume", "evict", "db")
+    wait_for_connection_count(cluster, 0)
+    cluster.run_admin("volume", "readmit", "db", "--client", "127.0.0.1+vm1")
+    cluster.run_admin("volume", "readmit", "db")
+    assert show_volume(cluster)["name_holders"] == ["127.0.0.1+vm1"]
 
 
 class StorageDaemon:

@@ -307,6 +307,8 @@ Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
   if (volume_ids_.contains(new_name))
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
   VolumeEntry volume = (*entry)->volume;
+  ECVOL_CO_RETURN_IF_ERROR(
+      check_name_retirement(volume.name, volume.id, volume.attributes, store_.get_former_name_holders()));
   retire_name(volume);
   volume.name = std::move(new_name);
   co_return co_await change_volume(std::move(volume), 0, deadline);
@@ -396,7 +398,10 @@ Task<Status> Catalog::delete_volume(std::string name) {
     }
     const uint32_t open_count = *(*entry)->open_count;
     if (open_count == 0) {
-      volume_ids_.erase((*entry)->volume.name);
+      const VolumeEntry& volume = (*entry)->volume;
+      ECVOL_CO_RETURN_IF_ERROR(
+          check_name_retirement(volume.name, volume.id, volume.attributes, store_.get_former_name_holders()));
+      volume_ids_.erase(volume.name);
       co_return co_await apply_change(commit_deletion(**entry), deadline);
     }
     if (get_time() >= close_deadline) {

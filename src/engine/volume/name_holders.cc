@@ -38,7 +38,17 @@ void retire_name_holders(const std::string& name, uint32_t volume_id, VolumeAttr
     former_holders.push_back(std::move(holder));
   }
   attributes.erase(kNameHoldersAttribute);
-  while (encode_value(former_holders).size() > kMaxFormerNameHoldersSize) former_holders.erase(former_holders.begin());
+}
+
+Status check_name_retirement(const std::string& name, uint32_t volume_id, VolumeAttributes attributes,
+                             std::vector<FormerNameHolder> former_holders) {
+  const std::vector<std::string> holders = list_name_holders(attributes);
+  retire_name_holders(name, volume_id, attributes, former_holders);
+  if (encode_value(former_holders).size() <= kMaxFormerNameHoldersSize) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the clients [{1}] may still use the name {0}, and the set's list of former name holders is full; "
+                    "once they have ended, use `ecvol volume readmit {0} --client CLIENT` for each",
+                    name, absl::StrJoin(holders, ", "));
 }
 
 }  // namespace ecvol

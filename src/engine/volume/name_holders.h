@@ -7,7 +7,7 @@ namespace ecvol {
 
 // Replaces the entries for which a volume's attribute has no space, and stands for every client.
 inline constexpr char kAnyNameHolder[] = "*";
-// The oldest entries are dropped beyond these sizes in bytes.
+// In bytes.
 inline constexpr size_t kMaxNameHoldersSize = 512;         // Of one volume's attribute.
 inline constexpr size_t kMaxFormerNameHoldersSize = 4000;  // Of the list in the catalog's header.
 
@@ -27,5 +27,8 @@ void set_name_holder(VolumeAttributes& attributes, const std::string& client_nam
 // Moves the holders in `attributes` to `former_holders`, as the volume gives up `name`.
 void retire_name_holders(const std::string& name, uint32_t volume_id, VolumeAttributes& attributes,
                          std::vector<FormerNameHolder>& former_holders);
+// Fails if retire_name_holders() would make `former_holders` exceed kMaxFormerNameHoldersSize.
+Status check_name_retirement(const std::string& name, uint32_t volume_id, VolumeAttributes attributes,
+                             std::vector<FormerNameHolder> former_holders);
 
 }  // namespace ecvol

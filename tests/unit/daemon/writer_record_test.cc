@@ -2,9 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "engine/volume/name_holders.h"
-#include "unit/base/known_bug.h"
-
 namespace ecvol {
 namespace {
 
@@ -21,18 +18,6 @@ TEST(WriterRecordTest, LoadsTheAttributesOfVersion3) {
   EXPECT_EQ(WriterRecord::parse_attributes(attributes), expected);
   expected.store(attributes);
   EXPECT_EQ(WriterRecord::parse_attributes(attributes), expected);
-}
-
-TEST(NameHoldersTest, HolderOfADeletedVolumeOutlastsManyLaterDeletions) {
-  expect_known_bug("the first holder was dropped", [] {
-    std::vector<FormerNameHolder> holders;
-    for (uint32_t volume_id = 1; volume_id <= 300; ++volume_id) {
-      VolumeAttributes attributes;
-      set_name_holder(attributes, "192.0.2.1", /*is_holder=*/true);
-      retire_name_holders(fmt::format("volume{}", volume_id), volume_id, attributes, holders);
-    }
-    EXPECT_EQ(holders.front().name, "volume1") << "the first holder was dropped";
-  });
 }
 
 }  // namespace
