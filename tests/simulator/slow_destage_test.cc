@@ -20,19 +20,23 @@ Task<Status> write_random_blocks(Controller& controller, TimePoint end_time, Dur
   co_return Status{};
 }
 
+// The longest wait varies with the schedule, so only the longer delays ensure that it exceeds the I/O timeout.
 TEST(SlowDestageTest, WritesWaitWhileAFullJournalDrains) {
   ClusterOptions options = make_cluster_options(4, 2);
   options.stripe_area_size = 2 * kMiB;
-  TestSet set(options);
-  set.require_ok(set.call(set.get_controller().create_volume("volume", set.get_status().free_bytes)));
-  set.set_delay_function([](const OperationInfo& operation) {
-    return operation.traffic_class == TrafficClass::kDestage ? Duration(25ms) : Duration();
-  });
   Duration max_latency{};
-  std::vector<Task<Status>> writers;
-  while (writers.size() < 8)
-    writers.push_back(write_random_blocks(set.get_controller(), set.get_scheduler().get_time() + 3s, max_latency));
-  EXPECT_EQ(set.get_scheduler().run_task(run_all_checked(std::move(writers))), Status());
+  for (const Duration delay : {25ms, 40ms, 55ms}) {
+    SCOPED_TRACE(fmt::format("delay={} s", to_seconds(delay)));
+    TestSet set(options);
+    set.require_ok(set.call(set.get_controller().create_volume("volume", set.get_status().free_bytes)));
+    set.set_delay_function([delay](const OperationInfo& operation) {
+      return operation.traffic_class == TrafficClass::kDestage ? delay : Duration();
+    });
+    std::vector<Task<Status>> writers;
+    while (writers.size() < 8)
+      writers.push_back(write_random_blocks(set.get_controller(), set.get_scheduler().get_time() + 3s, max_latency));
+    EXPECT_EQ(set.get_scheduler().run_task(run_all_checked(std::move(writers))), Status());
+  }
   EXPECT_GT(max_latency, options.engine.io_timeout);
 }
 
