@@ -179,18 +179,20 @@ TEST(TrimCrashTest, NextOwnerOfAReleasedExtentSurvivesACrash) {
   }
 }
 
-// The parameter is the number of stripes in an extent. With 8, each trim releases extents and journals the zeros at its
-// ends. With 22 no trim covers an extent, as on large disks.
-class TrimOverloadTest : public testing::TestWithParam<uint32_t> {};
+// The parameters are the number of stripes in an extent, and the seed. With 8 stripes, each trim releases extents and
+// journals the zeros at its ends. With 22 no trim covers an extent, as on large disks.
+class TrimOverloadTest : public testing::TestWithParam<std::tuple<uint32_t, uint64_t>> {};
 
-INSTANTIATE_TEST_SUITE_P(ExtentSizes, TrimOverloadTest, testing::Values(8, 22));
+INSTANTIATE_TEST_SUITE_P(ExtentSizes, TrimOverloadTest,
+                         testing::Combine(testing::Values(8, 22), testing::Range<uint64_t>(1, 9)));
 
 TEST_P(TrimOverloadTest, ManyVolumesTrimAtOnceWithoutErrorsAndWritesPassThem) {
   constexpr uint64_t kTrimSize = 256 * kKiB;
-  ClusterOptions options = make_cluster_options(3, 2);
+  const auto [extent_stripe_count, seed] = GetParam();
+  ClusterOptions options = make_cluster_options(3, 2, seed);
   options.stripe_area_size = 8 * kMiB;
   options.format.max_volume_count = 64;
-  options.format.extent_stripe_count = GetParam();
+  options.format.extent_stripe_count = extent_stripe_count;
   options.engine.max_dirty_bytes = 4 * kTrimSize;
   TestSet set(options);
   std::vector<VolumeModel*> volumes;

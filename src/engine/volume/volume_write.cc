@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMaxSmallWriteSize = 64 * kKiB;
 // A large write lets other requests run after copying this many blocks.
 constexpr size_t kCopyBlockCount = 64;
-// A zero write of more mapped blocks waits in the lane's zeroing queue.
+// A zero write of more mapped blocks waits in the lane's zeroing queue, as do the ends of a trim of whole extents.
 constexpr uint64_t kMaxUnqueuedZeroBlockCount = 32;
 
 Task<> copy_payload(std::span<BlockWrite> writes, const uint8_t* data) {
@@ -63,13 +63,13 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   if (source.data != nullptr && mapped_block_count != blocks.get_count())
     ECVOL_CO_RETURN_IF_ERROR(co_await map_extents(blocks, deadline));
   std::optional<ZeroingQueue::Ticket> ticket;
-  if (is_zeros && mapped_block_count > kMaxUnqueuedZeroBlockCount)
+  const bool is_part_of_trim = position != entries_.end() && position->kind == WriteKind::kTrim;
+  if (is_zeros && mapped_block_count > (is_part_of_trim ? 0 : kMaxUnqueuedZeroBlockCount))
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_zeroing_turn(ticket.emplace(zeroing_queue_, zeroing_round_), deadline));
   Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
   // The zeros at the ends of a committed trim cannot be refused.
-  const bool is_part_of_trim = position != entries_.end() && position->kind == WriteKind::kTrim;
   if (!is_part_of_trim && !source.is_padding && lane_.needs_destage_check(stream_.account))
     ECVOL_CO_RETURN_IF_ERROR(co_await lane_.check_destage(*writes, deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
