@@ -49,7 +49,7 @@ A shared count of the batches on each thread has no such lag.
 
 Two of three later runs on another host stalled writes in the rebuild's first 30 to 60 s, while the table is still degraded. This host does so at 190,000 writes/s: it then takes 158,000 to 197,000,
 with a p99 of up to 2.7 s, and the merge falls to 211 regions/s. Without [the preference for the rebuild threads](sustained-writes.md#the-cause) it takes 159,000 to 209,000, with 2.3 s.
-So that rule is at most a small part of the cause. Suspending the rebuild's guaranteed share during such a backlog was not tried.
+So that rule is at most a small part of the cause. The rebuild's guaranteed share is [now suspended during such a backlog](bugs/rebuild-share-throttles-writes.md).
 
 At c8e3a37, a whole rebuild of 128 GiB disks ran under the main load, across a kill of the controller and a restart of the replacement. It took 109 s, and no request failed. The longest reply took 2.3 s,
 and the read-back without two other members found no wrong block.

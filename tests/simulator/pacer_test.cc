@@ -19,6 +19,8 @@ struct SlowSetOptions {
   Duration latency{};           // Of each operation, besides its transfer.
   PacerOptions pacer{};
   uint64_t stripe_area_size = 16 * kMiB;
+  uint64_t max_dirty_bytes = EngineOptions{}.max_dirty_bytes;
+  uint32_t destage_batch_row_count = EngineOptions{}.destage_batch_row_count;
 };
 
 std::ostream& operator<<(std::ostream& stream, const SlowSetOptions& options) {
@@ -121,6 +123,8 @@ class SlowSet : public TestSet {
     options.format.extent_stripe_count = 64;
     options.format.segment_size = 128 * kKiB;
     options.engine = {.pacer = set_options.pacer};
+    options.engine.max_dirty_bytes = set_options.max_dirty_bytes;
+    options.engine.destage_batch_row_count = set_options.destage_batch_row_count;
     return options;
   }
 
@@ -246,6 +250,38 @@ TEST(PacerTest, RebuildKeepsItsShareWhenTheLatencyTargetIsOutOfReach) {
   const auto measurement = set.measure(1s);
   EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
   EXPECT_EQ(measurement.get_usual_limit(), "share");
+}
+
+// The destage limits the writes, and a few seconds of backlog fill the cache.
+constexpr SlowSetOptions kSmallCacheOptions{
+    .bytes_per_second = 25e6, .max_dirty_bytes = 2 * kMiB, .destage_batch_row_count = 1};
+
+// The link carries this load, but not beside the rebuild's share.
+TEST(PacerTest, RebuildYieldsItsShareBeforeABacklogThrottlesWrites) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SlowSet set(kSmallCacheOptions, seed);
+    set.remove_member(0);
+    set.start_clients(64, 235ms, RequestType::kWrite);
+    set.run_for(3s);
+    const uint64_t throttled_count = set.get_status().counters.at("throttled_writes");
+    set.start_rebuild();
+    EXPECT_TRUE(set.measure(9s).limit_counts.contains("backlog"));
+    EXPECT_EQ(set.get_status().counters.at("throttled_writes"), throttled_count);
+  }
+}
+
+TEST(PacerTest, RebuildKeepsItsShareForHalfOfAnEndlessBacklog) {
+  const Duration suspension = 8 * EngineOptions{}.io_timeout;
+  SlowSetOptions options = kSmallCacheOptions;
+  options.stripe_area_size = 24 * kMiB;
+  SlowSet set(options);
+  set.start_clients(64, 0s, RequestType::kWrite);
+  set.start_rebuild();
+  EXPECT_EQ(set.measure(suspension + 3s).get_usual_limit(), "backlog");
+  const auto measurement = set.measure(2s);
+  EXPECT_EQ(measurement.get_usual_limit(), "share");
+  EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
 }
 
 TEST(PacerTest, ScrubHasNoGuaranteedShare) {

@@ -85,6 +85,25 @@ TEST_P(StarvationTest, NoWriteFailsWhileOneMemberIsDeadAndAnotherIsSlow) {
   set.verify_set();
 }
 
+// The request takes all journal space above the intents' floor, and frees none of it before its last row is destaged.
+TEST_P(StarvationTest, LargestWriteToTheSmallestDegradedJournalStallsNoOtherVolume) {
+  ClusterOptions options = make_cluster_options(3, 2, GetParam());
+  options.format = {.data_count = 3, .parity_count = 2, .segment_size = 128 * kKiB, .segment_count = 1};
+  options.engine = {};
+  options.stripe_area_size = 16 * kMiB;
+  TestSet set(options);
+  VolumeModel& large = create_unloaded_volume(set, "large", options.format.max_request_size);
+  VolumeModel& other = create_unloaded_volume(set, "other", kBlockSize);
+  for (const uint32_t member : {0, 1}) set.remove_member(member);
+  set.wait_until_destaged();
+  set.require_ok(set.write_blocks(large, 0, large.size / kBlockSize));
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_EQ(set.write_blocks(other, 0), Status());
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, options.engine.io_timeout / 2);
+  set.restart_controller();
+  EXPECT_EQ(set.read_blocks(large, 0, large.size / kBlockSize), Status());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StarvationTest, testing::Values(1, 2, 3));
 
 }  // namespace

@@ -349,7 +349,7 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
       inputs.tenant_disk_bytes += channels.get_transferred_bytes();
   }
   inputs.is_checksum_log_nearly_full = array_.checksum_queue.is_log_nearly_full;
-  inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes / 3;
+  inputs.is_destage_behind = budget_.is_destage_behind(context_.options);
   inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
   return inputs;
 }

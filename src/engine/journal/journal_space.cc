@@ -176,15 +176,17 @@ void JournalSpace::finish_write(const FragmentPlacement& placement, bool is_succ
   if (!is_successful) segment.content.kind = SegmentContent::Kind::kUnknown;
 }
 
-bool JournalSpace::try_reserve(uint64_t block_count, uint32_t floor) {
+bool JournalSpace::has_free_blocks(uint64_t block_count, uint32_t floor) const {
   const uint64_t segment_block_count = context_.layout.segment_block_count;
-  const uint64_t required_block_count =
-      reserved_block_count_.fetch_add(block_count) + block_count + floor * segment_block_count;
   uint32_t member_count = 0;
   for (const uint32_t member : sessions_.get_connected_members()) {
-    if (members_[member].free_count * segment_block_count >= required_block_count) ++member_count;
+    if (members_[member].free_count * segment_block_count >= block_count + floor * segment_block_count) ++member_count;
   }
-  if (member_count >= context_.layout.data_count) return true;
+  return member_count >= context_.layout.data_count;
+}
+
+bool JournalSpace::try_reserve(uint64_t block_count, uint32_t floor) {
+  if (has_free_blocks(reserved_block_count_.fetch_add(block_count) + block_count, floor)) return true;
   release_reservation(block_count);
   context_.counters.journal_space_waits.add();
   return false;

@@ -81,6 +81,8 @@ class JournalSpace final : public JournalTracker {
   std::optional<FragmentPlacement> place_fragment(uint32_t member, FragmentHeader& header, uint32_t floor);
   void finish_write(const FragmentPlacement& placement, bool is_successful);
 
+  // Whether k members have `block_count` blocks above `floor` segments, whether reserved or not.
+  bool has_free_blocks(uint64_t block_count, uint32_t floor) const;
   // Succeeds if k members have `block_count` unreserved blocks above `floor` segments.
   bool try_reserve(uint64_t block_count, uint32_t floor);
   // The same for a journal at its term limit. Each further recovery may take a segment below the floor, so this needs

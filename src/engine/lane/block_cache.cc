@@ -98,6 +98,15 @@ BitMask BlockCache::get_positions(uint64_t row) const {
   return positions;
 }
 
+size_t BlockCache::count_leading_full_rows(size_t max_row_count) const {
+  if (!retry_rows_.empty()) return 0;
+  const auto rows = dirty_rows_ | std::views::take(max_row_count);
+  const auto is_full = [&](const ListedRow& listed) {
+    return rows_.at(listed.row).blocks.size() == layout_.data_count;
+  };
+  return std::ranges::find_if_not(rows, is_full) - rows.begin();
+}
+
 void BlockCache::drop_block(BlockLocation location, const Block& block) {
   const auto row = rows_.find(location.row);
   if (row == rows_.end()) return;

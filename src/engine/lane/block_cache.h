@@ -17,6 +17,10 @@ struct CacheBudget {
   bool is_overloaded(const EngineOptions& options) const {
     return dirty_bytes.load(std::memory_order_relaxed) > options.max_dirty_bytes / 2;
   }
+  bool is_destage_behind(const EngineOptions& options) const {
+    return dirty_bytes.load(std::memory_order_relaxed) > options.max_dirty_bytes / 3 ||
+           journal_bytes.load(std::memory_order_relaxed) > options.max_journal_bytes / 2;
+  }
 
   alignas(64) std::atomic<uint64_t> dirty_bytes = 0;      // Admitted, and not yet published by a destage.
   alignas(64) std::atomic<uint64_t> journal_bytes = 0;    // Held by untrimmed records.
@@ -54,6 +58,8 @@ class BlockCache {
   }
   const Block* find_block(uint64_t address) const;
   BitMask get_positions(uint64_t row) const;
+  // How many of the rows that take_rows() would return next have all their data cached, up to the first that has not.
+  size_t count_leading_full_rows(size_t max_row_count) const;
   // Drops the block if `block` is still its newest version.
   void drop_block(BlockLocation location, const Block& block);
 

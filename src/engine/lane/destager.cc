@@ -44,9 +44,7 @@ Destager::Destager(Array& array, JournalSpace& space, Journal& intent_journal, B
 }
 
 bool Destager::is_urgent() const {
-  return trim_waiter_count_ > 0 || write_queue_.is_waiting_for_space() ||
-         budget_.dirty_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 3 ||
-         budget_.journal_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 2;
+  return trim_waiter_count_ > 0 || write_queue_.is_waiting_for_space() || budget_.is_destage_behind(context_.options);
 }
 
 size_t Destager::get_max_batch_count() const {
@@ -100,8 +98,15 @@ bool Destager::try_start_batch(TimePoint now) {
   const bool is_compaction = !try_reserve_intent(reserved_block_count_);
   if (is_compaction && (is_resolving_ || !can_compact_intents())) return false;
   const size_t row_count = is_compaction ? count_additional_rows().value_or(0) : max_row_count_;
-  if (row_count != 0) start_batch(now, row_count, is_compaction);
+  if (row_count != 0) start_batch(now, std::max(row_count, count_urgent_full_rows()), is_compaction);
   return row_count != 0;
+}
+
+// A large request frees its journal space only with its last row, and may leave space for just one intent between two
+// trims. Full rows have no payload in the intent, so the segment size need not limit their batch.
+size_t Destager::count_urgent_full_rows() const {
+  if (!undetermined_rows_.empty() || space_.has_free_blocks(1, floors_.tenant_admission)) return 0;
+  return cache_.count_leading_full_rows(std::min<size_t>(context_.options.destage_batch_row_count, kMaxIntentRowCount));
 }
 
 void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compaction) {

@@ -53,6 +53,7 @@ class Destager {
   TimePoint get_due_time() const;
   bool try_reserve_intent(uint64_t block_count);
   bool try_start_batch(TimePoint now);
+  size_t count_urgent_full_rows() const;
   void start_batch(TimePoint now, size_t max_row_count, bool is_compaction);
   Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows,
                    bool is_compaction);

@@ -40,6 +40,8 @@ constexpr int kMaxDelayDivisor = 10;
 // The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants', and twice
 // as many on a set without redundancy.
 constexpr double kShareRatio = 0.5;
+// While a backlog lasts, that share is alternately suspended and in force for this many I/O timeouts.
+constexpr int kShareSuspensionTimeoutCount = 8;
 // The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
 // leave a third of the scarce resource to the rebuild.
 constexpr double kBaselineFactor = 1.5;
@@ -234,7 +236,7 @@ Pacer::Interval Pacer::end_interval() {
   // Overdue requests complete rarely, so an interval without a completion keeps the verdict.
   if (monitor_.get_request_count() != 0)
     are_requests_overdue_ = monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal;
-  is_destage_behind_ = inputs.is_destage_behind;
+  if (!std::exchange(is_destage_behind_, inputs.is_destage_behind)) backlog_start_time_ = now;
   is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
   has_redundancy_ = inputs.has_redundancy;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
@@ -299,11 +301,17 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
       may_increase_fast = to_seconds(means->measured - means->baseline) < allowed_delay / 4;
     }
   }
+  if (is_destage_behind_ && has_redundancy_) return {std::min(factor, kDecreaseFactor), "backlog"};
   if (factor < 1) return {factor, "latency"};
-  if (is_destage_behind_ && has_redundancy_) return {kDecreaseFactor, "backlog"};
   if (!may_increase_fast) return {weight_factor(kIncreaseFactor), nullptr};
   if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};
   return {weight_factor(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor), nullptr};
+}
+
+// A backlog that outlasts its suspension of the share is due to the load alone, which must not stop a rebuild (R5).
+bool Pacer::is_share_suspended() const {
+  const Duration suspension = kShareSuspensionTimeoutCount * context_.options.io_timeout;
+  return is_destage_behind_ && has_redundancy_ && (get_time() - backlog_start_time_) / suspension % 2 == 0;
 }
 
 void Pacer::adapt_limit(const Interval& interval) {
@@ -347,7 +355,7 @@ void Pacer::adapt_limit(const Interval& interval) {
 
   // The rate is about proportional to the limit. A window transfers its size on k + 1 disks.
   const double floor_bytes = static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
-  const double share_ratio = interval.has_only_scrub ? 0 : kShareRatio;
+  const double share_ratio = interval.has_only_scrub || is_share_suspended() ? 0 : kShareRatio;
   const double share_bytes =
       recent_tenant_bytes_ * share_ratio * (has_redundancy_ ? 1 : 2) / (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;

@@ -6,7 +6,7 @@
 //   2. The rate stays below the operator's cap, and leaves the checksum table's merge enough to keep its log from
 //   filling.
 //   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5). A scrub gets
-//      only the floor.
+//      only the floor. A backlog of the destage suspends the share for a limited time.
 //   4. The tenants' latency stays within its target, and the destage keeps up.
 // journal/pacer.md has the measurements.
 #pragma once
@@ -110,6 +110,7 @@ class Pacer {
   // Reads the inputs, and starts the next interval.
   Interval end_interval();
   Task<> measure_baselines();
+  bool is_share_suspended() const;
   void adapt_limit(const Interval& interval);
   // The factor for the in-flight limit that the tenants call for, and the name of the limit if it is below one.
   std::pair<double, const char*> get_tenant_factor(const Interval& interval) const;
@@ -148,6 +149,7 @@ class Pacer {
   double recent_window_bytes_ = 0;
   double recent_tenant_bytes_ = 0;
   TimePoint restoration_time_ = TimePoint::min();
+  TimePoint backlog_start_time_;  // Valid while the destage is behind.
   bool has_redundancy_ = true;
   bool are_requests_overdue_ = false;
   bool is_checksum_log_nearly_full_ = false;
