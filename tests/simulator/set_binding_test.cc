@@ -99,6 +99,25 @@ TEST_F(SetBindingTest, FirstStartWithDisksOfTwoSetsServesNeither) {
   expect_refusal(OutageCause::kOtherSet);
 }
 
+TEST_F(SetBindingTest, FirstStartDoesNotFollowAReusedDiskWhileTheOtherDisksAreUnreachable) {
+  stop_controller();
+  std::vector<std::string> addresses = members_;
+  addresses[0] = format_other_set()[0];
+  for (const std::string& address : members_) cluster_.get_disk(address).power_off();
+  set_.select_node(cluster_.start_controller(addresses));
+  expect_refusal(OutageCause::kOtherSet);
+  EXPECT_THAT(set_.get_status().reason, HasSubstr(members_[1]));
+  EXPECT_EQ(set_.get_controller().get_known_set().set_uuid, "");
+}
+
+TEST_F(SetBindingTest, FirstStartFollowsOneDiskIfItsSetRecordsTheUnreachableOnes) {
+  stop_controller();
+  for (const uint32_t member : {0, 1}) set_.get_disk(member).power_off();
+  set_.select_node(cluster_.start_controller({members_[0], members_[1], members_[2]}));
+  set_.wait_for_state(SetState::kDegraded);
+  set_.verify_volumes();
+}
+
 TEST_F(SetBindingTest, SnapshotFromTheLastTermIsNotServed) {
   const std::vector<DiskImage> images = copy_images();
   set_.fill_volume(volume_);

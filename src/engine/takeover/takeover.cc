@@ -80,7 +80,29 @@ Result<std::string> Standby::select_set() {
   ECVOL_RETURN_IF_ERROR(set_conflict_);
   const auto disk = std::ranges::find_if(
       disks, [](const FoundDisk& found) { return found.superblock != nullptr && found.superblock->has_checkpoint(); });
-  return disk != disks.end() ? disk->superblock->set_uuid.to_string() : "";
+  if (disk == disks.end()) return "";
+  ECVOL_RETURN_IF_ERROR(check_listed_majority(*disk));
+  return disk->superblock->set_uuid.to_string();
+}
+
+// A listed disk may have been reused in another set, while the intended set's disks do not answer yet.
+Status Standby::check_listed_majority(const FoundDisk& disk) {
+  const std::vector<MemberRecord>& records = disk.superblock->checkpoint.slots;
+  size_t member_count = 0;
+  std::vector<std::string> unknown_addresses;
+  for (const std::string& address : standby_options_.addresses) {
+    const Observation& observation = observer_.observe_address(address);
+    if (observation.superblock || std::ranges::count(records, address, &MemberRecord::address) != 0) {
+      ++member_count;
+    } else if (observation.is_probed && !absl::IsNotFound(observation.error)) {
+      unknown_addresses.push_back(address);
+    }
+  }
+  if (member_count >= unknown_addresses.size()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "disk {} belongs to set {}, but most listed disks are unreadable and unknown to that set, such as "
+                    "{}; bring them back, or remove them from the list",
+                    disk.address, disk.superblock->set_uuid.to_string(), unknown_addresses.front());
 }
 
 void Standby::report_missing_set(const std::string& set_uuid) {

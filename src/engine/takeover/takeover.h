@@ -85,6 +85,7 @@ class Standby {
   FoundDisk find_disk(const std::string& address);
   // Returns the set that this standby may serve: the known one, or else the only one on the listed disks.
   Result<std::string> select_set();
+  Status check_listed_majority(const FoundDisk& disk);
   DiskScan scan_disks(const std::string& set_uuid);
   void report_missing_set(const std::string& set_uuid);
   bool is_alias(const Observation& given, const Observation& recorded) const;
