@@ -14,7 +14,7 @@ An independent tester (a model) found two costs of the first version. On disks w
 take half of `io_timeout`. If the target died during the switch, no command accepted the intact source. `ecvol adopt` now does. Switching only after the source has failed is no option, because the source has to confirm.
 
 **What remains.** A target that dies during the switch stops the set until that command. If the outgoing disk is dead too, p + 1 disks of the old membership are unreachable, and could serve another controller. The switch then stays refused.
-A copy may also [wait for a pause in the writes](copy-waits-for-a-pause-in-the-writes.md).
+With k = p + 1, a copy also [waited for a pause in the writes](copy-waits-for-a-pause-in-the-writes.md).
 
 **Cost.** With p members dead, requests wait for the switch, which the tester measured as about 16 round trips.
 

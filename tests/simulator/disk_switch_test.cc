@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -153,9 +152,27 @@ TEST(DiskSwitchTest, CopyBecomesTheMemberWhileOnlyItsSourceCouldTakeASpareFragme
   verify_switch_under_load(4, 2);
 }
 
-// journal/bugs/copy-waits-for-a-pause-in-the-writes.md
 TEST(DiskSwitchTest, CopyBecomesTheMemberWhileEveryRecordNeedsItsSource) {
-  expect_known_bug("the copy has not switched", [] { verify_switch_under_load(3, 2); });
+  verify_switch_under_load(3, 2);
+}
+
+TEST(DiskSwitchTest, NoRequestFailsDuringASwitchWhilePOthersAreCorrupt) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 1s));
+  set.create_full_volume();
+  SimulatedDisk& target = set.replace_member(0);
+  set.start_load(8, 500us);
+  wait_for_quarter(set, 0, 3);
+  for (const uint32_t member : {1, 2}) {
+    set.get_disk(member).set_delay_function([&set, member](const OperationInfo& operation) {
+      if (!operation.is_write() && set.is_in_volume_area(operation))
+        set.get_disk(member).get_media().corrupt_block(operation.first_block);
+      return Duration{};
+    });
+  }
+  set.run_for(3s);
+  EXPECT_TRUE(has_member_disk(set, 0, target)) << describe_status(set.get_status());
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.verify_volumes();
 }
 
 TEST(DiskSwitchTest, CopyBecomesTheMemberUnderLoadBesideSlowMembers) {

@@ -54,6 +54,11 @@ class JournalSpace final : public JournalTracker {
   std::vector<uint64_t> get_heads() const override;
   void trim_journals(const std::vector<JournalState>& committed) override;
   bool try_retire_member(uint32_t member) override;
+  void hold_writes(TimePoint end_time) override { hold_end_time_ = end_time; }
+  bool are_writes_held() const {
+    const TimePoint end_time = hold_end_time_;
+    return end_time != TimePoint::min() && get_time() < end_time;
+  }
 
   void set_states(std::vector<JournalState> states);
   // Both tails reach a checkpoint together, because intents name data records.
@@ -158,6 +163,7 @@ class JournalSpace final : public JournalTracker {
   std::vector<Head> heads_;
   std::atomic<bool> has_segment_table_;
   std::atomic<bool> rotates_lanes_;
+  std::atomic<TimePoint> hold_end_time_ = TimePoint::min();
   alignas(64) std::atomic<uint64_t> reserved_block_count_ = 0;
   mutable std::mutex states_mutex_;  // For the fields below.
   std::vector<JournalState> states_;

@@ -117,6 +117,7 @@ bool WriteQueue::has_recent_small_write() const {
 }
 
 bool WriteQueue::can_admit(const WriteStream& stream) const {
+  if (!is_catalog_ && space_.are_writes_held()) return false;
   const uint64_t dirty_bytes = budget_.dirty_bytes.load(std::memory_order_relaxed);
   const uint64_t max_dirty_bytes = context_.options.max_dirty_bytes;
   const bool has_cache_space = dirty_bytes + stream.account.dirty_bytes < max_dirty_bytes ||

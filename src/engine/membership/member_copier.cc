@@ -56,6 +56,7 @@ void MemberCopier::cancel_copy() {
   if (std::exchange(is_resuming_, false)) validity_.set_tracking_slot(table_.state.copied_member, std::nullopt);
   table_.end_session(incoming_slot_, "the copy has ended");
   sessions_.incoming_copy = IncomingCopy{};
+  table_.journals.hold_writes(TimePoint::min());
   validity_.set_omittable(incoming_slot_, false);
   validity_.reset_slot(incoming_slot_, 0);
   checkpointer_.forget_confirmations(incoming_slot_);
@@ -79,6 +80,17 @@ bool MemberCopier::would_switch_fail_requests() const {
   return table_.has_session(member) && !sessions_.has_excess_loss() &&
          sessions_.get_connected_members().get_count() == table_.layout.data_count &&
          kSwitchRoundTripCount * latency > context_.options.io_timeout / 2;
+}
+
+// A record has at least p + 1 fragments. With only that many members, the source drains only without new records.
+void MemberCopier::drain_source() {
+  checkpointer_.request_checkpoint(Urgency::kNextInterval);
+  if (sessions_.get_connected_members().get_count() > table_.layout.parity_count + 1 ||
+      !table_.has_session(table_.state.copied_member) || get_time() < next_hold_time_) {
+    return;
+  }
+  table_.journals.hold_writes(get_time() + context_.timeouts.switch_hold_duration);
+  next_hold_time_ = get_time() + context_.timeouts.switch_hold_interval;
 }
 
 void MemberCopier::update_copy(bool may_switch) {
@@ -116,7 +128,7 @@ void MemberCopier::update_copy(bool may_switch) {
     // The target may disconnect meanwhile, and must not hold the tails then.
     validity_.set_omittable(incoming_slot_, target.get_sync_state() != SyncState::kRecording);
     if (target.get_sync_state() == SyncState::kInvalidatable) validity_.set_invalidatable(incoming_slot_);
-    checkpointer_.request_checkpoint(Urgency::kNextInterval);
+    drain_source();
     return;
   }
   switch_to_copy(is_complete, !is_drained);

@@ -23,6 +23,7 @@ class MemberCopier {
  private:
   void resume_copy();
   bool would_switch_fail_requests() const;
+  void drain_source();
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
   Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence);
   Task<Status> confirm_switch(const MemberRecord& record, uint64_t sequence);
@@ -34,6 +35,7 @@ class MemberCopier {
   Checkpointer& checkpointer_;
   const uint32_t incoming_slot_;
   uint32_t copy_serial_ = 0;
+  TimePoint next_hold_time_ = TimePoint::min();
   bool is_resuming_ = false;  // The target waits for the writes that started before its copy.
 };
 

@@ -20,6 +20,8 @@ class JournalTracker {
   virtual void trim_journals(const std::vector<JournalState>& committed) = 0;
   // If the member holds no untrimmed fragment, gives it none until its next session.
   virtual bool try_retire_member(uint32_t member) = 0;
+  // The volumes' journals admit no request before `end_time`.
+  virtual void hold_writes(TimePoint end_time) = 0;
 };
 
 struct DiskLatency {
