@@ -11,6 +11,7 @@ import struct
 import tarfile
 import tempfile
 import time
+from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
 
@@ -32,8 +33,9 @@ CLUSTER_ARGUMENTS = [f"--controller-argument=--set={setting}" for setting in (
     "engine.lease_duration=2s", "engine.checkpoint_interval=1s", f"pacer.max_bytes_per_second={REBUILD_RATE}")]
 
 
-def get_archive_path(format_version):
-    return Path(__file__).with_name(f"stored_set_version_{format_version}.tar.xz")
+def get_archive_path(suffix):
+    """`suffix` is the format version, followed by the name of the set's state if that is not this module's."""
+    return Path(__file__).with_name(f"stored_set_version_{suffix}.tar.xz")
 
 
 def list_writes(phase):
@@ -62,6 +64,14 @@ def get_expected_volumes():
         for name, offset, data in list_writes(phase):
             volumes[name][offset:offset + len(data)] = data
     return volumes
+
+
+def list_different_blocks(volumes):
+    expected_volumes = get_expected_volumes()
+    assert {name: len(volumes[name]) for name in volumes} == {name: len(expected_volumes[name]) for name in volumes}
+    return [(name, offset) for name, expected in expected_volumes.items()
+            for offset in range(0, len(expected), BLOCK_SIZE)
+            if volumes[name][offset:offset + BLOCK_SIZE] != expected[offset:offset + BLOCK_SIZE]]
 
 
 def connect_volume(cluster, name):
@@ -178,8 +188,8 @@ def check_crash_state(reader, format_version):
 
 
 @cache
-def load_images(format_version):
-    with tarfile.open(get_archive_path(format_version)) as archive:
+def load_images(suffix):
+    with tarfile.open(get_archive_path(suffix)) as archive:
         return [file.read() for entry in archive if (file := archive.extractfile(entry))]
 
 
@@ -194,7 +204,7 @@ def read_images(cluster):
 
 def start_on_images(start_cluster, images, *arguments):
     """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
-    cluster = start_cluster("--extra-disks", 0, *arguments, **GEOMETRY)
+    cluster = start_cluster("--extra-disks", len(images) - MEMBER_COUNT, *arguments, **GEOMETRY)
     cluster.run_verb("down")
     cluster.delete_members_file()
     for disk, image in zip(cluster.disks, images, strict=True):
@@ -203,19 +213,29 @@ def start_on_images(start_cluster, images, *arguments):
     return cluster
 
 
-def create_archive():
+@contextmanager
+def create_filled_cluster():
     with tempfile.TemporaryDirectory(prefix="ecvol-") as directory:
         cluster = Cluster(Path(directory, "cluster"))
         try:
             cluster.start_nodes(*CLUSTER_ARGUMENTS, **GEOMETRY)
             create_volumes(cluster)
-            fill_version_2_fields(cluster)
-            images = remove_addresses(crash_during_rebuild(cluster))
+            yield cluster
         finally:
             cluster.delete_nodes()
+
+
+def create_archive():
+    with create_filled_cluster() as cluster:
+        fill_version_2_fields(cluster)
+        images = remove_addresses(crash_during_rebuild(cluster))
     [format_version] = struct.unpack_from("<I", images[0], 16)
     check_crash_state(SetReader(images), format_version)
-    with tarfile.open(get_archive_path(format_version), "w:xz") as archive:
+    store_images(format_version, images)
+
+
+def store_images(suffix, images):
+    with tarfile.open(get_archive_path(suffix), "w:xz") as archive:
         for member, image in enumerate(images):
             entry = tarfile.TarInfo(f"member{member}.img")
             entry.size = len(image)

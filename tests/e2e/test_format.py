@@ -12,18 +12,10 @@ from format_reader import BLOCK_SIZE, SetReader
 from harness import run_ecvol, wait_until
 from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, STORED_MAX_IOPS,
                         check_crash_state, crash_during_rebuild, create_volumes, edit_slots,
-                        get_expected_volumes, load_images, read_images, read_volumes, start_on_images)
+                        list_different_blocks, load_images, read_images, read_volumes, start_on_images)
 
 FROZEN_VERSIONS = [1, 2, 3]
 UNKNOWN_FORMATS = [(5, 0, "format version 5"), (1, 0x40, "feature flags 0x40")]
-
-
-def list_different_blocks(volumes):
-    expected_volumes = get_expected_volumes()
-    assert {name: len(volumes[name]) for name in volumes} == {name: len(expected_volumes[name]) for name in volumes}
-    return [(name, offset) for name, expected in expected_volumes.items()
-            for offset in range(0, len(expected), BLOCK_SIZE)
-            if volumes[name][offset:offset + BLOCK_SIZE] != expected[offset:offset + BLOCK_SIZE]]
 
 
 def set_format(image, version, flags):
@@ -55,6 +47,22 @@ def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, version):
     assert list_different_blocks(SetReader(images[1:2] + images[3:]).read_volumes()) == []
     reader = ChecksumReader(SetReader(images))
     assert reader.list_wrong_entries(range(0, reader.rows[0], 5)) == []
+
+
+@pytest.mark.parametrize("version", FROZEN_VERSIONS)
+def test_stored_set_recovers_while_p_members_are_absent(start_cluster, version):
+    cluster = start_on_images(start_cluster, load_images(version))
+    for member in (REBUILDING_MEMBER, DIRTY_MEMBER):
+        cluster.run_verb("kill", f"disk{member}")
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("degraded")
+    assert list_different_blocks(read_volumes(cluster)) == []
+    # Their superblocks still have the stored version.
+    for member in (REBUILDING_MEMBER, DIRTY_MEMBER):
+        cluster.run_verb("restart", f"disk{member}")
+    cluster.run_admin("rebuild", "resume")
+    cluster.wait_for_state("healthy")
+    cluster.check_parity()
 
 
 @pytest.mark.parametrize("version, expected_events", [(2, ["checksums_complete"]), (3, [])])

@@ -1,0 +1,128 @@
+"""Sets of format version 3 open whole with placeholders, and after a degraded stop during a copy.
+
+Running this file with the programs of 3.0.0 in ECVOL_BIN_DIR created the archives.
+"""
+
+import json
+
+import nbd
+import pytest
+
+from format_reader import BLOCK_SIZE, SetReader
+from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, wait_until
+from stored_set import (MEMBER_COUNT, PHASE_COUNT, connect_volume, create_filled_cluster, get_expected_volumes,
+                        list_different_blocks, load_images, read_images, read_volumes, remove_addresses,
+                        start_on_images, store_images, write_phase)
+
+REPLACED_MEMBER, ABSENT_MEMBER = 1, 4
+UNREADABLE_MEMBERS = (2, 3)
+
+
+def control_unreadable_disks(cluster, *command):
+    for member in UNREADABLE_MEMBERS:
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", cluster.disks[member]["socket"], *command)
+
+
+def add_media_errors(cluster):
+    """Makes the first 128 rows of the volume `first` unreadable on UNREADABLE_MEMBERS."""
+    start = json.loads(run_ecvol("examine", "--json", cluster.disks[0]["uri"]).stdout)["stripe_area_offset"]
+    content = get_expected_volumes()["first"]
+    blocks = {bytes(content[offset:offset + BLOCK_SIZE]) for offset in range(0, len(content), BLOCK_SIZE)}
+    blocks.discard(bytes(BLOCK_SIZE))
+    image = read_images(cluster)[UNREADABLE_MEMBERS[0]]
+    offset = next(offset for offset in range(start, len(image), BLOCK_SIZE)
+                  if image[offset:offset + BLOCK_SIZE] in blocks)
+    control_unreadable_disks(cluster, "media-error", offset, 128 * BLOCK_SIZE)
+
+
+def count_unreadable_blocks(cluster):
+    """Asserts that every other block of the volume `first` is correct."""
+    handle, expected = connect_volume(cluster, "first"), get_expected_volumes()["first"]
+    error_count = 0
+    for offset in range(0, len(expected), BLOCK_SIZE):
+        try:
+            assert handle.pread(BLOCK_SIZE, offset) == expected[offset:offset + BLOCK_SIZE], offset
+        except nbd.Error:
+            error_count += 1
+    return error_count
+
+
+def verify_redundancy(cluster):
+    cluster.wait_for_state("healthy")
+    assert list_different_blocks(read_volumes(cluster)) == []
+    cluster.check_parity()
+    images = [image for member, image in enumerate(read_images(cluster)) if member not in UNREADABLE_MEMBERS]
+    assert list_different_blocks(SetReader(images).read_volumes()) == []
+
+
+@pytest.mark.parametrize("errors_end", ["before_start", "after_start", "during_absence"])
+def test_placeholders_are_never_served_and_are_replaced(start_cluster, errors_end):
+    images = load_images("3_placeholders")
+    assert SetReader(images).state.has_bad_blocks
+    cluster = start_on_images(start_cluster, images)
+    if errors_end != "before_start":
+        add_media_errors(cluster)
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("healthy")
+    if errors_end != "before_start":
+        assert count_unreadable_blocks(cluster) > 0
+    if errors_end == "during_absence":
+        cluster.run_verb("kill", f"disk{REPLACED_MEMBER}")
+        cluster.wait_for_state("degraded")
+    control_unreadable_disks(cluster, "clear")
+    wait_until(lambda: cluster.get_status()["bad_block_count"] == 0, "the restoration of the bad blocks", timeout=90)
+    if errors_end == "during_absence":
+        cluster.run_verb("restart", f"disk{REPLACED_MEMBER}")
+    verify_redundancy(cluster)
+
+
+def test_copy_and_catch_up_resume_after_a_degraded_stop(start_cluster):
+    images = load_images("3_copy")
+    state = SetReader(images).state
+    assert state.is_stopped and state.slots[ABSENT_MEMBER].is_out_of_sync and state.slots[MEMBER_COUNT].cursor > 0
+    cluster = start_on_images(start_cluster, images)
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("rebuilding")
+    assert list_different_blocks(read_volumes(cluster)) == []
+    cluster.run_admin("rebuild", "resume")
+    cluster.finish_rebuild()
+    assert cluster.get_status()["members"][REPLACED_MEMBER]["address"] == cluster.disks[MEMBER_COUNT]["uri"]
+    verify_redundancy(cluster)
+
+
+def create_placeholder_archive():
+    with create_filled_cluster() as cluster:
+        for phase in range(1, PHASE_COUNT):
+            write_phase(cluster, phase)
+        cluster.empty_cache()
+        add_media_errors(cluster)
+        cluster.run_verb("kill", REPLACED_MEMBER)
+        cluster.wait_for_state("degraded")
+        cluster.run_admin("disk", "replace", REPLACED_MEMBER, cluster.disks[MEMBER_COUNT]["uri"])
+        cluster.run_admin("rebuild", "set", "--cap", 0)
+        wait_until(lambda: cluster.get_status()["members"][REPLACED_MEMBER]["state"] == "in_sync", "the placeholders",
+                   timeout=120)
+        assert cluster.get_status()["bad_block_count"] > 0
+        cluster.run_verb("kill", "controller")
+        images = read_images(cluster)
+    images[REPLACED_MEMBER] = images[MEMBER_COUNT]
+    store_images("3_placeholders", remove_addresses(images[:MEMBER_COUNT]))
+
+
+def create_copy_archive():
+    with create_filled_cluster() as cluster:
+        cluster.run_admin("disk", "replace", REPLACED_MEMBER, cluster.disks[MEMBER_COUNT]["uri"])
+        wait_until(lambda: cluster.get_status()["members"][REPLACED_MEMBER]["rebuild"]["cursor_bytes"] >= MIB,
+                   "a cursor within the volumes")
+        cluster.run_admin("rebuild", "pause")
+        cluster.run_verb("kill", ABSENT_MEMBER)
+        for phase in range(1, PHASE_COUNT):
+            write_phase(cluster, phase)
+        cluster.run_verb("stop", "controller0")
+        images = read_images(cluster)
+    store_images("3_copy", remove_addresses(images[:MEMBER_COUNT + 1]))
+
+
+if __name__ == "__main__":
+    create_placeholder_archive()
+    create_copy_archive()
