@@ -67,6 +67,9 @@ void add_campaign_command(CLI::App& app) {
                       "Let one drive hang for this time instead, while it is replaced and the controllers restart")
       ->needs(loop_option)
       ->excludes(fault_option, rebuild_option);
+  add_duration_option(command, "--media-error-overlap", options.media_error_overlap,
+                      "Overlap media errors on p + 1 members with absences, copies and crashes for this time")
+      ->excludes(loop_option, rebuild_option);
   command.add_flag("--corruption,!--no-corruption", options.has_silent_corruption,
                    "Inject bit rot, lost writes and misdirected writes (the default)");
   command.add_option("--data", options.data_count, "Data disks")->capture_default_str();

@@ -52,7 +52,8 @@ bool FaultInjector::can_destroy_member(size_t member_index) {
 }
 
 Status FaultInjector::run_episode() {
-  may_exceed_parity_ = random_.draw_chance(30);
+  const bool has_overlap = options_.media_error_overlap > Duration::zero();
+  may_exceed_parity_ = random_.draw_chance(30) || has_overlap;
   has_paused_controller_ = false;
   has_scrub_ = false;
   has_media_errors_ = false;
@@ -61,6 +62,7 @@ Status FaultInjector::run_episode() {
   if (!options_.has_loop_devices && random_.draw_chance(40)) ECVOL_RETURN_IF_ERROR(add_base_latency());
   sleep_randomly(1s);
   if (options_.spare_timeout > Duration::zero()) ECVOL_RETURN_IF_ERROR(add_spare());
+  if (has_overlap) ECVOL_RETURN_IF_ERROR(add_transient_media_errors());
   for (uint64_t count = random_.draw_between(4, 16); count > 0; --count) {
     detect_spare_activation();
     ECVOL_RETURN_IF_ERROR(run_step());

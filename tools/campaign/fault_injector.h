@@ -57,6 +57,9 @@ class FaultInjector {
   Status add_failing_sectors();
   Status degrade_disk();
   Status add_transient_media_errors();
+  Status overlap_media_errors();
+  Status disconnect_disk_briefly();
+  Status copy_random_member();
   Status corrupt_disk();
   Status reset_disk(size_t member_index);
   Status reset_random_disk();

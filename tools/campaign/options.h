@@ -22,6 +22,8 @@ struct CampaignOptions {
   Duration spare_timeout{};
   // If not zero, the campaign is one loop device that hangs for this long, and `fault_count` is not used.
   Duration hang_duration{};
+  // If not zero, each episode starts with media errors on p + 1 members, which other faults overlap for this long.
+  Duration media_error_overlap{};
   bool has_loop_devices = false;  // The disks are local block devices that hang, fail and disappear.
   bool has_silent_corruption = true;
   bool should_keep_files = false;  // They are always kept after a failure.

@@ -55,7 +55,8 @@ Status FaultInjector::degrade_disk() {
   return random_.draw_chance(50) ? replace_dead_disk() : start_scrub();
 }
 
-// More than p members cannot read the same rows for up to 2 s. No block may stay bad afterwards.
+// More than p members cannot read the same rows for up to 2 s, and then for `media_error_overlap`. No
+// block may stay bad afterwards.
 Status FaultInjector::add_transient_media_errors() {
   std::vector<size_t> indexes(testbed_.get_members().size());
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -67,12 +68,49 @@ Status FaultInjector::add_transient_media_errors() {
   const std::string command = "media-error " + draw_large_range(testbed_.get_first_superblock().layout, random_);
   has_transient_errors_ = true;
   testbed_.log_fault("transient_media_errors", fmt::format("members {}: {}", fmt::join(indexes, ", "), command));
-  for (const size_t index : indexes) ECVOL_RETURN_IF_ERROR(make_unreadable(index, command));
+  // A copy may give a member a newer disk meanwhile.
+  std::vector<ClusterNode> disks;
+  for (const size_t index : indexes) {
+    disks.push_back(get_newest_disk(index));
+    ECVOL_RETURN_IF_ERROR(make_unreadable(index, command));
+  }
   if (random_.draw_chance(50)) ECVOL_RETURN_IF_ERROR(start_scrub());
   std::this_thread::sleep_for(random_.draw_duration(200ms, 2s));
-  for (const size_t index : indexes) ECVOL_RETURN_IF_ERROR(restore_node(get_newest_disk(index)));
+  ECVOL_RETURN_IF_ERROR(overlap_media_errors());
+  for (const ClusterNode& disk : disks) ECVOL_RETURN_IF_ERROR(restore_node(disk));
   testbed_.bad_block_deadline = testbed_.get_writer().get_time() + kBadBlockRetryTimeout;
   return Status{};
+}
+
+// None of these faults destroys data.
+Status FaultInjector::overlap_media_errors() {
+  const history::Timestamp end_time = testbed_.get_writer().get_time() + options_.media_error_overlap;
+  while (testbed_.get_writer().get_time() < end_time) {
+    detect_spare_activation();
+    const auto inject_fault =
+        random_.draw_choice({&FaultInjector::disconnect_disk_briefly, &FaultInjector::copy_random_member,
+                             &FaultInjector::kill_controller, &FaultInjector::start_scrub});
+    ECVOL_RETURN_IF_ERROR((this->*inject_fault)());
+    std::this_thread::sleep_for(random_.draw_duration(0s, options_.media_error_overlap / 2));
+  }
+  return Status{};
+}
+
+Status FaultInjector::disconnect_disk_briefly() {
+  const size_t member_index = random_.draw_between(0, testbed_.get_members().size() - 1);
+  const ClusterNode& disk = get_newest_disk(member_index);
+  if (testbed_.get_node_fault(disk) != NodeFault::kNone) return Status{};
+  ECVOL_RETURN_IF_ERROR(disconnect_disk(member_index));
+  std::this_thread::sleep_for(random_.draw_duration(500ms, 4s));
+  return random_.draw_chance(70) ? restore_node(disk) : Status{};
+}
+
+// Unlike replace_working_disk(), this also copies a member that has media errors.
+Status FaultInjector::copy_random_member() {
+  const size_t member_index = draw_member();
+  const Result<ActiveController> controller = testbed_.find_active_controller();
+  if (!controller.ok() || !controller->status.members[member_index].is_reachable) return Status{};
+  return start_replacement("copy_during_media_errors", *controller, member_index);
 }
 
 Status FaultInjector::make_unreadable(size_t member_index, const std::string& command) {
