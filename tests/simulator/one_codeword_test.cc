@@ -146,6 +146,41 @@ TEST_P(WaitingRowTest, DiscardEndsACopy) {
   expect_no_loss();
 }
 
+// The media errors of three members outlast the discard, so its placeholders become invalid.
+class UnreadablePlaceholderTest : public OneCodewordTest {
+ protected:
+  UnreadablePlaceholderTest() {
+    for (const uint32_t member : {0, 1, 2})
+      set.get_disk(member).add_read_fault(first_disk_block, kRowCount, {.is_cleared_by_write = false});
+    set.complete_scrub();
+    wait_for_bad_blocks(2 * kRowCount);
+    EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, kRowCount);
+    set.complete_scrub();
+    run_past_timers();
+  }
+  void expect_no_loss_after_replacing(const std::vector<uint32_t>& members) {
+    replace_members(members);
+    set.wait_for_state(SetState::kHealthy);
+    run_past_timers();
+    ASSERT_EQ(count_failed_reads(), 2 * kRowCount);
+    overwrite_bad_blocks();
+    expect_no_loss();
+  }
+};
+
+TEST_F(UnreadablePlaceholderTest, RowsRegainTheirRedundancyWhenTheErrorsEnd) {
+  clear_read_faults();
+  run_past_timers();
+  set.complete_scrub();
+  expect_no_loss_after_replacing({3, 4});
+}
+
+TEST_F(UnreadablePlaceholderTest, ReturnedPlaceholdersDecodeABlockBeforeTheirRepair) {
+  set.get_disk(3).power_off();
+  clear_read_faults();
+  expect_no_loss_after_replacing({3});
+}
+
 TEST_F(OneCodewordTest, DiscardOfAnUnknownVolumeChangesNothing) {
   for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
   EXPECT_EQ(count_failed_reads(), 2 * kRowCount);

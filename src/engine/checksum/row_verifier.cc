@@ -72,6 +72,10 @@ class RowVerifier {
     const BitMask rejected = (evidence_.available & data_) - with_candidate_;
     verdict_.corrupt = rejected - evidence_.lost;
     usable_ = usable_ - verdict_.corrupt - (rejected & evidence_.suspect);
+    // No entry confirms a suspect placeholder, but their own entries confirm the blocks that are decoded from it.
+    for (const uint32_t position : can_restore_lost_blocks(checksums_) ? rejected - verdict_.corrupt : BitMask{}) {
+      if (checksums_.entries[position] == kLostEntry) usable_.insert(position);
+    }
   }
 
   Codeword decode_codeword(const CodewordBuffers& inputs, BitMask sources, BitMask compared) const {

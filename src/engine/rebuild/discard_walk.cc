@@ -1,4 +1,4 @@
-// The operator's discard of bad blocks: the only walk that stores placeholders in a volume's rows (A7).
+// The operator's discard of bad blocks: the only walk that gives up unknown blocks of a volume's rows (A7).
 #include <algorithm>
 
 #include "engine/rebuild/walker.h"

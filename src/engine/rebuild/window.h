@@ -78,6 +78,10 @@ class Window {
   bool has_intact_codeword(const Row& row) const;
   // Whether the valid blocks define a codeword whose unknown blocks were given up, or await the operator's choice.
   bool can_extend_codeword(const Row& row) const;
+  // Whether a discarded row has fewer than k valid blocks again, and none of its members has a media error in it.
+  bool should_repeat_discard(const Row& row) const;
+  // Ignores the contradicted blocks.
+  bool are_unknown_blocks_given_up(const Row& row) const;
   void mark_lost(const Row& row, BitMask positions);
   void discard_unknown_blocks(Row& row);
   // Returns false if the entries are not in the checksum log within the I/O timeout.

@@ -44,7 +44,7 @@ void Window::handle_unknown_blocks(Row& row) {
                              : (row.evidence.suspect - row.evidence.doubtful) & unknown;
     row.writable = row.writable | (layout_.get_all_members() - kept);
     row.copyable = row.copyable & verdict.contradicted;
-  } else if (job_.is_discard) {
+  } else if (job_.is_discard || should_repeat_discard(row)) {
     discard_unknown_blocks(row);
   } else if (is_intact && checksums.can_verify()) {
     // A former disk has returned with wrong bytes, which are no part of the codeword.
@@ -111,12 +111,25 @@ bool Window::has_intact_codeword(const Row& row) const {
 }
 
 bool Window::can_extend_codeword(const Row& row) const {
+  return row.verdict.value().placeholders.is_empty() && are_unknown_blocks_given_up(row);
+}
+
+bool Window::should_repeat_discard(const Row& row) const {
+  const RowVerdict& verdict = row.verdict.value();
+  const BitMask returned =
+      ((row.evidence.suspect - row.evidence.doubtful) & layout_.get_data_positions()) - verdict.known;
+  // While blocks stay unreadable, each member's repair would invalidate the placeholder of the previous one.
+  return !job_.targets.empty() && can_restore_lost_blocks(row.checksums.value()) &&
+         (row.unreadable | returned | verdict.contradicted | row.evidence.contradicted).is_empty() &&
+         are_unknown_blocks_given_up(row);
+}
+
+bool Window::are_unknown_blocks_given_up(const Row& row) const {
   const RowVerdict& verdict = row.verdict.value();
   const BitMask given_up =
       layout_.get_data_positions() - verdict.known - verdict.contradicted - row.evidence.contradicted;
   if (!row.checksums || row.checksums->is_loading || row.checksums->check == RowCheck::kWriteVersion ||
-      !verdict.placeholders.is_empty() || !row.marked_lost.contains_all(given_up) ||
-      array_.validity.is_codeword_intact(row.row)) {
+      !row.marked_lost.contains_all(given_up) || array_.validity.is_codeword_intact(row.row)) {
     return false;
   }
   for (const uint32_t position : row.checksums->can_verify() ? given_up : BitMask{}) {
