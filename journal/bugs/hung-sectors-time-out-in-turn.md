@@ -9,6 +9,9 @@ asked a further member only after that error, and never counted as blocked meanw
 
 **Fix.** Once a disk has passed over a read of a row, the reader asks every other member, and counts as blocked if the row needs a hung read. The same reads now fail after 3.4 s.
 
+In about half of the runs on the programs, the last reads still took 7 s, because a further read of their row stayed pending and was never classified as hung. Why is not established.
+Beside a hung sector, a member with a request older than `absence_timeout` now counts as hung too.
+
 **Cost.** A sector that its disk passes over and answers after more than three quarters of `io_timeout` fails a read that has no other source.
 
-**Test.** `HungRowTest.EachReadGetsItsErrorInTime`, which failed in all four seeds before the fix.
+**Test.** `HungRowTest.EachReadGetsItsErrorInTime`, which failed in all four seeds before the fix, and `HungRowTest.StalledConnectionsBesideAHungSectorDelayNoError`.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -122,6 +123,61 @@ TEST_F(HeldWriteTest, WritesBeyondOneRecordFailOnlyInDamagedRows) {
     ASSERT_EQ(set.write_blocks(volume, volume.size / kBlockSize - 31, 30), Status());
   for (const uint32_t member : layout.get_all_members()) set.get_disk(member).clear_read_faults();
   expect_no_loss();
+}
+
+// The row's damage is found after its intent, so the dead member's home write may not be omitted (A12).
+class HeldHomeWriteTest : public HeldWriteTest {
+ protected:
+  void SetUp() override {
+    bool is_writing = false;
+    get_disk(0).set_delay_function([&](const OperationInfo& operation) {
+      const bool is_home_write = operation.is_write() && operation.first_block == disk_block;
+      is_writing |= is_home_write;
+      return is_home_write ? 80ms : 0ms;
+    });
+    set.require_ok(write_block(0));
+    EXPECT_TRUE(set.get_scheduler().run_until([&] { return is_writing; }, 1s));
+    add_media_errors({1, 2, 3});
+    set.start_request(volume, {RequestType::kRead, get_volume_block(1) * kBlockSize, kBlockSize});
+    set.run_for(2ms);
+    get_disk(0).discard_pending_writes();
+    get_disk(0).set_delay_function(nullptr);
+    set.remove_member(get_member(0));
+  }
+
+  // Writes more than the journal holds to intact rows, and returns the first error.
+  Status write_intact_rows() {
+    constexpr uint64_t kLength = 30 * kBlockSize;
+    for (int count = 0; count < 100; ++count) {
+      const auto result = set.start_request(volume, {RequestType::kWrite, volume.size - kLength, kLength});
+      set.get_scheduler().run_until([&] { return result->has_value(); }, set.get_cluster().get_reply_bound());
+      ECVOL_RETURN_IF_ERROR(result->value_or(absl::DeadlineExceededError("no reply within the bound")));
+    }
+    return {};
+  }
+};
+
+TEST_F(HeldHomeWriteTest, WritesFailWithinTheBoundUntilTheRowIsReadable) {
+  EXPECT_EQ(write_intact_rows().code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.journal_held"], 1);
+  clear_media_errors({1, 2, 3});
+  set.run_for(3s);
+  EXPECT_EQ(write_intact_rows(), Status());
+  get_disk(0).power_on();
+  expect_no_loss();
+}
+
+TEST_F(HeldHomeWriteTest, WritesResumeWhenTheMemberIsReplaced) {
+  EXPECT_EQ(write_intact_rows().code(), ErrorCode::kUnavailable);
+  set.replace_member(get_member(0));
+  set.run_for(3s);
+  EXPECT_EQ(write_intact_rows(), Status());
+  clear_media_errors({1, 2, 3});
+  expect_no_loss();
+}
+
+TEST_F(HeldHomeWriteTest, IntactRowsStayWritable) {
+  expect_known_bug("UNAVAILABLE: .*the journal", [this] { EXPECT_EQ(write_intact_rows(), Status()); });
 }
 
 // The records of two earlier terms admit only a compaction record, which these blocks exceed (J14).

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/journal_region.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -27,8 +28,7 @@ class LostRecordTest : public testing::TestWithParam<uint64_t> {
     fragments_ = list_data_fragments(set_);
   }
 
-  // Restarts the controller with a flipped bit in `corrupt_count` fragments, and without the members of the last two.
-  void lose_record(size_t corrupt_count = 2) {
+  void crash_set() {
     set_.crash_controller();
     set_.set_delay_function(nullptr);
     for (SimulatedDisk& disk : set_.get_cluster().get_disks()) {
@@ -36,6 +36,11 @@ class LostRecordTest : public testing::TestWithParam<uint64_t> {
       disk.power_off();
       disk.power_on();
     }
+  }
+
+  // Restarts the controller with a flipped bit in `corrupt_count` fragments, and without the members of the last two.
+  void lose_record(size_t corrupt_count = 2) {
+    crash_set();
     ASSERT_GE(fragments_.size(), corrupt_count + 2);
     for (const StoredFragment& fragment : std::span(fragments_).first(corrupt_count))
       set_.get_disk(fragment.member).get_media().flip_bits(fragment.header_block + 1);
@@ -86,6 +91,32 @@ TEST_P(LostRecordTest, RecordWithoutAProofCountsAsTorn) {
   write_record(/*are_checkpoints_written=*/false);
   lose_record();
   EXPECT_EQ(set_.get_status().state, SetState::kDegraded);
+}
+
+TEST_P(LostRecordTest, RecordWithoutAProofIsNotReadAsOld) {
+  expect_known_bug("P[123]: ", [this] {
+    write_record(/*are_checkpoints_written=*/false);
+    lose_record();
+    set_.read_blocks(volume_, 0).IgnoreError();
+  });
+}
+
+// The replacements are scanned without an error, but say nothing about the fragments of their predecessors (J7).
+TEST_P(LostRecordTest, ReplacementDoesNotDisproveARecordWithoutAProof) {
+  write_record(/*are_checkpoints_written=*/false);
+  crash_set();
+  ASSERT_EQ(fragments_.size(), 4);
+  for (const StoredFragment& fragment : std::span(fragments_).first(2))
+    set_.get_disk(fragment.member).add_read_fault(fragment.header_block, 2, {});
+  for (const StoredFragment& fragment : std::span(fragments_).last(2)) set_.get_disk(fragment.member).power_off();
+  set_.start_controller();
+  set_.run_for(1s);
+  for (const StoredFragment& fragment : std::span(fragments_).last(2))
+    set_.replace_member(fragment.member, {.accept_data_loss = true});
+  set_.run_for(2s);
+  ASSERT_EQ(set_.get_status().state, SetState::kUnavailable);
+  for (const StoredFragment& fragment : fragments_) set_.get_disk(fragment.member).clear_read_faults();
+  set_.verify_set();
 }
 
 }  // namespace

@@ -65,6 +65,7 @@ Task<> HomeWriter::write_items() {
       restart_items(session_id);
     if (slot_ == context_.layout.get_incoming_slot()) forward_stale_items();
     if (session_id_ == kNoSession) omit_items();
+    update_tail_hold();
     const bool is_flush_due = !written_.empty() && get_time() >= flush_time;
     if (session_id_ == kNoSession && !queued_.empty()) {
       // The repair of a row permits an omission too, and notifies nobody.
@@ -201,6 +202,21 @@ void HomeWriter::omit_items() {
     queued_.front().report_flush();
     settle_front(queued_);
   }
+}
+
+void HomeWriter::update_tail_hold() {
+  const auto is_needed = [&](const HomeWrites::Write& write) {
+    return is_current(queued_.front().content, write) && validity_.is_needed_by_damaged_row(slot_, write.row);
+  };
+  const bool is_holding = session_id_ == kNoSession && !queued_.empty() && slot_ < context_.layout.get_member_count() &&
+                          std::ranges::any_of(queued_.front().content.writes, is_needed);
+  if (std::exchange(is_holding_tail_, is_holding) == is_holding) return;
+  sessions_.tail_holding_member_count += is_holding ? 1 : -1;
+  if (!is_holding) return;
+  context_.emit_event(EventSeverity::kWarning, "journal_held",
+                      "a damaged row needs a write to the unreachable member {}; writes fail once the journal is full, "
+                      "until the row is readable again, or the member returns or is replaced with 'ecvol disk replace'",
+                      slot_);
 }
 
 std::vector<MemberIo> HomeWriter::take_round() {

@@ -57,6 +57,7 @@ class HomeWriter {
   Task<> follow_sessions();
   void restart_items(SessionId session_id);
   void omit_items();
+  void update_tail_hold();
   bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
   bool try_omit(const HomeWrites& content);
   std::vector<MemberIo> take_round();
@@ -81,6 +82,7 @@ class HomeWriter {
   std::deque<Item> written_;
   std::deque<Item> flushed_;
   SessionId session_id_ = kNoSession;
+  bool is_holding_tail_ = false;
   Notifier wake_;
 };
 

@@ -167,7 +167,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       if (const BitMask hung = plan ? find_hung_blocks(row, now) : BitMask{}; !hung.is_empty()) {
         // Further sectors of the row may hang too, and must not time out one after the other (P4).
         plan = readable - row.present;
-        has_blocked_row_ |= row.needs_every_block ? (*plan - hung).is_empty() : !plan_row(row, readable - hung);
+        // A member that answers nothing on this connection cannot show that its sector hangs too.
+        const BitMask answering = channels_.get_answering_members(now, array_.context.options.absence_timeout);
+        const BitMask stalled = hung | (row.pending - layout_.get_positions(row.row, answering));
+        has_blocked_row_ |= row.needs_every_block ? (*plan - stalled).is_empty() : !plan_row(row, readable - stalled);
       }
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
       if (row.is_damaged && options_.waits_for_members) array_.verification_queue.add_row(row.row);

@@ -80,6 +80,11 @@ class Validity {
   // that is invalidatable. A damaged row keeps k usable blocks. Every write to a slot is preceded by this call, also
   // when it is repeated.
   bool try_omit(uint32_t slot, RowRange range);
+  // Whether try_omit() refuses the member's block because of other damage in its row (A12).
+  bool is_needed_by_damaged_row(uint32_t member, uint64_t row) {
+    const std::lock_guard lock(mutex_);
+    return is_block_valid(member, row) && is_last_redundancy(member, row);
+  }
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
   // Makes the row dirty in the member's tracking slot, if it has one.

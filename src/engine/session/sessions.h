@@ -132,6 +132,8 @@ class Sessions {
   std::atomic<BitMask> avoided_members;
   // Members whose latency estimate is so high that reads decode their blocks if they can.
   std::atomic<BitMask> slow_members;
+  // Disconnected members with a home write that a damaged row needs, so that it holds the journal's tail (A12).
+  std::atomic<uint32_t> tail_holding_member_count = 0;
   // Slots whose last session was on a local drive.
   std::atomic<BitMask> local_slots;
   std::atomic<IncomingCopy> incoming_copy;

@@ -38,6 +38,16 @@ void apply_random_change(Validity& validity) {
   }
 }
 
+TEST(ValidityTest, NewDiskInheritsNoDistrust) {
+  Validity validity(kLayout);
+  for (const uint32_t member : {1, 2}) {
+    for (const uint64_t row : {10, 11}) validity.suspect_member(member, row);
+  }
+  validity.reset_slot(1, 0);
+  validity.suspect_member(1, 12);
+  EXPECT_EQ(validity.get_distrusted_members().bits, BitMask::make_single(2).bits);
+}
+
 RC_GTEST_PROP(ValidityTest, StateLogRestoresEveryMarkAndCursor, ()) {
   Checkpoint checkpoint = make_superblock(kLayout).checkpoint;
   checkpoint.slots.emplace_back();
