@@ -183,8 +183,8 @@ void Channels::end_session(uint32_t slot, SessionId session_id, const std::strin
     std::ranges::copy_if(request.list_ranges(), std::back_inserter(ranges),
                          [this](ByteRange range) { return range.offset >= context_.layout.get_segment_offset(0); });
   }
-  sessions_.get_activity(slot).failed_reads.record_failure(ranges, get_time(),
-                                                           context_.timeouts.failed_read_retry_interval);
+  sessions_.get_activity(slot).failed_reads.record_failure(
+      ranges, get_time(), context_.timeouts.failed_read_retry_interval, context_.timeouts.failed_read_history_duration);
   sessions_.end_session(slot, session_id, reason);
 }
 
@@ -242,7 +242,8 @@ void Channels::finish_request(Request& request, const Status& status) {
     if (traffic_class_ == TrafficClass::kForeground) channel.latencies.add_sample(request.io.length, latency);
     mean_latency_ += (std::min(latency, get_hedge_delay()) - mean_latency_) / 64;
     if (FailedReads& failed_reads = sessions_.get_activity(request.slot).failed_reads; !failed_reads.is_empty()) {
-      for (const ByteRange& range : request.list_ranges()) failed_reads.record_success(range);
+      for (const ByteRange& range : request.list_ranges())
+        failed_reads.record_success(range, operation == DiskOperation::kRead);
     }
     if (operation == DiskOperation::kRead) channel.read_bytes += request.io.length;
     if (operation == DiskOperation::kWrite) channel.written_bytes += request.io.length;
@@ -257,6 +258,9 @@ void Channels::finish_request(Request& request, const Status& status) {
     // Media errors come in runs, which the next windows would meet too.
     if (traffic_class_ == TrafficClass::kBulk && request.io.counts_media_error)
       add_penalty(channel, context_.options.absence_timeout, now);
+  } else if (operation != DiskOperation::kRead && !absl::IsUnavailable(status)) {
+    // The disk has refused a write, so the outstanding reads have not caused the end of the session (S6).
+    sessions_.end_session(request.slot, request.session_id, get_message(status));
   } else {
     end_session(request.slot, request.session_id, get_message(status));
   }
@@ -286,7 +290,7 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
   Channel& channel = channels_[slot];
   const Timeouts& timeouts = context_.timeouts;
   const bool has_slow_blocks =
-      now < sessions_.get_activity(slot).slow_read_time.load() + timeouts.failed_read_retry_interval;
+      now < sessions_.get_activity(slot).slow_read_time.load() + timeouts.failed_read_history_duration;
   const Duration block_timeout =
       (has_slow_blocks ? kSlowBlockTimeoutFactor : kBlockTimeoutFactor) * context_.options.absence_timeout;
   std::vector<Request*> hung_reads;
@@ -371,7 +375,7 @@ void Channels::finish_hung_read(Request& request, const Status& status) {
     DiskActivity& activity = sessions_.get_activity(request.slot);
     activity.record_late_answer(request.start_time, executor_.get_time());
     if (request.io.length == kBlockSize) activity.slow_read_time = executor_.get_time();
-    for (const ByteRange& range : request.list_ranges()) activity.failed_reads.record_success(range);
+    for (const ByteRange& range : request.list_ranges()) activity.failed_reads.record_success(range, /*is_read=*/true);
   } else if (!absl::IsDataLoss(status)) {
     end_session(request.slot, request.session_id, get_message(status));
   }

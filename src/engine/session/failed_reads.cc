@@ -8,7 +8,7 @@ namespace ecvol {
 namespace {
 constexpr size_t kMaxRecentFailureCount = 16;
 constexpr uint32_t kUnreadableFailureCount = 2;
-constexpr uint32_t kMaxDoublingCount = 6;
+constexpr int64_t kMaxRetryIntervalCount = 256;
 }  // namespace
 
 void FailedReads::set_disk(const Uuid& disk_uuid) {
@@ -16,6 +16,7 @@ void FailedReads::set_disk(const Uuid& disk_uuid) {
   if (std::exchange(disk_uuid_, disk_uuid) == disk_uuid) return;
   recent_failures_.clear();
   blocks_.clear();
+  is_recovering_ = false;
   update_bounds();
 }
 
@@ -25,11 +26,13 @@ FailedReads::State FailedReads::get_state(ByteRange range, TimePoint now) const 
   const std::lock_guard lock(mutex_);
   const auto end = blocks_.lower_bound(range.offset + range.length);
   for (auto block = blocks_.lower_bound(range.offset); block != end; ++block)
-    state = std::max(state, now < block->second.retry_time ? State::kUnreadable : block->second.state);
+    state =
+        std::max(state, now < block->second.retry_time && !is_recovering_ ? State::kUnreadable : block->second.state);
   return state;
 }
 
-void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval) {
+void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval,
+                                 Duration history_duration) {
   Failure failure{.time = now};
   for (const ByteRange& range : ranges) {
     for (uint64_t offset = 0; offset < range.length; offset += kBlockSize)
@@ -39,12 +42,12 @@ void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint
   std::ranges::sort(failure.offsets);
   failure.offsets.erase(std::unique(failure.offsets.begin(), failure.offsets.end()), failure.offsets.end());
   const std::lock_guard lock(mutex_);
-  std::erase_if(recent_failures_, [&](const Failure& recent) { return recent.time + retry_interval < now; });
+  std::erase_if(recent_failures_, [&](const Failure& recent) { return recent.time + history_duration < now; });
   for (const uint64_t offset : failure.offsets) {
     const auto has_offset = [&](const Failure& recent) { return std::ranges::binary_search(recent.offsets, offset); };
     if (const auto entry = blocks_.find(offset); entry != blocks_.end()) {
       if (std::exchange(entry->second.state, State::kIsolated) == State::kIsolated)
-        entry->second.add_failure(now, retry_interval);
+        add_failure(entry->second, now, retry_interval);
     } else if (std::ranges::any_of(recent_failures_, has_offset)) {
       blocks_.try_emplace(offset);
     }
@@ -54,9 +57,17 @@ void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint
   update_bounds();
 }
 
-void FailedReads::IsolatedBlock::add_failure(TimePoint now, Duration retry_interval) {
-  if (++failure_count >= kUnreadableFailureCount)
-    retry_time = now + retry_interval * (1 << std::min(failure_count - kUnreadableFailureCount, kMaxDoublingCount));
+bool FailedReads::IsolatedBlock::is_unreadable() const {
+  return failure_count >= kUnreadableFailureCount;
+}
+
+void FailedReads::add_failure(IsolatedBlock& block, TimePoint now, Duration retry_interval) {
+  ++block.failure_count;
+  if (!block.is_unreadable()) return;
+  is_recovering_ = false;
+  const int64_t block_count =
+      std::ranges::count_if(blocks_, [](const auto& entry) { return entry.second.is_unreadable(); });
+  block.retry_time = now + retry_interval * std::min(block_count, kMaxRetryIntervalCount);
 }
 
 void FailedReads::record_hung_read(std::span<const ByteRange> ranges, TimePoint now, Duration retry_interval) {
@@ -66,14 +77,17 @@ void FailedReads::record_hung_read(std::span<const ByteRange> ranges, TimePoint 
       blocks_.try_emplace(range.offset + offset, IsolatedBlock{.state = State::kSplit});
   }
   if (ranges.size() == 1 && ranges.front().length == kBlockSize)
-    blocks_.at(ranges.front().offset).add_failure(now, retry_interval);
+    add_failure(blocks_.at(ranges.front().offset), now, retry_interval);
   update_bounds();
 }
 
-void FailedReads::record_success(ByteRange range) {
+void FailedReads::record_success(ByteRange range, bool is_read) {
   if (!may_contain(range)) return;
   const std::lock_guard lock(mutex_);
-  blocks_.erase(blocks_.lower_bound(range.offset), blocks_.lower_bound(range.offset + range.length));
+  const auto begin = blocks_.lower_bound(range.offset);
+  const auto end = blocks_.lower_bound(range.offset + range.length);
+  is_recovering_ |= is_read && std::any_of(begin, end, [](const auto& entry) { return entry.second.is_unreadable(); });
+  blocks_.erase(begin, end);
   update_bounds();
 }
 

@@ -5,6 +5,9 @@
 // The end of a session does not tell which read has caused it, if any. A block that was being read at two recent ends
 // is *isolated*: it is read alone, and a connection has one such read at a time. If two of those fail as well, it has a
 // media error.
+//
+// Reading such a block again may cost a session, so a disk's unreadable blocks are retried at a fixed total rate. Once
+// a retry has succeeded, all are retried until one fails.
 #pragma once
 
 #include <atomic>
@@ -29,18 +32,18 @@ class FailedReads {
   void set_disk(const Uuid& disk_uuid);
   // The highest state of a block in `range`.
   State get_state(ByteRange range, TimePoint now) const;
-  // `ranges` were being read when the session ended. An unreadable block is isolated again after `retry_interval`,
-  // which doubles each time.
-  void record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval);
+  // `ranges` were being read when the session ended. Ends count as recent for `history_duration`.
+  void record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval,
+                      Duration history_duration);
   // The disk has passed over a read of `ranges`.
   void record_hung_read(std::span<const ByteRange> ranges, TimePoint now, Duration retry_interval);
   // `range` has been read or written.
-  void record_success(ByteRange range);
+  void record_success(ByteRange range, bool is_read);
   bool is_empty() const { return end_offset_.load(std::memory_order_relaxed) == 0; }
 
  private:
   struct IsolatedBlock {
-    void add_failure(TimePoint now, Duration retry_interval);
+    bool is_unreadable() const;
 
     State state = State::kIsolated;  // From `retry_time` on.
     uint32_t failure_count = 0;
@@ -54,10 +57,12 @@ class FailedReads {
   bool may_contain(ByteRange range) const {
     return range.offset < end_offset_.load() && range.offset + range.length > first_offset_.load();
   }
+  void add_failure(IsolatedBlock& block, TimePoint now, Duration retry_interval);
   void update_bounds();
 
   mutable std::mutex mutex_;
   Uuid disk_uuid_;
+  bool is_recovering_ = false;  // The last retry has succeeded.
   std::deque<Failure> recent_failures_;
   std::map<uint64_t, IsolatedBlock> blocks_;  // By offset.
   std::atomic<uint64_t> first_offset_ = 0;

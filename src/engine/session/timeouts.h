@@ -11,7 +11,8 @@ struct Timeouts {
   explicit Timeouts(const EngineOptions& options)
       : silence_check_interval(options.absence_timeout / 4),
         stuck_request_timeout(4 * options.absence_timeout),
-        failed_read_retry_interval(64 * options.absence_timeout),
+        failed_read_retry_interval(16 * options.absence_timeout),
+        failed_read_history_duration(64 * options.absence_timeout),
         outage_margin(options.io_timeout / 4),
         expiry_check_interval(options.io_timeout / 450),
         supervision_interval(options.absence_timeout / 4),
@@ -56,7 +57,10 @@ struct Timeouts {
   Duration silence_check_interval;
   // For a request or a connection that a disk passes over while it answers later requests.
   Duration stuck_request_timeout;
-  Duration failed_read_retry_interval;  // Until a block whose reads end the session is read again.
+  // The mean time between the retries of a disk's blocks whose reads hang or end the session.
+  Duration failed_read_retry_interval;
+  // For which a disk's failed and slow reads affect the judgement of its later ones.
+  Duration failed_read_history_duration;
   // A blocked request fails this much early, because the client's bound (P4) includes the payload's transfer.
   Duration outage_margin;
   Duration expiry_check_interval;  // From then on, a request tests this often whether it is blocked.

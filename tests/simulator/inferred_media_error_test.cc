@@ -1,0 +1,104 @@
+// Media errors that the controller infers from reads that hang or end the session.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// The volume's first block is on a disk that its row cannot do without.
+class InferredMediaErrorTest : public testing::TestWithParam<ReadFault::Kind> {
+ protected:
+  InferredMediaErrorTest() {
+    for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
+  }
+  void read_repeatedly(uint64_t block_count, Duration duration) {
+    for (const TimePoint end_time = set.get_scheduler().get_time() + duration;
+         set.get_scheduler().get_time() < end_time;) {
+      for (uint64_t block = 0; block < block_count; ++block) set.read_blocks(volume, block).IgnoreError();
+      set.run_for(absence_timeout);
+    }
+  }
+
+  TestSet set{4, 2};
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  SimulatedDisk& disk = set.get_disk(home.member_index);
+  const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
+};
+
+TEST_P(InferredMediaErrorTest, BlocksReturnSoonAfterALongFault) {
+  constexpr uint64_t kBlockCount = 4;
+  disk.add_read_fault(home.disk_block, kBlockCount, {.kind = GetParam()});
+  read_repeatedly(kBlockCount, 600 * absence_timeout);
+  ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+  disk.clear_read_faults();
+  read_repeatedly(kBlockCount, 70 * absence_timeout);
+  EXPECT_EQ(set.read_blocks(volume, 0, kBlockCount), Status());
+}
+
+TEST_P(InferredMediaErrorTest, SingleBlockReturnsWithinTheRetryInterval) {
+  disk.add_read_fault(home.disk_block, 1, {.kind = GetParam()});
+  read_repeatedly(1, 20 * absence_timeout);
+  ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+  disk.clear_read_faults();
+  set.run_for(17 * absence_timeout);
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, InferredMediaErrorTest,
+                         testing::Values(ReadFault::Kind::kIoError, ReadFault::Kind::kTimeout));
+
+// A disk that misbehaves for arbitrary requests, and has no faulty block.
+class IntactBlockTest : public InferredMediaErrorTest {
+ protected:
+  bool is_read_of_block(const OperationInfo& operation) const {
+    return operation.operation == DiskOperation::kRead && operation.first_block == home.disk_block;
+  }
+};
+
+TEST_F(IntactBlockTest, RefusedWriteBlamesNoOutstandingRead) {
+  // The disk refuses a record while it holds a read of the block, so each session ends with that read outstanding.
+  constexpr uint32_t kRefusalCount = 6;
+  uint32_t refusal_count = 0;
+  bool is_read_held = false;
+  disk.set_delay_function([&](const OperationInfo& operation) -> Duration {
+    if (set.is_data_record_write(operation) && std::exchange(is_read_held, false)) {
+      ++refusal_count;
+      disk.get_media().overwrite_block(operation.first_block, Block());
+      disk.set_full(true, /*tears_writes=*/false);
+    }
+    if (!is_read_of_block(operation) || refusal_count == kRefusalCount) return {};
+    is_read_held = true;
+    return absence_timeout / 2;
+  });
+  uint64_t disconnect_count = 0;
+  for (uint64_t index = 0; index < 1000; ++index) {
+    if (index % 100 == 0) set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+    if (is_read_held) set.start_request(volume, {RequestType::kWrite, (64 + index % 32 * 8) * kBlockSize, kBlockSize});
+    set.run_for(1ms);
+    const uint64_t count = set.get_status().members[home.member_index].disconnect_count;
+    if (std::exchange(disconnect_count, count) != count) disk.set_full(false);
+  }
+  EXPECT_GE(disconnect_count, kRefusalCount);
+  EXPECT_EQ(set.get_status().members[home.member_index].media_error_count, 0);
+  disk.set_delay_function(nullptr);
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+}
+
+// journal/bugs/held-request-counts-as-a-media-error.md
+TEST_F(IntactBlockTest, BlockIsReadableAfterThreeHeldReads) {
+  expect_known_bug("Which is: (UNAVAILABLE|DATA_LOSS)", [&] {
+    uint32_t held_count = 0;
+    disk.set_delay_function([&](const OperationInfo& operation) {
+      return is_read_of_block(operation) && held_count++ < 3 ? 100 * absence_timeout : Duration();
+    });
+    set.read_blocks(volume, 0).IgnoreError();
+    set.run_for(5 * absence_timeout);
+    EXPECT_EQ(set.read_blocks(volume, 0), Status());
+  });
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
