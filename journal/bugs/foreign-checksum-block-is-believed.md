@@ -14,4 +14,4 @@ Its flag also makes the first start zero the rows that a crashed merge of versio
 
 **Cost.** That pass reads and writes the used part of the table once, up to 77 GB at the real size, and is not paced. Its effect on tenants was not measured. Until it ends, the old fault remains for the old blocks.
 
-**Tests.** `ForeignChecksumBlockTest.*` and `*HeaderMigrationTest.*`, and the stored sets of versions 2 and 3.
+**Tests.** `ForeignChecksumBlockTest.*`, `UpgradeAfterCrashTest.*` and `*HeaderMigrationTest.*`, and the stored sets of versions 2 and 3.

@@ -6,6 +6,7 @@
 #include "engine/catalog/catalog_format.h"
 #include "engine/format/erasure_code.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -201,6 +202,29 @@ TEST(CatalogDamageTest, WrongParityIsRepaired) {
   const Home home = set.get_home({0, 4});
   set.get_disk(home.member_index).get_media().flip_bits(home.disk_block);
   set.verify_repair({home.member_index});
+}
+
+// journal/bugs/stale-version-1-catalog-block-wins.md
+TEST(CatalogDamageTest, Version1BlockThatLostAWriteWithOneParityInBothCopiesIsNotBelieved) {
+  expect_known_bug("the stale volume table is in use", [] {
+    CatalogSet set(3, 2, /*has_checksums=*/false);
+    set.convert_to_version_1();
+    const Block table = set.get_block(set.get_home(set.locate_block(kTableBlock, 0)));
+    const Block old_table = Block::copy_from(table.data());
+    std::memset(old_table.data() + kVolumeEntrySize, 0, kVolumeEntrySize);
+    set.store_block(kTableBlock, old_table);
+    std::vector<std::pair<Home, Block>> stale_blocks;
+    for (const uint32_t copy : {0, 1}) {
+      const BlockLocation location = set.locate_block(kTableBlock, copy);
+      for (const Home home : {set.get_home(location), set.get_home({location.row, set.layout.data_count})})
+        stale_blocks.emplace_back(home, set.get_block(home));
+    }
+    set.store_block(kTableBlock, table);
+    for (const auto& [home, block] : stale_blocks) set.put_block(home, block);
+    set.start_set();
+    const SetStatus status = set.get_status();
+    EXPECT_TRUE(status.is_catalog_damaged || status.volume_count == 2) << "the stale volume table is in use";
+  });
 }
 
 TEST(CatalogDamageTest, DifferentCopiesOfVersion1WithoutParityAreNotBelieved) {

@@ -7,16 +7,27 @@
 namespace ecvol::simulator {
 namespace {
 
-// A stopped set with a full volume, whose regions have all been merged.
+// A stopped set with a full volume, whose regions have all been merged. Without `is_merged`, it has crashed before.
 class MergedSet : public TestSet {
  public:
-  explicit MergedSet(uint64_t seed) : TestSet(make_options(seed)) {
+  explicit MergedSet(uint64_t seed, bool is_merged = true)
+      : TestSet(make_options(seed, is_merged)),
+        volume(is_merged ? create_full_volume() : create_volume("small", kBlockSize)) {
+    if (!is_merged) {
+      wait_until_destaged();
+      crash_controller();
+      return;
+    }
     while (get_status().counters.at("merged_regions") < 2 * read_record().geometry.get_region_count(layout))
       fill_volume(volume);
     stop_set();
   }
-  static ClusterOptions make_options(uint64_t seed) {
+  static ClusterOptions make_options(uint64_t seed, bool is_merged = true) {
     ClusterOptions options = make_cluster_options(4, 2, seed);
+    if (!is_merged) {
+      options.stripe_area_size = 256 * kMiB;
+      return options;
+    }
     options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 2};
     options.engine.checksum_cache_size = 0;
     return options;
@@ -62,7 +73,7 @@ class MergedSet : public TestSet {
     }
   }
 
-  VolumeModel& volume = create_full_volume();
+  VolumeModel& volume;
   const Layout layout = read_superblock(get_disk(0))->layout;
 
  private:
@@ -132,6 +143,25 @@ TEST_P(HeaderMigrationTest, RewritesEveryBlockInUseAcrossCrashes) {
   for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
   set.verify_set();
   EXPECT_EQ(set.count_events("checksums_lost"), 0);
+}
+
+// Release 2.0.0 merged at other lengths of the log, so the length does not show whether its crash interrupted a step.
+TEST(UpgradeAfterCrashTest, RepairsTheRowsOfAnInterruptedMergeBesideAShortLog) {
+  MergedSet set(1, /*is_merged=*/false);
+  set.store_masks({});
+  const ChecksumRecord record = set.read_record();
+  const ChecksumGeometry& geometry = record.geometry;
+  ASSERT_LE(record.predict_log_length(set.layout, geometry.get_step_interval(set.layout)) + geometry.get_log_window(),
+            geometry.get_target_log_length());
+  const uint64_t row =
+      geometry.get_array_row(set.layout, geometry.get_copy_table_row(set.layout, record.next_region, 0));
+  set.write_block({row, 0}, set.read_block({geometry.get_array_row(set.layout, 0), 0}));
+  ASSERT_FALSE(is_all_zero(set.read_block({row, 0}).get_bytes()));
+  // The pass for the headers, which might write that row, waits for this member.
+  set.get_disk(set.layout.get_member(row, 1)).power_off();
+  set.restart_controller();
+  set.run_for(1s);
+  EXPECT_TRUE(is_all_zero(set.read_block({row, 0}).get_bytes()));
 }
 
 // Three members fail the first read of each region, which is that of the merge.

@@ -3,6 +3,7 @@
 
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -39,6 +40,24 @@ TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
   ASSERT_EQ(set.get_status().bad_block_count, 0);
   set.complete_scrub();
   set.verify_set();
+}
+
+// journal/bugs/lost-log-row-fails-unrelated-blocks.md
+TEST(LogDamageTest, LostRowFailsNoBlockThatItDoesNotDescribe) {
+  expect_known_bug("the unrelated block is unreadable", [] {
+    TestSet set(4, 2);
+    for (const uint32_t member : {1, 2}) set.remove_member(member);
+    VolumeModel& volume = set.create_full_volume();
+    set.require_ok(set.write_blocks(volume, 0));
+    set.wait_until_destaged();
+    set.crash_controller();
+    const Superblock superblock = *read_superblock(set.get_disk(0));
+    flip_bit(set, superblock.layout, 0, list_log_rows(superblock).front());
+    for (const uint32_t member : {1, 2}) set.get_disk(member).power_on();
+    set.restart_and_accept_checksum_loss();
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.read_blocks(volume, 64), Status()) << "the unrelated block is unreadable";
+  });
 }
 
 TEST(LogDamageTest, DistrustMakesNoLossFinal) {

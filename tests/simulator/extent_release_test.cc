@@ -167,7 +167,10 @@ TEST(AtomicTrimTest, CrashAfterAnyRecordLeavesTheRangeOldOrZero) {
 
 TEST(AtomicTrimTest, ChangeOfTheVolumeDuringATrimKeepsIt) {
   for (Duration delay = 1ms; delay < 3500us; delay += 50us) {
-    TestSet set(3, 2, delay.count());
+    ClusterOptions options = make_cluster_options(3, 2, delay.count());
+    // Each end of the trim takes a record of its own, so the change commits before the second one.
+    options.format.max_request_size = 64 * kKiB;
+    TestSet set(options);
     const uint64_t extent_size = set.get_status().extent_bytes;
     VolumeModel& volume = set.create_volume("volume", 4 * extent_size);
     set.fill_volume(volume);

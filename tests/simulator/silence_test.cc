@@ -85,6 +85,53 @@ TEST(SilenceTest, RequestThatADiskPassesOverEndsTheSession) {
   }
 }
 
+// An error does not show a backlog, so only the order of the answers tells this queue from a stuck request.
+TEST(SilenceTest, DiskThatServesADeepQueueOfMediaErrorsKeepsItsSession) {
+  TestSet set(4, 1);
+  VolumeModel& volume = set.create_full_volume();
+  std::vector<uint64_t> blocks;
+  for (uint64_t block = 0; block < 256; ++block) {
+    const Home home = set.find_home(volume, block);
+    if (home.member_index != 1) continue;
+    blocks.push_back(block);
+    set.get_disk(1).add_read_fault(home.disk_block, 1, {});
+  }
+  set.remove_member(0);
+  TimePoint idle_time;
+  Duration max_delay{};
+  set.get_disk(1).set_delay_function([&](const OperationInfo& operation) -> Duration {
+    if (operation.traffic_class != TrafficClass::kForeground || operation.operation != DiskOperation::kRead) return {};
+    const TimePoint now = set.get_scheduler().get_time();
+    idle_time = std::max(idle_time, now) + (set.is_in_volume_area(operation) ? 15ms : 0ms) + 20us;
+    max_delay = std::max(max_delay, idle_time - now);
+    return idle_time - now;
+  });
+  set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time() + 3s);
+  for (const uint64_t block : blocks) set.start_request(volume, {RequestType::kRead, block * kBlockSize, kBlockSize});
+  set.run_for(3s);
+  ASSERT_GT(max_delay, 5 * set.get_cluster().get_options().engine.absence_timeout);
+  EXPECT_EQ(set.get_status().members[1].disconnect_count, 0);
+  set.set_delay_function(nullptr);
+}
+
+// No other rule ends the session of a member that the set cannot do without.
+TEST(SilenceTest, RequestThatARequiredDiskPassesOverEndsTheSession) {
+  TestSet set(4, 1);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  set.remove_member((home.member_index + 1) % 5);
+  bool is_delayed = false;
+  set.get_disk(home.member_index).set_delay_function([&](const OperationInfo& operation) {
+    const bool is_home_write = operation.is_write() && operation.first_block == home.disk_block;
+    return is_home_write && !std::exchange(is_delayed, true) ? Duration(10s) : Duration();
+  });
+  ASSERT_EQ(set.write_blocks(volume, 0), Status());
+  set.run_for(5 * set.get_cluster().get_options().engine.absence_timeout);
+  EXPECT_EQ(set.get_status().members[home.member_index].disconnect_count, 1);
+  set.set_delay_function(nullptr);
+  set.verify_volumes();
+}
+
 // The parameter is the inverse of the probability with which the drive holds a request.
 class HeldRequestTest : public testing::TestWithParam<uint64_t> {
  protected:
