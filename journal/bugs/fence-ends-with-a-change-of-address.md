@@ -11,6 +11,6 @@
 
 **What remains.** A guest that sends no start notifications has, at a new address, the same bytes as the destination of a migration. Its host needs `ECVOL_HOST_ADDRESS` or a single address.
 
-**Cost.** A running guest whose address changes while a former one is still fenced pauses until `volume readmit`.
+**Cost.** A running guest whose address changes while a former one is still fenced pauses until `volume readmit`. So does one that starts without a notification although its label has sent one before, because it sends the same bytes.
 
 **Tests.** `test_replaced_guest_stays_refused_at_another_address` and `test_fence_applies_to_the_ipv6_form_of_an_ipv4_address` in `tests/e2e/test_writer_fences.py`.

@@ -21,5 +21,6 @@ That holds for every client of a single-writer volume, and behind a declared pro
 Comparing payloads finds only a client that repeats the same bytes. A TLS key update is answered only with the client's next request.
 
 **Cost.** Several connections that write the same blocks need a `--shared` volume and a direct path, or must reconnect by themselves. A volume with several connections keeps up to 8,192 ranges. The time for that is not measured.
+Beyond that number, connections whose blocks are only interleaved are closed too, because an exact history needs memory in proportion to the volume. `test_connections_that_write_interleaved_ranges_stay_open` is the expected failure.
 
 **Tests.** `test_write_that_a_relay_holds_never_overwrites_a_newer_one`, and `RequestOrderTest.Acknowledgements*` and `WriteHistoryTest.*` in `tests/unit/admission`.

@@ -16,6 +16,10 @@ constexpr size_t kMaxTransmissionCount = 64;
 constexpr Duration kFirstReservationDuration = 250ms;
 // For a client that has just answered, but too late.
 constexpr Duration kRepeatedReservationDuration = 2s;
+// The reservation for a repeated write doubles up to this time while the write arrives too late.
+constexpr Duration kMaxRetryDuration = 16s;
+// A client that has neither reconnected nor repeated a refused write for this long has given it up.
+constexpr Duration kRetryTimeout = 20s;
 // The kernel reports no event for an acknowledgement. Thousands of connections may poll at once.
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 20ms;
@@ -46,12 +50,49 @@ OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTr
   client_state_.newest_connection_id = client_state_.current_connection_id = id_;
   if (client_.has_one_connection) order_->single_connections_.push_back(this);
   if (++order_->connection_count_ > 1) order_->history_.resize(RequestOrder::kHistoryLength);
+  begin_retry();
 }
 
 OrderedConnection::~OrderedConnection() {
+  end_retry();
   if (--order_->connection_count_ == 0) order_->write_history_ = {};
   std::erase(order_->single_connections_, this);
   if (--client_state_.connection_count == 0) order_->clients_.erase(client_.name);
+}
+
+void OrderedConnection::release_reservation(uint64_t reservation_id) {
+  std::vector<RequestOrder::Reservation>& reservations = order_->reservations_;
+  reservations.erase(std::ranges::lower_bound(reservations, reservation_id, {}, &RequestOrder::Reservation::id));
+  order_->changed_.notify_all();
+}
+
+void OrderedConnection::begin_retry() {
+  std::erase_if(order_->retries_,
+                [](const auto& entry) { return get_time() >= entry.second.reservation.expiry_time + kRetryTimeout; });
+  const auto node = order_->retries_.extract(client_.name);
+  if (node.empty()) return;
+  retry_ = node.mapped();
+  RequestOrder::Reservation& reservation = retry_->reservation;
+  reservation.expiry_time = get_time() + retry_->duration;
+  std::vector<RequestOrder::Reservation>& reservations = order_->reservations_;
+  reservations.insert(std::ranges::lower_bound(reservations, reservation.id, {}, &RequestOrder::Reservation::id),
+                      reservation);
+}
+
+void OrderedConnection::end_retry() {
+  if (retry_) release_reservation(std::exchange(retry_, std::nullopt)->reservation.id);
+}
+
+void OrderedConnection::record_refused_write(RequestRange range) {
+  RequestOrder::WriteRetry retry{range, {range, ++order_->last_reservation_id_, get_time()}, kFirstReservationDuration};
+  if (retry_ && get_time() < retry_->reservation.expiry_time + kRetryTimeout) {
+    const RequestOrder::Reservation& previous = retry_->reservation;
+    retry.reservation.range = {std::min(range.begin, previous.range.begin), std::max(range.end, previous.range.end)};
+    retry.reservation.id = previous.id;
+    retry.duration = std::min(retry_->duration * (get_time() < previous.expiry_time ? 1 : 2), kMaxRetryDuration);
+  }
+  end_retry();
+  order_->retries_.insert_or_assign(client_.name, retry);
 }
 
 // Call it when this connection has started a read.
@@ -110,6 +151,8 @@ OrderedConnection::Confirmation OrderedConnection::get_needed_confirmation(Reque
 }
 
 std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange range, uint64_t own_id) const {
+  // The repeated write may be queued behind any other request of this connection.
+  if (retry_ && get_time() < retry_->reservation.expiry_time) own_id = std::min(own_id, retry_->reservation.id);
   for (const RequestOrder::Reservation& reservation : order_->reservations_) {
     if (reservation.id >= own_id) break;
     if (reservation.range.overlaps(range.begin, range.end) && get_time() < reservation.expiry_time) {
@@ -153,10 +196,7 @@ Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint
                                                                                            expiry_time};
   };
   const auto release_range = [&] {
-    if (own_id == UINT64_MAX) return;
-    reservations.erase(
-        std::ranges::lower_bound(reservations, std::exchange(own_id, UINT64_MAX), {}, &RequestOrder::Reservation::id));
-    order_->changed_.notify_all();
+    if (own_id != UINT64_MAX) release_reservation(std::exchange(own_id, UINT64_MAX));
   };
   const absl::Cleanup release_at_return = [&] { release_range(); };
   const TimePoint starvation_time = get_time() + kFirstReservationDuration;
@@ -184,6 +224,7 @@ Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint
     release_range();
     reservation_duration = kRepeatedReservationDuration;
   }
+  if (!is_cancelled_ && !is_replaced() && needs_new_connection(range)) record_refused_write(range);
   co_return false;
 }
 
@@ -271,6 +312,7 @@ void OrderedConnection::start_request(OrderedRequest& request, RequestRange rang
     client_state_.current_connection_id = id_;
     request.index_ = order.running_writes_.size();
     order.running_writes_.push_back(&request);
+    if (retry_ && retry_->range == range) end_retry();
   }
   // A later connection sends its requests after this one has started.
   if (order.connection_count_ == 1) return;

@@ -31,6 +31,7 @@ namespace ecvol {
 
 // The bytes of a volume that one request uses.
 struct RequestRange {
+  bool operator==(const RequestRange&) const = default;
   bool overlaps(uint64_t other_begin, uint64_t other_end) const { return begin < other_end && other_begin < end; }
 
   uint64_t begin = 0;
@@ -124,6 +125,13 @@ class RequestOrder {
     uint64_t id = 0;
     TimePoint expiry_time;
   };
+  // A write that C6 has refused. The client's next connection holds `reservation` from its handshake until it repeats
+  // the write, or for `duration`, so that no other write makes C6 refuse it again.
+  struct WriteRetry {
+    RequestRange range;
+    Reservation reservation;  // It keeps its id over consecutive refusals, and covers all of them.
+    Duration duration{};
+  };
 
   std::atomic<bool> is_single_writer_ = false;
   std::map<std::string, ClientState> clients_;  // Those with a connection, by name.
@@ -140,6 +148,7 @@ class RequestOrder {
   std::vector<OrderedRequest*> running_writes_;
   std::vector<Reservation> reservations_;  // In the order of their ids.
   uint64_t last_reservation_id_ = 0;
+  std::map<std::string, WriteRetry> retries_;           // Of the clients that have yet to reconnect, by name.
   std::vector<OrderedConnection*> single_connections_;  // Those to which C3 applies.
   Notifier changed_;
 };
@@ -205,6 +214,10 @@ class OrderedConnection {
   bool is_confirmed(RequestRange range);
   // Ignores the reservations from `own_id` on.
   std::optional<TimePoint> find_reservation_expiry(RequestRange range, uint64_t own_id) const;
+  void release_reservation(uint64_t reservation_id);
+  void begin_retry();
+  void end_retry();
+  void record_refused_write(RequestRange range);
   void collect_acknowledgements();
   void advance_proxy_round(uint64_t acknowledged_position);
   Task<bool> confirm_connection(Confirmation confirmation, TimePoint deadline);
@@ -224,6 +237,7 @@ class OrderedConnection {
   uint64_t confirmed_connection_id_;
   std::deque<Transmission> transmissions_;
   std::optional<ProxyRound> proxy_round_;
+  std::optional<RequestOrder::WriteRetry> retry_;
   uint64_t suspect_sequence_ = 0;  // The connection is suspect until it is confirmed up to this request.
   TimePoint next_silence_check_time_;
   bool has_read_ = false;

@@ -280,10 +280,10 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
     if (!has_open_grant(name, is_superseded)) record_.remove_fence(name);
   } else if (grant.has_label ? !has_open_grant(name, std::not_fn(is_superseded)) && !grant.is_earlier_process
                              : !has_open_grant(name, &AccessGrant::is_writer)) {
-    remove_candidate(name);
-    // While the writer's name is fenced, a connection that has not written may belong to the other process.
-    if (name == record_.writer && (grant.is_writer || (grant.has_label && !record_.is_fenced(name))))
-      record_.writer.clear();
+    // A connection that has not written may belong to another process with the writer's name.
+    const bool has_other_process = record_.is_fenced(name) || is_started_guest(name);
+    if (name == record_.writer || !grant.may_have_predecessor) remove_candidate(name);
+    if (name == record_.writer && (grant.is_writer || (grant.has_label && !has_other_process))) record_.writer.clear();
   }
   apply_record();
 }

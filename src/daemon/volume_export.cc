@@ -28,11 +28,15 @@ bool VolumeExport::try_admit_request(RequestDemand demand) {
 
 Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
-  if (demand.is_write() && !has_write_access())
-    ECVOL_CO_RETURN_IF_ERROR(co_await exported_volume_->acquire_write_access(grant_));
+  if (demand.is_write() && !has_write_access()) ECVOL_CO_RETURN_IF_ERROR(co_await acquire_write_access());
   if (!demand.is_write()) co_await read_scheduler_.wait_for_turn();
   if (!grant_->is_admission_cancelled) co_await request_path_.admission->wait_for_admission(demand, this);
   co_return Status();
+}
+
+Task<Status> VolumeExport::acquire_write_access() {
+  ECVOL_CO_RETURN_IF_ERROR(check_grant());
+  co_return co_await exported_volume_->acquire_write_access(grant_);
 }
 
 void VolumeExport::cancel_admission() {
@@ -48,7 +52,6 @@ template <typename T>
 Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
   // The rights may have changed while the request waited.
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
-  if (demand.is_write() && !grant_->may_write) co_return absl::PermissionDeniedError("the client is fenced");
   const TimePoint start_time = get_time();
   request_path_.admission->start_request(demand);
   if (demand.is_write()) {

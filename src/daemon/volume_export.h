@@ -29,6 +29,8 @@ class VolumeExport final : public NbdExport {
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;
   void cancel_admission() override;
+  bool has_write_access() const override { return grant_->may_write && !grant_->needs_probe; }
+  Task<Status> acquire_write_access() override;
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override;
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override;
@@ -41,7 +43,6 @@ class VolumeExport final : public NbdExport {
   Task<T> run_request(RequestDemand demand, Task<T> request);
   Task<Status> run_write(RequestDemand demand, Task<Status> write);
   Task<Status> run_first_write(Task<Status> write);
-  bool has_write_access() const { return grant_->may_write && !grant_->needs_probe; }
   Status check_grant() const;
 
   const std::shared_ptr<Volume> volume_;

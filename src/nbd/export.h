@@ -92,6 +92,9 @@ class NbdExport {
   virtual bool is_rate_limited() const { return false; }
   // The waiting requests will not start, and no other follows, so the waits may end at once.
   virtual void cancel_admission() {}
+  // A write starts only if has_write_access() has returned true, with no suspension since.
+  virtual bool has_write_access() const { return true; }
+  virtual Task<Status> acquire_write_access() { co_return Status(); }
 
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) = 0;

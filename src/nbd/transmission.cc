@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kRequestTurnCost = 512;
 // Nobody serves during a drain, and a client repeats the requests whose replies it misses.
 constexpr Duration kDrainReplyTimeout = 250ms;
+// Clients that write the same blocks may reconnect a hundred times a second.
+constexpr Duration kConflictLogInterval = 1s;
 
 // The connections that write to an export have a share of memory beside that of its readers, which may be slow.
 constexpr char kWriterShareSuffix[] = "\nwriters";
@@ -333,7 +335,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
                              session_.export_handle->try_admit_request(request->get_demand());
     const bool is_ordered = has_range && order_;
     Status status;
-    if (!is_admitted || (is_ordered && !order_->can_start(range)))
+    if (!is_admitted || needs_write_access(range) || (is_ordered && !order_->can_start(range)))
       status = co_await wait_for_start(*request, is_admitted);
     if (status.ok()) {
       if (is_ordered) order_->start_request(request->order, range);
@@ -375,19 +377,33 @@ void Transmission::append_read_replies() {
     append_reply(take_front(finished_reads_));
 }
 
+bool Transmission::needs_write_access(RequestRange range) const {
+  return range.is_write && range.begin != range.end && !session_.export_handle->has_write_access();
+}
+
 Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitted_by_export) {
   get_direction(request).is_start_pending = true;
   if (!request.is_read()) read_ahead_length_ = std::min(read_ahead_length_, kShortReadAheadLength);
   Status status;
   if (!is_admitted_by_export) status = co_await session_.export_handle->wait_for_admission(request.get_demand());
-  if (status.ok() && order_ &&
-      !co_await order_->wait_until_startable(request.get_range(), get_time() + options_.transfer_timeout)) {
+  bool is_startable = true;
+  // The connection's rights may change during each wait.
+  while (status.ok() && !is_abandoned_) {
+    if (needs_write_access(request.get_range())) status = co_await session_.export_handle->acquire_write_access();
+    if (status.ok() && order_)
+      is_startable = co_await order_->wait_until_startable(request.get_range(), get_time() + options_.transfer_timeout);
+    if (!is_startable || !needs_write_access(request.get_range())) break;
+  }
+  if (!is_startable) {
+    thread_local TimePoint next_conflict_log_time;
     if (order_->is_replaced() && !is_abandoned_) {
       get_connection_log()->info(
           "closing the NBD connection of {} at a write, because client {} has opened another one; programs that run "
           "together need different labels",
           session_.client.peer_address, session_.export_handle->describe_client().name);
-    } else if (order_->needs_new_connection(request.get_range()) && !is_abandoned_) {
+    } else if (order_->needs_new_connection(request.get_range()) && !is_abandoned_ &&
+               get_time() >= next_conflict_log_time) {
+      next_conflict_log_time = get_time() + kConflictLogInterval;
       get_connection_log()->info(
           "closing the NBD connection of {} at a write, because another connection has written to that range; "
           "connections that write the same blocks must reconnect by themselves, or reach a --shared volume directly",

@@ -83,6 +83,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void cancel_memory_wait(Direction& direction);
   void discard_waiting_reads();
   void abandon_pending_requests();
+  bool needs_write_access(RequestRange range) const;
   void check_peer_closed();
   bool has_queued_disconnect_command();
   InputEnd find_input_end() const;

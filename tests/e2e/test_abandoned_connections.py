@@ -199,6 +199,16 @@ def test_clients_through_haproxy_that_share_blocks_all_keep_working(cluster, pro
                   for word in (f"--name=job{index}", f"--uri={uri}+job{index}", f"--offset={index}m")))
 
 
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a full write history merges the connections' ranges")
+def test_connections_that_write_interleaved_ranges_stay_open(cluster):
+    uri = cluster.create_volume("db", "40MiB")
+    clients = [RawClient(uri) for _ in range(2)]
+    for begin_index in [*range(0, 8448, 256), 0]:
+        for index in range(begin_index, begin_index + 256):
+            clients[index % 2].send_write(index * 4096, bytes(4096))
+        assert [client.receive_error() for client in clients * 128] == [0] * 256
+
+
 def hold_write(relay, uri):
     """Leaves a write of ones to block 0 in the relay, and closes its connection. Returns the relay's session."""
     client = RawClient(uri)

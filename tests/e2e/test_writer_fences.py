@@ -15,7 +15,7 @@ import pytest
 from client_support import run_haproxy
 from daemon_support import list_event_types, run_json, start_configured_cluster
 from harness import BIN_DIRECTORY, MIB, find_free_port, run_program, wait_until
-from raw_client import DISCONNECT, READ, RawClient, encode_request
+from raw_client import DISCONNECT, READ, WRITE, RawClient, encode_request
 from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
 
 PROXY_HEADER = b"PROXY TCP4 127.0.0.1 127.0.0.1 40000 10809\r\n"
@@ -128,6 +128,21 @@ def test_guest_that_was_started_after_a_crash_writes_on_a_new_connection(cluster
     assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 3) == 0
 
 
+@pytest.mark.parametrize("has_written", [False, True])
+def test_exit_of_a_second_process_says_nothing_about_the_first(cluster, uri, has_written):
+    first = start_proxied_guest(f"{uri}+vm1")
+    if has_written:
+        assert write_value(first, 1) == 0
+    first.close()
+    wait_for_connection_count(cluster, 0)
+    start_proxied_guest(f"{uri}+vm1").disconnect()
+    wait_for_connection_count(cluster, 0)
+    if has_written:
+        assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 3) == 0
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 4) == errno.EPERM
+
+
 def test_refused_client_does_not_take_the_volume_while_the_writer_reconnects(cluster, uri):
     guest, other = start_proxied_guest(f"{uri}+vm1"), RawClient(f"{uri}+other")
     assert [write_value(client, 1) for client in (guest, other)] == [0, errno.EPERM]
@@ -230,6 +245,28 @@ def test_readmission_applies_to_an_open_connection(cluster, uri):
     successor.disconnect()
     cluster.run_admin("volume", "readmit", "db")
     assert write_value(guest, 2) == 0
+
+
+@pytest.mark.parametrize("length", [4096, MIB])
+def test_switch_to_a_single_writer_fails_no_admitted_write(cluster, uri, length):
+    cluster.run_admin("volume", "set", "db", "--shared", "--max-iops", "1")
+    client = RawClient(f"{uri}+vm1")
+    # A small write then waits for the limit, and the large one, which is admitted before its payload, for its end.
+    request_count = 3 if length == 4096 else 1
+    client.socket.sendall(((encode_request(WRITE, 0, length) + bytes(length)) * request_count)[:-1])
+    cluster.run_admin("volume", "set", "db", "--single-writer")
+    client.socket.sendall(bytes(1))
+    assert [client.receive_error() for _ in range(request_count)] == [0] * request_count
+
+
+def test_admitted_write_fails_if_its_client_is_fenced_before_it_starts(cluster, uri):
+    cluster.run_admin("volume", "set", "db", "--max-iops", "1000")
+    source, destination = (RawClient(f"{uri}+vm1", source_host=host) for host in HOSTS)
+    assert write_value(source, 1) == 0
+    source.socket.sendall(encode_request(WRITE, 0, MIB) + bytes(MIB - 1))
+    assert write_value(destination, 2) == 0
+    source.socket.sendall(bytes(1))
+    assert source.receive_error() == errno.EPERM
 
 
 def test_eviction_outlasts_a_proper_exit_and_later_fences(cluster, uri):
@@ -351,6 +388,19 @@ def test_holder_is_stored_before_its_handshake_ends(cluster, uri):
     set_disk_latency(cluster, "0ms")
     restart_controller(cluster)
     assert len(show_volume(cluster)["name_holders"]) == len(clients)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handshake in an outage does not wait for its entry")
+def test_holder_that_connects_in_an_outage_outlasts_a_crash(cluster, uri):
+    for disk in cluster.disks[:4]:
+        cluster.run_verb("kill", disk["name"])
+    cluster.wait_for_state("unavailable")
+    idle_client = RawClient(uri)
+    cluster.run_verb("kill", "controller0")
+    cluster.run_verb("up")
+    cluster.wait_for_state("healthy")
+    idle_client.close()
+    assert show_volume(cluster)["name_holders"] == ["127.0.0.1"]
 
 
 def test_holder_beyond_the_space_of_the_list_never_reaches_a_later_volume(cluster, uri):

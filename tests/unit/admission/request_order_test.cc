@@ -185,6 +185,37 @@ TEST_F(RequestOrderTest, AcknowledgementsNeverConfirmAWriteToASingleWriterVolume
   EXPECT_EQ(newer.executed_count, 1 + 4 * WriteHistory::kCapacity);
 }
 
+TEST_F(RequestOrderTest, ContinuousWritesDoNotStarveAWriteThatIsRepeatedOnANewConnection) {
+  size_t executed_count = 0;
+  for (int attempt = 0; attempt < 4 && executed_count == 0; ++attempt) {
+    TestClient client(order, proxied_client);
+    tasks.spawn(newer.run_request(kWrite));
+    executor.advance_time(700ms);  // The transfer of the payload.
+    tasks.spawn(client.run_request(kWrite));
+    executor.advance_time(1s);
+    executed_count = client.executed_count;
+  }
+  EXPECT_EQ(executed_count, 1U);
+  EXPECT_EQ(newer.executed_count, 4U);
+}
+
+TEST_F(RequestOrderTest, WriteThatIsNotRepeatedDelaysOthersOnlyBrieflyAndNeverFollowsThem) {
+  {
+    TestClient client(order, proxied_client);
+    run_request(newer, kWrite);
+    tasks.spawn(client.run_request(kWrite));
+    executor.advance_time(1s);
+  }
+  TestClient client(order, proxied_client);
+  tasks.spawn(newer.run_request(kWrite));
+  executor.advance_time(100ms);
+  EXPECT_EQ(newer.executed_count, 1U);
+  executor.advance_time(200ms);
+  EXPECT_EQ(newer.executed_count, 2U);
+  run_request(client, kWrite);
+  EXPECT_EQ(client.executed_count, 0U);
+}
+
 TEST_F(RequestOrderTest, DestinationOfAMigrationKeepsItsConnection) {
   order->set_single_writer(true);
   TestClient source(order, labelled_client);

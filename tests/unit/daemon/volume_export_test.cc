@@ -78,12 +78,5 @@ TEST_F(VolumeExportTest, RevocationStopsWaitingAndNewRequests) {
   EXPECT_THAT(result_codes, testing::ElementsAre(ErrorCode::kOk, ErrorCode::kAborted, ErrorCode::kAborted));
 }
 
-TEST_F(VolumeExportTest, FenceStopsAWaitingWrite) {
-  grant->may_write = false;
-  executor.advance_time(2s);
-  EXPECT_THAT(volume->offsets, testing::ElementsAre(0));
-  EXPECT_THAT(result_codes, testing::ElementsAre(ErrorCode::kOk, ErrorCode::kPermissionDenied));
-}
-
 }  // namespace
 }  // namespace ecvol

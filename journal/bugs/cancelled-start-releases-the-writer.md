@@ -1,0 +1,13 @@
+# A cancelled second start released a running guest's volume
+
+**Found by** an independent tester (a model) of the guests.
+
+**Symptom.** A guest was idle after a reload of HAProxy. It was started again on its host and stopped at once. The volume then had no writer, so another client overwrote it, and a successor did not fence the guest.
+
+**Cause.** Since the [fix for the online grow](online-grow-releases-the-writer.md), `NBD_CMD_DISC` on the last connection of the writer's name released the volume, even if that connection had never written.
+
+**Fix.** Such a connection releases nothing if its name has sent a start notification since the writer's last connection began to write. The exit of a second process also leaves a first one that has not written among the started guests.
+
+**Cost.** A guest that crashed, was started again and exits without a write stays the writer, as it does after the crash alone.
+
+**Test.** `test_exit_of_a_second_process_says_nothing_about_the_first` in `tests/e2e/test_writer_fences.py`.
