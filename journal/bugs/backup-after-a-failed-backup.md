@@ -18,3 +18,6 @@ Removing the bitmap after any failure would be shorter, but does not cover a she
 
 **Tests.** `test_failed_backup_keeps_the_earlier_file` and `test_incremental_backup_after_a_failed_one_is_complete_or_refused` in
 `tests/e2e/test_recipe_failures.py`. All four variants fail with the earlier pages.
+
+**A further fault.** An independent tester (a model) of this fix created the copy again and failed its full backup at the first step. The old bitmap then gave an incomplete
+incremental backup. A copy without a snapshot now takes none (`test_incremental_backup_into_a_new_copy_is_refused`).

@@ -17,3 +17,6 @@ is closed as soon as another one needs a thread. A stop uses the same rule.
 **Cost.** While all threads are taken, a scrape over a slow link may be cut off.
 
 **Tests.** `tests/e2e/test_http_limits.py`. All eight fail on 3.0.0.
+
+**A regression of this fix.** An independent tester (a model) found that 200 idle connections delayed `/active` beyond HAProxy's 500 ms, because each got 100 ms of a thread.
+Idle time in the listen queue now counts (`test_connections_that_were_idle_in_the_listen_queue_get_no_further_time`).

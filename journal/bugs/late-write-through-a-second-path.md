@@ -14,8 +14,6 @@ the last session, because `disk online` changes the recorded address before the 
 A held path alone must not block a member, because device names are exchanged at a boot. So a path is ignored if it has another serial number or
 answers with another disk's superblock. A lock by serial number was rejected, since logical volumes and many virtual drives have none.
 
-**What remains.** One name that udev points at the other path while the first still holds writes is not noticed. It was not reproduced.
-
 **Cost.** A member cannot use its second path until the first has completed its requests or is removed.
 
 **Test.** `tests/e2e/test_second_path.py`. Before the fix, the member joined at once.

@@ -17,3 +17,6 @@ that takes 30 s to fail would then hold all others.
 **Cost.** A real media error takes two reads. Reads that succeed are unchanged.
 
 **Test.** `BadSectorTest.OnlyTheReadOfTheBadBlockFails`. Before the fix, all six blocks failed.
+
+**A regression of this fix.** An independent tester (a model) found that a sector which fails slowly disconnected its drive, because both reads shared one timeout.
+Each attempt now counts as progress (`BadSectorTest.EachFailedAttemptRestartsTheTimeout`).

@@ -20,3 +20,6 @@ kept, and the guide says which to use.
 
 **Test.** `test_definition_names_the_data_after_a_failed_move` in `tests/e2e/test_recipe_failures.py` fails each step in turn, or kills the guest before it.
 With the earlier page, one variant read zeros from the defined volume, and the other waited for ever.
+
+**A further fault.** An independent tester (a model) of this fix found that the move of a grown disk failed at its last step, because the grow's connection stayed open.
+`close_old_volume` closes it (`test_move_succeeds_after_a_grow`).

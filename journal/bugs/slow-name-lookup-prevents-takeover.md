@@ -6,9 +6,11 @@
 
 **Cause.** Each connection started its own lookup, waited for it for `absence_timeout`, and discarded a late result.
 
-**Fix.** `HostResolver` runs one lookup for each address at a time, and keeps its last success. A connection waits 20 ms for a newer result, and then uses
-the kept one. Using the kept one at once would make the first connection after every change of address go to the old one.
+**Fix.** `HostResolver` runs one lookup for each address at a time, and keeps its result for twice the lookup's duration.
 
-**Cost.** While lookups are slow, each connection takes 20 ms longer.
+The first version kept the last success for ever, and used it if a new lookup took over 20 ms. An independent tester (a model) of that fix moved a name to
+another host, and `disk replace --force` overwrote the disk at the old address. That version was never released.
 
-**Test.** `HostResolverTest.LateResultServesLaterConnectionsUntilANewerOneArrives`. The class is new, so the failure without it was seen only in the tester's run.
+**Cost.** While lookups are slow, the first connection after a pause waits for one.
+
+**Test.** `HostResolverTest`. The class is new, so the failure without it was seen only in the tester's run.

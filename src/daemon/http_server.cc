@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 
 #include <condition_variable>
 #include <deque>
@@ -22,8 +23,8 @@ constexpr size_t kMaxRequestHeaderSize = 16 * kKiB;
 // thread only.
 class ConnectionThreadPool final : public httplib::TaskQueue {
  public:
-  ConnectionThreadPool(size_t max_thread_count, std::atomic<bool>& is_thread_needed)
-      : max_thread_count_(max_thread_count), is_thread_needed_(is_thread_needed) {
+  ConnectionThreadPool(size_t max_thread_count, int thread_needed_event)
+      : max_thread_count_(max_thread_count), thread_needed_event_(thread_needed_event) {
     start_thread();
   }
 
@@ -36,16 +37,19 @@ class ConnectionThreadPool final : public httplib::TaskQueue {
         spdlog::debug("an HTTP connection waits, because no thread can be started: {}", error.what());
       }
     }
-    is_thread_needed_ = connection_count_ == threads_.size();
-    connection_closed_.wait(lock, [this] { return connection_count_ < threads_.size(); });
-    is_thread_needed_ = false;
+    if (connection_count_ == threads_.size()) {
+      eventfd_t count = 1;
+      eventfd_write(thread_needed_event_, count);
+      connection_closed_.wait(lock, [this] { return connection_count_ < threads_.size(); });
+      eventfd_read(thread_needed_event_, &count);
+    }
     ++connection_count_;
     queued_connections_.push_back(std::move(serve_connection));
     connection_queued_.notify_one();
   }
 
   void shutdown() override {
-    is_thread_needed_ = true;
+    eventfd_write(thread_needed_event_, 1);
     {
       const std::scoped_lock lock(mutex_);
       is_stopping_ = true;
@@ -76,7 +80,7 @@ class ConnectionThreadPool final : public httplib::TaskQueue {
   }
 
   const size_t max_thread_count_;
-  std::atomic<bool>& is_thread_needed_;
+  const int thread_needed_event_;
   std::mutex mutex_;
   std::condition_variable connection_queued_;
   std::condition_variable connection_closed_;
@@ -111,8 +115,9 @@ int get_http_status(ErrorCode code) {
 
 }  // namespace
 
-HttpServer::HttpServer(size_t max_connection_count) {
-  new_task_queue = [=, this] { return new ConnectionThreadPool(max_connection_count, is_thread_needed_); };
+HttpServer::HttpServer(size_t max_connection_count) : thread_needed_event_(eventfd(0, EFD_CLOEXEC)) {
+  ECVOL_CHECK(thread_needed_event_);
+  new_task_queue = [=, this] { return new ConnectionThreadPool(max_connection_count, thread_needed_event_.get()); };
   set_payload_max_length(kMaxRequestBodySize);
   // cpp-httplib decompresses a body without a limit.
   set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
@@ -139,7 +144,7 @@ void HttpServer::start_serving(Listener listener) {
 }
 
 bool HttpServer::process_and_close_socket(socket_t socket) {
-  HttpStream stream(FileDescriptor(socket), kMaxRequestHeaderSize + kMaxRequestBodySize, is_thread_needed_);
+  HttpStream stream(FileDescriptor(socket), kMaxRequestHeaderSize + kMaxRequestBodySize, thread_needed_event_.get());
   bool is_closed = false;
   return process_request(stream, /*close_connection=*/true, is_closed, [](httplib::Request& request) {
     // Each range would copy the response, and Brotli's encoder takes tens of MiB.

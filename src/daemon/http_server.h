@@ -3,7 +3,6 @@
 
 #include <httplib.h>
 
-#include <atomic>
 #include <thread>
 
 #include "admin/json.h"
@@ -30,7 +29,7 @@ class HttpServer final : public httplib::Server {
  private:
   bool process_and_close_socket(socket_t socket) override;
 
-  std::atomic<bool> is_thread_needed_ = false;  // A connection waits for a thread, or the server stops.
+  const FileDescriptor thread_needed_event_;  // Readable while a connection waits for a thread, or the server stops.
   std::thread acceptor_;
 };
 

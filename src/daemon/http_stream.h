@@ -3,22 +3,20 @@
 
 #include <httplib.h>
 
-#include <atomic>
-
 #include "base/units.h"
 #include "io/file_descriptor.h"
 
 namespace ecvol {
 
-// Reads fail beyond `max_request_size`. Reads and writes fail once they have waited for the client for kMaxWaitTime in
-// total, or for kPollInterval while `is_thread_needed` is true.
+// Reads fail beyond `max_request_size`. Reads and writes fail once the connection has waited for the client for
+// kMaxWaitTime in total, or for kMinWaitTime while `thread_needed_event` is readable. Idle time in the listen queue
+// counts.
 class HttpStream final : public httplib::Stream {
  public:
   static constexpr std::chrono::milliseconds kMaxWaitTime = 10s;
-  static constexpr std::chrono::milliseconds kPollInterval = 100ms;
+  static constexpr std::chrono::milliseconds kMinWaitTime = 100ms;
 
-  HttpStream(FileDescriptor socket, size_t max_request_size, const std::atomic<bool>& is_thread_needed)
-      : socket_(std::move(socket)), remaining_request_size_(max_request_size), is_thread_needed_(is_thread_needed) {}
+  HttpStream(FileDescriptor socket, size_t max_request_size, int thread_needed_event);
 
   // read() and write() wait by themselves.
   bool is_readable() const override { return true; }
@@ -36,7 +34,7 @@ class HttpStream final : public httplib::Stream {
 
   const FileDescriptor socket_;
   size_t remaining_request_size_;
-  const std::atomic<bool>& is_thread_needed_;
+  const int thread_needed_event_;
   Duration wait_time_{};
 };
 

@@ -11,7 +11,7 @@
 namespace ecvol {
 
 // A lookup can take longer than any connection may wait, for example while the first name server is down. Its result
-// then serves the later connections, until a newer lookup succeeds. Thread-safe.
+// then serves the later connections, but only for twice its duration, because a host may have moved. Thread-safe.
 class HostResolver {
  public:
   using LookupResult = Result<std::vector<SocketAddress>>;
@@ -22,12 +22,17 @@ class HostResolver {
   Task<LookupResult> resolve_host(HostPort address, TimePoint deadline);
 
  private:
+  struct Answer {
+    LookupResult result;
+    TimePoint arrival_time;
+    TimePoint expiry_time;
+  };
   struct Entry {
     // Returns whether a lookup is running.
     bool collect_lookup();
 
-    std::future<LookupResult> lookup;
-    LookupResult result;  // Of the last lookup that succeeded, or else of the last one.
+    std::future<Answer> lookup;
+    Answer last_answer;
   };
 
   const std::function<LookupResult(const HostPort&)> look_up_;

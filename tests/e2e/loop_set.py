@@ -28,8 +28,8 @@ class LoopSet(Cluster):
             self.create_backing_file(file_path)
             self.attach_device(name, file_path, (512, 4096)[index % 2])
 
-    def attach_device(self, name, file_path, sector_size):
-        result = run_program("/sbin/losetup", "--find", "--show", "--sector-size", sector_size, file_path,
+    def attach_device(self, name, file_path, sector_size, *options):
+        result = run_program("/sbin/losetup", "--find", "--show", "--sector-size", sector_size, *options, file_path,
                              expected_status=None)
         if result.returncode != 0:
             pytest.skip(f"loop devices are unavailable: {result.stderr}")
@@ -38,12 +38,12 @@ class LoopSet(Cluster):
         self.descriptors.append(os.open(name, os.O_RDONLY))
         run_program("/sbin/losetup", "--detach", result.stdout.strip())
 
-    def start_controller(self, names):
+    def start_controller(self, names, command_prefix=()):
         index, address = len(self.processes), f"127.0.0.1:{find_free_port()}"
         self.controllers.append({"socket": self.directory / f"controller{index}.sock", "uri": f"nbd://{address}"})
         self.select_controller(index)
         with (self.directory / f"controller{index}.log").open("wb") as log:
-            command = [BIN_DIRECTORY / "ecvold", "--listen", address, "--socket", self.socket, *names]
+            command = [*command_prefix, BIN_DIRECTORY / "ecvold", "--listen", address, "--socket", self.socket, *names]
             self.processes.append(subprocess.Popen(command, stdout=log, stderr=log))
         wait_until(lambda: self.run_admin("status", expected_status=None).returncode == 0, "the admin socket")
 

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import resource
 import socket
 from contextlib import ExitStack, suppress
 
@@ -54,6 +55,17 @@ def test_idle_connections_take_few_threads_and_block_no_request(cluster):
             stack.enter_context(connect_to_monitoring(cluster)).sendall(b"G")
         assert fetch_url(cluster.controllers[0]["http_url"], "/active")[0] == 200
         assert len(os.listdir(task_directory)) - initial_thread_count < 64
+
+
+def test_connections_that_were_idle_in_the_listen_queue_get_no_further_time(cluster):
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    with ExitStack() as stack:
+        for _ in range(3000):
+            stack.enter_context(connect_to_monitoring(cluster))
+        connection = stack.enter_context(connect_to_monitoring(cluster))
+        connection.settimeout(5)  # With 100 ms for each connection, 32 threads need 9 s.
+        connection.sendall(b"GET /active HTTP/1.1\r\n\r\n")
+        assert connection.recv(12) == b"HTTP/1.1 200"
 
 
 def test_request_that_never_completes_is_closed(cluster):

@@ -2,7 +2,10 @@
 
 import itertools
 import json
+import os
 import re
+import signal
+import subprocess
 
 import pytest
 
@@ -137,3 +140,40 @@ def test_incremental_backup_after_a_failed_one_is_complete_or_refused(clusters, 
             assert is_successful
             break
         delete_volumes(*clusters)
+
+
+def test_move_succeeds_after_a_grow(clusters, guide):
+    sections = read_sections("vm-hosts.md")
+    # The export that stands in for the guest permits no block_resize.
+    grow_commands = sections["Grow a running guest's disk"].replace("3GiB", "16MiB").replace("qmp block_resize", ":")
+    (guide.directory / "vm1.xml").write_text("</devices>\n")
+    with guide.run_guest(create_root_volume(clusters[0])):
+        assert run_with_fault(guide, grow_commands, 1000)[0]
+        assert run_with_fault(guide, sections["Move a running guest's disk to another set"], 1000)[0]
+    assert run_json(clusters[0], "volume", "list") == []
+
+
+def test_incremental_backup_into_a_new_copy_is_refused(clusters, guide):
+    commands = guide.sections["Back up to another set"]
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(guide.read_block_device("data")):
+        guide.run_commands(commands)
+        delete_volumes(clusters[1])
+        guide.run_commands(commands.replace("&& back_up_disk monday full", ""))
+        assert not run_with_fault(guide, guide.sections["Incremental backups"], 1000)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="QEMU copies a block before it is overwritten")
+def test_guest_writes_while_the_set_of_its_backup_hangs(clusters, guide):
+    process_id = clusters[1].controllers[0]["process_id"]
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(guide.read_block_device("data")) as guest:
+        guide.run_requests(guide.guest_disk, "write -P 1 0 1M")
+        try:
+            run_with_fault(guide, f"""start_step() {{ [[ $1 != blockdev-backup ]] || kill -STOP {process_id}; }}
+                wait_for_job() {{ exit 0; }}
+                {guide.sections["Back up to another set"]}""", 1000)
+            subprocess.run(["qemu-io", *guide.guest_disk, "--cmd=write -P 2 0 1M"], check=True, timeout=10)
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+            guest.kill()

@@ -1,6 +1,8 @@
 """Drives with two device nodes, like dual-port drives without multipathing."""
 
 import os
+import stat
+from contextlib import suppress
 
 import pytest
 
@@ -31,6 +33,11 @@ def is_waiting_for_previous_path(loop_set):
     return "previous path" in member["reason"]
 
 
+def try_open_exclusively(path):
+    with suppress(OSError):
+        return os.open(path, os.O_RDONLY | os.O_EXCL)
+
+
 def test_member_uses_no_second_path_while_the_first_may_hold_writes(loop_set):
     second_path = loop_set.directory / "second_path"
     loop_set.attach_device(second_path, loop_set.names[0].with_suffix(".img"), 512)
@@ -46,3 +53,31 @@ def test_member_uses_no_second_path_while_the_first_may_hold_writes(loop_set):
         os.close(descriptor)
     loop_set.wait_for_state("healthy")
     verify_pattern(f"{loop_set.uri}/volume", 2)
+
+
+def test_member_follows_no_link_to_a_second_path_while_the_first_may_hold_writes(loop_set):
+    link = loop_set.names[0]
+    first_path = link.resolve()
+    loop_set.start_controller(loop_set.names[:6])
+    loop_set.wait_for_state("healthy")
+    loop_set.run_admin("disk", "offline", 0)
+    descriptor = wait_until(lambda: try_open_exclusively(first_path), "the release of the first path")
+    try:
+        link.unlink()
+        loop_set.attach_device(link, link.with_suffix(".img"), 512)
+        loop_set.run_admin("disk", "online", 0, expected_status=None)
+        wait_until(lambda: is_waiting_for_previous_path(loop_set), "an attempt on the second path")
+    finally:
+        os.close(descriptor)
+    loop_set.wait_for_state("healthy")
+    verify_pattern(f"{loop_set.uri}/volume", 1)
+
+
+def test_member_joins_if_an_inaccessible_device_has_its_previous_name(loop_set):
+    name, new_name = loop_set.names[0], loop_set.directory / "new_name"
+    name.rename(new_name)
+    os.mknod(name, stat.S_IFBLK, loop_set.names[6].stat().st_rdev)
+    loop_set.start_controller([new_name, *loop_set.names[1:6]],
+                              ["setpriv", "--inh-caps=-all", "--bounding-set=-dac_override,-dac_read_search"])
+    loop_set.wait_for_state("healthy")
+    verify_pattern(f"{loop_set.uri}/volume", 1)

@@ -262,13 +262,14 @@ void BlockDeviceConnection::finish_command(CommandSlot& slot, int error_number) 
   } else if (operation == DiskOperation::kRead && range.length == kBlockSize && !command.is_repeated &&
              may_be_media_error(error_number)) {
     command.is_repeated = true;
+    job.request->record_progress();
     waiting_repeated_reads_.push_back(&slot);
     start_repeated_reads();
     return;
   }
   if (operation == DiskOperation::kRead && (error_number == EIO || error_number == ETIMEDOUT) &&
       try_start_probe(slot, range)) {
-    return;
+    return job.request->record_progress();
   }
   if (command.failed_read && error_number == 0) error_number = ENODATA;
   if (error_number != 0) {

@@ -2,7 +2,7 @@
 
 #include "drivers/block_device/block_device_connection.h"
 #include "drivers/block_device/drive.h"
-#include "drivers/block_device/drive_identity.h"
+#include "drivers/block_device/other_paths.h"
 
 namespace ecvol {
 namespace {
@@ -38,13 +38,21 @@ Task<Result<std::unique_ptr<DiskConnection>>> BlockDeviceConnector::open_connect
   co_return create_block_device_connection(drive, *std::move(device), *generation, options);
 }
 
-bool BlockDeviceConnector::may_be_other_path(const std::string& first, const std::string& second) {
-  const Result<dev_t> first_number = get_device_number(first);
-  const Result<dev_t> second_number = get_device_number(second);
-  if (!first_number.ok() || !second_number.ok() || *first_number == *second_number) return false;
-  const std::string first_serial = read_drive_identity(*first_number).serial_number;
-  const std::string second_serial = read_drive_identity(*second_number).serial_number;
-  return first_serial.empty() || second_serial.empty() || first_serial == second_serial;
+std::string BlockDeviceConnector::resolve_path(const std::string& address) {
+  const Result<dev_t> number = get_device_number(address);
+  return number.ok() ? get_kernel_path(*number) : address;
+}
+
+std::vector<std::string> BlockDeviceConnector::list_other_paths(const std::string& address,
+                                                                const std::string& previous_address) {
+  const Result<dev_t> number = get_device_number(address);
+  if (!number.ok()) return {};
+  const Result<dev_t> previous_device = get_device_number(previous_address);
+  const std::optional<dev_t> previous_number = previous_device.ok() ? std::optional(*previous_device) : std::nullopt;
+  std::vector<std::string> paths;
+  for (const dev_t alias : list_possible_aliases(*number, previous_number))
+    paths.push_back(alias == previous_number ? previous_address : get_kernel_path(alias));
+  return paths;
 }
 
 Task<bool> BlockDeviceConnector::is_path_held(std::string address, Duration timeout) {

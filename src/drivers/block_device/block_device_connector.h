@@ -21,7 +21,8 @@ class BlockDeviceConnector final : public DiskConnector {
  public:
   BlockDeviceConnector();
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
-  bool may_be_other_path(const std::string& first, const std::string& second) override;
+  std::string resolve_path(const std::string& address) override;
+  std::vector<std::string> list_other_paths(const std::string& address, const std::string& previous_address) override;
   Task<bool> is_path_held(std::string address, Duration timeout) override;
 
  private:

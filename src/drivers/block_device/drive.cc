@@ -55,7 +55,8 @@ Task<Result<std::shared_ptr<OpenDevice>>> Drive::get_device(std::string path, Di
 }
 
 Task<bool> Drive::is_held(std::string path, TimePoint deadline) {
-  co_return absl::IsPermissionDenied((co_await open_device(std::move(path), /*is_writable=*/true, deadline)).status());
+  const Status status = (co_await open_device(std::move(path), /*is_writable=*/true, deadline)).status();
+  co_return status == make_open_error(EBUSY) || (!status.ok() && get_time() >= deadline);
 }
 
 Task<Result<std::shared_ptr<OpenDevice>>> Drive::open_device(std::string path, bool is_writable, TimePoint deadline) {

@@ -21,7 +21,7 @@ class Drive {
   // Returns the exclusive descriptor for kReserve and kJoin, and a new one for kReadOnly. Except for kJoin, it waits
   // until the kernel has returned the requests of closed connections, so that requests never pile up on a hung drive.
   Task<Result<std::shared_ptr<OpenDevice>>> get_device(std::string path, DiskAccess access, TimePoint deadline);
-  // Whether any process has an exclusive descriptor.
+  // Whether any process has an exclusive descriptor, or open() hangs.
   Task<bool> is_held(std::string path, TimePoint deadline);
   // Returns the socket of a new channel to the helper.
   Result<FileDescriptor> add_channel(const FileDescriptor& memory_file, const OpenDevice& device);

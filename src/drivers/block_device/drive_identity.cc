@@ -1,7 +1,5 @@
 #include "drivers/block_device/drive_identity.h"
 
-#include <vector>
-
 #include "drivers/block_device/sysfs.h"
 
 namespace ecvol {
@@ -12,15 +10,6 @@ namespace fs = std::filesystem;
 // SCSI's Unit Serial Number page has a header before the text.
 constexpr size_t kVpdHeaderSize = 4;
 constexpr std::string_view kEnclosureLinkPrefix = "enclosure_device:";
-
-std::vector<fs::path> list_directory(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
-    paths.push_back(entry->path());
-  }
-  return paths;
-}
 
 std::string find_slot(const fs::path& device_directory, const fs::path& sysfs_directory) {
   std::string pci_address = read_attribute(device_directory / "address");

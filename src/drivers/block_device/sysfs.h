@@ -8,11 +8,22 @@
 #include <filesystem>
 #include <fstream>
 #include <sstream>
+#include <vector>
 
 namespace ecvol {
 
 inline std::filesystem::path get_device_directory(dev_t number, const std::filesystem::path& sysfs_directory = "/sys") {
   return sysfs_directory / fmt::format("dev/block/{}:{}", major(number), minor(number));
+}
+
+// Empty if the directory does not exist.
+inline std::vector<std::filesystem::path> list_directory(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry); entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
 }
 
 // Returns the printable characters from `offset` on, without padding. Empty if the attribute does not exist.

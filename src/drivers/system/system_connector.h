@@ -15,9 +15,11 @@ Result<HostPort> parse_nbd_disk_address(std::string address);
 class SystemDiskConnector final : public DiskConnector {
  public:
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
-  bool may_be_other_path(const std::string& first, const std::string& second) override {
-    return first.starts_with('/') && second.starts_with('/') &&
-           block_device_connector_.may_be_other_path(first, second);
+  std::string resolve_path(const std::string& address) override {
+    return block_device_connector_.resolve_path(address);
+  }
+  std::vector<std::string> list_other_paths(const std::string& address, const std::string& previous_address) override {
+    return block_device_connector_.list_other_paths(address, previous_address);
   }
   Task<bool> is_path_held(std::string address, Duration timeout) override {
     return block_device_connector_.is_path_held(std::move(address), timeout);

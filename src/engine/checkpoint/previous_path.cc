@@ -20,15 +20,18 @@ Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& d
       slot && previous_address.empty()) {
     previous_address = superblock.checkpoint.slots[*slot].address;
   }
-  if (!connector.may_be_other_path(previous_address, address) ||
-      co_await holds_another_disk(connector, previous_address, superblock.disk_uuid, timeout) ||
-      !co_await connector.is_path_held(previous_address, timeout)) {
-    co_return Status{};
+  const std::vector<std::string> other_paths = connector.list_other_paths(address, previous_address);
+  for (const std::string& path : other_paths) {
+    if (co_await holds_another_disk(connector, path, superblock.disk_uuid, timeout) ||
+        !co_await connector.is_path_held(path, timeout)) {
+      continue;
+    }
+    co_return make_error(ErrorCode::kUnavailable,
+                         "disk {} may still receive writes through its previous path {}; end the process that holds "
+                         "that path, or remove the path from the kernel",
+                         address, path);
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "disk {} may still receive writes through its previous path {}; end the process that holds "
-                       "that path, or remove the path from the kernel",
-                       address, previous_address);
+  co_return Status{};
 }
 
 }  // namespace ecvol

@@ -113,8 +113,13 @@ class DiskConnector {
   // they are from another process, that process holds it, even after its exit.
   virtual Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address,
                                                                      DiskConnectOptions options) = 0;
-  // Whether the addresses are different local devices that may belong to one drive. It does not access them.
-  virtual bool may_be_other_path(const std::string& /*first*/, const std::string& /*second*/) { return false; }
+  // Returns an address that keeps its device if `address` is a link that is later pointed at another one.
+  virtual std::string resolve_path(const std::string& address) { return address; }
+  // Returns the other local devices that may be the disk at `address`, such as `previous_address`. It accesses none.
+  virtual std::vector<std::string> list_other_paths(const std::string& /*address*/,
+                                                    const std::string& /*previous_address*/) {
+    return {};
+  }
   // Whether this or another process holds the local device, as each does until the drive has completed its requests.
   virtual Task<bool> is_path_held(std::string /*address*/, Duration /*timeout*/) { co_return false; }
 };

@@ -36,7 +36,6 @@ MemberConnector::MemberConnector(MemberTable& table, std::vector<std::string> ad
       context_(table.context),
       sessions_(table.sessions),
       known_addresses_(std::move(addresses)),
-      last_sessions_(table.slots.size()),
       eviction_end_times_(table.slots.size()) {}
 
 void MemberConnector::start() {
@@ -289,10 +288,10 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
   if (!reserved.ok()) co_return reserved.status();
   auto& [disk, superblock] = *reserved;
   // The checkpoint with the address of the last session may not have reached the disk.
-  Session& last_session = last_sessions_[slot];
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_previous_path(
-      table_.connector, *reserved, last_session.disk_uuid == superblock.disk_uuid ? last_session.address : "",
-      context_.options.absence_timeout));
+  std::string path = table_.connector.resolve_path(address);
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_previous_path(table_.connector, *reserved, last_paths_[superblock.disk_uuid],
+                                                        context_.options.absence_timeout));
+  last_paths_[superblock.disk_uuid] = std::move(path);
   if (disk.get_size() < table_.layout.get_required_disk_size()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} has shrunk to {}; the set needs {}", address,
                          format_size_with_bytes(disk.get_size()),
@@ -315,8 +314,8 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
   table_.get_member(slot).start_session(disk.get_drive_identity());
   const BitMask other_local_slots = sessions_.local_slots.load() - BitMask::make_single(slot);
   sessions_.local_slots = disk.is_local() ? other_local_slots | BitMask::make_single(slot) : other_local_slots;
-  last_session = {.reservation_key = disk.get_reservation_key(), .address = address, .disk_uuid = superblock.disk_uuid};
-  const SessionId session_id = sessions_.start_session(slot, last_session);
+  const SessionId session_id = sessions_.start_session(
+      slot, {.reservation_key = disk.get_reservation_key(), .address = address, .disk_uuid = superblock.disk_uuid});
   disk.share_activity(sessions_.get_activity(slot), context_.timeouts.stuck_request_timeout);
   TaskGroup closing;
   closing.spawn(close_after_session(search, session_id, disk));

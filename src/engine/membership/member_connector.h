@@ -59,7 +59,7 @@ class MemberConnector {
   Context& context_;
   Sessions& sessions_;
   std::vector<std::string> known_addresses_;
-  std::vector<Session> last_sessions_;         // By slot.
+  std::map<Uuid, std::string> last_paths_;     // The device of each disk's last session.
   std::vector<TimePoint> eviction_end_times_;  // By slot.
   Notifier probe_ended_;                       // It wakes no other thread.
 };

@@ -52,6 +52,8 @@ class BadSectorTest : public testing::Test {
     EXPECT_TRUE(server_->wait_for_exit(kTestTimeout));
   }
 
+  uint64_t first_read_progress_count = 0;
+
  private:
   Task<std::vector<ErrorCode>> submit_reads(uint64_t block_count) {
     const auto connection = (co_await connector_.connect_disk(device_path_, {.timeout = kTestTimeout})).value();
@@ -61,6 +63,7 @@ class BadSectorTest : public testing::Test {
     std::vector<ErrorCode> codes;
     codes.reserve(block_count);
     for (TestRequest& read : reads) codes.push_back(co_await read.wait_for_code());
+    first_read_progress_count = reads.front().progress_count;
     co_return codes;
   }
 
@@ -80,6 +83,13 @@ TEST_F(BadSectorTest, OnlyTheReadOfTheBadBlockFails) {
 TEST_F(BadSectorTest, BadFirstBlocksAreMediaErrors) {
   attach_device(0, 2 * kBlockSize);
   EXPECT_THAT(read_blocks(3), ElementsAre(kDataLoss, kDataLoss, kOk));
+}
+
+// A drive may need most of the timeout for each failure. The block is read twice, and once more as the first probe.
+TEST_F(BadSectorTest, EachFailedAttemptRestartsTheTimeout) {
+  attach_device(0, kBlockSize);
+  EXPECT_THAT(read_blocks(1), ElementsAre(kDataLoss));
+  EXPECT_EQ(first_read_progress_count, 3);
 }
 
 TEST_F(BadSectorTest, DriveWithoutAReadableBlockIsUnavailable) {

@@ -6,6 +6,8 @@
 
 #include <fstream>
 
+#include "drivers/block_device/other_paths.h"
+
 namespace ecvol {
 namespace {
 
@@ -46,6 +48,24 @@ TEST_F(DriveIdentityTest, FindsTheEnclosureBayOfAScsiPartition) {
 TEST_F(DriveIdentityTest, IsEmptyForADeviceWithoutAttributes) {
   write_attribute("bus/pci/slots/1/address", "0000:40:00\n");
   EXPECT_EQ(read_drive_identity(makedev(7, 0), sysfs_directory), DriveIdentity());
+}
+
+TEST_F(DriveIdentityTest, AliasHasTheSameSizeAndSerialNumberAndNoHolder) {
+  const auto add_device = [&](int minor_number, std::string_view serial_number, std::string_view size) {
+    write_attribute(fmt::format("dev/block/259:{}/device/serial", minor_number), serial_number);
+    write_attribute(fmt::format("dev/block/259:{}/size", minor_number), size);
+    return makedev(259, minor_number);
+  };
+  const dev_t device = add_device(0, "A", "100");
+  const dev_t second_port = add_device(1, "A", "100");
+  const dev_t other_namespace = add_device(2, "A", "50");
+  const dev_t other_drive = add_device(3, "B", "100");
+  const dev_t multipath_port = add_device(4, "A", "100");
+  write_attribute("dev/block/259:4/holders/dm-0", "");
+  const dev_t virtual_drive = add_device(5, "", "100");
+  for (const dev_t previous_number : {device, other_namespace, other_drive, multipath_port})
+    EXPECT_EQ(list_possible_aliases(device, previous_number, sysfs_directory), std::vector{second_port});
+  EXPECT_EQ(list_possible_aliases(virtual_drive, device, sysfs_directory), std::vector{device});
 }
 
 }  // namespace

@@ -1,45 +1,41 @@
 #include "io/host_resolver.h"
 
-#include <semaphore>
-
 #include "unit/io/test_support.h"
 
 namespace ecvol {
 namespace {
 
-// Answers one lookup for each permit, with `host`.
-struct NameServer {
-  std::counting_semaphore<> permits{0};
-  std::atomic<const char*> host = "127.0.0.2";
-};
-
+// Each lookup takes at least 50 ms.
 class HostResolverTest : public testing::Test {
  protected:
-  ~HostResolverTest() override { server->permits.release(); }
-  std::string resolve_host() {
+  std::string resolve_host(Duration timeout) {
     const HostResolver::LookupResult result =
-        loop_.run_task(resolver_.resolve_host({"disk.test", 1}, std::chrono::steady_clock::now() + 10ms));
+        loop_.run_task(resolver_.resolve_host({"disk.test", 1}, std::chrono::steady_clock::now() + timeout));
     return result.ok() ? format_address(result->front()) : get_message(result.status());
   }
 
-  const std::shared_ptr<NameServer> server = std::make_shared<NameServer>();
+  const std::shared_ptr<std::atomic<size_t>> host_index = std::make_shared<std::atomic<size_t>>(0);
 
  private:
-  HostResolver resolver_{[name_server = server](const HostPort& address) {
-    name_server->permits.acquire();
-    return resolve_address({name_server->host.load(), address.port});
-  }};
+  HostResolver resolver_{
+      [index = host_index,
+       results = std::array{resolve_address({"127.0.0.2", 1}), resolve_address({"127.0.0.3", 1})}](const HostPort&) {
+        std::this_thread::sleep_for(50ms);
+        return results[*index];
+      }};
   TestLoop loop_;
 };
 
-TEST_F(HostResolverTest, LateResultServesLaterConnectionsUntilANewerOneArrives) {
-  EXPECT_EQ(resolve_host(), "cannot resolve host 'disk.test': timeout");
-  server->permits.release();
-  EXPECT_TRUE(wait_until([&] { return resolve_host() == "127.0.0.2:1"; }));
-  EXPECT_EQ(resolve_host(), "127.0.0.2:1");
-  server->host = "127.0.0.3";
-  server->permits.release();
-  EXPECT_TRUE(wait_until([&] { return resolve_host() == "127.0.0.3:1"; }));
+TEST_F(HostResolverTest, LateResultServesALaterConnection) {
+  EXPECT_TRUE(wait_until([&] { return resolve_host(0s) == "127.0.0.2:1"; }));
+}
+
+TEST_F(HostResolverTest, OldResultIsNotUsedAfterTheHostHasMoved) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  EXPECT_EQ(resolve_host(kTestTimeout), "127.0.0.2:1");
+  std::this_thread::sleep_for(3 * (std::chrono::steady_clock::now() - start_time));
+  *host_index = 1;
+  EXPECT_EQ(resolve_host(kTestTimeout), "127.0.0.3:1");
 }
 
 }  // namespace
