@@ -226,6 +226,19 @@ TEST_P(LargeStateLogTest, PowerLossDuringARepeatedSuperblockKeepsTheCheckpoint) 
   }
 }
 
+TEST_P(LargeStateLogTest, RepeatedSuperblockRefersToThePreviousLogHalf) {
+  start_slow_compaction();
+  scheduler_.run_for(3s);
+  // Each session then writes the whole log before its first checkpoint.
+  scheduler_.run_task(reconnect_disks(/*is_stopped=*/true));
+  const Superblock previous = *read_superblock(disks_[0]);
+  scheduler_.run_for(800ms);
+  const Superblock repeated = *read_superblock(disks_[0]);
+  ASSERT_GT(repeated.write_count, previous.write_count);
+  ASSERT_EQ(repeated.checkpoint.id, previous.checkpoint.id);
+  EXPECT_EQ(repeated.get_state_log_offset(), previous.get_state_log_offset());
+}
+
 TEST_P(LargeStateLogTest, CheckpointsAreCommittedWhileACompactedLogIsWritten) {
   start_slow_compaction();
   scheduler_.run_for(3s);
