@@ -17,6 +17,9 @@ That holds for every client of a single-writer volume, and behind a declared pro
 | A shared volume behind an undeclared proxy (`test_write_that_a_relay_holds_never_overwrites_a_newer_one[shared]`) | The proxy sends the same bytes and acknowledgements as a direct client whose connections write one block in turn, as those of `nbd-client` and fio do. C6 would disconnect these, and they do not reconnect. |
 | Another client's read precedes the late write (`test_read_of_another_client_fixes_the_outcome_of_a_held_write`) | With C6 for reads, `nbdinfo` or a backup would disconnect a live writer. The late write was never acknowledged, and overwrites no newer one. |
 
+**Failed attempt.** With C6 applied to every connection and to reads, live clients failed: fio's jobs on a shared volume or the QEMUs beside them (`test_qemu_and_libnbd_accept_replies_that_began_as_probes`),
+and a writer beside a backup (`test_write_needs_no_acknowledgement_beside_a_reader`). NBD has no request from the server to the client, so nothing but a new handshake tells these clients from dead ones behind a proxy.
+
 **Rejected for the first case**, by reasoning only. A reused cookie would prove that a reply has arrived, but libnbd never reuses one, and other clients reuse them without waiting.
 Comparing payloads finds only a client that repeats the same bytes. A TLS key update is answered only with the client's next request.
 
