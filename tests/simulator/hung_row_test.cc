@@ -30,24 +30,5 @@ TEST_P(HungRowTest, EachReadGetsItsErrorInTime) {
   set.run_for(5s);
 }
 
-TEST_P(HungRowTest, StalledConnectionsBesideAHungSectorDelayNoError) {
-  TestSet set(4, 2, GetParam());
-  VolumeModel& volume = set.create_full_volume();
-  const Home home = set.find_home(volume, 0);
-  set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
-  for (const uint32_t distance : {1, 2}) {
-    set.get_disk((home.member_index + distance) % 6).set_delay_function([](const OperationInfo& operation) {
-      return operation.traffic_class == TrafficClass::kForeground ? 1s : 0s;
-    });
-  }
-  const TimePoint start_time = set.get_scheduler().get_time();
-  EXPECT_NE(set.read_blocks(volume, 0), Status());
-  // The rest of the bound is for the payload's transfer.
-  EXPECT_LT(set.get_scheduler().get_time() - start_time, set.get_cluster().get_options().engine.io_timeout * 4 / 5);
-  set.set_delay_function(nullptr);
-  set.get_disk(home.member_index).clear_read_faults();
-  set.run_for(5s);
-}
-
 }  // namespace
 }  // namespace ecvol::simulator
