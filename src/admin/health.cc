@@ -234,6 +234,13 @@ HealthReport assess_health(const SetStatus& status) {
       report.command_arguments = "bad-block list";
     }
   }
+  if (status.checksums.has_unverifiable_rows) {
+    report.summary = "blocks that have lost their checksums cannot be verified, and read as errors; " + report.summary;
+    if (report.code != "BAD_BLOCKS") report.code = "CHECKSUMS_LOST";
+    report.severity = EventSeverity::kCritical;
+    report.action = "Bring back an absent member. If none can return, accept these blocks unverified";
+    report.command_arguments = "bad-block discard --accept-data-loss";
+  }
   if (status.is_catalog_damaged) {
     report.summary = "the catalog is damaged, so unmapped ranges fail and volumes cannot be changed; " + report.summary;
     report.code = "CATALOG_DAMAGED";
@@ -248,7 +255,7 @@ HealthReport assess_health(const SetStatus& status) {
 HealthExitStatus get_health_exit_status(const SetStatus& status) {
   if (status.state == SetState::kStandby) return HealthExitStatus::kUnknown;
   if (status.state == SetState::kUnavailable || status.state == SetState::kRecovering || status.bad_block_count != 0 ||
-      status.unreadable_block_count != 0 || status.is_catalog_damaged) {
+      status.unreadable_block_count != 0 || status.is_catalog_damaged || status.checksums.has_unverifiable_rows) {
     return HealthExitStatus::kRequestsFail;
   }
   const bool is_healthy = status.state == SetState::kHealthy && assess_health(status).severity == EventSeverity::kInfo;

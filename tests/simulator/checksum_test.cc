@@ -290,6 +290,9 @@ TEST_P(ChecksumTest, CorruptLogBlockBesideTwoDeadDisksLosesNoData) {
   for (const uint32_t position : {1, 2}) set.get_disk(superblock.layout.get_member(row, position)).power_off();
   set.restart_and_accept_checksum_loss();
   EXPECT_FALSE(set.read_blocks(volume, 0).ok());
+  EXPECT_TRUE(set.get_status().checksums.has_unverifiable_rows);
+  EXPECT_EQ(set.call(set.get_controller().discard_bad_blocks(volume.name, 0)).status().code(),
+            ErrorCode::kFailedPrecondition);
   for (const uint32_t position : {1, 2}) set.replace_member(superblock.layout.get_member(row, position));
   set.wait_for_state(SetState::kHealthy);
   wait_for_checksums(set);

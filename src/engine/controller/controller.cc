@@ -67,6 +67,8 @@ class Controller::Implementation {
     if (active) {
       status = active->get_status();
       status.unreadable_block_count = active->get_walker().get_unreadable_block_count();
+      status.checksums.has_unverifiable_rows =
+          status.checksums.state == ChecksumState::kRecomputing && active->get_walker().has_unverifiable_rows();
     }
     status.duplicate_disks = std::move(duplicate_disks);
     if (active && active->get_context().scope.is_stopped()) {

@@ -119,6 +119,8 @@ struct ChecksumStatus {
   uint64_t log_bytes = 0;        // What a takeover loads.
   uint64_t cached_bytes = 0;
   uint64_t unconverted_bytes = 0;  // Of one member's stripe area, which may have CRCs of format version 2.
+  // Rows have lost their entries while p members are lost, so their reads fail.
+  bool has_unverifiable_rows = false;
 };
 
 struct SetStatus {

@@ -17,6 +17,14 @@ Task<uint64_t> Walker::release_undetermined_rows(const RowPredicate& is_selected
   co_return rows.size();
 }
 
+bool Walker::has_unverifiable_rows() const {
+  const ChecksumTable& table = array_.checksums;
+  if (!table.exists() || array_.sessions.get_lost_members().get_count() < context_.layout.parity_count) return false;
+  const ChecksumTable::Coverage coverage = table.get_coverage();
+  return coverage.was_damaged && coverage.uncovered_rows.get_count() != 0 &&
+         !table.is_belief_accepted(coverage.uncovered_rows.begin);
+}
+
 Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, RowPredicate selection) {
   if (array_.checksums.exists() && array_.checksums.is_loading())
     co_return make_error(ErrorCode::kUnavailable, "the checksums are still loading, and may restore bad blocks");
@@ -72,6 +80,11 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   }
   if (!is_successful) co_return context_.make_wait_error("the members that store the discarded rows");
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
+  if (selection && progress.next_row == 0 && has_unverifiable_rows()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "blocks that have lost their checksums still read as errors; bring a member back, or repeat "
+                         "this command without a volume name to accept them unverified");
+  }
   co_return progress;
 }
 

@@ -38,6 +38,9 @@ class Walker {
   std::vector<BlockLocation> list_unreadable_blocks(size_t max_count) const;
   // Their number at the last poll, up to a limit. Thread-safe.
   uint64_t get_unreadable_block_count() const { return unreadable_block_count_.load(); }
+  // Whether rows have lost their entries, p members are lost, and the operator has not accepted those rows.
+  // Thread-safe.
+  bool has_unverifiable_rows() const;
 
   Task<Status> start_scrub(uint64_t unix_seconds);
   Task<Status> cancel_scrub();

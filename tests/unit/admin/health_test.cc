@@ -46,6 +46,18 @@ TEST(HealthTest, BadBlocksAreCriticalButRedundancyIsRestoredFirst) {
   EXPECT_EQ(assess_health(status).command_arguments, "disk replace 2 NEW_DISK");
 }
 
+TEST(HealthTest, UnverifiableRowsCountAsFailingRequests) {
+  SetStatus status = make_healthy_status();
+  lose_member(status, 4);
+  lose_member(status, 5);
+  status.checksums.state = ChecksumState::kRecomputing;
+  EXPECT_EQ(get_health_exit_status(status), HealthExitStatus::kWarning);
+  status.checksums.has_unverifiable_rows = true;
+  EXPECT_EQ(get_health_exit_status(status), HealthExitStatus::kRequestsFail);
+  EXPECT_EQ(assess_health(status).code, "CHECKSUMS_LOST");
+  EXPECT_EQ(assess_health(status).command_arguments, "bad-block discard --accept-data-loss");
+}
+
 TEST(HealthTest, DamagedCatalogNamesTheCommandThatEndsIt) {
   SetStatus status = make_healthy_status();
   status.is_catalog_damaged = true;
