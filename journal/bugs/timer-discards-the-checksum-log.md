@@ -11,6 +11,6 @@
 **Fix (K7).** The loader has no deadline while a block of the row is unreadable, or is on an absent or a replaced disk. The status names the row, and `ecvol recover --accept-data-loss` ends the wait.
 It still discards a row by itself if every member has answered, because no wait can help then, and if the operator has already accepted the loss of a member that the row needs.
 
-**Cost.** More than p losses in one row of the log stop the whole set at a takeover, until they end or the operator acts. The consent is not stored, so a restart before the merge has freed that row may ask again.
+**Cost.** More than p losses in one row of the log stop the whole set at a takeover, until they end or the operator acts. A restart after the recomputation has begun, and before the merge has freed that row, may ask again.
 
 **Tests.** `LogWaitTest.*`. The tests that lose the log on purpose now give the consent, and so does the simulator's operator after permanent media errors beyond p.

@@ -74,5 +74,14 @@ TEST_F(LogWaitTest, OperatorEndsTheWait) {
   set.verify_volumes();
 }
 
+// Two controllers that cannot serve displace each other, and the consent lasts for one term.
+TEST_F(LogWaitTest, SuccessfulConsentOutlastsTheTerm) {
+  for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(get_disk_block());
+  ASSERT_NO_FATAL_FAILURE(expect_wait());
+  ASSERT_EQ(set.call(set.get_controller().accept_journal_loss()), Status());
+  set.restart_controller();
+  set.verify_volumes();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

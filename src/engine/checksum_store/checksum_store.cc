@@ -106,7 +106,7 @@ Task<bool> ChecksumStore::wait_until_loaded(TimePoint deadline) {
 }
 
 std::string ChecksumStore::describe_log_wait() const {
-  if (log_wait_.row_count == 0) return {};
+  if (!is_waiting_for_log_row() || log_wait_.is_loss_accepted) return {};
   return fmt::format(
       "the row at offset {} of the checksum log has more than {} missing, unreadable or wrong blocks; bring a missing "
       "disk back, or give all checksums up with 'ecvol recover --accept-data-loss'",
@@ -114,7 +114,7 @@ std::string ChecksumStore::describe_log_wait() const {
 }
 
 bool ChecksumStore::accept_log_loss() {
-  if (log_wait_.row_count == 0) return false;
+  if (!is_waiting_for_log_row()) return false;
   context_.emit_event(EventSeverity::kCritical, "data_loss_accepted",
                       "the row at offset {} of the checksum log is given up",
                       context_.layout.get_row_offset(log_wait_.row));

@@ -27,6 +27,7 @@ class ChecksumStore {
   std::string describe_log_wait() const;
   // Ends that wait, and has all checksums recomputed. Returns false if there is none.
   bool accept_log_loss();
+  bool is_waiting_for_log_row() const { return log_wait_.row_count != 0; }
   // Ends all writes, so that no row is half written at a clean stop.
   Task<bool> drain(TimePoint deadline);
 

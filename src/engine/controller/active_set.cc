@@ -300,7 +300,21 @@ void ActiveSet::set_recovery_problem(std::string problem) {
 }
 
 Task<Status> ActiveSet::accept_journal_loss() {
-  if (checksum_store_.accept_log_loss() || (catalog_ && catalog_->accept_unconfirmed_blocks())) co_return Status{};
+  if (checksum_store_.accept_log_loss()) {
+    // A standby displaces a blocked controller, and waits for the row again unless the discard has been committed.
+    set_recovery_problem("");
+    const TimePoint deadline = context_.get_io_deadline();
+    const auto is_pending = [this] {
+      return checksum_store_.is_waiting_for_log_row() ||
+             (array_.checksums.has_pending_discards() && !membership_.get_checksum_record().was_damaged);
+    };
+    do {
+      if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval) || get_time() > deadline)
+        co_return context_.make_wait_error("the checksum log; the consent may still take effect");
+    } while (is_pending());
+    co_return co_await checkpointer_.commit_checkpoint(context_.get_io_deadline());
+  }
+  if (catalog_ && catalog_->accept_unconfirmed_blocks()) co_return Status{};
   ECVOL_CO_RETURN_IF_ERROR(recovery_.accept_loss());
   sessions_.changed.notify_all();
   co_return Status{};
