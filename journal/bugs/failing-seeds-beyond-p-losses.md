@@ -12,6 +12,8 @@
 
 The seeds from 520000 on ran with the fix of [discarded rows](discarded-row-stayed-without-redundancy.md), and the others before it. A change to the engine redraws the runs.
 
+Of 1,501 further seeds at 46aba09, seven failed and were not traced. In 31000135, 31000537, 31000706, 31001139, 31001432 and 31001439, a block is bad although no member is lost. In 31001002, a spare stays unused.
+
 **Failed attempt.** A directed test with 2 s of media errors in one member's checksum table during the rebuild of a 4+1 set left no bad block, with or without a cache and a restart.
 
 **Test.** None.

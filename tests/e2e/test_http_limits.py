@@ -58,7 +58,8 @@ def test_idle_connections_take_few_threads_and_block_no_request(cluster):
 
 
 def test_connections_that_were_idle_in_the_listen_queue_get_no_further_time(cluster):
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     with ExitStack() as stack:
         for _ in range(3000):
             stack.enter_context(connect_to_monitoring(cluster))

@@ -477,8 +477,8 @@ def test_qemu_migrates_between_two_hosts_with_haproxy(start_cluster):
             stack.enter_context(run_haproxy(ports[-1], cluster.controllers, prefix=prefix))
             uri = f"nbd://127.0.0.1:{ports[-1]}/db"
             # Until its checks have risen, HAProxy sends half of the connections to the standby.
-            wait_until(lambda uri=uri: all(run_program("nbdinfo", "--size", uri, expected_status=None).returncode == 0
-                                           for _ in range(20)), "HAProxy")
+            wait_until(lambda: all(run_program("nbdinfo", "--size", uri, expected_status=None).returncode == 0
+                                   for _ in range(20)), "HAProxy")
         source = StorageDaemon(cluster, stack, ports[0])
         for index in range(1, 21):
             destination = StorageDaemon(cluster, stack, ports[index % 2])

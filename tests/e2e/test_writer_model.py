@@ -171,7 +171,7 @@ class VolumeModel:
     def run_steps(self):
         for _ in range(STEP_COUNT):
             host_number = self.random.choice(HOST_NUMBERS)
-            weights = {(self.rename_volume,): 1, (self.write_by_mistake,): 1}
+            weights: dict[tuple, int] = {(self.rename_volume,): 1, (self.write_by_mistake,): 1}
             if host_number in self.evicted_hosts:
                 weights[(self.readmit_host, host_number)] = 6
             actions = list(weights.items())

@@ -31,6 +31,7 @@ inline std::vector<StoredFragment> list_data_fragments(TestSet& set, bool is_cat
       if (!header) continue;
       const RecordHeader& record = header->records.front();
       if ((record.journal == 0) == is_catalog && record.journal % 2 == 0 &&
+          record.journal < superblock.checkpoint.journals.size() &&
           record.sequence >= superblock.checkpoint.journals[record.journal].tail) {
         fragments.push_back({member, offset / kBlockSize, *std::move(header)});
       }
