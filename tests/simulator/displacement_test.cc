@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -289,6 +290,23 @@ TEST_F(FailingDiskTest, SpareReplacesAFullDisk) {
   set_.run_for(500ms);
   disk.set_full(true, /*tears_writes=*/false);
   verify_spare_activation(1);
+}
+
+TEST_F(FailingDiskTest, SpareReplacesAFullDiskThatTearsWrites) {
+  expect_known_bug("the spare is unused after 10 spare timeouts", [this] {
+    set_.remove_member(1);
+    SimulatedDisk& disk = set_.replace_member(1);
+    set_.start_load();
+    set_.run_for(5ms);
+    disk.set_full(true, /*tears_writes=*/true);
+    const uint64_t initial_disconnect_count = get_counter("disconnects");
+    set_.run_for(10 * options_.spare_timeout);
+    const SetStatus status = set_.get_status();
+    ASSERT_EQ(set_.stop_load().error_count, 0);
+    ASSERT_GE(get_counter("disconnects"), initial_disconnect_count + 3);
+    EXPECT_TRUE(status.state == SetState::kHealthy || status.members[1].address == spare_address_)
+        << "the spare is unused after 10 spare timeouts";
+  });
 }
 
 TEST_F(FailingDiskTest, SpareReplacesADiskWhoseWritesTimeOut) {

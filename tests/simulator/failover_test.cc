@@ -3,6 +3,7 @@
 
 #include "simulator/monitor.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -77,6 +78,18 @@ TEST(FailoverTest, PromiseOfAFailedTakeoverCostsOneFailover) {
     EXPECT_EQ(set.get_scheduler().get_counters()["monitor.promise_failovers"], 1);
     set.verify_set();
   }
+}
+
+TEST(FailoverTest, PromiseOfAFailedTakeoverDeposesNoController) {
+  expect_known_bug("the promise of the crashed standby deposed the controller", [] {
+    TestSet set(3, 2);
+    ASSERT_NO_FATAL_FAILURE(leave_promises(set, /*promise_count=*/1));
+    ASSERT_EQ(set.get_status().counters.at("depositions"), 0);
+    set.get_disk(0).set_link_state(set.get_node().host, LinkState::kOpen);
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.get_status().counters.at("depositions"), 0)
+        << "the promise of the crashed standby deposed the controller";
+  });
 }
 
 TEST(FailoverDeathTest, MonitorRequiresServiceAfterThePromiseOfAFailedTakeover) {

@@ -1,7 +1,8 @@
-// Rows whose sectors time out on more than p members (P4).
+// Rows whose sectors time out or fail slowly on more than p members (P4).
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -28,6 +29,37 @@ TEST_P(HungRowTest, EachReadGetsItsErrorInTime) {
   EXPECT_TRUE(std::ranges::any_of(results, [](const auto& result) { return !result->value_or(Status()).ok(); }));
   for (const uint32_t member : {0, 1, 2}) set.get_disk(member).clear_read_faults();
   set.run_for(5s);
+}
+
+// Starts a write or a read of 64 KiB every 3 ms, with `fault` in the volume's rows on members 0 to `fault_count` - 1.
+void run_load_with_read_fault(uint32_t data_count, uint32_t fault_count, const ReadFault& fault) {
+  constexpr uint32_t kRequestSize = 64 * kKiB;
+  TestSet set(data_count, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t first_block = set.find_home(volume, 0).disk_block;
+  for (uint32_t member = 0; member < fault_count; ++member)
+    set.get_disk(member).add_read_fault(first_block, volume.size / kBlockSize / data_count, fault);
+  for (uint64_t index = 0; index < 400; ++index) {
+    const RequestType type = index % 2 == 0 ? RequestType::kWrite : RequestType::kRead;
+    set.start_request(volume, {type, index * 37 * kBlockSize % (volume.size - kRequestSize), kRequestSize});
+    set.run_for(3ms);
+  }
+  set.run_for(2 * set.get_cluster().get_reply_bound());
+  for (uint32_t member = 0; member < fault_count; ++member) set.get_disk(member).clear_read_faults();
+  set.run_for(5s);
+}
+
+TEST(UnreadableRowLoadTest, RepliesMeetTheBoundWhileSectorsHang) {
+  expect_known_bug("P4: a request to host 1 took", [] {
+    run_load_with_read_fault(/*data_count=*/4, /*fault_count=*/3,
+                             {.kind = ReadFault::Kind::kTimeout, .is_cleared_by_write = false});
+  });
+}
+
+TEST(UnreadableRowLoadTest, RepliesMeetTheBoundDuringSlowMediaErrors) {
+  expect_known_bug("P4: a request to host 1 took", [] {
+    run_load_with_read_fault(/*data_count=*/10, /*fault_count=*/5, {.delay = 100ms, .is_cleared_by_write = false});
+  });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -91,6 +92,29 @@ TEST_F(UnreadableMetadataTest, TakeoverWaitsForTheNewestSuperblockSlots) {
   EXPECT_EQ(set_.get_disk(0).get_media().count_media_errors(), 2);
   clear_media_errors();
   set_.verify_set();
+}
+
+TEST_F(UnreadableMetadataTest, AcceptedLossOfTheNewestSuperblockSlotsOverridesTheKnownCheckpoint) {
+  expect_known_bug("no service after the consent: .*another copy of the set", [this] {
+    set_.require_ok(set_.call(set_.get_controller().stop(StopMode::kDrain)));
+    const KnownSet known_set = set_.get_controller().get_known_set();
+    set_.crash_controller();
+    for (SimulatedDisk& disk : set_.get_cluster().get_disks()) {
+      for (const uint64_t offset : {uint64_t{0}, kBackupSuperblockOffset})
+        disk.get_media().set_media_error((offset + read_superblock(disk)->get_slot_offset()) / kBlockSize);
+    }
+    const auto start_and_accept_loss = [this](const KnownSet& initial_known_set) {
+      set_.select_node(set_.get_cluster().start_controller({}, initial_known_set));
+      set_.run_for(1s);
+      set_.call(set_.get_controller().accept_journal_loss()).IgnoreError();
+      set_.run_for(2s);
+      return set_.get_status();
+    };
+    const SetStatus status = start_and_accept_loss(known_set);
+    set_.crash_controller();
+    ASSERT_TRUE(is_serving(start_and_accept_loss({}))) << describe_status(set_.get_status());
+    EXPECT_TRUE(is_serving(status)) << "no service after the consent: " << status.reason;
+  });
 }
 
 TEST_F(UnreadableMetadataTest, HungBlockBehindASuperblockCostsNoMember) {
