@@ -21,7 +21,7 @@ are undetected; `docs/promises.md` still counts eight, and the reviewer saw two 
 ## Not run
 
 50,000 seeds (15 of 7,579 [failed](bugs/failing-seeds-beyond-p-losses.md)), ten passing campaigns with `--media-error-overlap` (7 of 12 failed), the benchmarks against 3.0.0,
-the real-size stall, and a whole rebuild of 7.68 TB. Format version 4 has no stored set. No independent tester has reported on the fixes after 8655dab.
+the real-size stall, and a whole rebuild of 7.68 TB. Format version 4 has no stored set. An independent tester (a model) of 973705a found no new bug, but 2 of 146 copies did not switch with p dead members. Later fixes have had no tester.
 The limits of the checksums, the failing seeds, the omissions of `bad-block list` and the displaced idle writer have no expected-failure test.
 
 At 8655dab, 92 of the 108 scripts of the independent testers passed. Four more passed after later fixes. The scripts for late writes, the unproved record, the flipped checksum log,
@@ -34,3 +34,5 @@ the extent map and old blocks after `recover` still fail on the product's behavi
 - `set_header_mask` stops adding masks at 32. The ends of long trims skip `check_destage`.
 - A migrated idle guest's volume has no writer. A fenced source that exits properly can keep its fence. Slow readers on 12 exports may stall large requests.
 - In `UnscannedMemberTest`, a member held a fragment of a journal that its checkpoint does not list. The test's helper now skips it; the reason was not traced.
+- **A first start may still follow a reused disk** while the set's own disks are slow, because `Standby::check_listed_majority` counts only probed addresses.
+- A backlog that clears briefly resets `backlog_start_time_` in the pacer, which may suspend the rebuild's share almost always.
