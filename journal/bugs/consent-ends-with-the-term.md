@@ -1,15 +1,19 @@
-# The consent to lose the checksum log ends with the term
+# The consent to a loss ended with the term
 
-**Found by** an independent tester (a model) of the upgrade.
+**Found by** an independent tester (a model) of the upgrade, for the checksum log. Simulator tests confirmed it for a journal record and a catalog block.
 
-**How it showed.** With a standby, `ecvol recover --accept-data-loss` exited with 0, and the set kept waiting for the same row of the checksum log.
+**How it showed.** With a standby, `ecvol recover --accept-data-loss` exited with 0, and the set kept waiting for the same loss.
 
-**Cause.** Two controllers that cannot serve displace each other. The consent was only in one term's memory, and the command returned before it had any effect.
+**Cause.** Two controllers that cannot serve displace each other. The consent was only in one term's memory, and the command returned before it had any effect. The standby, the
+journal, the checksum log and the catalog each had their own state for it. The last two were flags, which also covered any row or block that failed later in the term.
 
-**Fix.** The consent ends the report that invites a takeover. The command succeeds only after a checkpoint has committed the discard, and fails if the term or `io_timeout` ends first.
+**Fix (J16).** All four use `LossConsent`, which accepts only the losses that are requested at that moment. The consent ends the report that invites a takeover. The command succeeds
+only after a checkpoint has committed the effect: the trim of the lost records, the discard of the checksums, or the rewrite of the catalog's row.
 
-**What remains.** The consent for an unconfirmed block of the catalog or a lost journal record is also kept only in memory. Neither was tested beside a standby.
+**Rejected.** A consent that is stored in the checkpoint. The sequence of a lost record at a journal's end is used again, so a stored consent could cover a later loss.
 
-**Cost.** The command takes longer by the loader's next read and a checkpoint.
+**What remains.** A damaged catalog is not rewritten until `catalog restore`, so each takeover before that asks again for its unconfirmed blocks.
 
-**Test.** `LogWaitTest.SuccessfulConsentOutlastsTheTerm`.
+**Cost.** The command waits for the recovery. After 2.5 × `io_timeout` it fails, although the recovery continues.
+
+**Tests.** `*.SuccessfulConsentOutlasts*` and `AcceptedJournalLossTest.ConsentCoversOnlyTheRecordsThatWereMissing`.

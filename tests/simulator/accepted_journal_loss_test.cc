@@ -90,6 +90,21 @@ TEST_F(AcceptedJournalLossTest, LostDataRecordCostsOnlyItsBlock) {
   restore_and_verify();
 }
 
+TEST_F(AcceptedJournalLossTest, SuccessfulConsentOutlastsTheTerm) {
+  write_and_destage(0);
+  const Fragments fragments = data_fragments;
+  write_each_stripe();
+  lose_record(fragments);
+  // The first checkpoint of the recovery then precedes the trim by far.
+  set.set_delay_function([this](const OperationInfo& operation) {
+    return operation.is_write() && set.is_in_stripe_area(operation) ? Duration(30ms) : Duration();
+  });
+  accept_loss();
+  set.set_delay_function(nullptr);
+  set.restart_controller();
+  expect_readable_from(1);
+}
+
 // The row of the lost intent has an earlier one. The parameter says whether it has a later one too.
 class AcceptedIntentLossTest : public AcceptedJournalLossTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(LaterIntent, AcceptedIntentLossTest, testing::Bool());
@@ -130,7 +145,8 @@ TEST_F(AcceptedJournalLossTest, ConsentCoversOnlyTheRecordsThatWereMissing) {
   write_each_stripe();
   lose_record(first_fragments);
   for (const auto& [disk, header_block] : second_fragments) disk->get_media().flip_bits(header_block + 1);
-  accept_loss();
+  const Status status = set.call(set.get_controller().accept_journal_loss());
+  EXPECT_NE(status.message().find("records are also missing in journal"), std::string::npos) << status;
   set.run_for(1s);
   ASSERT_EQ(set.get_status().state, SetState::kUnavailable);
   EXPECT_NE(set.get_status().reason.find("records are also missing in journal"), std::string::npos)

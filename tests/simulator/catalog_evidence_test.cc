@@ -76,32 +76,37 @@ TEST(CatalogEvidenceTest, StaleBlockBesidePAbsentMembersErasesNoVolume) {
   }
 }
 
+// Discards all checksums, leaves the table block on member 0 alone, and starts a controller.
+void start_with_unconfirmed_block(EvidenceSet& set) {
+  for (const uint32_t member : set.layout.get_all_members()) {
+    Superblock superblock = *read_superblock(set.get_disk(member));
+    superblock.checkpoint.checksums.uncovered_rows = {0, set.layout.get_row_count()};
+    superblock.checkpoint.checksums.was_damaged = true;
+    ++superblock.write_count;
+    const AlignedBuffer bytes = encode_superblock(superblock);
+    for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
+      set.get_disk(member).get_media().overwrite_block(
+          (superblock.write_count % 2 * kSuperblockSlotSize + offset) / kBlockSize,
+          Block::copy_from(bytes.data() + offset));
+    }
+  }
+  // The first copy has no parity left, and the second copy none but that of member 0.
+  set.get_disk(5).get_media().set_media_error(set.get_disk_block(kTableBlock, 0));
+  set.get_disk(4).get_media().set_media_error(set.get_disk_block(kTableBlock, 0));
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
+  set.start_controller();
+  set.run_for(2s);
+  ASSERT_EQ(set.get_status().state, SetState::kUnavailable);
+  EXPECT_NE(set.get_status().reason.find("ecvol recover"), std::string::npos) << set.get_status().reason;
+}
+
 // Both copies then agree on the stale block, which rests on member 0 in both.
 TEST(CatalogEvidenceTest, BlockWithoutAnEntryWaitsForASecondMember) {
   for (const bool is_accepted : {false, true}) {
     SCOPED_TRACE(is_accepted);
     EvidenceSet set(make_cluster_options(4, 2));
     if (!is_accepted) set.create_volume_with_lost_writes();
-    for (const uint32_t member : set.layout.get_all_members()) {
-      Superblock superblock = *read_superblock(set.get_disk(member));
-      superblock.checkpoint.checksums.uncovered_rows = {0, set.layout.get_row_count()};
-      superblock.checkpoint.checksums.was_damaged = true;
-      ++superblock.write_count;
-      const AlignedBuffer bytes = encode_superblock(superblock);
-      for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
-        set.get_disk(member).get_media().overwrite_block(
-            (superblock.write_count % 2 * kSuperblockSlotSize + offset) / kBlockSize,
-            Block::copy_from(bytes.data() + offset));
-      }
-    }
-    // The first copy has no parity left, and the second copy none but that of member 0.
-    set.get_disk(5).get_media().set_media_error(set.get_disk_block(kTableBlock, 0));
-    set.get_disk(4).get_media().set_media_error(set.get_disk_block(kTableBlock, 0));
-    for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
-    set.start_controller();
-    set.run_for(2s);
-    ASSERT_EQ(set.get_status().state, SetState::kUnavailable);
-    EXPECT_NE(set.get_status().reason.find("ecvol recover"), std::string::npos) << set.get_status().reason;
+    ASSERT_NO_FATAL_FAILURE(start_with_unconfirmed_block(set));
     if (is_accepted) {
       ASSERT_EQ(set.call(set.get_controller().accept_journal_loss()), Status());
     } else {
@@ -111,6 +116,14 @@ TEST(CatalogEvidenceTest, BlockWithoutAnEntryWaitsForASecondMember) {
     EXPECT_FALSE(set.get_status().is_catalog_damaged);
     EXPECT_EQ(set.get_status().volume_count, is_accepted ? 1 : 2);
   }
+}
+
+TEST(CatalogEvidenceTest, SuccessfulConsentOutlastsTheTerm) {
+  EvidenceSet set(make_cluster_options(4, 2));
+  ASSERT_NO_FATAL_FAILURE(start_with_unconfirmed_block(set));
+  ASSERT_EQ(set.call(set.get_controller().accept_journal_loss()), Status());
+  set.restart_controller();
+  EXPECT_EQ(set.get_status().volume_count, 1);
 }
 
 // Only the parities of the first copy, which are on members 4 and 5, have the table block.

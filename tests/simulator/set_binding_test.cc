@@ -110,6 +110,42 @@ TEST_F(SetBindingTest, FirstStartDoesNotFollowAReusedDiskWhileTheOtherDisksAreUn
   EXPECT_EQ(set_.get_controller().get_known_set().set_uuid, "");
 }
 
+// The reused disk has two addresses, and a standby proves that by a write.
+TEST_F(SetBindingTest, FirstStartDoesNotWriteToAReusedDiskWhileTheOtherDisksAreSlow) {
+  stop_controller();
+  std::vector<std::string> addresses = members_;
+  addresses[0] = cluster_.add_alias(cluster_.get_disk(format_other_set()[0]));
+  // Each step of a probe stays below the timeout, and the probe outlasts a lease.
+  const Duration delay = cluster_.get_options().engine.absence_timeout * 9 / 10;
+  for (const std::string& address : members_) {
+    cluster_.get_disk(address).get_media().set_media_error(kSuperblockSlotSize / kBlockSize - 1);
+    cluster_.get_disk(address).set_delay_function([=](const OperationInfo&) { return delay; });
+  }
+  set_.select_node(cluster_.start_controller(addresses));
+  for (int count = 0; count < 100; ++count) {
+    set_.run_for(10ms);
+    EXPECT_THAT(set_.get_status().set_uuid, testing::AnyOf("", set_uuid_));
+    if (HasFailure()) break;
+  }
+  expect_refusal(OutageCause::kOtherSet);
+}
+
+TEST_F(SetBindingTest, FirstStartDoesNotFollowOneOfTwoListedDisks) {
+  stop_controller();
+  set_.get_disk(0).set_paused(true);
+  set_.select_node(cluster_.start_controller({members_[0], format_other_set()[0]}));
+  expect_refusal(OutageCause::kOtherSet);
+}
+
+TEST_F(SetBindingTest, SpareOfTheIntendedSetDoesNotCountForAReusedDisk) {
+  const std::string spare = cluster_.add_disk();
+  set_.require_ok(set_.call(set_.get_controller().add_spare(spare)));
+  stop_controller();
+  set_.get_disk(0).set_paused(true);
+  set_.select_node(cluster_.start_controller({members_[0], spare, format_other_set()[0]}));
+  expect_refusal(OutageCause::kOtherSet);
+}
+
 TEST_F(SetBindingTest, FirstStartFollowsOneDiskIfItsSetRecordsTheUnreachableOnes) {
   stop_controller();
   for (const uint32_t member : {0, 1}) set_.get_disk(member).power_off();

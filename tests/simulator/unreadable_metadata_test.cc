@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -75,6 +74,13 @@ TEST_F(UnreadableStateLogTest, ConsentForgetsTheFormerDisk) {
   finish_rebuild();
 }
 
+TEST_F(UnreadableStateLogTest, SuccessfulConsentOutlastsTheController) {
+  expect_wait("ecvol recover --accept-data-loss");
+  set_.require_ok(set_.call(set_.get_controller().accept_journal_loss()));
+  set_.restart_controller();
+  finish_rebuild();
+}
+
 TEST_F(UnreadableMetadataTest, TakeoverWaitsForTheNewestSuperblockSlots) {
   set_.start_load();
   set_.run_for(100ms);
@@ -94,27 +100,52 @@ TEST_F(UnreadableMetadataTest, TakeoverWaitsForTheNewestSuperblockSlots) {
   set_.verify_set();
 }
 
-TEST_F(UnreadableMetadataTest, AcceptedLossOfTheNewestSuperblockSlotsOverridesTheKnownCheckpoint) {
-  expect_known_bug("no service after the consent: .*another copy of the set", [this] {
-    set_.require_ok(set_.call(set_.get_controller().stop(StopMode::kDrain)));
-    const KnownSet known_set = set_.get_controller().get_known_set();
+// The controller knows the checkpoint in the unreadable slots. The parameter says whether it was stopped cleanly.
+class UnreadableSlotTest : public UnreadableMetadataTest, public testing::WithParamInterface<bool> {
+ protected:
+  UnreadableSlotTest() {
+    if (GetParam()) set_.require_ok(set_.call(set_.get_controller().stop(StopMode::kDrain)));
+    set_.run_for(100ms);
+    known_set_ = set_.get_controller().get_known_set();
     set_.crash_controller();
+    set_.run_for(100ms);
     for (SimulatedDisk& disk : set_.get_cluster().get_disks()) {
+      const uint64_t slot_offset = read_superblock(disk)->get_slot_offset();
       for (const uint64_t offset : {uint64_t{0}, kBackupSuperblockOffset})
-        disk.get_media().set_media_error((offset + read_superblock(disk)->get_slot_offset()) / kBlockSize);
+        disk.get_media().set_media_error((offset + slot_offset) / kBlockSize);
     }
-    const auto start_and_accept_loss = [this](const KnownSet& initial_known_set) {
-      set_.select_node(set_.get_cluster().start_controller({}, initial_known_set));
-      set_.run_for(1s);
-      set_.call(set_.get_controller().accept_journal_loss()).IgnoreError();
-      set_.run_for(2s);
-      return set_.get_status();
-    };
-    const SetStatus status = start_and_accept_loss(known_set);
+  }
+
+  void start_controller(const KnownSet& known_set) {
+    set_.select_node(set_.get_cluster().start_controller({}, known_set));
+    set_.run_for(1s);
+  }
+
+  KnownSet known_set_;
+};
+INSTANTIATE_TEST_SUITE_P(CleanStop, UnreadableSlotTest, testing::Bool());
+
+TEST_P(UnreadableSlotTest, ConsentOverridesTheKnownCheckpointOfEveryController) {
+  start_controller(known_set_);
+  ASSERT_THAT(set_.get_status().reason, testing::HasSubstr("superblock slots that are unreadable"));
+  ASSERT_EQ(set_.call(set_.get_controller().accept_journal_loss()), Status());
+  set_.crash_controller();
+  start_controller(known_set_);
+  ASSERT_TRUE(is_serving(set_.get_status())) << describe_status(set_.get_status());
+  set_.verify_set();
+}
+
+TEST_P(UnreadableSlotTest, ConsentIsNotOfferedForACheckpointThatTheSlotsCannotHold) {
+  KnownSet later_term = known_set_;
+  ++later_term.committed_id.term;
+  KnownSet other_copy = known_set_;
+  ++other_copy.term_nonce;
+  for (const KnownSet& known_set : {later_term, other_copy}) {
+    start_controller(known_set);
+    EXPECT_FALSE(set_.call(set_.get_controller().accept_journal_loss()).ok());
+    EXPECT_EQ(set_.get_status().outage_cause, OutageCause::kCopiedSet) << describe_status(set_.get_status());
     set_.crash_controller();
-    ASSERT_TRUE(is_serving(start_and_accept_loss({}))) << describe_status(set_.get_status());
-    EXPECT_TRUE(is_serving(status)) << "no service after the consent: " << status.reason;
-  });
+  }
 }
 
 TEST_F(UnreadableMetadataTest, HungBlockBehindASuperblockCostsNoMember) {

@@ -40,8 +40,8 @@ class Catalog {
   void set_system_extents(std::vector<ExtentRun> runs) { system_extents_ = std::move(runs); }
   // May be called again after a failure.
   Task<Status> load_catalog(TimePoint deadline);
-  // Returns false unless load_catalog() fails for lack of the operator's consent.
-  bool accept_unconfirmed_blocks() { return store_.accept_unconfirmed_blocks(); }
+  // Whether the rewrite of the rows that the load has found outdated or unconfirmed is still uncommitted.
+  bool has_outdated_rows() const { return has_outdated_rows_; }
   const CatalogTotals& get_totals() const { return totals_; }
 
   // Turns zeroed extents that no volume has reserved into system extents: the fewest runs, as near to the end of the
@@ -159,6 +159,7 @@ class Catalog {
   size_t rewrite_count_ = 0;                                 // Of rewrite_rows() in progress.
   std::vector<std::shared_ptr<AttributeUpdate>> queued_updates_;
   bool is_changing_ = false;
+  bool has_outdated_rows_ = false;
   Notifier changed_;
 };
 

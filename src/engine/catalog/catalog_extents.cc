@@ -37,6 +37,7 @@ Task<Status> Catalog::load_catalog(TimePoint deadline) {
                         store_.get_damage());
   } else {
     load_unowned_extents();
+    has_outdated_rows_ = true;
     context_.scope.get_tasks().spawn(store_outdated_rows());
   }
   context_.scope.get_tasks().spawn(rewrite_undecodable_rows());

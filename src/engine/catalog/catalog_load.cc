@@ -26,13 +26,13 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
     co_await context_.scope.sleep_for(context_.timeouts.redundant_read_timeout);
     ECVOL_CO_RETURN_IF_ERROR(co_await load_rows(/*reads_every_block=*/true, deadline));
   }
-  is_waiting_for_consent_ = false;
+  context_.loss_consent.withdraw_requests(LossKind::kCatalogBlock);
   if (doubt_.has_pending_member || (doubt_.has_unreachable_member && array_.sessions.has_excess_loss())) {
     co_return context_.make_wait_error(
         fmt::format("enough members to read block {} of the catalog", doubt_.index.value_or(0)));
   }
-  if (doubt_.unconfirmed_index) {
-    is_waiting_for_consent_ = true;
+  if (doubt_.unconfirmed_index &&
+      !context_.loss_consent.request_consent(LossKind::kCatalogBlock, doubt_.unconfirmed_ids)) {
     co_return make_error(ErrorCode::kUnavailable,
                          "block {} has lost its checksum, and only one member confirms it; bring a missing disk back, "
                          "or use the block although it may be outdated with 'ecvol recover --accept-data-loss'",
@@ -45,11 +45,6 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
   check_volume_table();
   check_extent_map();
   co_return Status{};
-}
-
-bool CatalogStore::accept_unconfirmed_blocks() {
-  are_unconfirmed_blocks_accepted_ |= is_waiting_for_consent_;
-  return is_waiting_for_consent_;
 }
 
 Task<Status> CatalogStore::load_rows(bool reads_every_block, TimePoint deadline) {
@@ -127,7 +122,8 @@ void CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
     }
     // A degraded set of format version 1 has no further evidence.
     if (choice.block && !choice.is_confirmed && first.checksums.check != RowCheck::kNone) {
-      if (!are_unconfirmed_blocks_accepted_) doubt_.unconfirmed_index = index;
+      doubt_.unconfirmed_index = index;
+      doubt_.unconfirmed_ids.insert(fmt::format("{}.{}", index, compute_crc32c(choice.block.get_bytes())));
       outdated_rows_.insert(first.row);
     }
     if (choice.block && decode_block(index, choice.block)) {

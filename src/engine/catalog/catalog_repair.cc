@@ -38,7 +38,7 @@ Task<bool> Catalog::rewrite_rows(Task<bool> rewrite) {
 }
 
 Task<> Catalog::store_outdated_rows() {
-  co_await rewrite_rows(store_.store_outdated_rows());
+  has_outdated_rows_ = !co_await rewrite_rows(store_.store_outdated_rows());
 }
 
 // Such a row may be only in this controller's memory. Its records keep it until the members can store it (V10).

@@ -18,10 +18,9 @@ class CatalogStore {
       : array_(array), context_(array.context), layout_(context_.layout), lane_(lane) {}
 
   // The checksum log is loaded. Absent members that may decide a block are awaited until `deadline`. Fails if too few
-  // members are reachable, or if a block has no entry and only one member confirms it, and may then be called again.
+  // members are reachable, or if only one member confirms a block without an entry and the operator has not accepted
+  // it. It may then be called again.
   Task<Status> load_blocks(TimePoint deadline);
-  // Lets the next loads believe such blocks. Returns false unless the last load has failed because of one.
-  bool accept_unconfirmed_blocks();
   // Counts the wrong blocks that the load has found as errors of their members.
   void report_wrong_blocks();
   // Empty unless a block is lost or blocks contradict each other. What is in doubt has then been left out of the table
@@ -66,6 +65,7 @@ class CatalogStore {
   struct Doubt {
     std::optional<uint64_t> index;              // Of one of them.
     std::optional<uint64_t> unconfirmed_index;  // Of one whose use needs the operator's consent.
+    LossConsent::LossIds unconfirmed_ids;       // The index and the CRC of each such block.
     bool has_unreachable_member = false;        // It may decide one of them.
     bool has_pending_member = false;            // The same for one that is connected, and has not answered.
   };
@@ -101,8 +101,6 @@ class CatalogStore {
   WriteStream stream_;
   std::string damage_;
   Doubt doubt_;
-  bool is_waiting_for_consent_ = false;
-  bool are_unconfirmed_blocks_accepted_ = false;
   std::vector<BlockLocation> wrong_blocks_;
   bool is_header_lost_ = false;
   bool is_header_changed_ = false;

@@ -106,20 +106,15 @@ Task<bool> ChecksumStore::wait_until_loaded(TimePoint deadline) {
 }
 
 std::string ChecksumStore::describe_log_wait() const {
-  if (!is_waiting_for_log_row() || log_wait_.is_loss_accepted) return {};
+  if (log_wait_.row_count == 0 || !context_.loss_consent.has_request()) return {};
   return fmt::format(
       "the row at offset {} of the checksum log has more than {} missing, unreadable or wrong blocks; bring a missing "
       "disk back, or give all checksums up with 'ecvol recover --accept-data-loss'",
       context_.layout.get_row_offset(log_wait_.row), context_.layout.parity_count);
 }
 
-bool ChecksumStore::accept_log_loss() {
-  if (!is_waiting_for_log_row()) return false;
-  context_.emit_event(EventSeverity::kCritical, "data_loss_accepted",
-                      "the row at offset {} of the checksum log is given up",
-                      context_.layout.get_row_offset(log_wait_.row));
-  log_wait_.is_loss_accepted = true;
-  return true;
+bool ChecksumStore::is_load_recorded() const {
+  return is_loaded_ && (!array_.checksums.has_pending_discards() || record_.was_damaged);
 }
 
 Task<bool> ChecksumStore::drain(TimePoint deadline) {

@@ -25,9 +25,8 @@ class ChecksumStore {
   Task<bool> wait_until_loaded(TimePoint deadline);
   // Empty unless the load waits for a row of the log that has more than p losses.
   std::string describe_log_wait() const;
-  // Ends that wait, and has all checksums recomputed. Returns false if there is none.
-  bool accept_log_loss();
-  bool is_waiting_for_log_row() const { return log_wait_.row_count != 0; }
+  // Whether the checksum record has the result of the load, including the checksums that it has given up.
+  bool is_load_recorded() const;
   // Ends all writes, so that no row is half written at a clean stop.
   Task<bool> drain(TimePoint deadline);
 

@@ -91,7 +91,11 @@ class LogLoader {
     Context& context = array_.context;
     bool has_term = false;
     bool is_waiting = false;
-    const absl::Cleanup end_wait = [&] { wait_.row_count -= is_waiting ? 1 : 0; };
+    const std::string loss_id = std::to_string(sequence);
+    const absl::Cleanup end_wait = [&] {
+      wait_.row_count -= is_waiting ? 1 : 0;
+      context.loss_consent.withdraw_request(LossKind::kChecksumLogRow, loss_id);
+    };
     RowRead row = make_read(sequence);
     for (Duration delay = context.options.reconnect_grace; !context.scope.is_stopped();) {
       remove_repairable_marks(row.row, RowMark::kUnreadable);
@@ -110,9 +114,14 @@ class LogLoader {
       }
       if (row.is_damaged) {
         // One discarded row uncovers every row of the array, so the others are not worth a wait.
-        if (wait_.is_loss_accepted || !is_complete_ || is_array_uncovered_) break;
+        if (!is_complete_ || is_array_uncovered_) break;
         if (!may_row_return(row.row) && session_ids == list_session_ids(array_)) break;
         wait_.row = row.row;
+        if (context.loss_consent.request_consent(LossKind::kChecksumLogRow, {loss_id})) {
+          context.emit_event(EventSeverity::kCritical, "data_loss_accepted",
+                             "the row at offset {} of the checksum log is given up", layout_.get_row_offset(row.row));
+          break;
+        }
         if (!std::exchange(is_waiting, true)) ++wait_.row_count;
       }
       co_await context.scope.sleep_for(delay);

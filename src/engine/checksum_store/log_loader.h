@@ -11,7 +11,6 @@ namespace ecvol {
 struct LogWait {
   std::atomic<uint32_t> row_count = 0;
   std::atomic<uint64_t> row = 0;  // The last one that was awaited.
-  std::atomic<bool> is_loss_accepted = false;
 };
 
 // Uses the executors of all `channels`, and waits without a deadline for the rows that may return. Returns false if a

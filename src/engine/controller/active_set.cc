@@ -299,25 +299,39 @@ void ActiveSet::set_recovery_problem(std::string problem) {
   status_handler_();
 }
 
-Task<Status> ActiveSet::accept_journal_loss() {
-  if (checksum_store_.accept_log_loss()) {
-    // A standby displaces a blocked controller, and waits for the row again unless the discard has been committed.
-    set_recovery_problem("");
-    const TimePoint deadline = context_.get_io_deadline();
-    const auto is_pending = [this] {
-      return checksum_store_.is_waiting_for_log_row() ||
-             (array_.checksums.has_pending_discards() && !membership_.get_checksum_record().was_damaged);
-    };
-    do {
-      if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval) || get_time() > deadline)
-        co_return context_.make_wait_error("the checksum log; the consent may still take effect");
-    } while (is_pending());
-    co_return co_await checkpointer_.commit_checkpoint(context_.get_io_deadline());
-  }
-  if (catalog_ && catalog_->accept_unconfirmed_blocks()) co_return Status{};
-  ECVOL_CO_RETURN_IF_ERROR(recovery_.accept_loss());
+bool ActiveSet::try_accept_losses() {
+  if (!context_.loss_consent.accept_requested_losses()) return has_unapplied_loss();
+  // A standby would displace a controller that reports a problem, and wait for the same loss.
+  set_recovery_problem("");
   sessions_.changed.notify_all();
-  co_return Status{};
+  return true;
+}
+
+// Whether a takeover from the next checkpoint would still wait for a loss that this term has accepted.
+bool ActiveSet::has_unapplied_loss() const {
+  const LossConsent& consent = context_.loss_consent;
+  return (consent.has_accepted_loss(LossKind::kJournalRecord) &&
+          (!catalog_ || std::ranges::any_of(lanes_, &Lane::has_lost_records))) ||
+         (consent.has_accepted_loss(LossKind::kChecksumLogRow) && !checksum_store_.is_load_recorded()) ||
+         (consent.has_accepted_loss(LossKind::kCatalogBlock) && (!is_serving() || catalog_->has_outdated_rows()));
+}
+
+Task<Status> ActiveSet::commit_accepted_losses(TimePoint deadline) {
+  while (has_unapplied_loss()) {
+    // A recovery that waits for another consent may be unable to apply this one.
+    if (context_.loss_consent.has_request())
+      deadline = std::min(deadline, get_time() + context_.timeouts.commit_allowance);
+    if (get_time() > deadline) {
+      const std::string reason = get_status().reason;
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "the loss is accepted but not committed yet, so another controller would wait for it again{}{}",
+          reason.empty() ? "" : "; ", reason);
+    }
+    if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval))
+      co_return context_.make_wait_error("the commit of the accepted loss");
+  }
+  co_return co_await checkpointer_.commit_checkpoint(deadline + context_.timeouts.outage_margin);
 }
 
 // Nobody serves during a drain, so one that needs a lost member leaves the journal to the next controller (P7).

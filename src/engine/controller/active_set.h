@@ -43,7 +43,10 @@ class ActiveSet {
   // Recovers and serves. Returns when the scope has stopped and all its tasks have ended.
   Task<> run(TakeoverResult takeover);
   Task<Status> drain();
-  Task<Status> accept_journal_loss();
+  // Accepts the losses that the recovery waits for. Returns false if there are none, and no earlier one is unapplied.
+  bool try_accept_losses();
+  // Succeeds once no later takeover needs the consent that this controller has received.
+  Task<Status> commit_accepted_losses(TimePoint deadline);
   Task<Status> wait_for_lease(TimePoint deadline) { return checkpointer_.wait_for_lease(deadline); }
   SetStatus get_status() const;
 
@@ -68,6 +71,7 @@ class ActiveSet {
   Task<> add_checksum_table();
   Task<> abort_blocked_drain();
   void set_recovery_problem(std::string problem);
+  bool has_unapplied_loss() const;
   uint64_t count_requests() const;
   PacerInputs read_pacer_inputs() const;
 

@@ -96,10 +96,19 @@ class Controller::Implementation {
   }
 
   Task<Status> accept_loss() {
-    if (standby_ && standby_->try_accept_loss()) co_return Status{};
-    co_return co_await run_when_ready(Requirement::kMembership, [](const std::shared_ptr<ActiveSet>& active) {
-      return active->accept_journal_loss();
+    const TimePoint deadline = get_time() + Timeouts(resources.options).consent_timeout;
+    const bool is_accepted_by_standby = standby_ && standby_->try_accept_loss();
+    co_return co_await run_when_ready(Requirement::kMembership, [=](const std::shared_ptr<ActiveSet>& active) {
+      return accept_term_losses(active, is_accepted_by_standby, deadline);
     });
+  }
+
+  // One command gives one consent, so after the standby's it accepts nothing that the new term reports.
+  static Task<Status> accept_term_losses(std::shared_ptr<ActiveSet> active, bool is_accepted_by_standby,
+                                         TimePoint deadline) {
+    if (!is_accepted_by_standby && !active->try_accept_losses())
+      co_return absl::FailedPreconditionError("no recovery is waiting for a lost journal record");
+    co_return co_await active->commit_accepted_losses(deadline);
   }
 
   ControllerResources resources;

@@ -82,7 +82,7 @@ class Controller {
   Task<Status> add_spare(std::string address, bool force = false);
   Task<Status> remove_spare(std::string address);
 
-  // Ends a recovery's wait for journal records that are, or may be, lost. Their writes and later ones are undone.
+  // Accepts the loss that the takeover or the recovery waits for (J16). Succeeds once its effect is committed.
   Task<Status> accept_journal_loss();
 
   Task<Status> set_rebuild_paused(bool is_paused);

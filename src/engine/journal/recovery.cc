@@ -128,13 +128,6 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
   co_return journals;
 }
 
-Status JournalRecovery::accept_loss() {
-  if (reported_losses_.empty())
-    return absl::FailedPreconditionError("no recovery is waiting for a lost journal record");
-  accepted_losses_ = reported_losses_;
-  return {};
-}
-
 // A committed record has p fragments more than it needs, so it is decodable unless more than p members hide one.
 Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const Findings& findings) const {
   if (is_clean_stop_) return {};
@@ -167,14 +160,15 @@ Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const F
 }
 
 Result<std::vector<FoundRecords::Prefix>> JournalRecovery::select_records(const Findings& findings) {
-  reported_losses_.clear();
+  context_.loss_consent.withdraw_requests(LossKind::kJournalRecord);
   const uint32_t scanned_count = findings.get_scanned_members().get_count();
   if (!is_clean_stop_ && scanned_count < context_.layout.data_count) {
     return make_error(ErrorCode::kUnavailable, "{} members can show their journal fragments, and {} are needed",
                       scanned_count, context_.layout.data_count);
   }
   std::vector<FoundRecords::Prefix> prefixes;
-  std::set<std::pair<uint32_t, uint64_t>> losses;
+  LossConsent::LossIds losses;
+  bool has_catalog_loss = false;
   std::vector<std::string> problems;
   std::vector<std::string> locations;
   for (uint32_t journal = 0; journal < findings.states.size(); ++journal) {
@@ -186,14 +180,14 @@ Result<std::vector<FoundRecords::Prefix>> JournalRecovery::select_records(const 
     // A change of the catalog builds on the earlier ones, so its journals end at their first loss.
     prefix = findings.records.find_prefix(journal, /*skips_lost_records=*/journal >= kCatalogJournalCount);
     if (!check_prefix(prefix, findings).ok()) prefix.lost_sequences.push_back(prefix.get_end());
-    for (const uint64_t sequence : prefix.lost_sequences) losses.emplace(journal, sequence);
+    for (const uint64_t sequence : prefix.lost_sequences) losses.insert(fmt::format("{}.{}", journal, sequence));
+    has_catalog_loss |= journal < kCatalogJournalCount;
   }
-  if (!std::ranges::includes(accepted_losses_, losses)) {
+  if (!context_.loss_consent.request_consent(LossKind::kJournalRecord, losses)) {
     std::string message = problems.front();
     if (locations.size() > 1)
       message += fmt::format("; records are also missing in {}", fmt::join(std::span(locations).subspan(1), ", "));
-    if (losses.begin()->first < kCatalogJournalCount) message += "; journals 0 and 1 hold the catalog";
-    reported_losses_ = std::move(losses);
+    if (has_catalog_loss) message += "; journals 0 and 1 hold the catalog";
     return make_error(ErrorCode::kUnavailable,
                       "{}; bring a missing disk back, or give the writes up with 'ecvol recover --accept-data-loss'",
                       message);

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "engine/journal/found_records.h"
@@ -25,13 +24,10 @@ class JournalRecovery {
         is_clean_stop_(is_clean_stop) {}
 
   // Scans the connected members, unless the set was stopped cleanly. Fails if they cannot prove where the journals end
-  // (J7).
+  // (J7), unless the operator has accepted the loss of each missing record (J16).
   Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask members_with_lost_fragments);
   // Makes the member's segments usable in each of its sessions, until the scope stops. `states` are the recovered ones.
   Task<> follow_member(uint32_t member, std::vector<JournalState> states);
-  // Gives up the records that the last read_journals() has reported as missing, and no others (J16). Fails if there are
-  // none.
-  Status accept_loss();
 
  private:
   struct Findings {
@@ -72,9 +68,6 @@ class JournalRecovery {
   const std::vector<Channels*> channels_;
   const bool is_clean_stop_;
   const std::vector<JournalState> previous_states_ = space_.get_states();  // Those that the takeover has read.
-  // Both hold a journal and a sequence.
-  std::set<std::pair<uint32_t, uint64_t>> reported_losses_;
-  std::set<std::pair<uint32_t, uint64_t>> accepted_losses_;
 };
 
 }  // namespace ecvol

@@ -91,6 +91,7 @@ void Lane::start() {
 Task<> Lane::trim_lost_records(std::map<uint64_t, BitMask> uncertain_positions) {
   if (co_await destager_.wait_until_trimmed(kNoDeadline, [](uint64_t) { return false; }) &&
       (co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) {
+    has_lost_records_ = false;
     // A block that is still bad returns if it matches its entry.
     for (const auto& [row, positions] : uncertain_positions) {
       if (!array_.get_marked_positions(row, positions, RowMark::kLost).is_empty())

@@ -40,6 +40,8 @@ class Lane {
   Task<Status> recover(RecoveredJournal data, RecoveredJournal intents);
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
+  // Whether another recovery would still miss the records that the operator has given up. Any thread.
+  bool has_lost_records() const { return has_lost_records_; }
 
   // With `is_rewritten`, blocks without a keyed entry are compared with their parity (K9). The error is kDataLoss only
   // if every failure is a bad block.
@@ -97,7 +99,7 @@ class Lane {
   size_t foreground_read_cost_ = 0;  // Of its reads in flight on foreground threads.
   // The admission time of each block of a damaged row that the cache does not count as undestageable yet, by address.
   std::map<uint64_t, TimePoint> admitted_addresses_;
-  bool has_lost_records_ = false;
+  std::atomic<bool> has_lost_records_ = false;
   LaneReplay replay_;
   std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
   DirtyAccount recovered_account_;

@@ -9,6 +9,7 @@
 #include "base/scope.h"
 #include "engine/format/erasure_code.h"
 #include "engine/format/superblock.h"
+#include "engine/session/loss_consent.h"
 #include "engine/session/timeouts.h"
 
 namespace ecvol {
@@ -83,6 +84,7 @@ struct Context {
   const KeyedHash hash;
   Counters& counters;
   const EventHandler event_handler;
+  LossConsent loss_consent;
   Scope scope;
 };
 

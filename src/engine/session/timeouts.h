@@ -43,6 +43,7 @@ struct Timeouts {
         first_checkpoint_timeout(2 * options.absence_timeout),
         redundant_read_timeout(options.absence_timeout / 8),
         drain_timeout(4 * options.io_timeout),
+        consent_timeout(5 * options.io_timeout / 2),
         stop_zeroing_timeout(options.io_timeout / 4),
         commit_allowance(options.io_timeout / 2),
         late_request_duration(options.io_timeout / 10),
@@ -101,6 +102,7 @@ struct Timeouts {
   Duration first_checkpoint_timeout;  // Then a recovery checks whether too few members are connected.
   Duration redundant_read_timeout;    // For further members' blocks of a row that is already decodable.
   Duration drain_timeout;
+  Duration consent_timeout;       // For the recovery and the checkpoint that make an accepted loss final.
   Duration stop_zeroing_timeout;  // Then a stop no longer waits for a large amount of zeroing.
 
   Duration commit_allowance;        // The part of the I/O timeout that a change needs for one commit.

@@ -149,6 +149,11 @@ bool Assembly::has_quorum() const {
   return newest != nullptr && count_votes([](size_t) { return true; }) >= newest->layout.data_count;
 }
 
+// Any p + 1 members include one that has the last committed checkpoint.
+bool Assembly::may_lack_committed_checkpoint(const std::function<bool(size_t index)>& may_hide_checkpoint) const {
+  return count_votes(std::not_fn(may_hide_checkpoint)) <= newest->layout.parity_count;
+}
+
 void KnownSet::record_commit(const Lineage& lineage) {
   const Lineage::Term term = lineage.get_committed_term();
   if (term.term == 0 || lineage.committed_id <= committed_id) return;
@@ -158,6 +163,11 @@ void KnownSet::record_commit(const Lineage& lineage) {
 
 bool KnownSet::is_ancestor_of(const Checkpoint& checkpoint) const {
   return checkpoint.id >= committed_id && !checkpoint.lineage.lacks_checkpoint(committed_id, term_nonce);
+}
+
+bool KnownSet::may_be_successor_of(const Superblock& superblock) const {
+  return committed_id.term <= superblock.promised_term &&
+         !superblock.checkpoint.lineage.lacks_checkpoint(committed_id, term_nonce);
 }
 
 Status check_single_set(const std::vector<FoundDisk>& disks) {

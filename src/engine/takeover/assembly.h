@@ -37,6 +37,8 @@ struct KnownSet {
   // Advances to the newest checkpoint that `lineage` knows to be committed.
   void record_commit(const Lineage& lineage);
   bool is_ancestor_of(const Checkpoint& checkpoint) const;
+  // Whether the next write of the disk with `superblock` can have stored the known checkpoint.
+  bool may_be_successor_of(const Superblock& superblock) const;
 
   std::string set_uuid;                // Empty if the controller has seen no set running.
   std::vector<std::string> addresses;  // Of the members. They are only a hint.
@@ -48,6 +50,8 @@ struct Assembly {
   // The members whose disks satisfy `predicate`. During a switch, that applies to both disks of its member (M15).
   uint32_t count_votes(const std::function<bool(size_t index)>& predicate) const;
   bool has_quorum() const;
+  // Whether a committed checkpoint may be only in unreadable superblock slots (M7).
+  bool may_lack_committed_checkpoint(const std::function<bool(size_t index)>& may_hide_checkpoint) const;
 
   const Superblock* newest = nullptr;
   std::map<uint32_t, size_t> disk_by_member;  // Indexes into the list of disks.

@@ -47,6 +47,7 @@ Task<> DiskObserver::poll_disk(std::string address) {
         observation.is_repeated = previous->checkpoint.id == superblock->checkpoint.id;
       }
       observation.superblock = *std::move(superblock);
+      observation.may_hide_newer_superblock = disk->may_hide_newer_superblock();
       observation.serial_number = disk->get_drive_identity().serial_number;
       observation.read_time = get_time();
       if (!std::exchange(observation.is_probed, true)) probed.notify_all();

@@ -17,6 +17,7 @@ struct Observation {
   bool is_probed = false;  // A read has succeeded or failed.
   bool is_slow = false;
   std::optional<Superblock> superblock;
+  bool may_hide_newer_superblock = false;
   std::string serial_number;
   Status error;
   TimePoint first_read_time;

@@ -112,7 +112,7 @@ Status ReservedDisks::get_first_error() const {
   return error.ok() ? make_error(ErrorCode::kUnavailable, "too few of the reserved disks are current members") : error;
 }
 
-Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint(std::set<std::string> accepted_losses) {
+Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint(LossConsent& consent) {
   co_await state_->changed.wait_until([&] {
     return std::ranges::all_of(state_->disks, [](const Disk& disk) { return disk.reserved || !disk.error.ok(); });
   });
@@ -127,13 +127,12 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint(std
     const Status status =
         make_error(ErrorCode::kFailedPrecondition, "checkpoint {}.{} {}; ecvol recover --accept-data-loss {}",
                    checkpoint.id.term, checkpoint.id.sequence, problem, consequence);
-    return accepted_losses.contains(get_message(status)) ? Status{} : status;
+    consent.withdraw_requests(LossKind::kCheckpoint);
+    return consent.request_consent(LossKind::kCheckpoint, {get_message(status)}) ? Status{} : status;
   };
-  // Any p + 1 members include one that has the last committed checkpoint.
-  const auto is_certain = [&](size_t index) {
-    return !state_->disks[index].reserved->disk.may_hide_newer_superblock();
-  };
-  if (newest.count_votes(is_certain) <= newest.newest->layout.parity_count) {
+  const bool may_have_successor = newest.may_lack_committed_checkpoint(
+      [&](size_t index) { return state_->disks[index].reserved->disk.may_hide_newer_superblock(); });
+  if (may_have_successor) {
     ECVOL_CO_RETURN_IF_ERROR(check_consent("may have a successor in superblock slots that are unreadable",
                                            "continues from it, which may undo writes"));
   }
@@ -141,7 +140,7 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint(std
   Status error;
   for (Assembly assembly = newest;;) {
     Result<std::vector<uint8_t>> log = co_await load_state_log(*assembly.newest);
-    if (log.ok()) co_return LoadedCheckpoint{assembly, *assembly.newest, *std::move(log)};
+    if (log.ok()) co_return LoadedCheckpoint{assembly, *assembly.newest, *std::move(log), may_have_successor};
     if (error.ok() || !absl::IsDataLoss(log.status())) error = log.status();
     const CheckpointId skipped_id = assembly.newest->checkpoint.id;
     assembly = assemble_set(disks, skipped_id);
@@ -162,7 +161,7 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint(std
   for (MemberRecord& record : superblock.checkpoint.slots) {
     if (record.is_out_of_sync) record.cursor = 0;
   }
-  co_return LoadedCheckpoint{newest, std::move(superblock), {}};
+  co_return LoadedCheckpoint{newest, std::move(superblock), {}, may_have_successor};
 }
 
 Task<Result<std::vector<uint8_t>>> ReservedDisks::load_state_log(const Superblock& superblock) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/task_group.h"
+#include "engine/session/loss_consent.h"
 #include "engine/takeover/assembly.h"
 #include "engine/takeover/disk_observer.h"
 
@@ -27,6 +28,7 @@ class ReservedDisks {
     Assembly assembly;
     Superblock superblock;
     std::vector<uint8_t> state_log;
+    bool has_discarded_successor = false;  // The operator has given up unreadable superblock slots.
   };
 
   // Starts to reserve `disks`. `tasks` is joined after the destruction of this object.
@@ -37,8 +39,8 @@ class ReservedDisks {
 
   const std::vector<Disk>& get_disks() const { return state_->disks; }
   // Returns the newest checkpoint whose state log is readable, unless a newer one may be committed. Fails with
-  // kFailedPrecondition if it can proceed only with a loss, unless that error's message is in `accepted_losses`.
-  Task<Result<LoadedCheckpoint>> load_checkpoint(std::set<std::string> accepted_losses);
+  // kFailedPrecondition if it can proceed only with a loss, unless `consent` covers that loss.
+  Task<Result<LoadedCheckpoint>> load_checkpoint(LossConsent& consent);
   // Fails unless k members of `assembly` have the promise (M5).
   Task<Status> write_promises(const Assembly& assembly, uint64_t term);
   void stop_heartbeats();

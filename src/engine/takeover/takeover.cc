@@ -61,9 +61,9 @@ Task<> Standby::stop() {
 }
 
 bool Standby::try_accept_loss() {
-  if (!absl::IsFailedPrecondition(blocking_error_)) return false;
-  accepted_losses_.insert(get_message(blocking_error_));
-  return true;
+  // The status names a loss only after an attempt with every member.
+  return absl::IsFailedPrecondition(blocking_error_) &&
+         (loss_consent_.accept_requested_losses() || loss_consent_.has_accepted_loss(LossKind::kCheckpoint));
 }
 
 FoundDisk Standby::find_disk(const std::string& address) {
@@ -80,7 +80,8 @@ Result<std::string> Standby::select_set() {
   ECVOL_RETURN_IF_ERROR(set_conflict_);
   const auto disk = std::ranges::find_if(
       disks, [](const FoundDisk& found) { return found.superblock != nullptr && found.superblock->has_checkpoint(); });
-  if (disk == disks.end()) return "";
+  const auto is_probed = [&](const std::string& address) { return observer_.observe_address(address).is_probed; };
+  if (disk == disks.end() || !std::ranges::all_of(standby_options_.addresses, is_probed)) return "";
   ECVOL_RETURN_IF_ERROR(check_listed_majority(*disk));
   return disk->superblock->set_uuid.to_string();
 }
@@ -92,16 +93,17 @@ Status Standby::check_listed_majority(const FoundDisk& disk) {
   std::vector<std::string> unknown_addresses;
   for (const std::string& address : standby_options_.addresses) {
     const Observation& observation = observer_.observe_address(address);
-    if (observation.superblock || std::ranges::count(records, address, &MemberRecord::address) != 0) {
+    if (observation.superblock ? observation.superblock->set_uuid == disk.superblock->set_uuid
+                               : std::ranges::count(records, address, &MemberRecord::address) != 0) {
       ++member_count;
-    } else if (observation.is_probed && !absl::IsNotFound(observation.error)) {
+    } else if (!absl::IsNotFound(observation.error)) {
       unknown_addresses.push_back(address);
     }
   }
-  if (member_count >= unknown_addresses.size()) return {};
+  if (member_count > unknown_addresses.size()) return {};
   return make_error(ErrorCode::kUnavailable,
-                    "disk {} belongs to set {}, but most listed disks are unreadable and unknown to that set, such as "
-                    "{}; bring them back, or remove them from the list",
+                    "disk {} belongs to set {}, but at least half of the listed disks are unknown to that set, such as "
+                    "{}; bring the unreadable ones back, or remove them from the list",
                     disk.address, disk.superblock->set_uuid.to_string(), unknown_addresses.front());
 }
 
@@ -233,6 +235,12 @@ bool Standby::check_for_older_copy(const DiskScan& scan) {
   const Superblock& newest = *scan.assembly.newest;
   const KnownSet& known_set = standby_options_.known_set;
   if (known_set.is_ancestor_of(newest.checkpoint)) return false;
+  // The takeover then asks for the operator's consent (M7).
+  const auto may_hide_checkpoint = [&](size_t index) {
+    return observer_.observe_address(scan.disks[index].address).may_hide_newer_superblock;
+  };
+  if (scan.assembly.may_lack_committed_checkpoint(may_hide_checkpoint) && known_set.may_be_successor_of(newest))
+    return false;
   const std::map<uint32_t, size_t>& members = scan.assembly.disk_by_member;
   status_handler_(
       &newest, {}, Condition::kCopiedSet,
@@ -358,9 +366,7 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
       status_handler_(&newest, activity.live, Condition::kTakeoverFailed,
                       "takeover failed: " + get_message(blocking_error_));
     } else if (activity.is_controller_running) {
-      // A listed disk that has not answered yet may hold another set.
-      if (KnownSet& known_set = standby_options_.known_set;
-          known_set.set_uuid.empty() ? observer_.has_probed_all() : known_set.is_ancestor_of(newest.checkpoint)) {
+      if (KnownSet& known_set = standby_options_.known_set; known_set.is_ancestor_of(newest.checkpoint)) {
         known_set.set_uuid = *set_uuid;
         known_set.record_commit(newest.checkpoint.lineage);
       }
@@ -465,12 +471,14 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   const bool has_moved = !is_at_recorded_address(*scan.assembly.newest);
   result.reservations = std::make_unique<ReservedDisks>(options_, connector_, scope_.get_tasks(),
                                                         choose_disks(scan, result.slow_members));
-  Result<ReservedDisks::LoadedCheckpoint> loaded = co_await result.reservations->load_checkpoint(accepted_losses_);
+  Result<ReservedDisks::LoadedCheckpoint> loaded = co_await result.reservations->load_checkpoint(loss_consent_);
   if (absl::IsFailedPrecondition(loaded.status()) || absl::IsDataLoss(loaded.status())) {
     if (std::exchange(blocked_id_, scanned_id)) blocking_error_ = loaded.status();
   }
   if (!loaded.ok()) co_return loaded.status();
-  if (!standby_options_.known_set.is_ancestor_of(loaded->superblock.checkpoint))
+  const KnownSet& known_set = standby_options_.known_set;
+  if (!known_set.is_ancestor_of(loaded->superblock.checkpoint) &&
+      !(loaded->has_discarded_successor && known_set.may_be_successor_of(loaded->superblock)))
     co_return make_error(ErrorCode::kUnavailable, "the reserved disks lack the last committed checkpoint");
   result.newest = std::move(loaded->superblock);
   result.state_log = std::move(loaded->state_log);
@@ -492,7 +500,10 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   record_locations(checkpoint, loaded->assembly, disks, has_moved, result.term);
   ECVOL_CO_RETURN_IF_ERROR(co_await result.reservations->write_promises(loaded->assembly, result.term));
   const auto promised_disk = std::ranges::find(disks, result.term, &ReservedDisks::Disk::promised_term);
-  checkpoint.lineage.begin_term(checkpoint.id, result.term,
+  // Other controllers may know the discarded checkpoints, and must not take this term for another copy of the set.
+  const CheckpointId parent_id{checkpoint.id.term,
+                               loaded->has_discarded_successor ? UINT64_MAX : checkpoint.id.sequence};
+  checkpoint.lineage.begin_term(parent_id, result.term,
                                 static_cast<uint32_t>(promised_disk->reserved->superblock.promise_nonce));
   co_return result;
 }

@@ -83,7 +83,8 @@ class Standby {
   };
 
   FoundDisk find_disk(const std::string& address);
-  // Returns the set that this standby may serve: the known one, or else the only one on the listed disks.
+  // Returns the set that this standby may serve: the known one, or else the only one on the listed disks. It is empty
+  // until each of those has answered or failed.
   Result<std::string> select_set();
   Status check_listed_majority(const FoundDisk& disk);
   DiskScan scan_disks(const std::string& set_uuid);
@@ -123,7 +124,7 @@ class Standby {
   // The last takeover from this checkpoint has failed on unreadable metadata, so the next ones try every member.
   std::optional<CheckpointId> blocked_id_;
   Status blocking_error_;  // Of an attempt with every member.
-  std::set<std::string> accepted_losses_;
+  LossConsent loss_consent_;
   std::optional<TimePoint> able_time_;  // Since when this standby reaches more than the running controller needs.
 };
 
