@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model) of the recovery procedures. This is what remains of `windows-believed-unchecked-blocks.md`.
 
 **How it shows.** A volume of a 4+2 set was filled while two members were absent. After two flipped bits in the checksum log, all its 8,192 blocks read as errors, also when every disk had returned.
-After a scrub and a replacement of the faulty disk, `bad-block discard` restored all of them. Before the scrub, it gave up 4,112, because their member was distrusted.
+After a scrub and a replacement of the faulty disk, `bad-block discard` restored all of them. Before the scrub, it [gave up 4,112](discard-gave-up-intact-blocks.md), which is fixed.
 
 **Cause.** The log does not record which entries a row has changed, so a lost row makes all of them unknown. Nothing can check a row of exactly k blocks without entries, so it is refused until the operator consents.
 

@@ -168,6 +168,7 @@ Status run_bad_block_discard(const CommandContext& context, Json arguments) {
     ECVOL_RETURN_IF_ERROR(part.status());
     total.discarded_row_count += (*part)["discarded_row_count"];
     total.blocked_row_count += (*part)["blocked_row_count"];
+    total.distrusted_row_count += (*part)["distrusted_row_count"];
     total.next_row = (*part)["next_row"];
   } while (total.next_row != 0);
   if (total.blocked_row_count != 0) {
@@ -175,6 +176,12 @@ Status run_bad_block_discard(const CommandContext& context, Json arguments) {
                       "discarded {} rows; {} others need an unreachable member, so reconnect or replace it, and "
                       "repeat this command",
                       total.discarded_row_count, total.blocked_row_count);
+  }
+  if (total.distrusted_row_count != 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "discarded {} rows; {} others depend on a member that has returned wrong bytes, so run "
+                      "`ecvol scrub start --wait` with every member in sync, and repeat this command",
+                      total.discarded_row_count, total.distrusted_row_count);
   }
   const std::string text =
       total.discarded_row_count == 0

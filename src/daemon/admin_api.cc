@@ -115,6 +115,7 @@ void AdminApi::add_volume_operations() {
       dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
     return Json{{"discarded_row_count", progress->discarded_row_count},
                 {"blocked_row_count", progress->blocked_row_count},
+                {"distrusted_row_count", progress->distrusted_row_count},
                 {"next_row", progress->next_row}};
   };
 }

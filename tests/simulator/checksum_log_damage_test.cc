@@ -42,6 +42,26 @@ TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
   set.verify_set();
 }
 
+TEST(LogDamageTest, BlocksThatNothingVerifiesAreListedBeforeARebuild) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  set.run_for(200ms);
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  const uint64_t row = list_log_rows(superblock).front();
+  flip_bit(set, layout, layout.get_member(row, 0), row);
+  for (const uint32_t position : {1, 2}) set.get_disk(layout.get_member(row, position)).power_off();
+  set.restart_and_accept_checksum_loss();
+  ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+  EXPECT_EQ(set.call(set.get_controller().list_bad_blocks(SIZE_MAX))->size(), volume.size / kBlockSize);
+  EXPECT_EQ(set.call(set.get_controller().list_bad_blocks(5))->size(), 5);
+  set.get_disk(layout.get_member(row, 1)).power_on();
+  set.wait_for_member_state(layout.get_member(row, 1), MemberState::kInSync);
+  set.verify_volumes();
+  EXPECT_EQ(set.call(set.get_controller().list_bad_blocks(SIZE_MAX))->size(), 0);
+}
+
 // journal/bugs/lost-log-row-fails-unrelated-blocks.md
 TEST(LogDamageTest, LostRowFailsNoBlockThatItDoesNotDescribe) {
   expect_known_bug("the unrelated block is unreadable", [] {
@@ -81,6 +101,10 @@ TEST(LogDamageTest, DistrustMakesNoLossFinal) {
   EXPECT_GT(set.get_status().members[member].checksum_error_count, 1);
   EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
   // The blocks stay bad only while nothing confirms them and their member is distrusted.
+  EXPECT_GT(set.get_status().bad_block_count, 0);
+  const DiscardProgress early_progress = discard_bad_blocks(set);
+  EXPECT_EQ(early_progress.discarded_row_count, 0);
+  EXPECT_GT(early_progress.distrusted_row_count, 0);
   EXPECT_GT(set.get_status().bad_block_count, 0);
   set.complete_scrub();
   EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 0);

@@ -12,7 +12,7 @@ inline DiscardProgress discard_bad_blocks(TestSet& set, const std::string& volum
     const Result<DiscardProgress> part = set.call(set.get_controller().discard_bad_blocks(volume_name, total.next_row));
     set.require_ok(part.status());
     total = {total.discarded_row_count + part->discarded_row_count, total.blocked_row_count + part->blocked_row_count,
-             part->next_row};
+             total.distrusted_row_count + part->distrusted_row_count, part->next_row};
   } while (total.next_row != 0);
   return total;
 }

@@ -149,7 +149,7 @@ TEST_P(WaitingRowTest, DiscardEndsACopy) {
 // The media errors of three members outlast the discard, so its placeholders become invalid.
 class UnreadablePlaceholderTest : public OneCodewordTest {
  protected:
-  UnreadablePlaceholderTest() {
+  explicit UnreadablePlaceholderTest(ClusterOptions options = make_cluster_options(4, 2)) : OneCodewordTest(options) {
     for (const uint32_t member : {0, 1, 2})
       set.get_disk(member).add_read_fault(first_disk_block, kRowCount, {.is_cleared_by_write = false});
     set.complete_scrub();
@@ -179,6 +179,31 @@ TEST_F(UnreadablePlaceholderTest, ReturnedPlaceholdersDecodeABlockBeforeTheirRep
   set.get_disk(3).power_off();
   clear_read_faults();
   expect_no_loss_after_replacing({3});
+}
+
+class UncheckedPlaceholderTest : public UnreadablePlaceholderTest {
+ protected:
+  UncheckedPlaceholderTest() : UnreadablePlaceholderTest(remove_checksums(make_cluster_options(4, 2))) {}
+};
+
+TEST_F(UncheckedPlaceholderTest, RowsRegainTheirRedundancyWithoutASecondDiscard) {
+  set.restart_controller();
+  clear_read_faults();
+  run_past_timers();
+  set.complete_scrub();
+  expect_no_loss_after_replacing({3, 4});
+}
+
+TEST_F(UncheckedPlaceholderTest, ConsentDoesNotCoverALaterLossInTheSameRow) {
+  clear_read_faults();
+  run_past_timers();
+  set.complete_scrub();
+  for (const uint32_t member : {3, 4, 5}) add_read_faults(member);
+  set.complete_scrub();
+  run_past_timers();
+  clear_read_faults();
+  run_past_timers();
+  EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
 }
 
 TEST_F(OneCodewordTest, DiscardOfAnUnknownVolumeChangesNothing) {

@@ -1,7 +1,7 @@
 // A block that fails because its damaged row lacks a member is reported, although it is not bad (A5).
 #include <gtest/gtest.h>
 
-#include "simulator/test_set.h"
+#include "simulator/discard_bad_blocks.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -24,6 +24,26 @@ TEST(UnreadableReportTest, BlocksOfADamagedRowAreListedWhileItsMembersAreAbsent)
   set.wait_until([](const SetStatus& status) { return status.unreadable_block_count == 0; });
   set.run_for(1s);
   set.verify_set();
+}
+
+TEST(UnreadableReportTest, ListNamesWhatADiscardGivesUpAheadOfARebuild) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.require_ok(set.get_controller().set_pacer_options({.max_bytes_per_second = 1}));
+  for (const uint32_t distance : {1, 4}) set.remove_member((home.member_index + distance) % 6);
+  set.get_disk(home.member_index).get_media().set_media_error(home.disk_block);
+  ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+  for (const uint32_t distance : {1, 4}) set.replace_member((home.member_index + distance) % 6);
+  for (const uint32_t distance : {1, 4})
+    set.wait_until(
+        [&](const SetStatus& status) { return status.members[(home.member_index + distance) % 6].is_reachable; });
+  ASSERT_EQ(set.get_status().bad_block_count, 0);
+  const std::vector<BadBlock> blocks = *set.call(set.get_controller().list_bad_blocks(100));
+  set.require_ok(set.get_controller().set_pacer_options({}));
+  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  EXPECT_EQ(blocks.size(), set.get_status().bad_block_count);
 }
 
 }  // namespace

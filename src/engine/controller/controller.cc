@@ -299,15 +299,22 @@ Task<Result<T>> make_ready_task(Result<T> result) {
   co_return result;
 }
 
-std::vector<BadBlock> list_failing_blocks(ActiveSet& active, size_t max_count) {
-  const Layout& layout = active.get_context().layout;
-  std::vector<BadBlock> blocks = active.list_bad_blocks(max_count);
-  for (const BlockLocation block : active.get_walker().list_unreadable_blocks(max_count - blocks.size())) {
-    if (const std::optional<VolumeLocation> location = active.get_catalog().locate_address(layout.get_address(block)))
+Task<Result<std::vector<BadBlock>>> list_failing_blocks(ActivePointer active, size_t max_count) {
+  const Layout& layout = active->get_context().layout;
+  std::vector<BadBlock> blocks;
+  co_await active->get_walker().visit_unreadable_blocks([&](BlockLocation block) {
+    if (const std::optional<VolumeLocation> location = active->get_catalog().locate_address(layout.get_address(block)))
       blocks.push_back({location->name, location->offset, layout.get_member(block.row, block.position)});
-  }
-  std::ranges::sort(blocks, {}, [](const BadBlock& block) { return std::tie(block.volume_name, block.offset); });
-  return blocks;
+    return blocks.size() < max_count;
+  });
+  // A block that has got its lost mark meanwhile is found twice, and not omitted. The marked ones come first.
+  std::vector<BadBlock> marked_blocks = active->list_bad_blocks(max_count);
+  blocks.resize(std::min(blocks.size(), max_count - marked_blocks.size()));
+  std::ranges::move(marked_blocks, std::back_inserter(blocks));
+  const auto get_key = [](const BadBlock& block) { return std::tie(block.volume_name, block.offset); };
+  std::ranges::sort(blocks, {}, get_key);
+  blocks.erase(std::ranges::unique(blocks, {}, get_key).begin(), blocks.end());
+  co_return blocks;
 }
 
 Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::string volume_name, uint64_t first_row) {
@@ -493,9 +500,8 @@ Task<Status> Controller::set_scrub_paused(bool is_paused) {
 
 Task<Result<std::vector<BadBlock>>> Controller::list_bad_blocks(size_t max_count) {
   return implementation_->run_operation(
-      Implementation::Requirement::kService, [max_count](const ActivePointer& active) {
-        return make_ready_task<std::vector<BadBlock>>(list_failing_blocks(*active, max_count));
-      });
+      Implementation::Requirement::kService,
+      [max_count](const ActivePointer& active) { return list_failing_blocks(active, max_count); });
 }
 
 Task<Status> Controller::resolve_bad_block(std::string volume_name, uint64_t offset, BadBlockChoice choice) {

@@ -150,7 +150,10 @@ uint64_t SnapshotBuilder::get_damage_length() {
 }
 
 bool SnapshotBuilder::shrink_largest_set() {
-  if (std::erase_if(sets_, [](const EncodedSet& set) { return set.mark == RowMark::kUnreadable; }) != 0) return true;
+  const auto is_dropped_first = [](const EncodedSet& set) {
+    return set.mark == RowMark::kUnreadable || set.mark == RowMark::kDiscarded;
+  };
+  if (std::erase_if(sets_, is_dropped_first) != 0) return true;
   EncodedSet& intact_rows = *std::ranges::find(sets_, RowMark::kIntact, &EncodedSet::mark);
   if (intact_rows.group_row_count == 0 && validity_.count_bad_blocks() != 0) {
     intact_rows = {.mark = RowMark::kIntact, .group_row_count = layout_.get_extent_row_count()};

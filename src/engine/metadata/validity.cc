@@ -88,6 +88,7 @@ void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   // The state log may record the row as intact although it is not marked in memory.
   if (mark == RowMark::kLost && !is_codeword_intact(row))
     record_change(get_mark_set(0, RowMark::kIntact), RowMark::kIntact, {row, row + 1}, false);
+  if (mark == RowMark::kLost && !has_mark(slot, mark, row)) change_marks(0, RowMark::kDiscarded, {row, row + 1}, false);
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
   if (mark == RowMark::kUnreadable) {
     if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
@@ -226,6 +227,7 @@ std::vector<uint64_t> Validity::list_suspected_rows() {
 void Validity::trust_scrubbed_members() {
   const std::lock_guard lock(mutex_);
   for (const uint32_t member : layout_.get_all_members()) {
+    slots_[member].has_failed_scrub = slots_[member].is_scrub_outdated && slots_[member].suspected_row;
     if (slots_[member].is_scrub_outdated ||
         count_marks(member, RowMark::kRepairable) != count_marks(member, RowMark::kUnreadable)) {
       continue;
@@ -233,6 +235,15 @@ void Validity::trust_scrubbed_members() {
     slots_[member].suspected_row.reset();
     assign_bit(distrusted_members_, member, false);
   }
+}
+
+BitMask Validity::get_failed_scrub_members() {
+  const std::lock_guard lock(mutex_);
+  BitMask members;
+  for (const uint32_t member : get_distrusted_members() & layout_.get_all_members()) {
+    if (slots_[member].has_failed_scrub) members.insert(member);
+  }
+  return members;
 }
 
 void Validity::set_connected(uint32_t slot, bool is_connected) {
@@ -265,7 +276,7 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   const std::lock_guard lock(mutex_);
   ++state.generation;
   state.suspected_row.reset();
-  state.was_distrusted = false;
+  state.was_distrusted = state.has_failed_scrub = false;
   if (slot < layout_.get_member_count()) {
     distrusted_members_ &= ~BitMask::make_single(slot).bits;
   }
@@ -279,6 +290,7 @@ void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
   for (const uint32_t slot : {first_slot, second_slot}) {
     ++slots_[slot].generation;
     slots_[slot].is_scrub_outdated = true;
+    slots_[slot].has_failed_scrub = false;
     if (slot < layout_.get_member_count()) slots_[slot].was_distrusted = get_distrusted_members().contains(slot);
   }
   SlotValidity& first = slots_[first_slot];
@@ -324,14 +336,16 @@ void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is
   if (was_empty || rows.is_empty()) update_summary(slot);
   if (is_insertion) return;
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, range, false);
-  if (mark == RowMark::kLost) remove_unused_intact_marks(range);
+  if (mark == RowMark::kLost) remove_unused_row_marks(range);
 }
 
-void Validity::remove_unused_intact_marks(RowRange range) {
-  for (const uint64_t row : list_marks(0, RowMark::kIntact, range, SIZE_MAX)) {
-    bool has_lost_block = false;
-    for (const uint32_t member : layout_.get_all_members()) has_lost_block |= has_mark(member, RowMark::kLost, row);
-    if (!has_lost_block) change_marks(0, RowMark::kIntact, {row, row + 1}, false);
+void Validity::remove_unused_row_marks(RowRange range) {
+  for (const RowMark mark : {RowMark::kIntact, RowMark::kDiscarded}) {
+    for (const uint64_t row : list_marks(0, mark, range, SIZE_MAX)) {
+      bool has_lost_block = false;
+      for (const uint32_t member : layout_.get_all_members()) has_lost_block |= has_mark(member, RowMark::kLost, row);
+      if (!has_lost_block) change_marks(0, mark, {row, row + 1}, false);
+    }
   }
 }
 

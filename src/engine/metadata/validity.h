@@ -20,9 +20,11 @@ enum class RowMark : uint8_t {
   // These two let a loss be undone without checksum entries (A7), so omitting them is always safe.
   kUnreadable,  // The block is repairable only for a media error. It was valid and not lost, and has failed no check.
   kIntact,      // On slot 0, for the whole row: it has lost blocks, and no placeholder has entered its codeword.
+  // On slot 0, for the whole row: the operator has given up all of its lost blocks. Omitting it is safe too.
+  kDiscarded,
 };
-inline constexpr size_t kRowMarkCount = 6;
-inline constexpr std::array kOptionalMarks = {RowMark::kUnreadable, RowMark::kIntact};
+inline constexpr size_t kRowMarkCount = 7;
+inline constexpr std::array kOptionalMarks = {RowMark::kUnreadable, RowMark::kIntact, RowMark::kDiscarded};
 inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 inline constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 
@@ -108,6 +110,8 @@ class Validity {
   // cursor.
   void trust_scrubbed_members();
   BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
+  // The distrusted members that have returned a wrong block in rows that the last finished scrub had repaired.
+  BitMask get_failed_scrub_members();
 
   // For the membership.
   void set_connected(uint32_t slot, bool is_connected);
@@ -158,6 +162,7 @@ class Validity {
     bool was_distrusted = false;  // When the disk last was a member.
     std::optional<uint64_t> suspected_row;
     bool is_scrub_outdated = false;  // The disk may have wrong blocks below `scrub_cursor_`.
+    bool has_failed_scrub = false;
   };
   static constexpr uint32_t kNoSlot = UINT32_MAX;
 
@@ -168,7 +173,7 @@ class Validity {
   // The mutex is held for these seven.
   static void record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion);
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
-  void remove_unused_intact_marks(RowRange range);
+  void remove_unused_row_marks(RowRange range);
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);
   bool is_last_redundancy(uint32_t member, uint64_t row) const;

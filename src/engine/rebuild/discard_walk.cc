@@ -53,6 +53,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     handle_findings(result);
     progress.discarded_row_count += result.discarded_row_count;
     progress.blocked_row_count += result.blocked_row_count;
+    progress.distrusted_row_count += result.distrusted_row_count;
     for (size_t index = 0; index < job.targets.size() && result.is_successful; ++index)
       validity_.complete_repair(job.targets[index].slot, generations[index], result.written_rows[index]);
     is_successful &= result.is_successful;

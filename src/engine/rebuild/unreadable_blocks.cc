@@ -1,17 +1,90 @@
-// Reports the blocks that fail because their damaged row also lacks a member.
+// Reports the blocks that fail although they have no lost marks.
+#include <algorithm>
+
 #include "engine/rebuild/walker.h"
 
 namespace ecvol {
 namespace {
 // The control thread must keep renewing the lease.
 constexpr size_t kMaxExaminedRowCount = 4096;
+constexpr uint64_t kMaxSkippedRowCount = uint64_t{1} << 20;
 }  // namespace
 
-std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) const {
+BitMask Walker::find_unreadable_positions(uint64_t row, BitMask members, bool needs_spare_block) const {
   const Layout& layout = context_.layout;
-  std::vector<BlockLocation> blocks;
+  if (array_.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kAllocated ||
+      (array_.checksums.exists() && array_.checksums.get_geometry().find_table_row(layout, row))) {
+    return {};
+  }
+  BitMask published;
+  for (const PositionBlock& content : array_.overlay.get_blocks(row)) published.insert(content.position);
+  const BitMask valid = layout.get_positions(row, members - validity_.get_invalid_members(row));
+  const BitMask unknown = array_.undetermined_rows.get_unknown_positions(row);
+  const BitMask usable = (valid - unknown) | published;
+  if (usable.get_count() >= layout.data_count + (needs_spare_block ? 1 : 0)) return {};
+  // The journal holds the changed blocks of an undetermined row.
+  const BitMask missing = layout.get_data_positions() - unknown - (needs_spare_block ? published : usable);
+  return missing - array_.get_marked_positions(row, missing, RowMark::kLost);
+}
+
+bool Walker::has_spare_member(RowRange rows, BitMask members) const {
+  uint32_t valid_count = 0;
+  for (const uint32_t member : members) {
+    const bool is_valid = validity_.get_cursor(member) >= rows.end &&
+                          validity_.count_marks(member, RowMark::kDirty, rows) == 0 &&
+                          validity_.count_marks(member, RowMark::kRepairable, rows) == 0;
+    valid_count += is_valid ? 1 : 0;
+  }
+  return valid_count > context_.layout.data_count;
+}
+
+Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit) const {
+  const Layout& layout = context_.layout;
+  const BitMask members =
+      array_.sessions.has_excess_loss() ? layout.get_all_members() : array_.sessions.get_connected_members();
+  const auto visit_row = [&](uint64_t row, bool needs_spare_block) {
+    for (const uint32_t position : find_unreadable_positions(row, members, needs_spare_block)) {
+      if (!visit({row, position})) return false;
+    }
+    return true;
+  };
+  // Only a spare block verifies the rows that have lost their entries (K10).
+  std::vector<RowRange> unchecked_ranges;
+  if (array_.checksums.exists()) {
+    if (const ChecksumTable::Coverage coverage = array_.checksums.get_coverage(); coverage.was_damaged) {
+      unchecked_ranges = coverage.later_uncovered_rows;
+      unchecked_ranges.push_back(coverage.uncovered_rows);
+    }
+  }
+  for (uint64_t next_row = 0; !context_.scope.is_stopped(); co_await yield_execution()) {
+    const std::vector<uint64_t> rows = list_damaged_rows(next_row, {RowMark::kRepairable});
+    if (rows.empty()) break;
+    next_row = rows.back() + 1;
+    for (const uint64_t row : rows) {
+      const auto contains_row = [row](RowRange range) { return range.overlaps({row, row + 1}); };
+      if (std::ranges::none_of(unchecked_ranges, contains_row) && !visit_row(row, false)) co_return;
+    }
+  }
+  for (const RowRange range : unchecked_ranges) {
+    for (RowRange rows{range.begin, range.begin}; rows.end < range.end && !context_.scope.is_stopped();) {
+      const uint64_t first_row = find_allocated_row(rows.end, kMaxSkippedRowCount);
+      rows = {first_row, std::min(range.end, first_row + kMaxSkippedRowCount)};
+      if (rows.begin >= rows.end) break;
+      if (!has_spare_member(rows, members)) {
+        rows.end = std::min(rows.end, rows.begin + kMaxExaminedRowCount);
+        for (uint64_t row = has_spare_member(rows, members) ? rows.end : rows.begin; row < rows.end; ++row) {
+          if (!visit_row(row, true)) co_return;
+        }
+      }
+      co_await yield_execution();
+    }
+  }
+}
+
+std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) const {
   const BitMask connected = array_.sessions.get_connected_members();
-  if (connected == layout.get_all_members() || array_.sessions.has_excess_loss()) return blocks;
+  if (connected == context_.layout.get_all_members() || array_.sessions.has_excess_loss()) return {};
+  std::vector<BlockLocation> blocks;
   size_t examined_count = 0;
   for (uint64_t next_row = 0; examined_count < kMaxExaminedRowCount;) {
     const std::vector<uint64_t> rows = list_damaged_rows(next_row, {RowMark::kRepairable});
@@ -19,15 +92,7 @@ std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) cons
     examined_count += rows.size();
     next_row = rows.back() + 1;
     for (const uint64_t row : rows) {
-      if (array_.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kAllocated ||
-          (array_.checksums.exists() && array_.checksums.get_geometry().find_table_row(layout, row))) {
-        continue;
-      }
-      BitMask usable = layout.get_positions(row, connected - validity_.get_invalid_members(row));
-      for (const PositionBlock& content : array_.overlay.get_blocks(row)) usable.insert(content.position);
-      if (usable.get_count() >= layout.data_count) continue;
-      const BitMask missing = layout.get_data_positions() - usable;
-      for (const uint32_t position : missing - array_.get_marked_positions(row, missing, RowMark::kLost)) {
+      for (const uint32_t position : find_unreadable_positions(row, connected, false)) {
         if (blocks.size() == max_count) return blocks;
         blocks.push_back({row, position});
       }

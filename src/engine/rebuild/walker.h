@@ -34,9 +34,12 @@ class Walker {
   void start();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 
-  // The data blocks of damaged rows that wait for a lost member, and so have no lost marks (A5). None in an outage.
+  // Calls `visit`, until it returns false, with each data block that reads as an error and has no lost mark: its row
+  // waits for a lost member (A5), or no window has reached it yet. It omits the blocks that only an outage fails.
+  Task<> visit_unreadable_blocks(std::function<bool(BlockLocation)> visit) const;
+  // Those of the first damaged rows that wait for a lost member. None in an outage.
   std::vector<BlockLocation> list_unreadable_blocks(size_t max_count) const;
-  // Their number at the last poll, up to a limit. Thread-safe.
+  // Their number at the last poll. Thread-safe.
   uint64_t get_unreadable_block_count() const { return unreadable_block_count_.load(); }
   // Whether rows have lost their entries, p members are lost, and the operator has not accepted those rows.
   // Thread-safe.
@@ -55,8 +58,14 @@ class Walker {
   Task<> run_passes(Notifier& notifier, std::function<bool()> has_work, std::function<Task<bool>()> run_pass);
   // Starts the repairs that a change of the membership makes possible.
   Task<> follow_membership();
-  Task<> count_unreadable_blocks();
   void handle_findings(const WindowResult& result);
+
+  // unreadable_blocks.cc
+  // The data blocks without a lost mark that `members` cannot supply, or with `needs_spare_block` cannot verify.
+  BitMask find_unreadable_positions(uint64_t row, BitMask members, bool needs_spare_block) const;
+  // Whether more than k of `members` are valid in all of `rows`.
+  bool has_spare_member(RowRange rows, BitMask members) const;
+  Task<> count_unreadable_blocks();
 
   // A group is a set of slots with the same cursor, which one read of the survivors rebuilds.
   BitMask find_rebuild_group(uint32_t slot) const;

@@ -29,6 +29,7 @@ class Window {
     BitMask unreadable;
     BitMask marked_lost;                      // Includes the provisional marks, which `evidence` may omit.
     BitMask unread;                           // Valid blocks.
+    BitMask distrusted;                       // The operator's consent does not cover these blocks (K5).
     BitMask writable;                         // The blocks of the verdict's codeword that a target may get.
     BitMask copyable;                         // The stored blocks that a target may get, whatever their value is.
     BitMask outdated;                         // The stored blocks that the deferred marks invalidate.
@@ -82,6 +83,8 @@ class Window {
   bool should_repeat_discard(const Row& row) const;
   // Ignores the contradicted blocks.
   bool are_unknown_blocks_given_up(const Row& row) const;
+  // Whether the operator's consent would restore further blocks after a scrub has ended the distrust of their members.
+  bool can_scrub_restore_blocks(const Row& row) const;
   void mark_lost(const Row& row, BitMask positions);
   void discard_unknown_blocks(Row& row);
   // Returns false if the entries are not in the checksum log within the I/O timeout.

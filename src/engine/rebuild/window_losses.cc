@@ -44,6 +44,8 @@ void Window::handle_unknown_blocks(Row& row) {
                              : (row.evidence.suspect - row.evidence.doubtful) & unknown;
     row.writable = row.writable | (layout_.get_all_members() - kept);
     row.copyable = row.copyable & verdict.contradicted;
+  } else if (job_.is_discard && can_scrub_restore_blocks(row)) {
+    ++result_.distrusted_row_count;
   } else if (job_.is_discard || should_repeat_discard(row)) {
     discard_unknown_blocks(row);
   } else if (is_intact && checksums.can_verify()) {
@@ -119,7 +121,9 @@ bool Window::should_repeat_discard(const Row& row) const {
   const BitMask returned =
       ((row.evidence.suspect - row.evidence.doubtful) & layout_.get_data_positions()) - verdict.known;
   // While blocks stay unreadable, each member's repair would invalidate the placeholder of the previous one.
-  return !job_.targets.empty() && can_restore_lost_blocks(row.checksums.value()) &&
+  return !job_.targets.empty() &&
+         (can_restore_lost_blocks(row.checksums.value()) ||
+          array_.validity.has_mark(0, RowMark::kDiscarded, row.row)) &&
          (row.unreadable | returned | verdict.contradicted | row.evidence.contradicted).is_empty() &&
          are_unknown_blocks_given_up(row);
 }
@@ -136,6 +140,15 @@ bool Window::are_unknown_blocks_given_up(const Row& row) const {
     if (row.checksums->entries[position] != kLostEntry) return false;
   }
   return true;
+}
+
+bool Window::can_scrub_restore_blocks(const Row& row) const {
+  Row trusting = row;
+  trusting.distrusted = row.distrusted & layout_.get_positions(row.row, array_.validity.get_failed_scrub_members());
+  if (trusting.distrusted == row.distrusted) return false;
+  decide_row(trusting);
+  if (!trusting.other_blocks.empty()) apply_other_blocks(trusting);
+  return !row.verdict.value().known.contains_all(trusting.verdict.value().known);
 }
 
 void Window::mark_lost(const Row& row, BitMask positions) {
@@ -157,6 +170,8 @@ void Window::discard_unknown_blocks(Row& row) {
   const RowVerdict& verdict = row.verdict.value();
   Validity& validity = array_.validity;
   validity.set_codeword_intact(row.row, false);
+  // Otherwise the entries record the discard.
+  if (!can_restore_lost_blocks(row.checksums.value())) validity.add_mark(0, RowMark::kDiscarded, row.row);
   for (const uint32_t member : layout_.get_all_members()) {
     validity.remove_mark(member, RowMark::kUnreadable, row.row);
     // With placeholders, the other blocks no longer imply a second value of a contradicted block.

@@ -71,6 +71,7 @@ Task<> Window::read_other_disk(uint32_t member, uint32_t slot) {
 
 void Window::apply_other_blocks(Row& row) const {
   Row merged{.row = row.row, .checksums = row.checksums, .evidence = row.evidence, .marked_lost = row.marked_lost};
+  merged.distrusted = row.distrusted;
   BitMask others;
   for (const auto& [position, block] : row.other_blocks) {
     others.insert(position);

@@ -101,6 +101,7 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
               .published = blocks.published,
               .suspect = blocks.suspect};
   row.marked_lost = evidence.lost;
+  row.distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
   if (row.checksums && !row.checksums->can_verify() && array_.validity.is_codeword_intact(row.row)) evidence.lost = {};
   const BitMask unread = blocks.get_unread_positions();
   if (needs_every_block(row) && !(unread & blocks.valid).is_empty()) return unread & blocks.valid;
@@ -151,8 +152,7 @@ RowVerdict Window::compute_verdict(const Row& row, const RowChecksums& checksums
   if (has_consent(row)) {
     verdict = verify_row(layout_, array_.context.code, {.check = RowCheck::kNone}, evidence);
     const BitMask sources = evidence.available - evidence.doubtful;
-    const BitMask distrusted =
-        (layout_.get_positions(row.row, array_.validity.get_distrusted_members()) & sources) - evidence.published;
+    const BitMask distrusted = (row.distrusted & sources) - evidence.published;
     unconfirmed = distrusted.is_empty() ? BitMask{} : distrusted | (unconfirmed - sources);
   }
   verdict.known = verdict.known - (unconfirmed - evidence.published);
@@ -199,8 +199,7 @@ void Window::accept_returned_blocks(Row& row) const {
       (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count)
     return;
   const BitMask original = is_intact && has_consent(row) ? evidence.available : evidence.available & evidence.suspect;
-  const BitMask distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
-  for (const uint32_t position : (layout_.get_data_positions() & original) - evidence.doubtful - distrusted) {
+  for (const uint32_t position : (layout_.get_data_positions() & original) - evidence.doubtful - row.distrusted) {
     if (!row.checksums->can_verify() || row.checksums->entries[position] == kLostEntry)
       evidence.published.insert(position);
   }

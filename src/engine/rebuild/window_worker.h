@@ -55,7 +55,8 @@ struct WindowResult {
   uint64_t repaired_block_count = 0;  // On members other than the targets; marked for their own repair.
   uint64_t corrupt_row_count = 0;
   uint64_t discarded_row_count = 0;
-  uint64_t blocked_row_count = 0;  // Rows that wait for an unreachable member.
+  uint64_t blocked_row_count = 0;     // Rows that wait for an unreachable member.
+  uint64_t distrusted_row_count = 0;  // Rows whose discard waits for a scrub of a distrusted member.
 };
 
 // Makes the ranges of `io` durable on the target. Returns whether that has succeeded.
