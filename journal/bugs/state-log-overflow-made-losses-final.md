@@ -8,9 +8,14 @@
 
 **Fix.** On an overflow the log records every row as intact, except in the extents that have a lost block in a row that is not. Each later loss of that kind is logged as an exception.
 
-**Still open.** The log also drops the marks that tell a media error from a block that was never written. Such blocks confirm a row only if all of its blocks agree, and none of them is zero,
-because a new disk holds zeros too. So a row with an unreadable zero block stays bad. Keeping them apart needs a further mark in the format. An extent with a discarded block also loses its intact marks.
+The log also dropped the marks that tell a media error from a block that was never written, and then widened the repair marks. A row with a zero block, or with an absent member, stayed bad.
+It now omits what a read finds again without a checksum: the repair mark of an unreadable block, and the lost mark of an invalid block in an intact row. A scrub follows the restart. If such a mark stops
+being redundant, it is logged again. Media errors therefore widen nothing.
 
-**Cost.** The snapshot of an overflowing log also visits each extent that has a lost block. Not measured.
+**Still open.** Without checksums, only its lost mark tells a placeholder from data, and the log is finite. So the marks of discarded blocks that exceed it are widened, and the blocks around them read as errors after a restart.
+The same holds for wrong blocks on more than p members. Omitting those marks would give wrong answers. A placeholder cannot identify itself, because the remaining blocks of the row determine some of them.
+The discard could refuse to fill the log, but it is also the only end for held writes. That was not attempted.
 
-**Tests.** `WidenedMarkTest.BlocksReturnAfterARestart` and `SnapshotBuilderTest.OverflowKeepsIntactRows*`. `WidenedMarkTest.ZeroBlocksReturnAfterARestart` is the expected failure.
+**Cost.** The snapshot of an overflowing log encodes its marks twice, and visits each extent that has a lost block. Not measured. `bad-block list` is incomplete until the scrub has ended.
+
+**Tests.** `WidenedMarkTest.*` and `SnapshotBuilderTest.Overflow*`. `WidenedMarkTest.BlocksBetweenDiscardedOnes*` is the expected failure.

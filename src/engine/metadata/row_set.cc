@@ -178,25 +178,31 @@ std::vector<uint64_t> RowSet::list_parts() const {
   return indexes;
 }
 
-PortableBitmap RowSet::copy_part(uint64_t part_index) const {
+std::optional<PortableBitmap::Words> RowSet::copy_container(uint64_t first_row) const {
+  std::optional<PortableBitmap::Words> words;
+  visit_pages({first_row, first_row + PortableBitmap::kContainerValueCount}, [&](Page page, RowRange rows) {
+    if (!words) words.emplace();
+    const auto output = std::span(*words).subspan((rows.begin - first_row) / kWordBitCount, kPageWordCount);
+    if (page.has_bitmap() || page.is_full()) {
+      for (uint64_t index = 0; index < kPageWordCount; ++index)
+        output[index] = load_word(page, rows.begin / kWordBitCount + index);
+    } else {
+      for (const uint16_t offset : page.get_offsets())
+        output[offset / kWordBitCount] |= uint64_t{1} << offset % kWordBitCount;
+    }
+    return true;
+  });
+  return words;
+}
+
+PortableBitmap RowSet::copy_part(uint64_t part_index, const ContainerFilter& filter) const {
   constexpr uint64_t kContainerRowCount = PortableBitmap::kContainerValueCount;
   PortableBitmap bitmap;
   bitmap.reserve_containers(divide_rounding_up(std::min(kPartRowCount, row_count_), kContainerRowCount));
   for (uint64_t key = 0; key < kPartRowCount / kContainerRowCount; ++key) {
     const uint64_t first_row = part_index * kPartRowCount + key * kContainerRowCount;
-    std::optional<PortableBitmap::Words> words;
-    visit_pages({first_row, first_row + kContainerRowCount}, [&](Page page, RowRange rows) {
-      if (!words) words.emplace();
-      const auto output = std::span(*words).subspan((rows.begin - first_row) / kWordBitCount, kPageWordCount);
-      if (page.has_bitmap() || page.is_full()) {
-        for (uint64_t index = 0; index < kPageWordCount; ++index)
-          output[index] = load_word(page, rows.begin / kWordBitCount + index);
-      } else {
-        for (const uint16_t offset : page.get_offsets())
-          output[offset / kWordBitCount] |= uint64_t{1} << offset % kWordBitCount;
-      }
-      return true;
-    });
+    std::optional<PortableBitmap::Words> words = copy_container(first_row);
+    if (words && filter) filter(first_row, *words);
     if (words) bitmap.add_container(key, *words);
   }
   return bitmap;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -32,8 +33,11 @@ class RowSet {
   std::vector<uint64_t> list_rows(RowRange range, size_t max_count) const;
   // The indexes of the parts that are not empty.
   std::vector<uint64_t> list_parts() const;
-  // The values are relative to the part's first row.
-  PortableBitmap copy_part(uint64_t part_index) const;
+  // The rows of one container of a PortableBitmap, of which `first_row` is the first. Nothing if there are none.
+  std::optional<PortableBitmap::Words> copy_container(uint64_t first_row) const;
+  // The values are relative to the part's first row. `filter`, if set, may remove rows from each container.
+  using ContainerFilter = std::function<void(uint64_t first_row, PortableBitmap::Words& words)>;
+  PortableBitmap copy_part(uint64_t part_index, const ContainerFilter& filter = nullptr) const;
 
   // Both return whether the set changed.
   bool insert_range(RowRange range);

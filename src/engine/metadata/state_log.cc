@@ -16,6 +16,13 @@ uint64_t get_header_length(const Layout& layout) {
   return layout.get_slot_count() * kRowMarks.size();
 }
 
+// A mark is redundant in the rows that are in all of these sets, unless there is none.
+std::vector<const RowSet*> list_redundancy_conditions(const Validity& validity, uint32_t log_index, RowMark mark) {
+  if (mark == RowMark::kRepairable) return {&validity.get_logged_rows(log_index, RowMark::kUnreadable)};
+  if (mark != RowMark::kLost) return {};
+  return {&validity.get_logged_rows(0, RowMark::kIntact), &validity.get_marked_rows(log_index, RowMark::kRepairable)};
+}
+
 }  // namespace
 
 SnapshotBuilder::SnapshotBuilder(const Layout& layout, const Validity& validity, uint64_t max_length,
@@ -55,8 +62,9 @@ std::optional<StateLog> SnapshotBuilder::encode_next_part() {
 }
 
 bool SnapshotBuilder::has_grouped_damage() const {
-  return std::ranges::any_of(
-      sets_, [](const EncodedSet& set) { return set.group_row_count != 0 && set.mark != RowMark::kIntact; });
+  return std::ranges::any_of(sets_, [](const EncodedSet& set) {
+    return set.has_redundant_marks || (set.group_row_count != 0 && set.mark != RowMark::kIntact);
+  });
 }
 
 uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
@@ -65,12 +73,35 @@ uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
   if (next_rows.empty()) return 0;
   const uint64_t part_index = next_rows.front() / RowSet::kPartRowCount;
   set.next_row = (part_index + 1) * RowSet::kPartRowCount;
-  const PortableBitmap bitmap = rows.copy_part(part_index);
-  if (bitmap.get_container_count() == 0) return 0;
+  uint64_t cost = 0;
+  const PortableBitmap bitmap = rows.copy_part(part_index, [&](uint64_t first_row, PortableBitmap::Words& words) {
+    cost += kContainerCost;
+    if (omits_redundant_marks_) remove_redundant_marks(set, first_row, words);
+  });
+  if (bitmap.get_container_count() == 0) return cost;
   set.encoder(MarkChange{static_cast<uint8_t>(set.log_index), set.mark, MarkChange::Kind::kInsertGroups,
                          part_index * RowSet::kPartRowCount, 1},
               bitmap.encode_bytes());
-  return bitmap.get_container_count() * kContainerCost;
+  return cost;
+}
+
+bool SnapshotBuilder::is_mark_redundant(const EncodedSet& set, uint64_t row) const {
+  const std::vector<const RowSet*> conditions = list_redundancy_conditions(validity_, set.log_index, set.mark);
+  return !conditions.empty() &&
+         std::ranges::all_of(conditions, [row](const RowSet* rows) { return rows->contains(row); });
+}
+
+void SnapshotBuilder::remove_redundant_marks(EncodedSet& set, uint64_t first_row, PortableBitmap::Words& words) const {
+  const std::vector<const RowSet*> conditions = list_redundancy_conditions(validity_, set.log_index, set.mark);
+  if (conditions.empty()) return;
+  PortableBitmap::Words redundant = words;
+  for (const RowSet* rows : conditions) {
+    const std::optional<PortableBitmap::Words> condition = rows->copy_container(first_row);
+    if (!condition) return;
+    std::ranges::transform(redundant, *condition, redundant.begin(), std::bit_and());
+  }
+  set.has_redundant_marks |= redundant != PortableBitmap::Words{};
+  std::ranges::transform(words, redundant, words.begin(), std::bit_xor());
 }
 
 uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
@@ -81,6 +112,11 @@ uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
   if (rows.empty()) {
     encode_open_range(set);
     set.next_row = UINT64_MAX;
+    return kGroupCost;
+  }
+  if (omits_redundant_marks_ && is_mark_redundant(set, rows.front())) {
+    set.has_redundant_marks = true;
+    set.next_row = rows.front() + 1;
     return kGroupCost;
   }
   // The catalog is loaded without the checksums, and nothing checks a disk that is no member.
@@ -153,7 +189,14 @@ bool SnapshotBuilder::shrink_largest_set() {
   const auto is_dropped_first = [](const EncodedSet& set) {
     return set.mark == RowMark::kUnreadable || set.mark == RowMark::kDiscarded;
   };
-  if (std::erase_if(sets_, is_dropped_first) != 0) return true;
+  if (std::erase_if(sets_, is_dropped_first) != 0) {
+    // Without kUnreadable, a repair mark would say that the block may be stale.
+    omits_redundant_marks_ = !has_checksums_;
+    for (EncodedSet& set : sets_) {
+      if (omits_redundant_marks_) set = {.log_index = set.log_index, .mark = set.mark};
+    }
+    return true;
+  }
   EncodedSet& intact_rows = *std::ranges::find(sets_, RowMark::kIntact, &EncodedSet::mark);
   if (intact_rows.group_row_count == 0 && validity_.count_bad_blocks() != 0) {
     intact_rows = {.mark = RowMark::kIntact, .group_row_count = layout_.get_extent_row_count()};
@@ -181,7 +224,10 @@ StateLog SnapshotBuilder::concatenate_sets() {
   log.append_bytes(std::vector<uint8_t>(get_header_length(layout_)));
   for (EncodedSet& set : sets_) log.append_bytes(set.encoder.get_bytes());
   log.has_omitted_marks = std::ranges::any_of(sets_, &EncodedSet::has_omitted_marks);
-  if (log.has_omitted_marks) log.append_bytes(encode_value(kOmission));
+  const auto reduced_set = std::ranges::find_if(sets_, &EncodedSet::has_redundant_marks);
+  if (reduced_set != sets_.end())
+    overflow_handler_(validity_.find_slot(reduced_set->log_index, reduced_set->mark), reduced_set->mark);
+  if (log.has_omitted_marks || reduced_set != sets_.end()) log.append_bytes(encode_value(kOmission));
   return log;
 }
 

@@ -21,7 +21,7 @@ struct StateLog {
   std::vector<uint8_t> bytes;
   uint32_t crc = 0;
   uint64_t snapshot_length = 0;
-  bool has_omitted_marks = false;
+  bool has_omitted_marks = false;  // That only the checksums find again.
 };
 
 // Encodes the marks in short steps, between which they may change. The result is exact once every change since the
@@ -31,7 +31,9 @@ struct StateLog {
 // and records damage in whole groups of rows (M8), both in the log only. With `has_checksums` it omits a group that is
 // only partly damaged, because the checksums find that damage again, and it keeps up to half of the length for the
 // dirty rows. Otherwise it widens the damage marks to the group, and only if they alone exceed the length. Before
-// that, it records every row as intact, except in the groups that have a lost block in a row that is not.
+// that, it omits the redundant marks, and records every row as intact, except in the groups that have a lost block in a
+// row that is not. A mark is redundant if a read finds it again without a checksum: the repair mark of an unreadable
+// block, and the lost mark of a block that has a repair mark in an intact row.
 class SnapshotBuilder {
  public:
   using DamageOverflowHandler = std::function<void(uint32_t slot, RowMark mark)>;
@@ -53,7 +55,8 @@ class SnapshotBuilder {
     uint64_t group_row_count = 0;  // Zero selects bitmaps, and any other value ranges.
     uint64_t next_row = 0;
     bool has_omitted_marks = false;
-    RowRange open_range;  // The latest consecutive groups with a mark, which are not yet encoded.
+    bool has_redundant_marks = false;  // They are omitted too.
+    RowRange open_range;               // The latest consecutive groups with a mark, which are not yet encoded.
     Encoder encoder;
   };
 
@@ -61,6 +64,9 @@ class SnapshotBuilder {
   uint64_t encode_next_intact_group(EncodedSet& set);
   uint64_t encode_next_bitmap(EncodedSet& set);
   uint64_t encode_next_group(EncodedSet& set);
+  bool is_mark_redundant(const EncodedSet& set, uint64_t row) const;
+  // The same for a container of a bitmap.
+  void remove_redundant_marks(EncodedSet& set, uint64_t first_row, PortableBitmap::Words& words) const;
   void encode_open_range(EncodedSet& set);
   uint64_t get_damage_length();
   // Returns false if every set is one change.
@@ -72,6 +78,7 @@ class SnapshotBuilder {
   const uint64_t max_length_;
   const bool has_checksums_;
   const DamageOverflowHandler overflow_handler_;
+  bool omits_redundant_marks_ = false;
   std::vector<EncodedSet> sets_;
   DirtyRowEncoder dirty_rows_;
   std::optional<StateLog> log_;  // Exists once the damage is encoded.

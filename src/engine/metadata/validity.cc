@@ -81,6 +81,8 @@ void Validity::set_codeword_intact(uint64_t row, bool is_intact) {
   if (is_codeword_intact(row) == is_intact) return;
   const std::lock_guard lock(mutex_);
   change_marks(0, RowMark::kIntact, {row, row + 1}, is_intact);
+  for (const uint32_t member : is_intact ? BitMask{} : layout_.get_all_members())
+    repeat_mark(member, RowMark::kLost, row);
 }
 
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
@@ -337,6 +339,12 @@ void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is
   if (is_insertion) return;
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, range, false);
   if (mark == RowMark::kLost) remove_unused_row_marks(range);
+  if (mark == RowMark::kUnreadable) repeat_mark(slot, RowMark::kRepairable, range.begin);
+}
+
+// The state log may have omitted the mark while it was redundant (M8).
+void Validity::repeat_mark(uint32_t slot, RowMark mark, uint64_t row) {
+  if (has_mark(slot, mark, row)) record_change(get_mark_set(slot, mark), mark, {row, row + 1}, true);
 }
 
 void Validity::remove_unused_row_marks(RowRange range) {

@@ -133,6 +133,7 @@ class Validity {
   // since the last call.
   std::vector<uint8_t> take_changes(Checkpoint& checkpoint);
   const RowSet& get_logged_rows(uint32_t log_index, RowMark mark) const;
+  const RowSet& get_marked_rows(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows; }
   uint32_t find_slot(uint32_t log_index, RowMark mark) const;
   // Whether every row of `range` has the mark, as far as it can: only data blocks can be lost.
   bool is_fully_marked(uint32_t slot, RowMark mark, RowRange range) const;
@@ -170,9 +171,10 @@ class Validity {
   MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
-  // The mutex is held for these seven.
+  // The mutex is held for these eight.
   static void record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion);
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
+  void repeat_mark(uint32_t slot, RowMark mark, uint64_t row);
   void remove_unused_row_marks(RowRange range);
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);

@@ -180,6 +180,26 @@ TEST_F(SnapshotBuilderTest, OverflowKeepsIntactRowsIntactAndMakesNoOtherLossInta
   EXPECT_FALSE(restored_.is_codeword_intact(kLaterDiscardedRow));
 }
 
+TEST_F(SnapshotBuilderTest, OverflowOmitsTheMarksOfMediaErrorsOnlyWhileTheyAreRedundant) {
+  // Member 0 holds data in the first stripe of every twelve.
+  const uint64_t period = layout_.get_member_count() * layout_.strip_block_count;
+  for (uint64_t index = 0; index < 5000; ++index) {
+    validity_.add_mark(0, RowMark::kUnreadable, index * period);
+    validity_.set_codeword_intact(index * period, true);
+    validity_.add_mark(0, RowMark::kLost, index * period);
+  }
+  validity_.add_mark(0, RowMark::kRepairable, period);
+  validity_.take_changes(checkpoint_);
+  const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
+  validity_.remove_mark(0, RowMark::kUnreadable, 2 * period);
+  validity_.add_mark(0, RowMark::kRepairable, 3 * period);
+  validity_.set_codeword_intact(4 * period, false);
+  restore_log(log);
+  EXPECT_TRUE(restored_.has_omitted_marks());
+  EXPECT_EQ(list_marks(restored_, 0, RowMark::kRepairable), std::vector({period, 2 * period, 3 * period}));
+  EXPECT_EQ(list_marks(restored_, 0, RowMark::kLost), std::vector({4 * period}));
+}
+
 TEST_F(SnapshotBuilderTest, ChangesOfConsecutiveRowsAreMerged) {
   for (uint64_t row = 0; row < 10'000; ++row) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) validity_.add_mark(2, mark, row);
