@@ -6,7 +6,7 @@
 
 **Cause.** The merge waited only for reconnecting members. It read a row whose marks were outdated, found it undecodable, and replaced its entries by the lost entry.
 
-**Fix (K7).** It also waits while the row has marked blocks, which a window reads again meanwhile.
+**Fix (K7).** It also waits while the row has marked blocks, which a window reads again meanwhile. That wait had a deadline, which [a later fix](rebuilt-rows-stay-bad-without-their-checksums.md) removed.
 
 **Cost.** The merge pauses during that wait.
 

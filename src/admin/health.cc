@@ -176,6 +176,12 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
                                     "Find the cause, and wait. Until then, only parity verifies the affected blocks",
                                     "events"));
   }
+  if (status.checksums.is_merge_blocked) {
+    warnings.push_back(make_warning(
+        "CHECKSUMS_UNREADABLE", "a row of the checksum table is unreadable, so writes stop once its log is full",
+        "Bring back the absent or unreadable disks. If they cannot return, give up the checksums of that row",
+        "bad-block discard --accept-data-loss"));
+  }
   if (status.undestageable_bytes != 0) {
     warnings.push_back(make_warning(
         "WRITES_HELD",

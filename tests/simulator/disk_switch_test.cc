@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -193,40 +192,37 @@ TEST(DiskSwitchTest, CopyBecomesTheMemberUnderLoadBesideSlowMembers) {
   set.verify_set();
 }
 
-// journal/bugs/rebuilt-rows-stay-bad-without-their-checksums.md
 TEST(RebuildDuringMediaErrorsTest, BlocksReturnAlthoughTheChecksumTableWasUnreadable) {
-  expect_known_bug("bad blocks remain", [] {
-    ClusterOptions options = make_cluster_options(2, 1);
-    options.engine.spare_timeout = 200ms;
-    options.engine.checksum_cache_size = 0;
-    TestSet set(options);
-    VolumeModel& volume = set.create_full_volume();
-    // These writes make the merge pass the table, and move the other rows' entries out of the log.
-    const auto turn_over_log = [&] {
-      for (uint64_t index = 0; index < 1000; ++index) {
-        set.require_ok(set.write_blocks(volume, 0, 64));
-        set.run_for(10ms);
-      }
-    };
-    turn_over_log();
-    set.restart_controller();
-    set.remove_member(1);
-    const Superblock superblock = *read_superblock(set.get_disk(0));
-    const Layout& layout = superblock.layout;
-    const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
-    // The table without its log, and a few rows of the volume.
-    for (uint64_t row = 0; row < layout.get_row_count(); ++row) {
-      const std::optional<uint64_t> table_row = geometry.find_table_row(layout, row);
-      if (table_row ? *table_row < geometry.log_row_count : row / 4 != layout.get_row_count() / 8) continue;
-      for (const uint32_t member : {0, 2})
-        set.get_disk(member).add_read_fault(layout.get_row_offset(row) / kBlockSize, 1, {});
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.engine.spare_timeout = 200ms;
+  options.engine.checksum_cache_size = 0;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  // These writes make the merge pass the table, and move the other rows' entries out of the log.
+  const auto turn_over_log = [&] {
+    for (uint64_t index = 0; index < 1000; ++index) {
+      set.require_ok(set.write_blocks(volume, 0, 64));
+      set.run_for(10ms);
     }
-    set.replace_member(1);
-    turn_over_log();
-    for (const uint32_t member : {0, 2}) set.get_disk(member).clear_read_faults();
-    set.run_for(20s);
-    ASSERT_EQ(set.get_status().bad_block_count, 0) << "bad blocks remain: " << describe_status(set.get_status());
-  });
+  };
+  turn_over_log();
+  set.restart_controller();
+  set.remove_member(1);
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
+  // The table without its log, and a few rows of the volume.
+  for (uint64_t row = 0; row < layout.get_row_count(); ++row) {
+    const std::optional<uint64_t> table_row = geometry.find_table_row(layout, row);
+    if (table_row ? *table_row < geometry.log_row_count : row / 4 != layout.get_row_count() / 8) continue;
+    for (const uint32_t member : {0, 2})
+      set.get_disk(member).add_read_fault(layout.get_row_offset(row) / kBlockSize, 1, {});
+  }
+  set.replace_member(1);
+  turn_over_log();
+  for (const uint32_t member : {0, 2}) set.get_disk(member).clear_read_faults();
+  set.run_for(20s);
+  ASSERT_EQ(set.get_status().bad_block_count, 0) << describe_status(set.get_status());
 }
 
 class ReplacedDiskTest : public testing::Test {

@@ -416,7 +416,9 @@ TEST_P(DiscardedTableRowTest, LaterTermDistrustsNoMember) {
         .add_read_fault(region_block, block_count, {.is_cleared_by_write = GetParam() % 2 == 1});
   for (int count = 0; count < 2; ++count) {
     set.require_ok(set.call(set.get_controller().start_scrub(1)));
-    set.run_for(2s);
+    set.run_for(200ms);
+    discard_bad_blocks(set);
+    set.run_for(1800ms);
   }
   ASSERT_GT(count_events("checksums_lost"), 0);
   set.crash_controller();
@@ -466,6 +468,9 @@ class DistrustTest : public UnreadableTableTest {
     add_table_faults();
     for (const uint32_t member : {1, 2}) set.replace_member(member);
     set.wait_for_state(SetState::kHealthy);
+    discard_bad_blocks(set);
+    // The merge gives the discarded entries up.
+    set.run_for(1s);
     discard_bad_blocks(set);
     clear_read_faults();
   }

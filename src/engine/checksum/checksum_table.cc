@@ -176,9 +176,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
 void ChecksumTable::prefetch_region(uint64_t row) const {
   if (!exists()) return;
   const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, row);
-  const uint64_t region = table_row
-                              ? (*table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size()
-                              : row / region_span_;
+  const uint64_t region = table_row ? get_stored_region(*table_row) : row / region_span_;
   __builtin_prefetch(&get_shard(region), 1);
   __builtin_prefetch(&regions_[region].write_version);
   if (table_row) return;
@@ -289,12 +287,39 @@ std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(
     region.frozen_changes = std::make_unique<RegionChanges>(std::exchange(region.changes, {}));
     return std::nullopt;
   }
+  return list_locations(region_index, region.changes, max_count);
+}
+
+std::optional<std::vector<BlockLocation>> ChecksumTable::list_locations(uint64_t region, const RegionChanges& changes,
+                                                                        size_t max_count) const {
+  const std::optional<std::vector<uint32_t>> indexes = changes.list_indexes(max_count);
+  if (!indexes) return std::nullopt;
   std::vector<BlockLocation> locations;
-  for (const auto& [index, entry] : region.changes.get_entries())
-    locations.push_back({region_index * region_span_ + index / layout_.data_count, index % layout_.data_count});
-  // The order of a hash table differs between runs.
-  std::ranges::sort(locations, {}, [this](BlockLocation location) { return get_index(location); });
+  for (const uint32_t index : *indexes)
+    locations.push_back({region * region_span_ + index / layout_.data_count, index % layout_.data_count});
   return locations;
+}
+
+std::optional<std::vector<BlockLocation>> ChecksumTable::try_unfreeze_changes(uint64_t region_index, size_t max_count) {
+  Region& region = regions_[region_index];
+  std::optional<std::vector<BlockLocation>> locations = list_locations(region_index, *region.frozen_changes, max_count);
+  const std::lock_guard lock(get_shard(region_index).mutex);
+  if (locations) region.changes.add_older_changes(*std::exchange(region.frozen_changes, nullptr));
+  return locations;
+}
+
+BitMask ChecksumTable::get_frozen_positions(uint64_t row) const {
+  BitMask positions;
+  for (const uint32_t position : layout_.get_data_positions()) {
+    if (regions_[row / region_span_].frozen_changes->find_entry(get_index({row, position}))) positions.insert(position);
+  }
+  return positions;
+}
+
+Block ChecksumTable::copy_cached_block(uint64_t block_index) {
+  const std::lock_guard lock(get_shard(block_index / region_block_count_).mutex);
+  const CacheSlot* const slot = find_slot(block_index);
+  return slot != nullptr && slot->block_index == block_index ? Block::copy_from(slot->block.data()) : Block();
 }
 
 std::optional<uint32_t> ChecksumTable::find_unfrozen_entry(BlockLocation location) const {
@@ -397,13 +422,45 @@ void ChecksumTable::discard_table_row(uint64_t row) {
   if (table_row < geometry_.log_row_count) {
     set_log_write_version(table_row, std::nullopt);
   } else {
-    const uint64_t region = (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
-
+    const uint64_t region = get_stored_region(table_row);
     const std::lock_guard lock(get_shard(region).mutex);
     if (regions_[region].write_version == checksums.write_version)
       regions_[region].discarded_rows.push_back((table_row - geometry_.log_row_count) % geometry_.region_row_count);
   }
   ++discard_count_;
+}
+
+bool ChecksumTable::is_row_discarded(uint64_t row) const {
+  RowChecksums checksums;
+  find_write_version(geometry_.find_table_row(layout_, row).value(), checksums);
+  return checksums.check == RowCheck::kUnused;
+}
+
+bool ChecksumTable::has_discarded_rows(uint64_t region) const {
+  const std::lock_guard lock(get_shard(region).mutex);
+  return !regions_[region].discarded_rows.empty();
+}
+
+void ChecksumTable::request_recomputation(uint64_t row) {
+  const uint64_t region = get_stored_region(geometry_.find_table_row(layout_, row).value());
+  record_damage();
+  const std::lock_guard lock(get_shard(region).mutex);
+  if (!std::exchange(regions_[region].has_recomputation_request, true)) ++discard_count_;
+}
+
+bool ChecksumTable::take_recomputation_request(uint64_t region) {
+  const std::lock_guard lock(get_shard(region).mutex);
+  return std::exchange(regions_[region].has_recomputation_request, false);
+}
+
+void ChecksumTable::set_blocking_rows(std::vector<uint64_t> rows) {
+  const std::lock_guard lock(mutex_);
+  blocking_rows_ = std::move(rows);
+}
+
+std::vector<uint64_t> ChecksumTable::get_blocking_rows() const {
+  const std::lock_guard lock(mutex_);
+  return blocking_rows_;
 }
 
 }  // namespace ecvol

@@ -78,6 +78,11 @@ class ChecksumTable {
   std::optional<std::vector<BlockLocation>> list_or_freeze_changes(uint64_t region, size_t max_count,
                                                                    bool is_merge_required = false);
   std::optional<uint32_t> find_unfrozen_entry(BlockLocation location) const;
+  BitMask get_frozen_positions(uint64_t row) const;
+  // Cancels the merge and returns the locations of the frozen changes, if there are at most `max_count`.
+  std::optional<std::vector<BlockLocation>> try_unfreeze_changes(uint64_t region, size_t max_count);
+  // With all changes. Null if the block is not cached.
+  Block copy_cached_block(uint64_t block_index);
   // `blocks` are all those of the region, and are not shared.
   void apply_frozen_changes(uint64_t region, std::span<const Block> blocks) const;
   void finish_merge(uint64_t region, WriteVersion write_version);
@@ -99,6 +104,14 @@ class ChecksumTable {
   // Gives up a row of the table or the log that cannot be decoded, which makes it unused. The blocks of a region that
   // still have its write version stay in use, until the next merge has copied their entries.
   void discard_table_row(uint64_t row);
+  bool is_row_discarded(uint64_t row) const;
+  bool has_discarded_rows(uint64_t region) const;
+  // Starts a pass that replaces the region of an unreadable table row, if it can do so without giving up an entry.
+  void request_recomputation(uint64_t row);
+  bool take_recomputation_request(uint64_t region);
+  // The undecodable table rows without which the merge cannot free the log.
+  void set_blocking_rows(std::vector<uint64_t> rows);
+  std::vector<uint64_t> get_blocking_rows() const;
 
   // Rows that may have CRC entries. The range ends with the array.
   RowRange get_unconverted_rows() const {
@@ -120,6 +133,7 @@ class ChecksumTable {
   struct Region {
     WriteVersion write_version;
     bool is_write_version_loaded = false;
+    bool has_recomputation_request = false;
     std::vector<uint8_t> discarded_rows;  // Indexes in the current copy.
     // The log's entries as (index, entry), the newest first, until the region is first used. Appending costs the load a
     // tenth of an insertion. Only the region's loading thread uses them during the load, and without the lock.
@@ -148,6 +162,11 @@ class ChecksumTable {
   uint32_t get_index(BlockLocation location) const {
     return location.row % region_span_ * layout_.data_count + location.position;
   }
+  uint64_t get_stored_region(uint64_t table_row) const {
+    return (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
+  }
+  std::optional<std::vector<BlockLocation>> list_locations(uint64_t region, const RegionChanges& changes,
+                                                           size_t max_count) const;
   void load_record(const LogRecord& record, uint64_t region_index);
   static void insert_loaded_entries(Region& region);
   // Null without a cache. The shard's mutex is held for these three.
@@ -179,6 +198,7 @@ class ChecksumTable {
 
   mutable std::mutex mutex_;  // For what follows. The atomics are read without it.
   std::vector<std::optional<WriteVersion>> log_write_versions_;
+  std::vector<uint64_t> blocking_rows_;
   std::atomic<uint64_t> discard_count_ = 0;
   std::atomic<uint64_t> replaced_discard_count_ = 0;
   std::vector<RowRange> uncovered_ranges_;  // In ascending order, and within the next two.

@@ -14,6 +14,21 @@ std::optional<uint32_t> RegionChanges::find_entry(uint32_t index) const {
   return is_cleared(index) ? std::optional(0U) : std::nullopt;
 }
 
+std::optional<std::vector<uint32_t>> RegionChanges::list_indexes(size_t max_count) const {
+  if (entries_.size() > max_count) return std::nullopt;
+  std::vector<uint32_t> indexes;
+  for (const auto& [index, entry] : entries_) {
+    if (!is_cleared(index)) indexes.push_back(index);
+  }
+  for (const IndexRange& range : cleared_ranges_) {
+    if (indexes.size() + (range.end - range.begin) > max_count) return std::nullopt;
+    for (uint32_t index = range.begin; index < range.end; ++index) indexes.push_back(index);
+  }
+  // The order of a hash table differs between runs.
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
 void RegionChanges::apply_to(uint32_t first_index, std::span<const std::span<uint32_t>> parts) const {
   const auto part_size = static_cast<uint32_t>(parts.front().size());
   const auto entry_count = static_cast<uint32_t>(parts.size() * part_size);
@@ -55,6 +70,11 @@ void RegionChanges::add_older_cleared_range(uint32_t begin, uint32_t end) {
     end = std::max(end, std::prev(last)->end);
   }
   cleared_ranges_.insert(cleared_ranges_.erase(first, last), {begin, end});
+}
+
+void RegionChanges::add_older_changes(const RegionChanges& older) {
+  for (const auto& [index, entry] : older.entries_) add_older_entry(index, entry);
+  for (const IndexRange& range : older.cleared_ranges_) add_older_cleared_range(range.begin, range.end);
 }
 
 }  // namespace ecvol

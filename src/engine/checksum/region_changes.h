@@ -15,14 +15,17 @@ class RegionChanges {
   bool has_cleared_ranges() const { return !cleared_ranges_.empty(); }
   const absl::flat_hash_map<uint32_t, uint32_t>& get_entries() const { return entries_; }
   std::optional<uint32_t> find_entry(uint32_t index) const;
+  // The changed indexes in ascending order, including the cleared ones, if there are at most `max_count`.
+  std::optional<std::vector<uint32_t>> list_indexes(size_t max_count) const;
   // Applies the changes to the entries from `first_index` on, which are divided into `parts` of equal size.
   void apply_to(uint32_t first_index, std::span<const std::span<uint32_t>> parts) const;
 
   void set_entry(uint32_t index, uint32_t entry) { entries_[index] = entry; }
   void clear_range(uint32_t begin, uint32_t end);
-  // These two add a change that is older than all others.
+  // These three add changes that are older than all others.
   void add_older_entry(uint32_t index, uint32_t entry);
   void add_older_cleared_range(uint32_t begin, uint32_t end);
+  void add_older_changes(const RegionChanges& older);
   // For a region whose stored entries are all zero.
   void forget_cleared_ranges() { cleared_ranges_ = {}; }
 

@@ -66,7 +66,7 @@ std::vector<LogRecord> ChecksumLog::list_step_records(const MergeStep& step) con
   std::vector<LogRecord> records = step.region_write_versions;
   for (const BlockLocation location : step.locations)
     records.push_back(LogRecord::make_entry(location, array_.checksums.find_unfrozen_entry(location).value()));
-  ECVOL_CHECK(records.size() <= geometry_.get_step_log_row_count(layout_) * row_record_count_);
+  ECVOL_CHECK(records.size() <= get_step_record_count());
   return records;
 }
 

@@ -26,6 +26,8 @@ class ChecksumLog {
   const ChecksumRecord& get_record() const { return record_; }
   // The rows that a controller that crashed may have left half written.
   std::vector<uint64_t> list_window_rows() const;
+  // The most records that one step may append.
+  uint64_t get_step_record_count() const { return geometry_.get_step_log_row_count(layout_) * row_record_count_; }
   // Precedes a step's first access to its regions. Steps are committed in the order in which they begin.
   void begin_step() { step_start_sequences_.push_back(next_record_.log_head); }
   // Returns false if the scope stops.

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "engine/array/row_reader.h"
-#include "engine/checksum_store/session_ids.h"
 
 namespace ecvol {
 namespace {
@@ -21,6 +20,14 @@ constexpr uint64_t kWriteVersionSearchRegionCount = 256;
 
 // Some consecutive rows' records, the newest first, by the thread that applies them.
 using Chunk = std::vector<std::vector<LogRecord>>;
+
+// Tells whether a member has connected or disconnected during a read.
+std::vector<SessionId> list_session_ids(const Array& array) {
+  std::vector<SessionId> ids;
+  for (const uint32_t member : array.context.layout.get_all_members())
+    ids.push_back(array.sessions.get_session_id(member));
+  return ids;
+}
 
 class LogLoader {
  public:

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "engine/array/row_reader.h"
-#include "engine/checksum_store/session_ids.h"
+#include "engine/checksum_store/block_recomputation.h"
 
 namespace ecvol {
 namespace {
@@ -15,6 +15,11 @@ constexpr uint64_t kMaxConcurrentMergeCount = 16;
 
 uint32_t get_next_copy(WriteVersion write_version) {
   return write_version.is_empty() ? 0 : 1 - write_version.get_copy();
+}
+
+void add_write_version(MergeStep& step, uint64_t region, WriteVersion write_version) {
+  if (!write_version.is_empty())
+    step.region_write_versions.push_back(LogRecord::make_region_write_version(region, write_version));
 }
 }  // namespace
 
@@ -84,7 +89,7 @@ void TableMerger::close() {
 Task<> TableMerger::run() {
   Scope& scope = array_.context.scope;
   const auto has_work = [&] {
-    // The pass for the headers waits for every member, because a merge gives up the blocks that it cannot decode.
+    // The pass for the headers waits for every member, so that it does not compete with a rebuild.
     return is_closed_ || log_.count_due_steps() != 0 || (table_.has_pending_discards() && log_.is_damage_committed()) ||
            (log_.has_earlier_headers() && array_.sessions.get_lost_members().is_empty());
   };
@@ -107,37 +112,82 @@ Task<> TableMerger::run() {
     TaskGroup visitors;
     for (uint64_t index = 0; index < visitor_count; ++index) visitors.spawn(visit_regions(*step));
     co_await visitors.join();
+    co_await resolve_blocked_merges(*step);
     co_await commit.join();
     if (scope.is_stopped()) break;
+    const bool needs_further_pass = step->needs_further_pass && remaining_step_count != 0;
+    if (needs_further_pass) remaining_step_count = pass_step_count + 1;
     const bool ends_discards = remaining_step_count == 1;
     if (remaining_step_count != 0) --remaining_step_count;
     commit.spawn(commit_step(std::move(step), ends_discards ? std::optional(discard_count) : std::nullopt));
     if (ends_discards || geometry_.get_concurrent_step_count(layout_) == 1) co_await commit.join();
+    if (!needs_further_pass) continue;
+    co_await scope.wait_until(
+        array_.checksum_queue.changed, [&] { return is_closed_ || log_.count_due_steps() != 0; },
+        get_time() + array_.context.options.absence_timeout);
   }
   co_await commit.join();
 }
 
+bool TableMerger::has_earlier_headers(uint64_t region) const {
+  const WriteVersion write_version = table_.get_region_write_version(region);
+  return log_.has_earlier_headers() && !write_version.is_empty() &&
+         write_version.term < table_.get_header_masks().back().first_term;
+}
+
 Task<> TableMerger::visit_regions(Step& step) {
-  const uint64_t step_record_count =
-      geometry_.get_step_log_row_count(layout_) * layout_.data_count * kLogBlockRecordCount;
-  const size_t max_relogged_count = std::min(step_record_count / geometry_.step_region_count - 1,
+  const size_t max_relogged_count = std::min(log_.get_step_record_count() / geometry_.step_region_count - 1,
                                              kMergedChangesPerBlock * geometry_.get_region_block_count(layout_));
   while (step.next_region < step.end_region && !array_.context.scope.is_stopped()) {
     const uint64_t region = step.next_region++;
-    WriteVersion write_version = table_.get_region_write_version(region);
-    const bool has_earlier_headers = log_.has_earlier_headers() && !write_version.is_empty() &&
-                                     write_version.term < table_.get_header_masks().back().first_term;
-    if (const auto locations = table_.list_or_freeze_changes(region, max_relogged_count, has_earlier_headers)) {
+    const bool is_requested = table_.take_recomputation_request(region);
+    if (const auto locations =
+            table_.list_or_freeze_changes(region, max_relogged_count, is_requested || has_earlier_headers(region))) {
       std::ranges::copy(*locations, std::back_inserter(step.records.locations));
-    } else {
-      RegionMerge& merge = step.merges.emplace_back(array_, region);
-      merge.write_version = write_version = {static_cast<uint32_t>(array_.context.term),
-                                             2 * ++merge_count_ + get_next_copy(write_version)};
-      Channels& channels = *channels_[merge_count_ % channels_.size()];
-      co_await run_on(channels.get_executor(), merge_region(channels, merge));
+      add_write_version(step.records, region, table_.get_region_write_version(region));
+      continue;
     }
-    if (!write_version.is_empty())
-      step.records.region_write_versions.push_back(LogRecord::make_region_write_version(region, write_version));
+    RegionMerge& merge = step.merges.emplace_back(array_, region);
+    merge.may_read_rows = is_requested;
+    co_await try_merge_region(step, merge);
+  }
+}
+
+Task<> TableMerger::try_merge_region(Step& step, RegionMerge& merge) {
+  merge.write_version = {static_cast<uint32_t>(array_.context.term),
+                         2 * ++merge_count_ + get_next_copy(table_.get_region_write_version(merge.region))};
+  Channels& channels = *channels_[merge_count_ % channels_.size()];
+  co_await run_on(channels.get_executor(), merge_region(channels, merge));
+  if (merge.blocking_rows.empty()) add_write_version(step.records, merge.region, merge.write_version);
+}
+
+bool TableMerger::try_relog_changes(Step& step, uint64_t region) {
+  const auto locations = table_.try_unfreeze_changes(
+      region, log_.get_step_record_count() - geometry_.step_region_count - step.records.locations.size());
+  if (!locations) return false;
+  step.records.locations.insert(step.records.locations.end(), locations->begin(), locations->end());
+  add_write_version(step.records, region, table_.get_region_write_version(region));
+  step.needs_further_pass |= has_earlier_headers(region) || table_.has_discarded_rows(region);
+  return true;
+}
+
+// There is no deadline, because the entries may be all that can confirm their blocks (K7).
+Task<> TableMerger::resolve_blocked_merges(Step& step) {
+  Context& context = array_.context;
+  step.merges.remove_if(
+      [&](const RegionMerge& merge) { return !merge.blocking_rows.empty() && try_relog_changes(step, merge.region); });
+  for (Duration delay = context.options.reconnect_grace; !context.scope.is_stopped();
+       delay = std::min(2 * delay + 1ms, context.options.absence_timeout)) {
+    std::vector<uint64_t> blocking_rows;
+    for (RegionMerge& merge : step.merges) {
+      if (merge.blocking_rows.empty()) continue;
+      merge.may_read_rows = true;
+      co_await try_merge_region(step, merge);
+      std::ranges::copy(merge.blocking_rows, std::back_inserter(blocking_rows));
+    }
+    table_.set_blocking_rows(blocking_rows);
+    if (blocking_rows.empty()) break;
+    co_await context.scope.sleep_for(delay);
   }
 }
 
@@ -156,54 +206,48 @@ Task<> TableMerger::commit_step(std::unique_ptr<Step> step, std::optional<uint64
   log_.record_rewritten_headers();
 }
 
-Task<bool> TableMerger::read_old_blocks(Channels& channels, std::vector<TableBlockId> ids, TableBlocks& blocks) {
+Task<std::vector<Block>> TableMerger::read_old_blocks(Channels& channels, RegionMerge& merge) {
   Context& context = array_.context;
-  const Sessions& sessions = array_.sessions;
-  // The merge gives a block's entries up, so reconnecting members and marked blocks get `absence_timeout` to return.
-  const auto has_marked_block = [&](const TableBlockId& id) {
-    return !array_.get_marked_positions(id.location.row, layout_.get_all_members(), RowMark::kRepairable).is_empty();
-  };
-  TimePoint damage_deadline = kNoDeadline;
-  do {
-    const std::vector<SessionId> session_ids = list_session_ids(array_);
-    // The read queues a damaged row for a window, which may remove its marks before the read returns (A10).
-    const bool had_marked_block = std::ranges::any_of(ids, has_marked_block);
-    const RowReadOptions options{.deadline = context.get_io_deadline(), .waits_for_members = true};
-    if (!co_await read_table_blocks(array_, channels, ids, options, blocks)) continue;
-    std::erase_if(ids, [&](const TableBlockId& id) { return static_cast<bool>(blocks.at(id.index).block); });
-    const bool has_reconnecting_member = list_session_ids(array_) != session_ids ||
-                                         !sessions.out_of_sync_members.load().contains_all(sessions.get_lost_members());
-    damage_deadline = std::min(damage_deadline, get_time() + context.options.absence_timeout);
-    const bool may_return = has_reconnecting_member || had_marked_block || std::ranges::any_of(ids, has_marked_block);
-    if (ids.empty() || !may_return || get_time() >= damage_deadline) co_return true;
-  } while (co_await context.scope.sleep_for(context.options.reconnect_grace));
-  co_return false;
+  const WriteVersion write_version = table_.get_region_write_version(merge.region);
+  std::vector<Block> blocks(geometry_.get_region_block_count(layout_));
+  if (write_version.is_empty()) {
+    for (Block& block : blocks) block = Block::copy_from(Block::get_zero_block().data());
+    co_return blocks;
+  }
+  std::vector<TableBlockId> ids;
+  while (ids.size() < blocks.size())
+    ids.push_back(table_.get_block_id(merge.region * blocks.size() + ids.size(), write_version));
+  TableBlocks stored;
+  while (!co_await read_table_blocks(array_, channels, ids,
+                                     {.deadline = context.get_io_deadline(), .waits_for_members = true}, stored)) {
+    if (!co_await context.scope.sleep_for(context.options.reconnect_grace)) co_return {};
+  }
+  merge.blocking_rows.clear();
+  for (const TableBlockId& id : ids) {
+    Block& block = blocks[id.index % blocks.size()] = std::move(stored.at(id.index).block);
+    if (block && !block.is_unique()) block = Block::copy_from(block.data());
+    // Only a window or the operator discards a row. The read has queued this one for a window.
+    if (block || table_.is_row_discarded(id.location.row)) continue;
+    const bool may_read_rows = merge.may_read_rows && merge.blocking_rows.empty();
+    block = co_await recompute_table_block(array_, channels, id.index, may_read_rows);
+    if (!block) merge.blocking_rows.push_back(id.location.row);
+  }
+  if (!merge.blocking_rows.empty()) blocks.clear();
+  co_return blocks;
 }
 
 Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
   const uint64_t region = merge.region;
   const Context& context = array_.context;
-  const uint64_t block_count = geometry_.get_region_block_count(layout_);
-  const size_t block_entry_count = geometry_.block_row_count * layout_.data_count;
-  const WriteVersion old_write_version = table_.get_region_write_version(region);
-  std::vector<TableBlockId> ids;
-  while (!old_write_version.is_empty() && ids.size() < block_count)
-    ids.push_back(table_.get_block_id(region * block_count + ids.size(), old_write_version));
-  TableBlocks blocks;
-  if (!co_await read_old_blocks(channels, ids, blocks)) co_return;
-
-  std::vector<Block> new_blocks(block_count);
-  for (size_t index = 0; index < block_count; ++index) {
+  std::vector<Block> new_blocks = co_await read_old_blocks(channels, merge);
+  if (new_blocks.empty()) co_return;
+  for (size_t index = 0; index < new_blocks.size(); ++index) {
     Block& block = new_blocks[index];
-    if (!ids.empty()) block = std::move(blocks.at(ids[index].index).block);
-    if (block) {
-      if (!block.is_unique()) block = Block::copy_from(block.data());
-      continue;
-    }
+    if (block) continue;
     block = Block::copy_from(Block::get_zero_block().data());
-    if (ids.empty()) continue;
-    std::ranges::fill(get_table_entries(block).first(block_entry_count), kLostEntry);
-    const uint64_t first_row = ids[index].index * geometry_.block_row_count;
+    std::ranges::fill(get_table_entries(block).first(size_t{geometry_.block_row_count} * layout_.data_count),
+                      kLostEntry);
+    const uint64_t first_row = (region * new_blocks.size() + index) * geometry_.block_row_count;
     table_.uncover_rows({first_row, first_row + geometry_.block_row_count});
   }
   table_.apply_frozen_changes(region, new_blocks);

@@ -1,6 +1,8 @@
 // Frees the checksum log by visiting the table's regions in a cycle, at the pace at which the log grows.
 #pragma once
 
+#include <list>
+
 #include "engine/checksum_store/checksum_log.h"
 #include "engine/checksum_store/table_writes.h"
 
@@ -27,12 +29,15 @@ class TableMerger {
     const uint64_t region;
     WriteVersion write_version;  // Of the new copy.
     TableWrites writes;
+    bool may_read_rows = false;           // To recompute the entries of an unreadable block.
+    std::vector<uint64_t> blocking_rows;  // Of the old copy. If there are any, nothing is written.
   };
   struct Step {
     uint64_t next_region = 0;
     uint64_t end_region = 0;
     MergeStep records;
-    std::deque<RegionMerge> merges;
+    std::list<RegionMerge> merges;
+    bool needs_further_pass = false;  // A region that must be rewritten has kept its copy.
   };
 
   uint64_t get_step_end(uint64_t first_region) const;
@@ -40,8 +45,14 @@ class TableMerger {
   void mark_region_allocated(uint64_t region);
   // Takes the step's regions one by one. Several of these run together while the merge is behind.
   Task<> visit_regions(Step& step);
-  // Returns false if the scope stops. A block that is lost for good is empty in `blocks`.
-  Task<bool> read_old_blocks(Channels& channels, std::vector<TableBlockId> ids, TableBlocks& blocks);
+  bool has_earlier_headers(uint64_t region) const;
+  // Logs the changes of the regions with blocking rows again, or repeats their merges until none is left.
+  Task<> resolve_blocked_merges(Step& step);
+  bool try_relog_changes(Step& step, uint64_t region);
+  // Returns the blocks of the current copy, unshared. One of a discarded row may be null. Returns none if the scope
+  // stops or `merge` has blocking rows.
+  Task<std::vector<Block>> read_old_blocks(Channels& channels, RegionMerge& merge);
+  Task<> try_merge_region(Step& step, RegionMerge& merge);
   Task<> merge_region(Channels& channels, RegionMerge& merge);
   // `discard_count` is set if the step replaces the last of that many discarded rows.
   Task<> commit_step(std::unique_ptr<Step> step, std::optional<uint64_t> discard_count);

@@ -115,6 +115,7 @@ SetStatus ActiveSet::get_status() const {
   status.destage_backlog_bytes = budget_.dirty_bytes + status.undestageable_bytes + budget_.unsettled_bytes;
   status.checksums.missing_bytes = missing_table_bytes_;
   if (array_.checksums.exists()) status.checksums.cached_bytes = array_.checksums.get_cached_bytes();
+  status.checksums.is_merge_blocked = !array_.checksums.get_blocking_rows().empty();
   if (array_.checksums.has_pending_discards()) status.checksums.state = ChecksumState::kRecomputing;
   if (array_.checksums.exists() && array_.checksums.is_loading()) status.checksums.state = ChecksumState::kLoading;
   status.bad_block_count = validity_.count_bad_blocks();

@@ -121,6 +121,8 @@ struct ChecksumStatus {
   uint64_t unconverted_bytes = 0;  // Of one member's stripe area, which may have CRCs of format version 2.
   // Rows have lost their entries while p members are lost, so their reads fail.
   bool has_unverifiable_rows = false;
+  // The merge waits for an undecodable row of the table, so writes stop when the log and the journal are full.
+  bool is_merge_blocked = false;
 };
 
 struct SetStatus {

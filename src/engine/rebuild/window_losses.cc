@@ -71,8 +71,12 @@ void Window::handle_table_row(Row& row) {
   const bool is_log_row = geometry.find_table_row(layout_, row.row).value() < geometry.log_row_count;
   const bool may_return = !row.unreadable.is_empty() && !job_.is_discard;
   if (row.checksums.value().check == RowCheck::kWriteVersion) {
-    // A region may hold the entries that bad blocks need for their return. Those of the log are in memory.
-    if (may_return && !is_log_row && array_.validity.count_bad_blocks() != 0) return;
+    // A region's entries may be all that can confirm their blocks (K7). Those of the log are in memory.
+    if (may_return && !is_log_row) {
+      if (delay_step(row, LossStep::kTableDiscard)) return;
+      table.request_recomputation(row.row);
+      return publish_loss_change(row);
+    }
     row.stays_dirty = delay_step(row, LossStep::kTableDiscard);
     if (row.stays_dirty) return;
     (is_undecodable ? array_.context.counters.undecodable_rows : array_.context.counters.corrupt_rows).add();

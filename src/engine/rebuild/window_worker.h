@@ -22,7 +22,7 @@ struct WindowTarget {
 enum class LossStep : uint8_t {
   kNone,
   kLostMarks,     // A row without keyed entries gets lost marks, so its reads no longer wait.
-  kTableDiscard,  // A row of the checksum table is left to the merge.
+  kTableDiscard,  // A row of the checksum log is discarded, and one of the table recomputed (K7).
 };
 
 // Reads `rows` from the alternate disk of `member`, on any executor. A block that could not be read is null.

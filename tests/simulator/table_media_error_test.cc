@@ -1,0 +1,170 @@
+// An unreadable block of the checksum table keeps its entries until it returns or the operator gives it up (K7).
+#include <gtest/gtest.h>
+
+#include "simulator/discard_bad_blocks.h"
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+ClusterOptions make_uncached_options() {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.engine.spare_timeout = 200ms;
+  options.engine.checksum_cache_size = 0;
+  return options;
+}
+
+// The log of the 2+1 set holds only the entries of the volume's first blocks.
+class TableMediaErrorTest : public testing::Test {
+ protected:
+  explicit TableMediaErrorTest(const ClusterOptions& options = make_uncached_options()) : set(options) {
+    turn_over_log();
+    set.restart_controller();
+  }
+  ChecksumRecord read_record() { return read_superblock(set.get_disk(0))->checkpoint.checksums; }
+  void turn_over_log() {
+    for (const uint64_t head = read_record().log_head; read_record().log_tail < head + geometry.log_row_count;) {
+      set.require_ok(set.write_blocks(volume, 0, 64));
+      set.run_for(10ms);
+    }
+  }
+  void add_read_faults(uint64_t row) {
+    for (const uint32_t member : {0, 2})
+      set.get_disk(member).add_read_fault(layout.get_row_offset(row) / kBlockSize, 1, {});
+  }
+  void make_regions_unreadable() {
+    for (uint64_t row = geometry.log_row_count; row < geometry.get_copy_table_row(layout, 0, 2); ++row)
+      add_read_faults(geometry.get_array_row(layout, row));
+  }
+  void clear_read_faults() {
+    for (const uint32_t member : {0, 2}) set.get_disk(member).clear_read_faults();
+  }
+  void expect_no_loss() {
+    set.run_for(5s);
+    EXPECT_FALSE(set.get_status().checksums.is_merge_blocked);
+    ASSERT_EQ(set.get_status().bad_block_count, 0) << describe_status(set.get_status());
+    set.restart_controller();
+    set.verify_set();
+  }
+
+  TestSet set;
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const ChecksumGeometry geometry = read_record().geometry;
+};
+
+// The set has no bad block while the repair of the table rows waits.
+TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfADegradedSet) {
+  set.remove_member(1);
+  make_regions_unreadable();
+  EXPECT_FALSE(set.read_blocks(volume, 128).ok());
+  set.run_for(10s);
+  clear_read_faults();
+  set.run_for(3s);
+  EXPECT_EQ(set.read_blocks(volume, 128), Status());
+  set.replace_member(1);
+  expect_no_loss();
+}
+
+TEST_F(TableMediaErrorTest, ClearedEntriesSurviveTheirLogRow) {
+  set.remove_member(1);
+  make_regions_unreadable();
+  const auto trim = set.start_request(volume, {RequestType::kWriteZeroes, 128 * kBlockSize, 64 * kBlockSize});
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return trim->has_value(); }, 10s));
+  turn_over_log();
+  set.crash_controller();
+  clear_read_faults();
+  set.restart_controller();
+  set.replace_member(1);
+  set.wait_for_state(SetState::kHealthy);
+  set.complete_scrub();
+  expect_no_loss();
+}
+
+TEST_F(TableMediaErrorTest, EntriesOfRowsWithASpareBlockAreRecomputed) {
+  make_regions_unreadable();
+  EXPECT_EQ(set.read_blocks(volume, 128), Status());
+  const uint64_t merged_count = set.get_status().counters.at("merged_regions");
+  set.wait_until([&](const SetStatus& status) { return status.counters.at("merged_regions") > merged_count; });
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+// One step can log fewer changes again than the volume has blocks.
+class BlockedMergeTest : public TableMediaErrorTest {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_uncached_options();
+    options.stripe_area_size = 16 * kMiB;
+    options.format.checksum_table = {.block_row_count = 128, .region_row_count = 16, .step_region_count = 1};
+    return options;
+  }
+  explicit BlockedMergeTest(const ClusterOptions& options = make_options()) : TableMediaErrorTest(options) {}
+  // Leaves unchanged entries in every table block. Returns false as soon as the merge is blocked.
+  bool try_turn_over_log_with_many_changes() {
+    const uint64_t head = read_record().log_head;
+    for (uint64_t block = 0; read_record().log_tail < head + 2 * uint64_t{geometry.log_row_count}; block += 64) {
+      if (set.get_status().checksums.is_merge_blocked) return false;
+      set.require_ok(set.write_blocks(volume, block % (volume.size / kBlockSize / 64 * 64), 60));
+      set.run_for(1ms);
+    }
+    return true;
+  }
+  void block_merge() {
+    set.remove_member(1);
+    make_regions_unreadable();
+    ASSERT_FALSE(try_turn_over_log_with_many_changes());
+    set.run_for(5s);
+    ASSERT_TRUE(set.get_status().checksums.is_merge_blocked);
+  }
+};
+
+TEST_F(BlockedMergeTest, ContinuesWhenTheBlocksReturnAfterARestart) {
+  block_merge();
+  set.restart_controller();
+  set.run_for(1s);
+  clear_read_faults();
+  set.wait_until([](const SetStatus& status) { return !status.checksums.is_merge_blocked; });
+  EXPECT_TRUE(try_turn_over_log_with_many_changes());
+  set.replace_member(1);
+  expect_no_loss();
+}
+
+TEST_F(BlockedMergeTest, ContinuesAfterTheOperatorsDiscard) {
+  block_merge();
+  discard_bad_blocks(set);
+  set.wait_until([](const SetStatus& status) { return !status.checksums.is_merge_blocked; });
+  clear_read_faults();
+  EXPECT_TRUE(try_turn_over_log_with_many_changes());
+}
+
+class CachedBlockedMergeTest : public BlockedMergeTest {
+ protected:
+  static ClusterOptions make_cached_options() {
+    ClusterOptions options = make_options();
+    options.engine.checksum_cache_size = 16 * kMiB;
+    return options;
+  }
+  CachedBlockedMergeTest() : BlockedMergeTest(make_cached_options()) {}
+};
+
+TEST_F(CachedBlockedMergeTest, CachedBlocksDoNotBlockIt) {
+  set.verify_volumes();
+  set.remove_member(1);
+  make_regions_unreadable();
+  EXPECT_TRUE(try_turn_over_log_with_many_changes());
+  clear_read_faults();
+  set.replace_member(1);
+  expect_no_loss();
+}
+
+TEST_F(BlockedMergeTest, RowsWithASpareBlockDoNotBlockIt) {
+  make_regions_unreadable();
+  EXPECT_TRUE(try_turn_over_log_with_many_changes());
+  clear_read_faults();
+  expect_no_loss();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
