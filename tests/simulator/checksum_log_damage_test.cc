@@ -112,6 +112,29 @@ TEST(LogDamageTest, DistrustMakesNoLossFinal) {
   set.verify_set();
 }
 
+TEST(LogDamageTest, DistrustOutlastsTheRecomputationAndARestart) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  set.crash_controller();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  for (uint64_t row = layout.get_first_volume_extent() * layout.get_extent_row_count(); row < layout.get_row_count();
+       ++row) {
+    flip_bit(set, layout, 0, row);
+  }
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
+  set.restart_and_accept_checksum_loss();
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_until([](const SetStatus& status) {
+    return status.state == SetState::kHealthy && status.checksums.state == ChecksumState::kComplete;
+  });
+  set.run_for(100ms);
+  set.restart_controller();
+  EXPECT_TRUE(read_superblock(set.get_disk(0))->checkpoint.checksums.distrusted_members.contains(0));
+  discard_bad_blocks(set);
+  // The tenant fails the run at a wrong answer.
+  for (uint64_t block = 0; block < volume.size / kBlockSize; ++block) set.read_blocks(volume, block).IgnoreError();
+}
+
 // The window first counts the second dead disk as unreachable, and then finds that its replacement lacks the row.
 TEST(LogDamageTest, ShortMediaErrorsDuringATakeoverLoseNoChecksums) {
   TestSet set(4, 2);

@@ -467,10 +467,9 @@ class DistrustTest : public UnreadableTableTest {
     for (const uint32_t member : {1, 2}) set.remove_member(member);
     add_table_faults();
     for (const uint32_t member : {1, 2}) set.replace_member(member);
-    set.wait_for_state(SetState::kHealthy);
+    set.run_for(500ms);
     discard_bad_blocks(set);
-    // The merge gives the discarded entries up.
-    set.run_for(1s);
+    set.wait_for_state(SetState::kHealthy);
     discard_bad_blocks(set);
     clear_read_faults();
   }

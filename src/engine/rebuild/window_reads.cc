@@ -147,7 +147,7 @@ RowVerdict Window::compute_verdict(const Row& row, const RowChecksums& checksums
       count_confirming_blocks(layout_, evidence, evidence.available - verdict.differing) > layout_.data_count) {
     return verdict;
   }
-  // Nothing checks these blocks (K10). The operator's consent covers all that do not rest on a distrusted member.
+  // Nothing checks these blocks (K11). The operator's consent covers all that do not rest on a distrusted member.
   BitMask unconfirmed = layout_.get_data_positions();
   if (has_consent(row)) {
     verdict = verify_row(layout_, array_.context.code, {.check = RowCheck::kNone}, evidence);
