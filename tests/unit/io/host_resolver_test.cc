@@ -38,5 +38,28 @@ TEST_F(HostResolverTest, OldResultIsNotUsedAfterTheHostHasMoved) {
   EXPECT_EQ(resolve_host(kTestTimeout), "127.0.0.3:1");
 }
 
+TEST(HungLookupTest, EachCallEndsAtItsDeadlineAndStartsNoFurtherLookup) {
+  std::promise<void> release;
+  const auto lookup_count = std::make_shared<std::atomic<size_t>>(0);
+  HostResolver resolver([lookup_count, released = release.get_future().share(),
+                         result = resolve_address({"127.0.0.2", 1})](const HostPort&) {
+    ++*lookup_count;
+    released.wait();
+    return result;
+  });
+  TestLoop loop;
+  const auto resolve_host = [&](Duration timeout) {
+    return loop.run_task(resolver.resolve_host({"disk.test", 1}, std::chrono::steady_clock::now() + timeout)).status();
+  };
+  for (int index = 0; index < 3; ++index) {
+    const Status status = resolve_host(20ms);
+    EXPECT_EQ(status.code(), ErrorCode::kUnavailable);
+    EXPECT_EQ(get_message(status), "cannot resolve host 'disk.test': timeout");
+  }
+  EXPECT_TRUE(wait_until([&] { return *lookup_count == 1; }));
+  release.set_value();
+  EXPECT_TRUE(resolve_host(kTestTimeout).ok());
+}
+
 }  // namespace
 }  // namespace ecvol
