@@ -55,7 +55,7 @@ OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTr
 
 OrderedConnection::~OrderedConnection() {
   end_retry();
-  if (--order_->connection_count_ == 0) order_->write_history_ = {};
+  if (--order_->connection_count_ == 0) order_->write_history_.clear_writes();
   std::erase(order_->single_connections_, this);
   if (--client_state_.connection_count == 0) order_->clients_.erase(client_.name);
 }
@@ -168,7 +168,7 @@ bool OrderedConnection::needs_new_connection(RequestRange range) const {
   const bool is_single_writer = order_->is_single_writer_;
   if (!is_single_writer && !client_.is_proxied) return false;
   return order_->write_history_.has_write(range.begin, range.end, [&](const WriteHistory::Origin& origin) {
-    return origin.connection_id != id_ && origin.serial > handshake_serial_ &&
+    return origin.connection_id != id_ && origin.epoch >= id_ &&
            !(is_single_writer && label_hash_ != 0 && origin.label_hash == label_hash_);
   });
 }
@@ -322,7 +322,7 @@ void OrderedConnection::start_request(OrderedRequest& request, RequestRange rang
   order.foreign_requests_.add_entry(id_, sequence);
   if (range.is_write) {
     order.foreign_writes_.add_entry(id_, sequence);
-    order.write_history_.record_write(range.begin, range.end, {id_, label_hash_, request.serial_});
+    order.write_history_.record_write(range.begin, range.end, {id_, label_hash_, order.last_connection_id_});
   } else {
     mark_suspect_connections();
   }

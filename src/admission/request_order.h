@@ -228,7 +228,6 @@ class OrderedConnection {
   RequestOrder::ClientState& client_state_;
   const uint64_t id_;
   const uint64_t label_hash_ = client_.label.empty() ? 0 : std::hash<std::string>()(client_.label);
-  const uint64_t handshake_serial_ = order_->last_serial_;
   // The connection was open after the requests up to this one started.
   uint64_t confirmed_sequence_;
   // The same for the client's end of a connection through a proxy. Without a declared one, it is only established for

@@ -1,10 +1,68 @@
 #include "admission/write_history.h"
 
 #include <algorithm>
+#include <atomic>
+
+#include "base/buffer.h"
 
 namespace ecvol {
+namespace {
+
+// Only trims are longer, and a range holds them in less memory.
+constexpr uint64_t kMaxBitmapRangeLength = 32 * kMiB;
+
+std::atomic<size_t> total_bitmap_count = 0;
+
+}  // namespace
+
+void WriteHistory::clear_writes() {
+  entries_.clear();
+  for (const auto& [region_index, bitmaps] : regions_) total_bitmap_count -= bitmaps.size();
+  regions_.clear();
+}
+
+WriteHistory::BlockMask WriteHistory::make_mask(uint64_t region_index, uint64_t begin_block, uint64_t end_block) {
+  const uint64_t base = region_index * kRegionBlockCount;
+  const uint64_t begin = std::clamp(begin_block, base, base + kRegionBlockCount) - base;
+  const uint64_t end = std::clamp(end_block, base + begin, base + kRegionBlockCount) - base;
+  return ~BlockMask() >> (kRegionBlockCount - (end - begin)) << begin;
+}
+
+// A block that is overwritten only in part stays.
+void WriteHistory::erase_from_bitmaps(uint64_t begin, uint64_t end) {
+  const uint64_t begin_block = (begin + kBlockSize - 1) / kBlockSize;
+  const uint64_t end_block = end / kBlockSize;
+  for (auto region = regions_.lower_bound(begin_block / kRegionBlockCount);
+       region != regions_.end() && region->first * kRegionBlockCount < end_block;) {
+    const BlockMask kept_blocks = ~make_mask(region->first, begin_block, end_block);
+    for (Bitmap& bitmap : region->second) bitmap.blocks &= kept_blocks;
+    const size_t count = std::erase_if(region->second, [](const Bitmap& bitmap) { return bitmap.blocks.none(); });
+    if (count != 0) total_bitmap_count -= count;
+    region = region->second.empty() ? regions_.erase(region) : std::next(region);
+  }
+}
+
+bool WriteHistory::try_add_to_bitmaps(uint64_t end, const Entry& entry) {
+  if (entry.origin.label_hash != 0 || entry.origin.connection_id == 0 || (entry.begin | end) % kBlockSize != 0 ||
+      end - entry.begin > kMaxBitmapRangeLength || total_bitmap_count >= kMaxBitmapCount) {
+    return false;
+  }
+  const uint64_t begin_block = entry.begin / kBlockSize;
+  const uint64_t end_block = end / kBlockSize;
+  for (uint64_t index = begin_block / kRegionBlockCount; index * kRegionBlockCount < end_block; ++index) {
+    std::vector<Bitmap>& bitmaps = regions_[index];
+    auto bitmap = std::ranges::find(bitmaps, entry.origin, &Bitmap::origin);
+    if (bitmap == bitmaps.end()) {
+      bitmap = bitmaps.insert(bitmap, {entry.origin, {}});
+      ++total_bitmap_count;
+    }
+    bitmap->blocks |= make_mask(index, begin_block, end_block);
+  }
+  return true;
+}
 
 void WriteHistory::record_write(uint64_t begin, uint64_t end, Origin origin) {
+  erase_from_bitmaps(begin, end);
   for (auto entry = entries_.upper_bound(begin); entry != entries_.end() && entry->second.begin < end;) {
     if (entry->second.begin < begin) entries_.emplace_hint(entry, begin, entry->second);
     entry->second.begin = end;
@@ -12,7 +70,8 @@ void WriteHistory::record_write(uint64_t begin, uint64_t end, Origin origin) {
   }
   entries_.emplace(end, Entry{begin, origin});
   if (entries_.size() <= kCapacity) return;
-  merge_neighbours(/*merges_connections=*/false);
+  std::erase_if(entries_, [this](const auto& entry) { return try_add_to_bitmaps(entry.first, entry.second); });
+  if (entries_.size() > kCapacity / 2) merge_neighbours(/*merges_connections=*/false);
   if (entries_.size() > kCapacity / 2) merge_neighbours(/*merges_connections=*/true);
 }
 
@@ -28,7 +87,7 @@ void WriteHistory::merge_neighbours(bool merges_connections) {
     next.begin = entry->second.begin;
     if (next.origin.connection_id != origin.connection_id) next.origin.connection_id = 0;
     if (next.origin.label_hash != origin.label_hash) next.origin.label_hash = 0;
-    next.origin.serial = std::max(next.origin.serial, origin.serial);
+    next.origin.epoch = std::max(next.origin.epoch, origin.epoch);
     entry = entries_.erase(entry);
     if (merges_connections) ++entry;
   }
@@ -37,6 +96,15 @@ void WriteHistory::merge_neighbours(bool merges_connections) {
 bool WriteHistory::has_write(uint64_t begin, uint64_t end, const std::function<bool(const Origin&)>& predicate) const {
   for (auto entry = entries_.upper_bound(begin); entry != entries_.end() && entry->second.begin < end; ++entry) {
     if (predicate(entry->second.origin)) return true;
+  }
+  const uint64_t begin_block = begin / kBlockSize;
+  const uint64_t end_block = (end + kBlockSize - 1) / kBlockSize;
+  for (auto region = regions_.lower_bound(begin_block / kRegionBlockCount);
+       region != regions_.end() && region->first * kRegionBlockCount < end_block; ++region) {
+    const BlockMask blocks = make_mask(region->first, begin_block, end_block);
+    for (const Bitmap& bitmap : region->second) {
+      if ((bitmap.blocks & blocks).any() && predicate(bitmap.origin)) return true;
+    }
   }
   return false;
 }

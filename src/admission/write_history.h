@@ -1,24 +1,37 @@
 // Which connection wrote each range of a volume last.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <vector>
 
 namespace ecvol {
 
-// It never forgets a write. Beyond its capacity it merges neighbours, and so reports writes that did not happen.
+// It never forgets a write. Beyond its capacity, the whole blocks that clients without a label have written move to
+// bitmaps. It merges the other neighbours, and so reports writes that did not happen.
 class WriteHistory {
  public:
   static constexpr size_t kCapacity = 8192;
 
+  // Of all histories together. They take about 200 MiB, and cover 1 TiB for four connections.
+  static constexpr size_t kMaxBitmapCount = size_t{1} << 20;
+
   struct Origin {
+    bool operator==(const Origin&) const = default;
+
     uint64_t connection_id = 0;  // Zero for several connections.
     uint64_t label_hash = 0;     // Zero for none, or for several labels.
-    uint64_t serial = 0;         // Of the latest write.
+    uint64_t epoch = 0;          // The id of the newest connection at the time of the latest write.
   };
 
-  // `origin.serial` exceeds that of every earlier call.
+  WriteHistory() = default;
+  WriteHistory(const WriteHistory&) = delete;
+  ~WriteHistory() { clear_writes(); }
+
+  void clear_writes();
+  // `origin.epoch` is at least that of every earlier call.
   void record_write(uint64_t begin, uint64_t end, Origin origin);
   bool has_write(uint64_t begin, uint64_t end, const std::function<bool(const Origin&)>& predicate) const;
 
@@ -28,9 +41,21 @@ class WriteHistory {
     Origin origin;
   };
 
+  static constexpr uint64_t kRegionBlockCount = 1024;
+  using BlockMask = std::bitset<kRegionBlockCount>;
+  // The blocks of one region that one origin has written.
+  struct Bitmap {
+    Origin origin;
+    BlockMask blocks;
+  };
+
+  static BlockMask make_mask(uint64_t region_index, uint64_t begin_block, uint64_t end_block);
+  void erase_from_bitmaps(uint64_t begin, uint64_t end);
+  bool try_add_to_bitmaps(uint64_t end, const Entry& entry);
   void merge_neighbours(bool merges_connections);
 
-  std::map<uint64_t, Entry> entries_;  // Disjoint ranges, by their end.
+  std::map<uint64_t, Entry> entries_;                // Disjoint ranges, by their end.
+  std::map<uint64_t, std::vector<Bitmap>> regions_;  // By index.
 };
 
 }  // namespace ecvol

@@ -199,7 +199,6 @@ def test_clients_through_haproxy_that_share_blocks_all_keep_working(cluster, pro
                   for word in (f"--name=job{index}", f"--uri={uri}+job{index}", f"--offset={index}m")))
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a full write history merges the connections' ranges")
 def test_connections_that_write_interleaved_ranges_stay_open(cluster):
     uri = cluster.create_volume("db", "40MiB")
     clients = [RawClient(uri) for _ in range(2)]
@@ -207,6 +206,13 @@ def test_connections_that_write_interleaved_ranges_stay_open(cluster):
         for index in range(begin_index, begin_index + 256):
             clients[index % 2].send_write(index * 4096, bytes(4096))
         assert [client.receive_error() for client in clients * 128] == [0] * 256
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="it looks like a late write behind an undeclared proxy")
+def test_direct_connections_that_write_one_block_in_turn_stay_open(cluster):
+    uri = cluster.create_volume("db", "4MiB")
+    for client in [RawClient(uri), RawClient(uri)]:
+        client.write_range(0, bytes(4096))
 
 
 def hold_write(relay, uri):

@@ -4,11 +4,15 @@
 
 #include <random>
 
+#include "base/buffer.h"
+
 namespace ecvol {
 namespace {
 
 // Compares random queries with the last write of each byte. Returns the number of writes that were reported wrongly.
-size_t count_false_conflicts(uint64_t byte_count, const std::function<uint64_t(uint64_t, uint64_t)>& choose_writer) {
+// All offsets are multiplied by `scale`.
+size_t count_false_conflicts(uint64_t byte_count, const std::function<uint64_t(uint64_t, uint64_t)>& choose_writer,
+                             uint64_t scale = 1) {
   std::mt19937_64 random(byte_count);
   WriteHistory history;
   std::vector<WriteHistory::Origin> origins(byte_count + 8);
@@ -19,14 +23,14 @@ size_t count_false_conflicts(uint64_t byte_count, const std::function<uint64_t(u
     const uint64_t connection_id = choose_writer(begin, random());
     const uint64_t handshake_serial = random() % serial;
     const auto is_conflict = [&](const WriteHistory::Origin& origin) {
-      return origin.connection_id != connection_id && origin.serial > handshake_serial;
+      return origin.connection_id != connection_id && origin.epoch > handshake_serial;
     };
     const bool is_expected = std::any_of(&origins[begin], &origins[end], is_conflict);
-    const bool is_reported = history.has_write(begin, end, is_conflict);
+    const bool is_reported = history.has_write(begin * scale, end * scale, is_conflict);
     EXPECT_TRUE(is_reported || !is_expected) << "serial=" << serial;
     false_count += is_reported && !is_expected ? 1 : 0;
-    const WriteHistory::Origin origin{.connection_id = connection_id, .serial = serial};
-    history.record_write(begin, end, origin);
+    const WriteHistory::Origin origin{.connection_id = connection_id, .epoch = serial};
+    history.record_write(begin * scale, end * scale, origin);
     std::fill(&origins[begin], &origins[end], origin);
   }
   return false_count;
@@ -42,6 +46,15 @@ TEST(WriteHistoryTest, IsExactWithinItsCapacity) {
 
 TEST(WriteHistoryTest, MissesNoWriteBeyondItsCapacity) {
   EXPECT_GT(count_false_conflicts(32 * WriteHistory::kCapacity, choose_any_writer), 0U);
+}
+
+TEST(WriteHistoryTest, IsExactForWholeBlocksBeyondItsCapacity) {
+  // Some of these ranges cross the end of a bitmap.
+  EXPECT_EQ(count_false_conflicts(32 * WriteHistory::kCapacity, choose_any_writer, 3 * kBlockSize), 0U);
+}
+
+TEST(WriteHistoryTest, MissesNoWriteAmongWholeAndPartialBlocks) {
+  count_false_conflicts(32 * WriteHistory::kCapacity, choose_any_writer, kBlockSize / 2);
 }
 
 TEST(WriteHistoryTest, ConnectionsWithRegionsOfTheirOwnNeverConflict) {
