@@ -17,12 +17,23 @@ writer started while its predecessor had not exited properly, and its original c
 The online grow also opens a second connection, and is recognized by the volume's new size. The first attempt probed only at the new connection's write. A busy writer writes
 first, C3 closes its connection, and the evidence is gone. So the write of either connection starts the probes.
 
+**Three more sequences**, found by an independent tester (a model) with QEMU and HAProxy:
+
+| Sequence | Cause | Fix | Test |
+|---|---|---|---|
+| The first process is busy. It overwrote the second in 2 of 25 rounds. | C3 closed each one's connection in turn, so the probes found no older connection. | The second one's first write probes its own original connection, and supersedes the newer ones before C3 closes it. | `test_busy_duplicate_never_takes_the_volume_back` |
+| The successor migrates to the host of the fenced, idle process. | A start notification ended the fence, and forgot that the process had not exited. | A fence counts as a sign of a predecessor. | `test_duplicate_stays_refused_when_its_successor_migrates_to_its_host` |
+| The fenced process grows its disk. | `NBD_CMD_DISC` on its first connection ended the fence. | Its other connections are superseded in its place. | `test_replaced_guest_that_grows_its_disk_stays_fenced_until_it_exits` |
+
+The tester's first script then found no overwrite in 25 rounds. In one, the second process was refused before any acknowledged write, and the first kept the volume. That was not traced. By reading,
+it happens if the first one reconnects between the second one's handshake and its start notification, and has not written yet.
+
 **What remains.** If the second process has lost its connection too, no fix is possible. "Start, write, close by the proxy, start, write, close by the proxy, connect, write" is also what a guest
 sends that crashed, was started again and saw a reload of HAProxy. QEMU's export name is fixed in the guest's definition, so it cannot carry a value for each process.
 The expected failure is `test_duplicate_is_refused_while_neither_guest_has_a_connection`. A write that already waits for a rate limit when the first process reconnects loses the connection without a probe.
 A first process that has sent no start notification and has not written is not noticed either.
 
-**Cost.** The second process's first write takes 2 s. A killed duplicate needs `volume readmit`. If the first process returns and writes before the second does, both are refused until it exits.
+**Cost.** The second process's first write takes 2 s, or 4 s beside a busy one. A killed duplicate needs `volume readmit`. If the first process returns and writes before the second does, both are refused until it exits.
 A guest that was started after a crash is taken for a duplicate if a proxy keeps its abandoned connection open for 2 s after the probes.
 
 **Tests.** `test_guest_that_started_first_is_refused_before_its_first_write`, `test_duplicate_without_a_connection_never_takes_the_volume_back` and `test_fence_of_a_duplicate_outlasts_its_connection` in `tests/e2e/test_writer_fences.py`.

@@ -15,3 +15,8 @@ stays, because every program of a host has the same name, and the exit of `nbdin
 **Cost.** None.
 
 **Tests.** `test_writer_keeps_its_volume_until_its_last_connection_ends` in `tests/e2e/test_writer_fences.py`, and `tests/e2e/test_writer_model.py`.
+
+**A busy guest.** An independent tester (a model) with QEMU found that the fix covered only an idle guest: 12 of 60 grows ended in `EPERM`, and in 5 of 60 another client took the volume.
+C3 closes the old node's connection, which reconnects and so replaces the new node's. C3 then closes that one at its first write, and the old node's `NBD_CMD_DISC` is on the last connection.
+Now that command releases nothing if an older connection of the name has begun to write meanwhile. The tester's script then failed in none of 180 grows.
+The test is `test_busy_guest_keeps_its_volume_while_it_grows_its_disk`.

@@ -1,10 +1,19 @@
-# A replaced client can be forgotten (open)
+# A replaced client was forgotten
 
 **Found by** the authors, who documented it as a limit.
 
-**Symptom.** A client that another one has replaced writes again. Both expected failures are in `tests/e2e/test_writer_fences.py`.
+**Symptom.** A client that another one had replaced wrote again.
 
-| Case | Why it is not fixed |
-|---|---|
-| The client stays idle and without a connection while ten later writers are replaced too (`test_replaced_client_stays_fenced_after_eleven_later_writers`). `fence_dropped` is logged. | Every killed program leaves a fence, each printed URI has a new label, and a volume's attributes are bounded. Keeping all fences would end with a volume that refuses every new writer. The fence of a client that has tried to write, or was evicted, is never dropped. |
-| A guest has sent no start notification and has never written. The controller changes, and a second guest with its label writes (`test_guest_without_start_notification_or_write_stays_replaced_after_a_restart`). | Its reconnection has the same bytes as a migration to its host after that host has rebooted. Storing it as a candidate would refuse that migration. The printed settings send start notifications. |
+| Case | Fix | Cost |
+|---|---|---|
+| The client stayed idle and without a connection while ten later writers were replaced too. A volume's attributes are bounded, so the oldest fence was dropped. | Older fences are kept as CRC-32C values of their names. Beyond 128 of those, the fence `*` refuses every new writer that sends no start notification. | Up to 700 bytes of attributes. After 139 killed programs with different labels, a volume needs `volume readmit`. |
+| A guest had sent no start notification and had never written. The controller changed, and a second guest with its label wrote. Only start notifications were stored. | Every client with a label is stored as a candidate before its handshake ends, so the second guest's first write fences it. | One commit when such a client opens a single-writer volume, and one when it closes it; not measured. A migration to the first host then needs `volume readmit`, as it does if that guest had written. |
+
+**Rejected.** Keeping all names would fill the attributes after some tens of fences, and then refuse migrations too. A Bloom filter cannot end one fence, and refuses clients by chance.
+
+**What remains.** A volume stores the last three candidates without a start notification, and a handshake does not wait for its entry in an outage. A candidate is not stored if its label belongs to a
+guest that sends start notifications. It may be that guest at its address for the other controller, which the guest's next start would fence.
+
+**Tests**, in `tests/e2e/test_writer_fences.py`: `test_replaced_client_stays_fenced_after_eleven_later_writers`, `test_old_fence_outlasts_a_restart_and_ends_like_a_recent_one`,
+`test_full_list_of_fences_admits_only_the_writer_and_new_guests`, `test_guest_without_start_notification_or_write_stays_replaced_after_a_restart` and
+`test_address_at_which_a_guest_has_only_read_is_not_fenced_by_its_next_start`.

@@ -45,9 +45,11 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   if (request.is_query) co_return volume_export;
   if (address->is_start_notification) {
     ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->handle_guest_start(*grant));
-  } else if (address->identity.empty()) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->hold_name(*grant, address->name, *std::move(volume)));
+    co_return volume_export;
   }
+  if (address->identity.empty())
+    ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->hold_name(*grant, address->name, *std::move(volume)));
+  ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->record_candidate(*grant));
   co_return volume_export;
 }
 

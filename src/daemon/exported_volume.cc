@@ -139,8 +139,7 @@ void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
     if (may_be_predecessor(*grant, *other)) other->needs_probe = true;
   }
   if (grant->has_one_connection && ended_writer_ == grant->client_name) ended_writer_.clear();
-  if (grant->properties.is_read_only || grant->may_write || record_.is_fenced(grant->client_name)) return;
-  if (grant->client_name != record_.writer) add_candidate(grant->client_name, /*is_guest=*/false);
+  add_grant_candidate(*grant);
 }
 
 void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,

@@ -56,6 +56,7 @@ struct AccessGrant {
   bool may_have_predecessor = false;  // At that time, an earlier process of its name had not exited properly.
   bool is_earlier_process = false;    // A start notification has followed another connection of its name.
   bool is_superseded = false;         // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
+  bool has_replaced_writer = false;   // An older connection of its name has begun to write, so C3 closes that one.
   bool has_logged_refusal = false;
 };
 
@@ -93,9 +94,10 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
   Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const VolumeAddress& address,
                                                  Executor& executor);
-  // These two run on the control executor, before the handshake ends. `handle` keeps the volume from being deleted
+  // These three run on the control executor, before the handshake ends. `handle` keeps the volume from being deleted
   // until the change is recorded.
   Task<Status> handle_guest_start(std::shared_ptr<AccessGrant> grant);
+  Task<Status> record_candidate(std::shared_ptr<AccessGrant> grant);
   Task<Status> hold_name(std::shared_ptr<AccessGrant> grant, std::string name, std::shared_ptr<Volume> handle);
   // These three run on the grant's executor.
   void open_grant(const std::shared_ptr<AccessGrant>& grant);
@@ -119,11 +121,6 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   struct ClientActivity {
     Duration silence = Duration::max();
     bool is_connected = false;
-  };
-  // A client with a label that has opened the volume, and has neither written nor closed it.
-  struct WriterCandidate {
-    std::string client_name;
-    bool is_guest = false;  // It has sent a start notification.
   };
   struct HolderUpdate {
     std::optional<Status> result;
@@ -150,6 +147,9 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static bool may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer);
   void fence_name_of_duplicate(const AccessGrant& duplicate);
   void handle_connection_end(const AccessGrant& grant, NbdCloseCause cause);
+  void supersede_other_connections(const AccessGrant& grant);
+  void release_writer();
+  void add_grant_candidate(const AccessGrant& grant);
   void add_candidate(const std::string& client_name, bool is_guest);
   void keep_guest_identified(const std::string& client_name);
   void remove_candidate(const std::string& client_name);

@@ -23,11 +23,22 @@ bool ExportedVolume::is_set_unavailable() const {
 }
 
 void ExportedVolume::apply_record() {
-  std::vector<std::string>& names = record_.started_guests;
-  names.clear();
-  for (const auto& [name, is_guest] : candidates_) {
-    if (is_guest) names.push_back(name);
-    if (names.size() > WriterRecord::kMaxStartedGuestCount) names.erase(names.begin());
+  std::vector<WriterCandidate>& candidates = record_.candidates;
+  candidates.clear();
+  for (const WriterCandidate& candidate : candidates_) {
+    // It may be a known guest at its host's address for this controller, which must stay usable after a failover.
+    const auto is_same_guest = [&](const WriterCandidate& earlier) {
+      return earlier.is_guest && have_same_label(earlier.client_name, candidate.client_name);
+    };
+    if (!candidate.is_guest &&
+        (record_.has_guest_label(candidate.client_name) || std::ranges::any_of(candidates, is_same_guest))) {
+      continue;
+    }
+    if (std::cmp_equal(std::ranges::count(candidates, candidate.is_guest, &WriterCandidate::is_guest),
+                       WriterRecord::kMaxCandidateCount)) {
+      candidates.erase(std::ranges::find(candidates, candidate.is_guest, &WriterCandidate::is_guest));
+    }
+    candidates.push_back(candidate);
   }
   update_write_access();
   start_storing();
@@ -50,10 +61,7 @@ void ExportedVolume::load_record(const VolumeAttributes& attributes) {
 
 // Discards the changes that are not stored. The clients that wait for them have to connect again.
 void ExportedVolume::reset_record(WriterRecord record) {
-  if (record.started_guests != record_.started_guests) {
-    std::erase_if(candidates_, [](const WriterCandidate& candidate) { return candidate.is_guest; });
-    for (const std::string& name : record.started_guests) add_candidate(name, /*is_guest=*/true);
-  }
+  if (record.candidates != record_.candidates) candidates_ = record.candidates;
   record_ = stored_record_ = submitted_record_ = std::move(record);
   store_error_ = {};
   evicted_clients_.clear();
@@ -150,6 +158,21 @@ Task<Status> ExportedVolume::record_writer(std::shared_ptr<AccessGrant> grant) {
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_record(is_stored, grant.get()));
   grant->needs_record = false;
   co_return Status();
+}
+
+// A client with the same label that writes after a change of controller has to fence this one. A set that cannot commit
+// may still answer reads, so its clients do not wait.
+Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant) {
+  const std::string& name = grant->client_name;
+  {
+    const std::lock_guard lock(mutex_);
+    add_grant_candidate(*grant);
+  }
+  const Status status = co_await wait_for_record([&] {
+    return !record_.has_candidate(name) ||
+           (stored_record_.has_candidate(name) && submitted_record_.has_candidate(name)) || is_set_unavailable();
+  });
+  co_return absl::IsAborted(status) ? status : Status();
 }
 
 // A set that cannot commit may still answer reads, and neither renames nor deletes a volume. So its clients do not

@@ -52,6 +52,7 @@ Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> g
 Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
   co_await detect_predecessor(grant);
+  bool has_claimed = false;
   for (std::string awaited_writer;;) {
     {
       const std::lock_guard lock(mutex_);
@@ -67,12 +68,15 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
       if (writer.empty() || writer == name || writer == awaited_writer ||
           (have_same_label(writer, name) && !may_have_moved())) {
         claim_volume(*grant);
+        has_claimed = true;
         break;
       }
       awaited_writer = writer;
     }
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_writer_to_leave(grant, awaited_writer));
   }
+  // A busy predecessor has reconnected already, because C3 closed its connection at this one's handshake.
+  if (has_claimed) co_await detect_predecessor(grant);
   co_await fence_duplicate_name(grant);
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_record([&] { return !find_unstored_fence(); }, grant.get()));
   const std::lock_guard lock(mutex_);
@@ -94,11 +98,18 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
 // that has sent one since waits for its predecessor's end instead.
 Status ExportedVolume::check_fence(AccessGrant& grant) {
   const std::string& name = grant.client_name;
-  if (record_.provisional_clients.erase(name) != 0) {
+  if (record_.has_provisional_fence(name)) {
+    record_.fence_client(name, /*is_provisional=*/false);
     if (grant.has_label && (!is_started_guest(name) || grant.is_earlier_process)) grant.is_superseded = true;
     apply_record();
   }
   if (grant.is_superseded || record_.is_fenced(name)) return make_refusal(grant);
+  if (record_.is_fenced(WriterRecord::kAnyClient) && name != record_.writer && !is_started_guest(name)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "client {} may be a replaced one whose fence was dropped; once no replaced process runs, use "
+                      "`ecvol volume readmit {} --client '{}'`",
+                      name, info_.name, WriterRecord::kAnyClient);
+  }
   const auto fenced_name = std::ranges::find_if(
       record_.fenced_clients, [&](const std::string& other_name) { return have_same_label(other_name, name); });
   if (fenced_name == record_.fenced_clients.end() || !is_unidentified_guest(name)) return {};
@@ -163,11 +174,17 @@ void ExportedVolume::claim_volume(AccessGrant& grant) {
     record_event(EventSeverity::kInfo, "writer_changed",
                  fmt::format("{} is the writer in place of {}", name, former_writer));
   }
-  // These are the client's abandoned connections, or those of a second process with its name.
+  // The older ones are the client's abandoned connections, or those of a second process with its name.
+  bool is_newer = false;
   for (const std::shared_ptr<AccessGrant>& other : grants_) {
-    if (other.get() == &grant || !grant.has_one_connection) break;
-    if (other->client_name != name || !other->has_one_connection) continue;
-    if (std::exchange(other->is_writer, false) || other->is_earlier_process) other->is_superseded = true;
+    if (other->client_name != name || !other->has_one_connection || !grant.has_one_connection) continue;
+    if (other.get() == &grant) {
+      is_newer = true;
+    } else if (is_newer) {
+      other->has_replaced_writer = true;
+    } else if (std::exchange(other->is_writer, false) || other->is_earlier_process) {
+      other->is_superseded = true;
+    }
   }
   grant.is_writer = true;
   ended_writer_.clear();
@@ -183,11 +200,14 @@ void ExportedVolume::fence_client(const std::string& client_name, bool is_provis
         grant->is_superseded = true;
     }
   }
-  if (const std::optional<std::string> dropped_name = record_.fence_client(client_name, is_provisional)) {
-    record_event(EventSeverity::kWarning, "fence_dropped",
-                 fmt::format("client {} is no longer fenced, because {} newer clients are", *dropped_name,
-                             WriterRecord::kMaxProvisionalFenceCount));
-  }
+  const bool was_full = record_.is_fenced(WriterRecord::kAnyClient);
+  record_.fence_client(client_name, is_provisional);
+  if (was_full || !record_.is_fenced(WriterRecord::kAnyClient)) return;
+  record_event(EventSeverity::kWarning, "fence_dropped",
+               fmt::format("more than {} replaced clients are fenced, so a new writer needs a start notification; once "
+                           "they have ended, use `ecvol volume readmit {} --client '{}'`",
+                           WriterRecord::kMaxProvisionalFenceCount + WriterRecord::kMaxFenceHashCount, info_.name,
+                           WriterRecord::kAnyClient));
 }
 
 // A superseded process with the writer's name could pass for the writer on a new connection. While one exists, that
@@ -199,6 +219,8 @@ Task<> ExportedVolume::fence_duplicate_name(std::shared_ptr<AccessGrant> grant) 
     const std::lock_guard lock(mutex_);
     if (record_.is_fenced(name)) co_return;
     for (const std::shared_ptr<AccessGrant>& other : grants_) {
+      // If a newer connection is superseded, C3 closes this one, and the writer needs its name once more.
+      if (other == grant) break;
       if (other->client_name == name && other->is_superseded && other->executor == grant->executor)
         suspects.push_back(other);
     }
@@ -215,7 +237,8 @@ Task<> ExportedVolume::fence_duplicate_name(std::shared_ptr<AccessGrant> grant) 
 bool ExportedVolume::may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer) {
   return writer.is_writer && writer.may_have_predecessor && !writer.is_earlier_process &&
          grant.client_name == writer.client_name && grant.executor == writer.executor && grant.is_open &&
-         !grant.properties.is_read_only && !grant.has_start && grant.volume_size == writer.volume_size;
+         !grant.properties.is_read_only && grant.volume_size == writer.volume_size &&
+         (!grant.has_start || (grant.is_earlier_process && !grant.is_superseded));
 }
 
 // The predecessor's reconnection differs from the writer's only in that the writer's connection stays open. `grant` is
@@ -240,6 +263,7 @@ Task<> ExportedVolume::detect_predecessor(std::shared_ptr<AccessGrant> grant) {
   for (const std::shared_ptr<AccessGrant>& other : suspects) {
     if (!may_be_predecessor(*other, *writer)) continue;
     other->is_superseded = true;
+    other->is_writer = other->may_write = false;
     if (other == grant) fence_name_of_duplicate(*grant);
   }
 }
@@ -271,20 +295,64 @@ void ExportedVolume::fence_name_of_duplicate(const AccessGrant& duplicate) {
 void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCause cause) {
   const std::string& name = grant.client_name;
   if (grant.properties.is_read_only) return;
+  // The client is about to reconnect the other one, as after the online grow of a busy guest.
+  if (grant.has_replaced_writer && !grant.is_superseded && cause == NbdCloseCause::kDisconnectCommand)
+    cause = NbdCloseCause::kServer;
   if (name == record_.writer) writer_close_time_ = get_time();
   if (grant.is_writer)
     ended_writer_ = cause == NbdCloseCause::kClientClose || cause == NbdCloseCause::kTimeout ? name : "";
-  if (cause == NbdCloseCause::kClientClose && !is_started_guest(name) && !has_open_grant(name)) remove_candidate(name);
+  if (cause == NbdCloseCause::kClientClose && !is_started_guest(name) && !has_open_grant(name)) {
+    remove_candidate(name);
+    apply_record();
+  }
   if (cause != NbdCloseCause::kDisconnectCommand || grant.is_revoked) return;
   if (grant.is_superseded) {
+    supersede_other_connections(grant);
     if (!has_open_grant(name, is_superseded)) record_.remove_fence(name);
   } else if (grant.has_label ? !has_open_grant(name, std::not_fn(is_superseded)) && !grant.is_earlier_process
                              : !has_open_grant(name, &AccessGrant::is_writer)) {
     // A connection that has not written may belong to another process with the writer's name.
     const bool has_other_process = record_.is_fenced(name) || is_started_guest(name);
     if (name == record_.writer || !grant.may_have_predecessor) remove_candidate(name);
-    if (name == record_.writer && (grant.is_writer || (grant.has_label && !has_other_process))) record_.writer.clear();
+    if (name == record_.writer && (grant.is_writer || (grant.has_label && !has_other_process))) release_writer();
   }
+  apply_record();
+}
+
+// The process of `grant` may go on with a connection that it has opened to grow its disk.
+void ExportedVolume::supersede_other_connections(const AccessGrant& grant) {
+  const std::string& name = grant.client_name;
+  const bool has_other_process = name == record_.writer || is_started_guest(name);
+  for (const std::shared_ptr<AccessGrant>& other : grants_) {
+    if (!other->is_open || other->client_name != name || !other->has_label || other->properties.is_read_only) continue;
+    if (other->has_start || other->is_writer || other->may_write) continue;
+    if (!has_other_process || other->volume_size != grant.volume_size) other->is_superseded = true;
+  }
+}
+
+// The source of a migration may exit before its destination has written. That one then has the volume.
+void ExportedVolume::release_writer() {
+  const std::string former_writer = std::exchange(record_.writer, {});
+  const auto successor = std::ranges::find_if(candidates_, [&](const WriterCandidate& candidate) {
+    return have_same_label(candidate.client_name, former_writer);
+  });
+  const auto is_only_process = [](const AccessGrant& grant) {
+    return !grant.is_superseded && !grant.may_have_predecessor;
+  };
+  if (successor == candidates_.end() || !has_open_grant(successor->client_name, is_only_process)) return;
+  const std::string& name = successor->client_name;
+  if (record_.is_fenced(name) || is_unidentified_guest(name)) return;
+  if (!successor->is_guest && record_.is_fenced(WriterRecord::kAnyClient)) return;
+  record_.writer = name;
+  if (successor->is_guest) record_.guest_label = get_client_label(name);
+  candidates_.erase(successor);
+}
+
+void ExportedVolume::add_grant_candidate(const AccessGrant& grant) {
+  const std::string& name = grant.client_name;
+  if (!grant.has_label || grant.properties.is_read_only || grant.may_write) return;
+  if (name == record_.writer || record_.is_fenced(name)) return;
+  add_candidate(name, /*is_guest=*/false);
   apply_record();
 }
 
@@ -333,9 +401,9 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
       if (other->has_start || other->is_writer || other->is_superseded || std::exchange(has_found_disk, true))
         other->is_earlier_process = true;
       other->has_start = true;
-      other->may_have_predecessor = name == record_.writer || is_started_guest(name);
+      other->may_have_predecessor = name == record_.writer || is_started_guest(name) || record_.is_fenced(name);
     }
-    if (record_.provisional_clients.contains(name) && !has_open_grant(name, &AccessGrant::is_earlier_process))
+    if (record_.has_provisional_fence(name) && !has_open_grant(name, &AccessGrant::is_earlier_process))
       record_.remove_fence(name);
     add_candidate(name, /*is_guest=*/true);
     apply_record();
@@ -439,8 +507,12 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
                            info_.name, absl::StrJoin(record_.fenced_clients, ", "));
     }
     if (record_.is_fenced(client_name) && client_name != record_.writer) keep_guest_identified(client_name);
-    std::erase_if(record_.fenced_clients, is_selected);
-    std::erase_if(record_.provisional_clients, is_selected);
+    if (client_name.empty()) {
+      record_.fenced_clients.clear();
+      record_.provisional_clients.clear();
+    }
+    if (is_selected(WriterRecord::kAnyClient)) record_.fence_hashes.clear();
+    record_.remove_fence(client_name);
     apply_record();
   }
   if (is_name_holder || is_ended_holder) {

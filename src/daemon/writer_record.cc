@@ -3,7 +3,9 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
+#include "base/archive.h"
 #include "io/socket.h"
 
 namespace ecvol {
@@ -15,7 +17,27 @@ constexpr char kGuestLabelAttribute[] = "guest_label";
 constexpr char kGuestAttribute[] = "guest";
 constexpr char kStartedGuestsAttribute[] = "started_guests";
 constexpr char kFencedAttribute[] = "fenced_clients";
+constexpr char kFenceHashesAttribute[] = "fence_hashes";
 constexpr std::string_view kProvisionalSuffix = "\tprovisional";
+// Marks a candidate that has sent no start notification.
+constexpr char kOpenedSuffix[] = "\to";
+
+uint32_t hash_client_name(const std::string& client_name) {
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(client_name.data()), client_name.size()});
+}
+
+// Base64 of the little-endian values, because attributes are text.
+std::string encode_hashes(const std::vector<uint32_t>& hashes) {
+  return absl::Base64Escape({reinterpret_cast<const char*>(hashes.data()), hashes.size() * sizeof(uint32_t)});
+}
+
+std::vector<uint32_t> decode_hashes(const std::string& text) {
+  std::string bytes;
+  absl::Base64Unescape(text, &bytes);
+  std::vector<uint32_t> hashes(bytes.size() / sizeof(uint32_t));
+  std::copy_n(bytes.begin(), hashes.size() * sizeof(uint32_t), reinterpret_cast<char*>(hashes.data()));
+  return hashes;
+}
 
 void store_attribute(VolumeAttributes& attributes, const std::string& key, std::string value) {
   if (value.empty()) {
@@ -59,13 +81,18 @@ WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) 
   if (attributes.contains(kGuestAttribute)) record.guest_label = get_client_label(record.writer);
   if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end())
     record.guest_label = entry->second;
-  if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end())
-    record.started_guests = absl::StrSplit(entry->second, '\n');
+  if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end()) {
+    for (absl::string_view line : absl::StrSplit(entry->second, '\n')) {
+      const bool is_guest = !absl::ConsumeSuffix(&line, kOpenedSuffix);
+      record.candidates.push_back({normalize_client_name(std::string(line)), is_guest});
+    }
+  }
+  if (const auto entry = attributes.find(kFenceHashesAttribute); entry != attributes.end())
+    record.fence_hashes = decode_hashes(entry->second);
   if (const auto entry = attributes.find(kFencedAttribute); entry != attributes.end()) {
     record.fenced_clients = absl::StrSplit(entry->second, '\n');
   }
   record.writer = normalize_client_name(record.writer);
-  for (std::string& name : record.started_guests) name = normalize_client_name(name);
   for (std::string& name : record.fenced_clients) {
     name = normalize_client_name(name);
     if (!name.ends_with(kProvisionalSuffix)) continue;
@@ -79,7 +106,11 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kWriterAttribute, writer);
   store_attribute(attributes, kGuestAttribute, has_guest_label(writer) ? "1" : "");
   store_attribute(attributes, kGuestLabelAttribute, has_guest_label(writer) ? "" : guest_label);
-  store_attribute(attributes, kStartedGuestsAttribute, absl::StrJoin(started_guests, "\n"));
+  const auto append_candidate = [](std::string* text, const WriterCandidate& candidate) {
+    *text += candidate.client_name + (candidate.is_guest ? "" : kOpenedSuffix);
+  };
+  store_attribute(attributes, kStartedGuestsAttribute, absl::StrJoin(candidates, "\n", append_candidate));
+  store_attribute(attributes, kFenceHashesAttribute, encode_hashes(fence_hashes));
   std::vector<std::string> lines = fenced_clients;
   for (std::string& line : lines) {
     if (provisional_clients.contains(line)) line += kProvisionalSuffix;
@@ -87,20 +118,36 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kFencedAttribute, absl::StrJoin(lines, "\n"));
 }
 
-std::optional<std::string> WriterRecord::fence_client(const std::string& client_name, bool is_provisional) {
-  if (!is_provisional) provisional_clients.erase(client_name);
-  if (is_fenced(client_name)) return std::nullopt;
+bool WriterRecord::is_fenced(const std::string& client_name) const {
+  return std::ranges::count(fenced_clients, client_name) != 0 || has_provisional_fence(client_name);
+}
+
+bool WriterRecord::has_provisional_fence(const std::string& client_name) const {
+  return provisional_clients.contains(client_name) ||
+         (!fence_hashes.empty() && std::ranges::count(fence_hashes, hash_client_name(client_name)) != 0);
+}
+
+void WriterRecord::fence_client(const std::string& client_name, bool is_provisional) {
+  if (!is_provisional) {
+    provisional_clients.erase(client_name);
+    std::erase(fence_hashes, hash_client_name(client_name));
+  }
+  if (is_fenced(client_name)) return;
   fenced_clients.push_back(client_name);
   if (is_provisional) provisional_clients.insert(client_name);
-  if (provisional_clients.size() <= kMaxProvisionalFenceCount) return std::nullopt;
-  std::string oldest_name = *std::ranges::find_first_of(fenced_clients, provisional_clients);
+  if (provisional_clients.size() <= kMaxProvisionalFenceCount) return;
+  const std::string oldest_name = *std::ranges::find_first_of(fenced_clients, provisional_clients);
   remove_fence(oldest_name);
-  return oldest_name;
+  fence_hashes.push_back(hash_client_name(oldest_name));
+  if (fence_hashes.size() <= kMaxFenceHashCount) return;
+  fence_hashes.erase(fence_hashes.begin());
+  if (!is_fenced(kAnyClient)) fenced_clients.emplace_back(kAnyClient);
 }
 
 void WriterRecord::remove_fence(const std::string& client_name) {
   provisional_clients.erase(client_name);
   std::erase(fenced_clients, client_name);
+  std::erase(fence_hashes, hash_client_name(client_name));
 }
 
 }  // namespace ecvol

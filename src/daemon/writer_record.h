@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,31 +20,50 @@ std::string get_client_label(const std::string& client_name);
 // Whether two results of format_client_name() have one label, as the source and the destination of a migration do.
 bool have_same_label(const std::string& first_name, const std::string& second_name);
 
+// A client with a label that has opened the volume, and has neither written nor closed it.
+struct WriterCandidate {
+  bool operator==(const WriterCandidate&) const = default;
+
+  std::string client_name;
+  bool is_guest = false;  // It has sent a start notification.
+};
+
 struct WriterRecord {
-  // A further provisional fence replaces the oldest.
+  // Beyond this count, only a hash of the oldest provisional fence's name is kept.
   static constexpr size_t kMaxProvisionalFenceCount = 10;
-  static constexpr size_t kMaxStartedGuestCount = 3;
+  // Beyond this count, kAnyClient replaces the oldest hash.
+  static constexpr size_t kMaxFenceHashCount = 128;
+  // Among the fenced clients, it stands for all but the writer and the guests that have sent a start notification.
+  static constexpr char kAnyClient[] = "*";
+  // Of the guests, and of the other candidates.
+  static constexpr size_t kMaxCandidateCount = 3;
 
   static WriterRecord parse_attributes(const VolumeAttributes& attributes);
   void store(VolumeAttributes& attributes) const;
   bool operator==(const WriterRecord&) const = default;
 
-  bool is_fenced(const std::string& client_name) const { return std::ranges::count(fenced_clients, client_name) != 0; }
+  bool is_fenced(const std::string& client_name) const;
+  bool has_provisional_fence(const std::string& client_name) const;
+  bool has_candidate(const std::string& client_name) const {
+    return std::ranges::count(candidates, client_name, &WriterCandidate::client_name) != 0;
+  }
   bool has_guest_label(const std::string& client_name) const {
     return !guest_label.empty() && guest_label == get_client_label(client_name);
   }
-  // A fence that exists never becomes provisional. Returns the client whose fence was dropped to make space, if any.
-  std::optional<std::string> fence_client(const std::string& client_name, bool is_provisional);
+  // A fence that exists never becomes provisional.
+  void fence_client(const std::string& client_name, bool is_provisional);
   void remove_fence(const std::string& client_name);
 
   std::string writer;       // Of a single-writer volume. May be empty.
   std::string guest_label;  // Of the last writer that had sent a start notification.
-  // The guests that have not written since their start notifications, in that order.
-  std::vector<std::string> started_guests;
+  // In the order of their start notifications, or else of their first handshakes.
+  std::vector<WriterCandidate> candidates;
   // They cannot begin to write. The writer is among them while a second process has its name.
   std::vector<std::string> fenced_clients;
   // Those of them that were replaced, and have not tried to write since. A start notification ends the fence.
   std::set<std::string> provisional_clients;
+  // The CRC-32C of the names of further provisional fences, oldest first.
+  std::vector<uint32_t> fence_hashes;
 };
 
 }  // namespace ecvol

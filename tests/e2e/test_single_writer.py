@@ -41,10 +41,14 @@ def drop_incoming_packets(client):
     client.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
 
 
+def send_start_notification(uri, host):
+    assert RawClient(f"{uri}+start", source_host=host).socket.recv(1) == b""
+
+
 def start_guest(uri, host):
     """Connects as QEMU does with the printed settings."""
     client = RawClient(uri, source_host=host)
-    assert RawClient(f"{uri}+start", source_host=host).socket.recv(1) == b""
+    send_start_notification(uri, host)
     return client
 
 

@@ -16,9 +16,10 @@ from client_support import run_haproxy
 from daemon_support import list_event_types, run_json, start_configured_cluster
 from harness import BIN_DIRECTORY, MIB, find_free_port, run_program, wait_until
 from raw_client import DISCONNECT, READ, WRITE, RawClient, encode_request
-from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
+from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
 
 PROXY_HEADER = b"PROXY TCP4 127.0.0.1 127.0.0.1 40000 10809\r\n"
+MAX_REPLACED_CLIENT_COUNT = 138
 
 
 @pytest.fixture
@@ -68,6 +69,27 @@ def test_writer_keeps_its_volume_until_its_last_connection_ends(cluster, uri):
     wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
 
 
+def test_busy_guest_keeps_its_volume_while_it_grows_its_disk(cluster, uri):
+    old_node = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(old_node, 1) == 0
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    with pytest.raises(ConnectionError):  # A newer connection has its name.
+        write_value(old_node, 2)
+    old_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(old_node, 2) == 0
+    with pytest.raises(ConnectionError):
+        write_value(new_node, 3)
+    wait_for_connection_count(cluster, 1)
+    old_node.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 4) == errno.EPERM
+    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(new_node, 3) == 0
+    new_node.disconnect()
+    wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
+
+
 def test_guest_that_started_first_is_refused_before_its_first_write(cluster, uri):
     first, second = (start_guest(f"{uri}+vm1", HOSTS[0]) for _ in range(2))
     assert [write_value(client, 1) for client in (second, first, second)] == [0, errno.EPERM, 0]
@@ -110,6 +132,53 @@ def test_duplicate_without_a_connection_never_takes_the_volume_back(cluster, uri
     wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the name")
     assert show_volume(cluster)["writer"] == "127.0.0.1+vm1"
     assert second.read_range(0, 4096) == b"\2" * 4096
+
+
+@pytest.mark.parametrize("reconnects_before_start", [False, True])
+def test_busy_duplicate_never_takes_the_volume_back(cluster, uri, reconnects_before_start):
+    first = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(first, 1) == 0
+    second = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    if not reconnects_before_start:
+        send_start_notification(f"{uri}+vm1", HOSTS[0])
+    with pytest.raises(ConnectionError):  # A newer connection has its name.
+        write_value(first, 1)
+    first = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(first, 1) == 0
+    if reconnects_before_start:
+        send_start_notification(f"{uri}+vm1", HOSTS[0])
+    with pytest.raises(ConnectionError):
+        write_value(second, 2)
+    second = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert [write_value(first, 3), write_value(second, 2), write_value(first, 3)] == [errno.EPERM, 0, errno.EPERM]
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 3) == errno.EPERM
+    assert second.read_range(0, 4096) == b"\2" * 4096
+
+
+def test_duplicate_stays_refused_when_its_successor_migrates_to_its_host(cluster, uri):
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    assert write_value(source, 2) == 0
+    wait_for_connection_count(cluster, 1)
+    destination = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    source.disconnect()
+    assert write_value(destination, 3) == 0
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0], proxy_header=PROXY_HEADER), 4) == errno.EPERM
+
+
+@pytest.mark.parametrize("successor_host", HOSTS)
+def test_replaced_guest_that_grows_its_disk_stays_fenced_until_it_exits(cluster, uri, successor_host):
+    first_connection = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(first_connection, 1) == 0
+    successor = start_guest(f"{uri}+vm1", successor_host)
+    assert write_value(successor, 2) == 0
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    second_connection = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    first_connection.disconnect()
+    wait_for_connection_count(cluster, 2)
+    assert write_value(second_connection, 3) == errno.EPERM
+    second_connection.disconnect()
+    wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the name")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reconnection of the second guest")
@@ -188,6 +257,15 @@ def test_guest_follows_the_address_of_its_proxy(cluster, uri):
         client = RawClient(f"{uri}+vm1", source_host=host, proxy_header=PROXY_HEADER)
     assert write_value(client, 1) == 0
     assert show_volume(cluster)["fenced_clients"] == []
+
+
+def test_address_at_which_a_guest_has_only_read_is_not_fenced_by_its_next_start(cluster, uri):
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+    RawClient(f"{uri}+vm1", source_host=HOSTS[1], proxy_header=PROXY_HEADER).close()
+    restart_controller(cluster)
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 2) == 0
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[1], proxy_header=PROXY_HEADER), 3) == 0
 
 
 @pytest.mark.parametrize("proxy_header", [PROXY_HEADER, b""], ids=["proxied", "direct"])
@@ -269,31 +347,98 @@ def test_admitted_write_fails_if_its_client_is_fenced_before_it_starts(cluster, 
     assert source.receive_error() == errno.EPERM
 
 
+def test_fence_stops_a_write_that_waits_for_a_rate_limit(cluster, uri):
+    source, destination = (RawClient(f"{uri}+vm1", source_host=host) for host in HOSTS)
+    cluster.run_admin("volume", "set", "db", "--max-bandwidth", "1B/s")
+    assert write_value(source, 1) == 0  # It uses up the limit for an hour.
+    source.send_write(0, b"\2" * 4096)
+    top_command = ("volume", "top", "-n", 1, "--interval", "200ms")
+    wait_until(lambda: any(volume["limited_fraction"] for volume in run_json(cluster, *top_command)), "the wait")
+    destination.send_write(4096, b"\3" * 4096)
+    wait_until(lambda: show_volume(cluster)["fenced_clients"] == [f"{HOSTS[0]}+vm1"], "the fence")
+    cluster.run_admin("volume", "set", "db", "--max-bandwidth", "0")
+    assert [client.receive_error() for client in (source, destination)] == [errno.EPERM, 0]
+    assert destination.read_range(0, 8192) == b"\1" * 4096 + b"\3" * 4096
+
+
 def test_eviction_outlasts_a_proper_exit_and_later_fences(cluster, uri):
     assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
     cluster.run_admin("volume", "evict", "db")
     guest = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
     assert write_value(guest, 2) == errno.EPERM
     guest.disconnect()
-    for index in range(12):
+    for index in range(MAX_REPLACED_CLIENT_COUNT + 2):
         assert write_value(RawClient(f"{uri}+client{index}"), 3) == 0
     assert "fence_dropped" in list_event_types(cluster)
     assert f"{HOSTS[0]}+vm1" in show_volume(cluster)["fenced_clients"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a volume remembers ten replaced clients")
 def test_replaced_client_stays_fenced_after_eleven_later_writers(cluster, uri):
     for index in range(12):
         assert write_value(RawClient(f"{uri}+client{index}"), 1) == 0
     assert write_value(RawClient(f"{uri}+client0"), 2) == errno.EPERM
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the destination of a migration")
-def test_guest_without_start_notification_or_write_stays_replaced_after_a_restart(cluster, uri):
+def test_old_fence_outlasts_a_restart_and_ends_like_a_recent_one(cluster, uri):
+    for index in range(20):
+        assert write_value(RawClient(f"{uri}+client{index}"), 1) == 0
+    restart_controller(cluster)
+    assert write_value(RawClient(f"{uri}+client0"), 2) == errno.EPERM
+    cluster.run_admin("volume", "evict", "db")
+    cluster.run_admin("volume", "readmit", "db", "--client", "127.0.0.1+client1")
+    assert write_value(RawClient(f"{uri}+client1"), 3) == 0
+    assert write_value(start_guest(f"{uri}+client2", "127.0.0.1"), 4) == 0
+    assert write_value(RawClient(f"{uri}+client3"), 5) == errno.EPERM
+
+
+def test_full_list_of_fences_admits_only_the_writer_and_new_guests(cluster, uri):
+    for index in range(MAX_REPLACED_CLIENT_COUNT + 2):
+        assert write_value(RawClient(f"{uri}+client{index}"), 1) == 0
+    assert write_value(RawClient(f"{uri}+client0"), 2) == errno.EPERM
+    assert write_value(RawClient(f"{uri}+client{index}"), 3) == 0
+    guest = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(guest, 4) == 0
+    guest.disconnect()
+    wait_for_connection_count(cluster, 0)
+    restart_controller(cluster)
+    assert write_value(RawClient(f"{uri}+client1"), 5) == errno.EPERM
+    cluster.run_admin("volume", "readmit", "db", "--client", "*")
+    for label in ("client1", "first", "second"):
+        assert write_value(RawClient(f"{uri}+{label}"), 6) == 0
+
+
+@pytest.mark.parametrize("sends_start", [False, True])
+def test_destination_has_the_volume_when_its_source_exits_before_its_first_write(cluster, uri, sends_start):
+    source, destination = (start_guest(f"{uri}+vm1", host) if sends_start else RawClient(f"{uri}+vm1", source_host=host)
+                           for host in HOSTS)
+    assert write_value(source, 1) == 0
+    source.disconnect()
+    wait_for_connection_count(cluster, 1)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    destination.disconnect()
+    wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
+    assert show_volume(cluster)["fenced_clients"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a program that ended during the restart")
+def test_idle_writer_without_a_start_notification_keeps_an_unprotected_volume(cluster, uri):
+    writer = RawClient(f"{uri}+vm1")
+    assert write_value(writer, 1) == 0
+    restart_controller(cluster)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+
+
+@pytest.mark.parametrize("successor", ["without_start", "starts_before", "starts_after"])
+def test_guest_without_start_notification_or_write_stays_replaced_after_a_restart(cluster, uri, successor):
     first = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    second = start_guest(f"{uri}+vm1", HOSTS[1]) if successor == "starts_before" else None
     restart_controller(cluster)
     first.close()
-    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[1]), 1) == 0
+    if successor == "starts_after":
+        second = start_guest(f"{uri}+vm1", HOSTS[1])
+    else:
+        second = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
+    assert write_value(second, 1) == 0
     assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 2) == errno.EPERM
 
 

@@ -40,7 +40,7 @@ class VolumeModel:
         self.export_path = urlsplit(self.show_volume()["uri"]).path.partition("+")[0]
         self.processes, self.evicted_hosts, self.steps = {}, set(), []
         self.last_serial = self.last_written_serial = self.value = 0
-        self.writer = None  # The last process to write, until it exits properly or is evicted.
+        self.writer = None  # The last process to write, or its successor, until it exits properly or is evicted.
 
     def show_volume(self):
         return run_json(self.cluster, "volume", "show", self.name)
@@ -104,13 +104,24 @@ class VolumeModel:
             for other_process in self.processes.values():
                 other_process.is_overtaken = False
 
+    def find_successor(self):
+        """After the writer's exit, the volume may pass to a connected process that may write."""
+        candidates = {f"{self.get_host(number)}+vm1": process for number, process in self.processes.items()
+                      if process.connection and not self.is_outdated(process) and number not in self.evicted_hosts}
+        writer_name = self.show_volume()["writer"]
+        assert writer_name is None or writer_name in candidates
+        self.writer = candidates.get(writer_name)
+
     def exit_process(self, process):
+        was_writer = self.writer is process
         if process.connection:
             process.connection.disconnect()
-            if self.writer is process:
+            if was_writer:
                 self.writer = None
         del self.processes[process.host_number]
         self.wait_for_closes()
+        if was_writer and process.connection:
+            self.find_successor()
         # The one case that needs the operator: a process has shown that it outlived its replacement, and ends unseen.
         if (process.was_refused and self.is_outdated(process) and process.host_number not in self.evicted_hosts
                 and process.connection is not process.fenced_connection):

@@ -12,7 +12,7 @@ TEST(WriterRecordTest, LoadsTheAttributesOfVersion3) {
                                  {"fenced_clients", "10.0.0.1+vm1\n::ffff:10.0.0.3+vm1\tprovisional"}};
   const WriterRecord expected{.writer = "alice@10.0.0.2+vm1",
                               .guest_label = "vm1",
-                              .started_guests = {"alice@10.0.0.2+vm1", "10.0.0.4+vm1"},
+                              .candidates = {{"alice@10.0.0.2+vm1", true}, {"10.0.0.4+vm1", true}},
                               .fenced_clients = {"10.0.0.1+vm1", "10.0.0.3+vm1"},
                               .provisional_clients = {"10.0.0.3+vm1"}};
   EXPECT_EQ(WriterRecord::parse_attributes(attributes), expected);
