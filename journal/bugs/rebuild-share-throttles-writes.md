@@ -14,7 +14,8 @@ so suspension and share then alternate. Suspending it for good would stop the re
 | Without the fix | 221 | 113 | 39% |
 | With it | 270 | 24 | 13% |
 
-**What remains.** The real-size benchmark was not repeated, so it may have a further cause. A set without redundancy keeps the share, by design.
+At the real size, [three runs](../results-of-version-4.0.0.md#the-real-size) took the whole load with a write p99 of at most 6.2 ms in any 15 s, while 3.0.0 stalled in all three.
+A set without redundancy keeps the share, by design.
 
 **Cost.** A load that the set can only just carry leaves the rebuild little more than its floor. A saturating write load halves its rate.
 

@@ -1,0 +1,46 @@
+# What the fixes of version 4.0.0 cost
+
+Version 3.0.0 (d8a6cdf) and b6e5fa2 ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs. The host has other tenants.
+The fixes were measured together. No request failed, and no read returned a wrong block.
+
+## The main job
+
+```
+ecvol-bench run --runs 1 --healthy 3s --cycles 9s --duration 4s --distributions uniform --scenarios rebuild
+```
+
+Every run took 150,000 writes/s, and ended with a read-back without two members.
+
+| Measure | 3.0.0 | b6e5fa2 |
+|---|---|---|
+| Rebuild, GB/s | 0.69, 0.82, 0.65 | 0.82, 0.90, 0.50 |
+| Write p99 in the rebuild, ms | 5.6, 3.3, 4.0 | 3.1, 3.2, 9.2 |
+| Write p50 in the rebuild, ms | 1.05, 0.90, 0.95 | 1.21, 1.08, 2.56 |
+| Write p99 before it, ms | 94, 1.3, 1.5 | 1.6, 1.7, 6.4 |
+| Write p50 before it, ms | 2.36, 0.48, 0.44 | 0.66, 0.59, 1.11 |
+| Bytes written per tenant byte | 5.5, 6.6, 6.6 | 7.3, 7.5, 6.7 |
+
+The first run of 3.0.0 and the last of b6e5fa2 were slow before the rebuild too, which points to the host. The rebuild rates overlap. In the other runs, a write takes about 0.15 ms longer,
+and 12% more bytes are written. The journal's spare fragment is the likely cause of both; it was not measured by itself.
+
+## The real size
+
+```
+ecvol-bench real-size --distributions uniform --interval 15s --skip-read-back --store-size 1536MiB --phases healthy:30s,rebuilding:90s
+```
+
+| The first 90 s of a rebuild | 3.0.0 | b6e5fa2 |
+|---|---|---|
+| Thousand writes/s, worst minute | 112, 150, 150 | 150, 150, 150 |
+| Write p99, worst minute, ms | 16,911, 520, 7.7 | 5.4, 4.0, 3.8 |
+| Write p99, worst 15 s, ms | 16,911, 587, 63 | 6.2, 4.3, 4.5 |
+| Longest request, ms | 17,645, 1,211, 1,389 | 391, 166, 78 |
+| GB/s | 0.23, 0.44, 0.59 | 0.30, 0.46, 0.41 |
+| GB/s, first 15 s | 0.21, 0.22, 0.23 | 0.09, 0.22, 0.17 |
+| GB/s, last 15 s | 0.29, 0.70, 0.99 | 0.79, 0.66, 0.78 |
+| Memory beside the cache, GiB | 3.9, 5.5, 4.1 | 2.9, 3.0, 3.9 |
+| Bytes written per tenant byte | 4.9, 5.9, 6.3 | 6.9, 7.1, 7.2 |
+| Write p99 of the healthy set, worst 15 s, ms | 3.7, 1.2, 1.8 | 4.6, 1.8, 1.5 |
+
+The hypervisor withheld up to 5.5 cores in the first run of 3.0.0, up to 0.6 in the first of b6e5fa2, and at most 0.08 in the others.
+The stall at the start of a rebuild is gone, and with it most of the backlog's memory. The rebuild is slower while it yields.
