@@ -57,11 +57,12 @@ class Guide:
                 self.read_block_device("private")]
 
     @contextmanager
-    def run_guest(self, block_device):
+    def run_guest(self, block_device, *other_arguments):
         """`guest_disk` is the guest's view of `block_device`."""
         process_id_path = self.directory / "daemon.pid"
         process_id_path.unlink(missing_ok=True)
         with subprocess.Popen(["qemu-storage-daemon", *self.tls_arguments, "--blockdev", block_device,
+                               *other_arguments,
                                "--nbd-server", "addr.type=unix,addr.path=guest.sock",
                                "--export", "nbd,id=guest,node-name=disk0,writable=on", "--pidfile", process_id_path,
                                "--chardev", "socket,id=qmp,path=qmp.sock,server=on,wait=off", "--monitor", "qmp"],

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 
@@ -147,7 +148,10 @@ def test_move_succeeds_after_a_grow(clusters, guide):
     # The export that stands in for the guest permits no block_resize.
     grow_commands = sections["Grow a running guest's disk"].replace("3GiB", "16MiB").replace("qmp block_resize", ":")
     (guide.directory / "vm1.xml").write_text("</devices>\n")
-    with guide.run_guest(create_root_volume(clusters[0])):
+    block_device = create_root_volume(clusters[0])
+    arguments = shlex.split(run_json(clusters[0], "volume", "show", "vm1-root", "--label", "vm1")["qemu_arguments"])
+    [start_notification] = [argument for argument in arguments if "node-name=disk0-new" in argument]
+    with guide.run_guest(block_device, "--blockdev", start_notification):
         assert run_with_fault(guide, grow_commands, 1000)[0]
         assert run_with_fault(guide, sections["Move a running guest's disk to another set"], 1000)[0]
     assert run_json(clusters[0], "volume", "list") == []
