@@ -17,11 +17,12 @@ writer started while its predecessor had not exited properly, and its original c
 The online grow also opens a second connection, and is recognized by the volume's new size. The first attempt probed only at the new connection's write. A busy writer writes
 first, C3 closes its connection, and the evidence is gone. So the write of either connection starts the probes.
 
-**Three more sequences**, found by an independent tester (a model) with QEMU and HAProxy:
+**Four more sequences**, found by an independent tester (a model) with QEMU and HAProxy:
 
 | Sequence | Cause | Fix | Test |
 |---|---|---|---|
 | The first process is busy. It overwrote the second in 2 of 25 rounds. | C3 closed each one's connection in turn, so the probes found no older connection. | The second one's first write probes its own original connection, and supersedes the newer ones before C3 closes it. | `test_busy_duplicate_never_takes_the_volume_back` |
+| The first process reconnects for a read before the second one's first write. | C3 closed the second one's original connection without a probe. | The same. | `test_duplicate_that_reads_before_the_first_write_of_its_successor_is_refused` |
 | The successor migrates to the host of the fenced, idle process. | A start notification ended the fence, and forgot that the process had not exited. | A fence counts as a sign of a predecessor. | `test_duplicate_stays_refused_when_its_successor_migrates_to_its_host` |
 | The fenced process grows its disk. | `NBD_CMD_DISC` on its first connection ended the fence. | Its other connections are superseded in its place. | `test_replaced_guest_that_grows_its_disk_stays_fenced_until_it_exits` |
 

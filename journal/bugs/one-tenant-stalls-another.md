@@ -13,6 +13,8 @@
 **Rejected.** Closing a connection that transfers slowly would fail requests on a saturated link. A share for each client would let one tenant take the total with several labels.
 
 **What remains.** Slow readers still delay each other's large reads of one volume. If slow clients of many volumes hold all memory, other requests of over 2 MiB wait until a transfer ends, which takes at most `transfer_timeout`.
+An independent tester (a model) saw 55 s for a write of 4 MiB beside 14 volumes with two readers of 200 kB/s each. With bounded memory, a fix has to close those readers, or read their replies in parts,
+and a simple reply cannot report an error of a later part. Neither was built. The expected failure is `test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume`.
 
 **Cost.** A volume can hold twice `max_bytes_per_export`. The speed is not measured.
 

@@ -11,7 +11,7 @@
 | A start notification ended a fence only if the source had had no connection when it was replaced. | It ends the fence of every replaced client that has neither tried to write nor kept a connection. |
 | The writer stayed in the stored order of started guests, and its predecessor was fenced even if a later process had that name. | A guest leaves that order with its first write, and a name that has started again is not fenced. |
 | HAProxy reached each controller from another address, so one guest had two names. | `ECVOL_HOST_ADDRESS` gives a host one name. Without it, a name without a start notification replaces that of the only known process with its label. If there are several, it is refused, because it may be the fenced one. |
-| `volume readmit` did not clear the mark of a superseded connection. | It does. |
+| `volume readmit` did not clear the mark of a superseded connection. | It does, and its next write [closes it](late-write-after-a-readmission.md). |
 
 **Rejected.** The host's name in a PROXY header of version 2 needs no setting, but renames every client, so stored fences would no longer apply.
 

@@ -57,6 +57,7 @@ struct AccessGrant {
   bool is_earlier_process = false;    // A start notification has followed another connection of its name.
   bool is_superseded = false;         // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
   bool has_replaced_writer = false;   // An older connection of its name has begun to write, so C3 closes that one.
+  bool is_readmitted = false;         // It outlasted a fence, so its write may be a dead process's, and closes it.
   bool has_logged_refusal = false;
 };
 

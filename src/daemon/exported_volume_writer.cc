@@ -59,6 +59,7 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
       if (grant->may_write) co_return Status();
       if (grant->is_writer) break;
       ECVOL_CO_RETURN_IF_ERROR(check_fence(*grant));
+      if (grant->is_readmitted) co_return absl::AbortedError("a readmitted client writes on a new connection");
       // Behind a proxy on its own host, that is more likely than a successor without start notifications.
       const auto may_have_moved = [&] {
         return grant->client.is_proxied && grant->client.proxied_host.empty() && is_unidentified_guest(name);
@@ -337,7 +338,7 @@ void ExportedVolume::release_writer() {
     return have_same_label(candidate.client_name, former_writer);
   });
   const auto is_only_process = [](const AccessGrant& grant) {
-    return !grant.is_superseded && !grant.may_have_predecessor;
+    return !grant.is_superseded && !grant.is_readmitted && !grant.may_have_predecessor;
   };
   if (successor == candidates_.end() || !has_open_grant(successor->client_name, is_only_process)) return;
   const std::string& name = successor->client_name;
@@ -493,6 +494,12 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
     is_name_holder = std::ranges::any_of(info_.former_name_holders, is_selected);
     is_known |= is_name_holder || record_.is_fenced(client_name);
     for (const std::shared_ptr<AccessGrant>& grant : grants_) {
+      if (grant->is_open && !grant->is_writer && !grant->may_write) {
+        const bool is_fenced = grant->is_superseded || record_.is_fenced(grant->client_name);
+        grant->is_readmitted |= is_fenced && is_selected(grant->client_name);
+        // The fences of unlisted clients end too.
+        grant->is_readmitted |= record_.is_fenced(WriterRecord::kAnyClient) && is_selected(WriterRecord::kAnyClient);
+      }
       // The end of a duplicate still has to end the fence that the writer's next connection causes.
       if (!is_selected(grant->client_name) || has_open_grant(grant->client_name, &AccessGrant::is_writer)) continue;
       is_known |= std::exchange(grant->is_superseded, false);

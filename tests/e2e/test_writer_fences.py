@@ -16,6 +16,7 @@ from client_support import run_haproxy
 from daemon_support import list_event_types, run_json, start_configured_cluster
 from harness import BIN_DIRECTORY, MIB, find_free_port, run_program, wait_until
 from raw_client import DISCONNECT, READ, WRITE, RawClient, encode_request
+from relay import Relay
 from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
 
 PROXY_HEADER = b"PROXY TCP4 127.0.0.1 127.0.0.1 40000 10809\r\n"
@@ -153,6 +154,19 @@ def test_busy_duplicate_never_takes_the_volume_back(cluster, uri, reconnects_bef
     assert [write_value(first, 3), write_value(second, 2), write_value(first, 3)] == [errno.EPERM, 0, errno.EPERM]
     assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 3) == errno.EPERM
     assert second.read_range(0, 4096) == b"\2" * 4096
+
+
+def test_duplicate_that_reads_before_the_first_write_of_its_successor_is_refused(cluster, uri):
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    second = start_proxied_guest(f"{uri}+vm1")
+    first = RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER)
+    first.read_range(0, 4096)
+    with pytest.raises(ConnectionError):  # A newer connection has its name.
+        write_value(second, 2)
+    second = RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER)
+    assert write_value(second, 2) == 0
+    assert write_value(first, 3) == errno.EPERM
 
 
 def test_duplicate_stays_refused_when_its_successor_migrates_to_its_host(cluster, uri):
@@ -322,7 +336,26 @@ def test_readmission_applies_to_an_open_connection(cluster, uri):
     assert [write_value(client, 1) for client in (guest, successor, guest)] == [0, 0, errno.EPERM]
     successor.disconnect()
     cluster.run_admin("volume", "readmit", "db")
-    assert write_value(guest, 2) == 0
+    with pytest.raises(ConnectionError):  # The write might be a late one.
+        write_value(guest, 2)
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 2) == 0
+
+
+@pytest.mark.parametrize("proxy_header", [b"PROXY TCP4 192.0.2.1 192.0.2.9 40000 10809\r\n", b""],
+                         ids=["proxied", "direct"])
+def test_late_write_of_a_readmitted_guest_has_no_effect(cluster, uri, proxy_header):
+    with Relay(cluster.uri, source_host=HOSTS[0]) as relay:
+        killed_guest = RawClient(f"nbd://{relay.address}/db+vm1", proxy_header=proxy_header)
+        assert write_value(killed_guest, 1) == 0
+        session = relay.hold_last_session()
+        killed_guest.send_write(0, b"\1" * 4096)
+        killed_guest.close()
+        successor = start_guest(f"{uri}+vm1", HOSTS[1])
+        assert write_value(successor, 2) == 0
+        cluster.run_admin("volume", "readmit", "db")
+        session.deliver_requests()
+    assert successor.read_range(0, 4096) == b"\2" * 4096
+    assert write_value(successor, 3) == 0
 
 
 @pytest.mark.parametrize("length", [4096, MIB])

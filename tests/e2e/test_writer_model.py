@@ -27,6 +27,7 @@ class Process:
     connection: RawClient | None = None
     was_refused: bool = False
     is_overtaken: bool = False  # Another label has written last, and after its connection was opened.
+    readmitted_connection: RawClient | None = None
     # The connection on which it was first refused, or which was open when it was replaced.
     fenced_connection: RawClient | None = None
 
@@ -92,7 +93,8 @@ class VolumeModel:
             assert connection.receive_error() == errno.EPERM
             if not process.was_refused:
                 process.was_refused, process.fenced_connection = True, connection
-        elif process.is_overtaken:  # The write might be a late one, so it has to be repeated on a new connection.
+        elif process.is_overtaken or connection is process.readmitted_connection:
+            # The write might be a late one, so it has to be repeated on a new connection.
             with pytest.raises(ConnectionError):
                 connection.receive_error()
             self.reload_proxy(process)
@@ -155,7 +157,7 @@ class VolumeModel:
             self.run_readmit(host_number)
             self.evicted_hosts.remove(host_number)
             if process:
-                process.was_refused = False
+                process.was_refused, process.readmitted_connection = False, process.connection
 
     def rename_volume(self):
         new_name = self.name.swapcase()
