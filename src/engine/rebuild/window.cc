@@ -113,6 +113,9 @@ void Window::accept_row(Row& row) {
   } else if (row.checksums && row.checksums->check == RowCheck::kUnused) {
     // An unused row of the table gets placeholders without lost marks (K5).
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
+    // A copy may have stored them while the blocks of this codeword were unreadable.
+    if ((row.evidence.available - row.evidence.suspect).get_count() < layout_.data_count)
+      invalidate_other_disks(row, layout_.get_all_members());
     result_.repaired_block_count += (verdict.differing - row.evidence.suspect).get_count();
   } else if (parities.get_count() > 1 && (verdict.differing - row.evidence.suspect).contains_all(parities)) {
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
