@@ -12,7 +12,12 @@
 | Switch without that flag, since the other members mirror every record | If the dead members returned and p others failed in that time, a record would be lost silently. |
 | Hold new requests until the source has drained | Chosen. Intents, the catalog and requests that have started go on. |
 
-**Cost.** In that state, writes wait for the destage, and at most for a fifth of `io_timeout`. If the backlog takes longer, the hold is repeated every two `io_timeout`s,
-so a set that stays overloaded may still not switch.
+The first version held writes for a fifth of `io_timeout`, once in two timeouts. The backlog grew again between the holds, and 2 of a tester's 146 copies did not switch. In the simulator, whose timeouts are a tenth
+of the defaults, 32 clients prevented the switch from 5 ms of latency on. A hold now lasts as long as a request can wait for it and for the switch. Holds follow each other while they shrink the backlog, and the waiting writes start between them.
 
-**Test.** `DiskSwitchTest.CopyBecomesTheMemberWhileEveryRecordNeedsItsSource`.
+**Cost.** In that state, each write waits up to two thirds of `io_timeout`, until the backlog has drained. If the source cannot drain, such holds recur after a pause of four timeouts.
+
+**Still open.** The drain and the switch take about 30 round trips, and a write that is older than three quarters of `io_timeout` fails during the switch. The copy switched with 12 ms of latency and two clients, but not with 32 clients
+or with 15 ms. With the default timeouts that is about 120 ms. Exempting the held writes from their timeout would need holds without a bound, and was not attempted.
+
+**Tests.** `DiskSwitchTest.CopyBecomesTheMemberWhileEveryRecordNeedsItsSource` and `SwitchHoldTest.CopyBecomesTheMemberUnderOverload`. `SwitchHoldTest.*OutlastARequest` is the expected failure.

@@ -57,6 +57,7 @@ void MemberCopier::cancel_copy() {
   table_.end_session(incoming_slot_, "the copy has ended");
   sessions_.incoming_copy = IncomingCopy{};
   table_.journals.hold_writes(TimePoint::min());
+  held_record_count_ = UINT64_MAX;
   validity_.set_omittable(incoming_slot_, false);
   validity_.reset_slot(incoming_slot_, 0);
   checkpointer_.forget_confirmations(incoming_slot_);
@@ -73,13 +74,23 @@ BitMask MemberCopier::get_retiring_members() const {
   return is_at_end ? BitMask::make_single(table_.state.copied_member) : BitMask{};
 }
 
+Duration MemberCopier::get_copy_latency() const {
+  return std::max(table_.slots[table_.state.copied_member].latency.mean, table_.slots[incoming_slot_].latency.mean);
+}
+
+uint64_t MemberCopier::count_untrimmed_records() const {
+  const std::vector<JournalState> states = table_.journals.get_states();
+  const std::vector<uint64_t> heads = table_.journals.get_heads();
+  uint64_t record_count = 0;
+  for (size_t index = 0; index < heads.size(); ++index) record_count += heads[index] - states[index].tail;
+  return record_count;
+}
+
 // With p members lost, requests wait for the whole switch.
 bool MemberCopier::would_switch_fail_requests() const {
-  const uint32_t member = table_.state.copied_member;
-  const Duration latency = std::max(table_.slots[member].latency.mean, table_.slots[incoming_slot_].latency.mean);
-  return table_.has_session(member) && !sessions_.has_excess_loss() &&
+  return table_.has_session(table_.state.copied_member) && !sessions_.has_excess_loss() &&
          sessions_.get_connected_members().get_count() == table_.layout.data_count &&
-         kSwitchRoundTripCount * latency > context_.options.io_timeout / 2;
+         kSwitchRoundTripCount * get_copy_latency() > context_.options.io_timeout / 2;
 }
 
 // A record has at least p + 1 fragments. With only that many members, the source drains only without new records.
@@ -89,8 +100,18 @@ void MemberCopier::drain_source() {
       !table_.has_session(table_.state.copied_member) || get_time() < next_hold_time_) {
     return;
   }
-  table_.journals.hold_writes(get_time() + context_.timeouts.switch_hold_duration);
-  next_hold_time_ = get_time() + context_.timeouts.switch_hold_interval;
+  // Holds follow each other while they shrink the backlog, which would grow again during a longer interval.
+  const uint64_t record_count = count_untrimmed_records();
+  if (record_count >= std::exchange(held_record_count_, record_count)) {
+    held_record_count_ = UINT64_MAX;
+    next_hold_time_ = get_time() + context_.timeouts.switch_hold_interval;
+    return;
+  }
+  // A held write also waits for the switch, and must not expire meanwhile. It starts before the next hold.
+  const Duration latency = get_copy_latency();
+  const TimePoint end_time = get_time() + context_.timeouts.switch_hold_duration - kSwitchRoundTripCount * latency;
+  table_.journals.hold_writes(end_time);
+  next_hold_time_ = end_time + 2 * latency + context_.options.checkpoint_interval;
 }
 
 void MemberCopier::update_copy(bool may_switch) {

@@ -22,6 +22,8 @@ class MemberCopier {
 
  private:
   void resume_copy();
+  Duration get_copy_latency() const;
+  uint64_t count_untrimmed_records() const;
   bool would_switch_fail_requests() const;
   void drain_source();
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
@@ -36,7 +38,8 @@ class MemberCopier {
   const uint32_t incoming_slot_;
   uint32_t copy_serial_ = 0;
   TimePoint next_hold_time_ = TimePoint::min();
-  bool is_resuming_ = false;  // The target waits for the writes that started before its copy.
+  uint64_t held_record_count_ = UINT64_MAX;  // The untrimmed records when the previous hold of a series began.
+  bool is_resuming_ = false;                 // The target waits for the writes that started before its copy.
 };
 
 }  // namespace ecvol

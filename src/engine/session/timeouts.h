@@ -27,8 +27,8 @@ struct Timeouts {
         lag_check_interval(options.absence_timeout / 20),
         disk_wait_sample_interval(options.absence_timeout / 40),
         switch_confirmation_delay(options.lease_duration / 4),
-        switch_hold_duration(options.io_timeout / 5),
-        switch_hold_interval(2 * options.io_timeout),
+        switch_hold_duration(2 * options.io_timeout / 3),
+        switch_hold_interval(4 * options.io_timeout),
         copy_target_timeout(std::max(options.spare_timeout, options.absence_timeout)),
         spare_poll_interval(std::clamp<Duration>(options.spare_timeout / 4, 10ms, 1s)),
         spare_retry_delay(4 * options.absence_timeout),
@@ -83,8 +83,8 @@ struct Timeouts {
   Duration disk_wait_sample_interval;  // A disk that answers within this time causes no wait.
 
   Duration switch_confirmation_delay;  // Until the source of a copy is asked to confirm the switch.
-  Duration switch_hold_duration;       // Writes wait at most this long for the source of a copy to drain,
-  Duration switch_hold_interval;       // and at most this often.
+  Duration switch_hold_duration;       // Writes wait at most this long for the source of a copy to drain and switch.
+  Duration switch_hold_interval;       // After a hold that has not shrunk the backlog.
   Duration copy_target_timeout;        // The target needs time to connect, however short the spare timeout is.
 
   Duration spare_poll_interval;
