@@ -300,9 +300,8 @@ TEST(CatalogDamageTest, ContradictingOwnersAreNeitherServedNorFreed) {
   }
 }
 
-TEST(CatalogDamageTest, BadBlocksAfterTheEndOfAVolumeRepairThemselves) {
-  // With checksums, a window would restore the blocks from their entries of 0.
-  TestSet set(remove_checksums(make_cluster_options(3, 1)));
+void lose_blocks_after_the_end_of_a_volume(bool has_checksums) {
+  TestSet set(has_checksums ? make_cluster_options(3, 1) : remove_checksums(make_cluster_options(3, 1)));
   VolumeModel& volume = set.create_volume("short", kBlockSize);
   set.fill_volume(volume);
   set.wait_until_destaged();
@@ -311,9 +310,20 @@ TEST(CatalogDamageTest, BadBlocksAfterTheEndOfAVolumeRepairThemselves) {
   set.get_disk((home.member_index + 1) % 4).get_media().set_media_error(home.disk_block + 1);
   set.remove_member(home.member_index);
   set.replace_member(home.member_index, {.accept_data_loss = true});
-  set.wait_until([](const SetStatus& status) { return status.bad_block_count != 0; });
+  // With checksums, a window may restore the blocks from their entries of 0 before they become bad.
+  if (!has_checksums) set.wait_until([](const SetStatus& status) { return status.bad_block_count != 0; });
+  set.wait_for_state(SetState::kHealthy);
+  ASSERT_GT(set.get_status().counters.at("media_errors"), 0);
   set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
   set.verify_set();
+}
+
+TEST(CatalogDamageTest, BadBlocksAfterTheEndOfAVolumeRepairThemselves) {
+  lose_blocks_after_the_end_of_a_volume(/*has_checksums=*/false);
+}
+
+TEST(CatalogDamageTest, BadBlocksAfterTheEndOfAVolumeRepairThemselvesWithChecksums) {
+  lose_blocks_after_the_end_of_a_volume(/*has_checksums=*/true);
 }
 
 }  // namespace

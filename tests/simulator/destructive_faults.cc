@@ -226,23 +226,35 @@ void FaultInjector::add_excess_media_errors() {
   }
 }
 
+// Permanent damage beyond p holds a copy, and held writes can hold a journal's tail.
+bool FaultInjector::is_discard_required() const {
+  const SetStatus& status = monitor_.get_status();
+  const auto is_being_copied = [](const MemberStatus& member) { return !member.incoming_address.empty(); };
+  return monitor_.is_data_loss_permitted() &&
+         (status.undestageable_bytes != 0 || std::ranges::any_of(status.members, is_being_copied));
+}
+
 Task<> FaultInjector::discard_bad_blocks() {
   Node* const node = monitor_.get_active_node();
   if (node == nullptr) co_return;
   record_command("discard_bad_blocks");
   uint64_t first_row = 0;
+  bool needs_scrub = false;
   do {
     const Result<DiscardProgress> part =
         co_await cluster_.call_node(*node, node->controller->discard_bad_blocks("", first_row));
     first_row = part.ok() ? part->next_row : 0;
+    needs_scrub |= part.ok() && part->distrusted_row_count != 0;
   } while (first_row != 0);
+  if (needs_scrub && monitor_.get_status().scrub.state == ScrubState::kIdle) co_await start_scrub();
 }
 
 Task<> FaultInjector::repair_data_loss() {
   if (!monitor_.is_data_loss_permitted()) co_return;
   co_await wait_until_destaged(/*skips_damaged_rows=*/true);
   co_await complete_scrub();
-  if (random_.draw_one_in(2) || monitor_.get_status().undestageable_bytes != 0) co_await discard_bad_blocks();
+  // The overwrites must end the damage with a discard and without one.
+  if (random_.draw_one_in(2)) co_await discard_bad_blocks();
   co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node());
   co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },
                       "the recomputation of the checksums");

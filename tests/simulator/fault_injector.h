@@ -24,6 +24,10 @@ class FaultInjector {
   Task<> repair_data_loss();
   // The operator's command, for a run that may have lost data.
   Task<> discard_bad_blocks();
+  // Whether the set waits for something that only the operator's discard ends.
+  bool is_discard_required() const;
+  // Loses the checksum log of a healthy set while one disk has wrong blocks. No other fault may follow.
+  Task<> corrupt_disk_during_recomputation();
 
  private:
   using Disks = std::vector<SimulatedDisk*>;

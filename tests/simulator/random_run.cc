@@ -73,6 +73,7 @@ class RandomRun {
     scheduler_.trace("the faults have ended");
     scheduler_.get_counters()["requests.successful_during_faults"] = workload_.get_successful_request_count();
     co_await wait_until_healthy();
+    if (scheduler_.get_random().draw_one_in(8)) co_await injector_.corrupt_disk_during_recomputation();
     while (workload_.get_successful_request_count() < kMinRequestCount) co_await sleep_for(10ms);
     workload_.stop();
     co_await load.join();
@@ -94,8 +95,7 @@ class RandomRun {
       if (get_time() > deadline) {
         scheduler_.fail("the set does not become healthy after the faults have ended: {}", describe_nodes());
       }
-      // Permanent damage beyond p holds a copy, and held writes can hold a journal's tail.
-      if (monitor_.is_data_loss_permitted() && get_time() > discard_time) {
+      if (get_time() > discard_time && injector_.is_discard_required()) {
         co_await injector_.discard_bad_blocks();
         discard_time = get_time() + 2s;
       }

@@ -136,6 +136,40 @@ Task<> FaultInjector::corrupt_block_without_checksum() {
   workload_.resume();
 }
 
+// Only the parity reveals the wrong blocks, and cannot locate them. So they may become bad, but give no wrong answer.
+Task<> FaultInjector::corrupt_disk_during_recomputation() {
+  monitor_.poll_status();
+  if (monitor_.is_data_loss_permitted() || monitor_.get_status().checksums.state != ChecksumState::kComplete) co_return;
+  const Result<Superblock> superblock = read_superblock(monitor_.get_member_disk(0));
+  if (!superblock.ok()) co_return;
+  const Layout& layout = superblock->layout;
+  const ChecksumRecord& record = superblock->checkpoint.checksums;
+  if (record.log_head == record.log_tail) co_return;
+  SimulatedDisk& disk = monitor_.get_member_disk(random_.draw_below(cluster_.get_member_count()));
+  record_fault("corrupt_disk_during_recomputation", {&disk});
+  monitor_.permit_data_loss();
+  const uint64_t log_row = record.geometry.get_array_row(layout, (record.log_head - 1) % record.geometry.log_row_count);
+  for (uint32_t position = 0; position <= parity_count_; ++position) {
+    monitor_.get_member_disk(layout.get_member(log_row, position))
+        .get_media()
+        .corrupt_block(layout.get_row_offset(log_row) / kBlockSize);
+  }
+  const auto is_in_volume_row = [&](uint64_t block) {
+    const uint64_t row = block - layout.get_row_offset(0) / kBlockSize;
+    return row >= layout.get_first_volume_extent() * layout.get_extent_row_count() && row < layout.get_row_count() &&
+           !record.geometry.find_table_row(layout, row);
+  };
+  for (const uint64_t block : get_written_home_blocks(disk)) {
+    if (is_in_volume_row(block) && random_.draw_one_in(32)) disk.get_media().flip_bits(block);
+  }
+  disk.set_write_fault_function([&](const OperationInfo&, uint64_t block) {
+    return is_in_volume_row(block) && random_.draw_one_in(16) ? WriteFault{WriteFault::Kind::kLost} : WriteFault{};
+  });
+  co_await crash_controller();
+  co_await sleep_for(options_.lease_duration + draw_fault_duration());
+  disk.set_write_fault_function(nullptr);
+}
+
 // The set, which is like one of format version 1, is taken over by a release with checksums.
 Task<> FaultInjector::upgrade_controllers() {
   if (cluster_.get_options().engine.added_checksum_table) co_return;

@@ -542,13 +542,14 @@ TEST(OmittedMarkTest, ReadDuringTheLoadOfTheLogReturnsNoPlaceholder) {
   for (const uint32_t member : {1, 2}) set.remove_member(member);
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
+  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, block_count / layout.data_count / 2);
   ASSERT_GT(set.get_scheduler().get_counters()["event.state_log_overflow"], 0);
   set.crash_controller();
   set.set_delay_function([&](const OperationInfo& operation) {
     return !operation.is_write() && set.is_in_stripe_area(operation) && !set.is_in_volume_area(operation) ? 80ms : 0ms;
   });
   set.restart_controller();
-  ASSERT_NE(set.get_status().checksums.state, ChecksumState::kLoading);
+  ASSERT_LT(set.get_status().bad_block_count, block_count / 4) << "the state log has omitted no lost mark";
   uint64_t failed_count = 0;
   for (uint64_t block = block_count - 48; block < block_count; ++block)
     failed_count += !set.read_blocks(volume, block).ok();
