@@ -226,12 +226,12 @@ void FaultInjector::add_excess_media_errors() {
   }
 }
 
-// Permanent damage beyond p holds a copy, and held writes can hold a journal's tail.
+// Permanent damage beyond p holds a copy or the merge, and held writes can hold a journal's tail.
 bool FaultInjector::is_discard_required() const {
   const SetStatus& status = monitor_.get_status();
   const auto is_being_copied = [](const MemberStatus& member) { return !member.incoming_address.empty(); };
-  return monitor_.is_data_loss_permitted() &&
-         (status.undestageable_bytes != 0 || std::ranges::any_of(status.members, is_being_copied));
+  return monitor_.is_data_loss_permitted() && (status.undestageable_bytes != 0 || status.checksums.is_merge_blocked ||
+                                               std::ranges::any_of(status.members, is_being_copied));
 }
 
 Task<> FaultInjector::discard_bad_blocks() {

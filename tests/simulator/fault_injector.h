@@ -102,7 +102,6 @@ class FaultInjector {
   Task<> add_failing_sectors();
   Task<> degrade_disk();
   Task<> add_transient_media_errors();
-  Task<> accept_unchecked_blocks();
   Task<> disturb_unreadable_rows(Disks failing_disks, Duration duration);
   BlockRange draw_unreadable_range();
   BlockRange draw_volume_range();

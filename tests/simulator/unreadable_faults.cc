@@ -77,8 +77,8 @@ Task<> FaultInjector::degrade_disk() {
 }
 
 // More than p members cannot read the same range for a time. Requests may fail meanwhile, but afterwards every block
-// must be readable, and without an operator unless checksums were lost. A rebuild may be running, and replaced disks
-// may return. Errors that outlast the engine's timers also overlap a copy, a spare or an absence.
+// must be readable without an operator. A rebuild may be running, and replaced disks may return. Errors that outlast
+// the engine's timers also overlap a copy, a spare or an absence.
 Task<> FaultInjector::add_transient_media_errors() {
   TaskGroup other_faults;
   const bool is_long = random_.draw_one_in(2);
@@ -102,23 +102,18 @@ Task<> FaultInjector::add_transient_media_errors() {
                         .duration = random_.draw_duration(1ms, max_duration),
                         .is_cleared_by_write = random_.draw_one_in(2)};
   for (SimulatedDisk* disk : disks) disk->add_read_fault(range.first_block, range.block_count, fault);
-  const uint64_t computation_count = scheduler_.get_counters()["event.checksums_complete"];
   if (random_.draw_one_in(2)) other_faults.spawn(start_scrub());
   if (is_long) other_faults.spawn(disturb_unreadable_rows(disks, fault.duration));
   co_await sleep_for(fault.duration / 2);
   if (random_.draw_one_in(4)) other_faults.spawn(crash_controller());
   co_await sleep_for(fault.duration / 2 + fault.delay);
   scheduler_.trace("the transient media errors have ended");
-  monitor_.poll_status();
-  const bool has_lost_entries = monitor_.get_status().checksums.state == ChecksumState::kRecomputing ||
-                                scheduler_.get_counters()["event.checksums_complete"] != computation_count;
-  release_disks(disks);
-  if (has_lost_entries) co_await accept_unchecked_blocks();
   // The rows are read again within the retry interval, and each member's repair then obeys the rebuild's cap.
   const Duration retry_interval = Timeouts(options_).max_repair_retry_interval;
   const uint64_t cap = options_.pacer.max_bytes_per_second;
   const Duration repair_duration(cap == 0 ? 0 : disks.size() * range.block_count * kBlockSize * 1'000'000'000 / cap);
   monitor_.end_unreadable_rows(retry_interval + repair_duration);
+  release_disks(disks);
   co_await other_faults.join();
   // The monitor fails the run if a block is still bad at its deadline.
   TimePoint damage_time = get_time();
@@ -131,20 +126,6 @@ Task<> FaultInjector::add_transient_media_errors() {
       },
       "the return of the unreadable blocks");
   monitor_.record_readable_rows();
-}
-
-// A row that has lost its entries and lacks p blocks needs the operator's consent (K10), which must cost no block.
-Task<> FaultInjector::accept_unchecked_blocks() {
-  const auto is_waiting = [this] {
-    const SetStatus& status = monitor_.get_status();
-    return status.bad_block_count > 0 || status.checksums.state != ChecksumState::kComplete ||
-           monitor_.count_lost_members() > 0;
-  };
-  for (const TimePoint deadline = get_time() + 60s; is_waiting();) {
-    if (get_time() > deadline) scheduler_.fail("unchecked blocks stay bad: {}", describe_status(monitor_.get_status()));
-    co_await sleep_for(Timeouts(options_).max_repair_retry_interval);
-    if (monitor_.get_status().bad_block_count > 0) co_await discard_bad_blocks();
-  }
 }
 
 // Copies one of the `failing_disks`, adds a spare, or interrupts another disk, for at most `duration`.
