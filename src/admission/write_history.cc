@@ -43,7 +43,7 @@ void WriteHistory::erase_from_bitmaps(uint64_t begin, uint64_t end) {
 }
 
 bool WriteHistory::try_add_to_bitmaps(uint64_t end, const Entry& entry) {
-  if (entry.origin.label_hash != 0 || entry.origin.connection_id == 0 || (entry.begin | end) % kBlockSize != 0 ||
+  if (entry.origin.label_hash != 0 || entry.other_origin.epoch != 0 || (entry.begin | end) % kBlockSize != 0 ||
       end - entry.begin > kMaxBitmapRangeLength || total_bitmap_count >= kMaxBitmapCount) {
     return false;
   }
@@ -75,19 +75,32 @@ void WriteHistory::record_write(uint64_t begin, uint64_t end, Origin origin) {
   if (entries_.size() > kCapacity / 2) merge_neighbours(/*merges_connections=*/true);
 }
 
+// The last connection stays apart, so that its own writes never make those of an ended connection look recent.
+void WriteHistory::add_origin(Entry& entry, Origin origin) {
+  if (origin.epoch == 0) return;
+  if (origin.connection_id != entry.origin.connection_id && origin.epoch > entry.origin.epoch)
+    std::swap(origin, entry.origin);
+  Origin& target = origin.connection_id == entry.origin.connection_id ? entry.origin : entry.other_origin;
+  if (target.epoch == 0) target = origin;
+  if (target.connection_id != origin.connection_id) target.connection_id = 0;
+  if (target.label_hash != origin.label_hash) target.label_hash = 0;
+  target.epoch = std::max(target.epoch, origin.epoch);
+}
+
 // Merges each run of one connection's entries, or else every pair.
 void WriteHistory::merge_neighbours(bool merges_connections) {
   for (auto entry = entries_.begin(); entry != entries_.end() && std::next(entry) != entries_.end();) {
-    const Origin& origin = entry->second.origin;
+    const Entry& current = entry->second;
     Entry& next = std::next(entry)->second;
-    if (!merges_connections && (origin.connection_id == 0 || origin.connection_id != next.origin.connection_id)) {
+    const bool has_one_connection = current.origin.connection_id == next.origin.connection_id &&
+                                    current.other_origin.epoch == 0 && next.other_origin.epoch == 0;
+    if (!merges_connections && !has_one_connection) {
       ++entry;
       continue;
     }
-    next.begin = entry->second.begin;
-    if (next.origin.connection_id != origin.connection_id) next.origin.connection_id = 0;
-    if (next.origin.label_hash != origin.label_hash) next.origin.label_hash = 0;
-    next.origin.epoch = std::max(next.origin.epoch, origin.epoch);
+    next.begin = current.begin;
+    add_origin(next, current.origin);
+    add_origin(next, current.other_origin);
     entry = entries_.erase(entry);
     if (merges_connections) ++entry;
   }
@@ -95,7 +108,8 @@ void WriteHistory::merge_neighbours(bool merges_connections) {
 
 bool WriteHistory::has_write(uint64_t begin, uint64_t end, const std::function<bool(const Origin&)>& predicate) const {
   for (auto entry = entries_.upper_bound(begin); entry != entries_.end() && entry->second.begin < end; ++entry) {
-    if (predicate(entry->second.origin)) return true;
+    const Origin& other_origin = entry->second.other_origin;
+    if (predicate(entry->second.origin) || (other_origin.epoch != 0 && predicate(other_origin))) return true;
   }
   const uint64_t begin_block = begin / kBlockSize;
   const uint64_t end_block = (end + kBlockSize - 1) / kBlockSize;

@@ -31,14 +31,15 @@ class WriteHistory {
   ~WriteHistory() { clear_writes(); }
 
   void clear_writes();
-  // `origin.epoch` is at least that of every earlier call.
+  // `origin.epoch` is positive, and at least that of every earlier call.
   void record_write(uint64_t begin, uint64_t end, Origin origin);
   bool has_write(uint64_t begin, uint64_t end, const std::function<bool(const Origin&)>& predicate) const;
 
  private:
   struct Entry {
     uint64_t begin = 0;
-    Origin origin;
+    Origin origin;          // After a merge, of the connection that wrote last.
+    Origin other_origin{};  // Of the other connections, which may have written long before. Epoch 0 is none.
   };
 
   static constexpr uint64_t kRegionBlockCount = 1024;
@@ -52,6 +53,7 @@ class WriteHistory {
   static BlockMask make_mask(uint64_t region_index, uint64_t begin_block, uint64_t end_block);
   void erase_from_bitmaps(uint64_t begin, uint64_t end);
   bool try_add_to_bitmaps(uint64_t end, const Entry& entry);
+  static void add_origin(Entry& entry, Origin origin);
   void merge_neighbours(bool merges_connections);
 
   std::map<uint64_t, Entry> entries_;                // Disjoint ranges, by their end.

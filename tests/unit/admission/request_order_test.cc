@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/task_group.h"
 #include "unit/admission/virtual_time_executor.h"
 
@@ -183,6 +185,20 @@ TEST_F(RequestOrderTest, AcknowledgementsNeverConfirmAWriteToASingleWriterVolume
   run_request(older, kWrite);
   EXPECT_EQ(older.executed_count, 0U);
   EXPECT_EQ(newer.executed_count, 1 + 4 * WriteHistory::kCapacity);
+}
+
+TEST_F(RequestOrderTest, WritesOfEndedConnectionsNeverCloseTheOnlyWriter) {
+  order->set_single_writer(true);
+  constexpr size_t kWriteCount = 4 * WriteHistory::kCapacity;
+  std::mt19937_64 random(kWriteCount);
+  for (const std::string label : {"first", "second", "third"}) {
+    TestClient writer(order, {.name = "host+" + label, .label = label, .has_one_connection = true});
+    for (size_t index = 0; index < kWriteCount; ++index) {
+      const uint64_t begin = random() % (2 * kWriteCount) * 4096;
+      run_request(writer, {begin, begin + 4096, true});
+    }
+    EXPECT_EQ(writer.executed_count, kWriteCount) << label;
+  }
 }
 
 TEST_F(RequestOrderTest, ContinuousWritesDoNotStarveAWriteThatIsRepeatedOnANewConnection) {
