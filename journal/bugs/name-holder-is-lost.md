@@ -14,6 +14,11 @@ The set's list of about 150 former holders drops no entry either. While it is fu
 **Rejected.** A `*` in the set's list would refuse the plain name of every volume after an ordinary deletion. A Bloom filter of the dropped names does the same once it is saturated, and cannot be cleared.
 
 **What remains.** In an outage or with a damaged catalog the handshake does not wait, because reads must go on, so a crash can lose the entry.
+The expected failure is `test_holder_that_connects_in_an_outage_outlasts_a_crash`. Nothing can be committed then, so the next controller sees the same disks whether or not that client has connected.
+
+**Tried, and not kept.** The handshake was refused in an outage unless the client's entry was stored already. That refused the test's client, and 98 tests of the commands, the runbook and the daemon passed.
+But P4 keeps the reads that an outage does not affect, and every one-off command that opens a plain name would lose them, which release 3.0.0 served. It also left the damaged catalog, and an entry whose
+removal is being committed when the outage begins. The fault campaign was not run with it. Recording `*` after every crash instead would refuse each script that deletes and creates a volume.
 
 **Cost.** Opening a volume without its identity takes one commit of the catalog. This is not measured. An entry leaves the set's list only by `volume readmit` on a later volume of its name, so a full list tends to stay full.
 
