@@ -284,6 +284,23 @@ TEST(PacerTest, RebuildKeepsItsShareForHalfOfAnEndlessBacklog) {
   EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
 }
 
+TEST(PacerTest, RebuildGetsItsShareAlthoughTheBacklogClearsBriefly) {
+  SlowSetOptions options = kSmallCacheOptions;
+  options.stripe_area_size = 32 * kMiB;
+  SlowSet set(options);
+  set.start_rebuild();
+  SlowSet::Measurement measurement;
+  for (int round = 0; round < 5; ++round) {
+    set.start_clients(64, 0s, RequestType::kWrite);
+    set.run_for(8s);
+    measurement = set.measure(1s);
+    set.stop_clients();
+    set.wait_until([&](const SetStatus& status) { return status.destage_backlog_bytes < options.max_dirty_bytes / 4; });
+  }
+  EXPECT_EQ(measurement.get_usual_limit(), "share");
+  EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
+}
+
 TEST(PacerTest, ScrubHasNoGuaranteedShare) {
   SlowSet set({.bytes_per_second = 25e6});
   set.start_clients(1, 1ms, RequestType::kRead);

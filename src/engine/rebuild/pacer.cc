@@ -40,7 +40,7 @@ constexpr int kMaxDelayDivisor = 10;
 // The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants', and twice
 // as many on a set without redundancy.
 constexpr double kShareRatio = 0.5;
-// While a backlog lasts, that share is alternately suspended and in force for this many I/O timeouts.
+// Backlogs suspend that share for at most this many I/O timeouts more than it has been in force.
 constexpr int kShareSuspensionTimeoutCount = 8;
 // The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
 // leave a third of the scarce resource to the rebuild.
@@ -236,7 +236,8 @@ Pacer::Interval Pacer::end_interval() {
   // Overdue requests complete rarely, so an interval without a completion keeps the verdict.
   if (monitor_.get_request_count() != 0)
     are_requests_overdue_ = monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal;
-  if (!std::exchange(is_destage_behind_, inputs.is_destage_behind)) backlog_start_time_ = now;
+  update_share_deficit(now - interval_.start_time);
+  is_destage_behind_ = inputs.is_destage_behind;
   is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
   has_redundancy_ = inputs.has_redundancy;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
@@ -308,10 +309,15 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
   return {weight_factor(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor), nullptr};
 }
 
-// A backlog that outlasts its suspension of the share is due to the load alone, which must not stop a rebuild (R5).
 bool Pacer::is_share_suspended() const {
-  const Duration suspension = kShareSuspensionTimeoutCount * context_.options.io_timeout;
-  return is_destage_behind_ && has_redundancy_ && (get_time() - backlog_start_time_) / suspension % 2 == 0;
+  return is_destage_behind_ && has_redundancy_ && !is_share_enforced_;
+}
+
+// Backlogs that last for most of the time are due to the load alone, which must not stop a rebuild (R5).
+void Pacer::update_share_deficit(Duration elapsed) {
+  const Duration max_deficit = kShareSuspensionTimeoutCount * context_.options.io_timeout;
+  share_deficit_ = std::clamp(share_deficit_ + (is_share_suspended() ? elapsed : -elapsed), Duration(), max_deficit);
+  is_share_enforced_ = is_share_enforced_ ? share_deficit_ != Duration() : share_deficit_ == max_deficit;
 }
 
 void Pacer::adapt_limit(const Interval& interval) {

@@ -111,6 +111,7 @@ class Pacer {
   Interval end_interval();
   Task<> measure_baselines();
   bool is_share_suspended() const;
+  void update_share_deficit(Duration elapsed);
   void adapt_limit(const Interval& interval);
   // The factor for the in-flight limit that the tenants call for, and the name of the limit if it is below one.
   std::pair<double, const char*> get_tenant_factor(const Interval& interval) const;
@@ -149,11 +150,12 @@ class Pacer {
   double recent_window_bytes_ = 0;
   double recent_tenant_bytes_ = 0;
   TimePoint restoration_time_ = TimePoint::min();
-  TimePoint backlog_start_time_;  // Valid while the destage is behind.
+  Duration share_deficit_{};  // By how much the share has been suspended for longer than it has been in force.
   bool has_redundancy_ = true;
   bool are_requests_overdue_ = false;
   bool is_checksum_log_nearly_full_ = false;
   bool is_destage_behind_ = false;
+  bool is_share_enforced_ = false;  // Despite a backlog, until `share_deficit_` is zero.
   std::atomic<const char*> limit_ = "disks";
   Notifier served_;
   Notifier changed_;  // A window has finished, or the limit has changed.
