@@ -145,6 +145,26 @@ TEST_P(HeaderMigrationTest, RewritesEveryBlockInUseAcrossCrashes) {
   EXPECT_EQ(set.count_events("checksums_lost"), 0);
 }
 
+// Each round gives the last mask to another set, so the start is that of an adopted copy.
+TEST(ForeignChecksumBlockTest, CopyGetsItsOwnMaskAfterAnyNumberOfAdoptions) {
+  MergedSet set(1);
+  const uint32_t own_mask = set.read_record().header_masks.back().mask;
+  for (uint32_t round = 1; round <= kMaxHeaderMaskCount + 4; ++round) {
+    std::vector<HeaderMask> masks = set.read_record().header_masks;
+    masks.back().mask = round;
+    set.store_masks(masks);
+    set.restart_controller();
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return !set.read_record().has_earlier_headers; }, 5s));
+    ASSERT_EQ(set.read_record().header_masks.back().mask, own_mask) << "round=" << round;
+    set.stop_set();
+  }
+  set.restart_controller();
+  set.complete_scrub();
+  for (const MemberStatus& member : set.get_status().members) EXPECT_EQ(member.checksum_error_count, 0);
+  set.verify_set();
+  EXPECT_EQ(set.count_events("checksums_lost"), 0);
+}
+
 // Release 2.0.0 merged at other lengths of the log, so the length does not show whether its crash interrupted a step.
 TEST(UpgradeAfterCrashTest, RepairsTheRowsOfAnInterruptedMergeBesideAShortLog) {
   MergedSet set(1, /*is_merged=*/false);

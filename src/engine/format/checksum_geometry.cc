@@ -42,7 +42,12 @@ uint32_t find_header_mask(std::span<const HeaderMask> masks, uint32_t term) {
 }
 
 void ChecksumRecord::set_header_mask(uint32_t term, uint32_t mask) {
-  if (header_masks.size() == kMaxHeaderMaskCount || (!header_masks.empty() && header_masks.back().mask == mask)) return;
+  if (!header_masks.empty() && header_masks.back().mask == mask) return;
+  if (header_masks.size() == kMaxHeaderMaskCount) {
+    // The first mask may be in use until the pass for the last one has ended. A later start then adds `mask`.
+    if (has_earlier_headers) return;
+    header_masks.erase(header_masks.begin());
+  }
   header_masks.push_back({term, mask});
   has_earlier_headers = log_head != 0;
 }
