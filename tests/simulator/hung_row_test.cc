@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -50,16 +49,12 @@ void run_load_with_read_fault(uint32_t data_count, uint32_t fault_count, const R
 }
 
 TEST(UnreadableRowLoadTest, RepliesMeetTheBoundWhileSectorsHang) {
-  expect_known_bug("P4: a request to host 1 took", [] {
-    run_load_with_read_fault(/*data_count=*/4, /*fault_count=*/3,
-                             {.kind = ReadFault::Kind::kTimeout, .is_cleared_by_write = false});
-  });
+  run_load_with_read_fault(/*data_count=*/4, /*fault_count=*/3,
+                           {.kind = ReadFault::Kind::kTimeout, .is_cleared_by_write = false});
 }
 
 TEST(UnreadableRowLoadTest, RepliesMeetTheBoundDuringSlowMediaErrors) {
-  expect_known_bug("P4: a request to host 1 took", [] {
-    run_load_with_read_fault(/*data_count=*/10, /*fault_count=*/5, {.delay = 100ms, .is_cleared_by_write = false});
-  });
+  run_load_with_read_fault(/*data_count=*/10, /*fault_count=*/5, {.delay = 100ms, .is_cleared_by_write = false});
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         continue;
       }
       // A reader that does not wait for members holds rows or a takeover up, so slow disks also end it at its deadline.
-      const bool is_blocked = options_.waits_for_members ? has_blocked_row_ : now >= options_.deadline;
+      const bool is_blocked =
+          options_.waits_for_members ? has_blocked_row_ || is_delayed_by_failures(now) : now >= options_.deadline;
       if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !waits_for_members) ||
           array_.sessions.try_expire_request(options_.deadline, now, is_blocked)) {
         break;
@@ -106,6 +107,12 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return hung;
   }
 
+  // A slow sector may still answer, so it gets the request's whole timeout.
+  bool is_delayed_by_failures(TimePoint now) const {
+    return now >= std::max(options_.deadline, start_time_ + array_.context.timeouts.redundant_read_timeout) &&
+           array_.sessions.has_excess_read_failures();
+  }
+
   bool is_waiting_for_checksums() const {
     return array_.checksums.exists() && array_.checksums.is_loading() && !array_.sessions.has_excess_loss();
   }
@@ -165,6 +172,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         plan = readable - row.present;
       }
       if (const BitMask hung = plan ? find_hung_blocks(row, now) : BitMask{}; !hung.is_empty()) {
+        for (const uint32_t position : hung)
+          array_.sessions.record_read_failure(layout_.get_member(row.row, position), now - start_time_);
         // Further sectors of the row may hang too, and must not time out one after the other (P4).
         plan = readable - row.present;
         // A member that answers nothing on this connection cannot show that its sector hangs too.
@@ -324,8 +333,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   void store_blocks(uint32_t member, SessionId session_id, const Targets& targets, const Status& status, MemberIo& io) {
-    // The next round reads single blocks, to find the bad ones.
-    if (absl::IsDataLoss(status)) max_merged_count_ = 1;
+    if (absl::IsDataLoss(status)) {
+      // The next round reads single blocks, to find the bad ones.
+      max_merged_count_ = 1;
+      array_.sessions.record_read_failure(member, get_time() - start_time_);
+    }
     for (size_t index = 0; index < targets.size(); ++index) {
       RowRead& row = rows_[targets[index].row_index];
       const uint32_t position = layout_.get_position(row.row, member);
