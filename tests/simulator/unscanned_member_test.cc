@@ -79,5 +79,31 @@ TEST(UnscannedMemberTest, CopiesOverwriteNoOriginalFragment) {
   EXPECT_GT(copied_count, 0);
 }
 
+// Each controller has a random number of foreground threads, and so of lanes. A lane that is added again starts at
+// sequence 0, like the fragments that its predecessor has left. The tenant fails the run if one of those is replayed.
+TEST(RemovedLaneTest, ItsFragmentsAreOfDeadTerms) {
+  TestSet set(4, 2);
+  std::vector<VolumeModel*> volumes;
+  for (const char* name : {"a", "b", "c"}) volumes.push_back(&set.create_volume(name, 8 * kBlockSize));
+  uint64_t unlisted_count = 0;
+  for (int round = 0; round < 24; ++round) {
+    for (VolumeModel* volume : volumes) set.require_ok(set.write_blocks(*volume, 0));
+    if (round % 2 == 0) set.wait_until_destaged();
+    set.run_for(round % 2 == 0 ? 50ms : 0ms);
+    set.restart_controller();
+    set.verify_volumes();
+    set.run_for(50ms);
+    for (uint32_t member = 0; member < set.get_cluster().get_member_count(); ++member) {
+      const std::vector<JournalState> journals = read_superblock(set.get_disk(member))->checkpoint.journals;
+      for (const StoredFragment& fragment : list_member_fragments(set, member)) {
+        if (fragment.header.records.front().journal < journals.size()) continue;
+        ++unlisted_count;
+        ASSERT_LT(fragment.header.term, std::ranges::min(journals, {}, &JournalState::oldest_term).oldest_term);
+      }
+    }
+  }
+  EXPECT_GT(unlisted_count, 0);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
