@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "engine/lane/records.h"
+#include "simulator/checksum_area.h"
+
 namespace ecvol::simulator {
 namespace {
 
@@ -194,7 +197,10 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
     const auto volume = std::ranges::find(volumes_, block.volume_name, &VolumeModel::name);
     if (volume == volumes_.end()) scheduler_.fail("a bad block is in the unknown volume '{}'", block.volume_name);
     Status status = co_await tenant_.send_request(node, **volume, {RequestType::kWrite, block.offset, kBlockSize});
-    if (absl::IsUnavailable(status)) {
+    const uint64_t max_held_count = std::min<uint64_t>(
+        kMaxRecordRunCount, compute_cluster_layout(cluster_.get_options()).get_max_record_block_count());
+    if (absl::IsUnavailable(status) &&
+        node.controller->get_status().undestageable_bytes >= max_held_count * kBlockSize) {
       // The lane holds too many blocks of damaged rows, and only a write of whole rows adds none (J15).
       const FormatOptions& format = cluster_.get_options().format;
       const uint64_t stripe_size = format.data_count * format.strip_size;
