@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -125,6 +124,25 @@ TEST_F(HeldWriteTest, WritesBeyondOneRecordFailOnlyInDamagedRows) {
   expect_no_loss();
 }
 
+TEST_F(HeldWriteTest, EndsOfTrimsAddNoBlocksBeyondOneRecord) {
+  for (const uint32_t member : layout.get_all_members())
+    set.get_disk(member).add_read_fault(disk_block, volume.size / kBlockSize / layout.data_count, {});
+  const uint64_t extent_size = layout.get_extent_size();
+  const uint64_t limit = layout.get_max_record_block_count() * kBlockSize;
+  // Each trim covers one extent, and three blocks of the extent on either side.
+  uint64_t refused_count = 0;
+  for (uint64_t offset = extent_size; offset + 2 * extent_size <= volume.size; offset += 2 * extent_size) {
+    const auto result =
+        set.start_request(volume, {RequestType::kWriteZeroes, offset - 3 * kBlockSize, extent_size + 6 * kBlockSize});
+    set.run_for(set.get_cluster().get_reply_bound());
+    refused_count += absl::IsUnavailable(result->value_or(Status())) ? 1 : 0;
+    ASSERT_LE(set.get_status().undestageable_bytes, limit);
+  }
+  EXPECT_GT(refused_count, 0);
+  for (const uint32_t member : layout.get_all_members()) set.get_disk(member).clear_read_faults();
+  expect_no_loss();
+}
+
 // The row's damage is found after its intent, so the dead member's home write may not be omitted (A12).
 class HeldHomeWriteTest : public HeldWriteTest {
  protected:
@@ -157,8 +175,8 @@ class HeldHomeWriteTest : public HeldWriteTest {
   }
 };
 
-TEST_F(HeldHomeWriteTest, WritesFailWithinTheBoundUntilTheRowIsReadable) {
-  EXPECT_EQ(write_intact_rows().code(), ErrorCode::kUnavailable);
+TEST_F(HeldHomeWriteTest, IntactRowsStayWritable) {
+  EXPECT_EQ(write_intact_rows(), Status());
   EXPECT_EQ(set.get_scheduler().get_counters()["event.journal_held"], 1);
   clear_media_errors({1, 2, 3});
   set.run_for(3s);
@@ -167,8 +185,8 @@ TEST_F(HeldHomeWriteTest, WritesFailWithinTheBoundUntilTheRowIsReadable) {
   expect_no_loss();
 }
 
-TEST_F(HeldHomeWriteTest, WritesResumeWhenTheMemberIsReplaced) {
-  EXPECT_EQ(write_intact_rows().code(), ErrorCode::kUnavailable);
+TEST_F(HeldHomeWriteTest, ReplacementGetsTheWrite) {
+  EXPECT_EQ(write_intact_rows(), Status());
   set.replace_member(get_member(0));
   set.run_for(3s);
   EXPECT_EQ(write_intact_rows(), Status());
@@ -176,8 +194,36 @@ TEST_F(HeldHomeWriteTest, WritesResumeWhenTheMemberIsReplaced) {
   expect_no_loss();
 }
 
-TEST_F(HeldHomeWriteTest, IntactRowsStayWritable) {
-  expect_known_bug("UNAVAILABLE: .*the journal", [this] { EXPECT_EQ(write_intact_rows(), Status()); });
+// Only the held block, one other data block and the two parities are left to decode the row.
+TEST_F(HeldHomeWriteTest, RejournaledBlockDecodesItsRowAfterCrashes) {
+  for (const Duration delay : {100ms, 0ms, 0ms, 3ms, 7ms, 13ms, 100ms}) {
+    set.run_for(delay);
+    set.crash_and_discard_caches();
+    set.restart_controller();
+  }
+  EXPECT_EQ(write_intact_rows(), Status());
+  EXPECT_EQ(read_block(0), Status());
+  clear_media_errors({1});
+  set.run_for(3s);
+  for (const uint32_t position : layout.get_data_positions()) EXPECT_EQ(read_block(position), Status());
+  get_disk(0).power_on();
+  expect_no_loss();
+}
+
+TEST_F(HeldHomeWriteTest, NextOwnerOfTheExtentFindsNoRejournaledBlock) {
+  set.run_for(100ms);
+  set.restart_controller();
+  const auto result = set.start_request(volume, {RequestType::kWriteZeroes, 0, volume.size});
+  set.run_for(3s);
+  ASSERT_EQ(*result, Status());
+  EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
+  for (uint64_t block = 1; block < volume.size / kBlockSize; block += layout.get_extent_block_count())
+    ASSERT_EQ(set.write_blocks(volume, block), Status());
+  clear_media_errors({1, 2, 3});
+  set.verify_volumes();
+  set.restart_controller();
+  get_disk(0).power_on();
+  expect_no_loss();
 }
 
 // The records of two earlier terms admit only a compaction record, which these blocks exceed (J14).

@@ -11,6 +11,7 @@ struct Array::WriteBatch {
 
   const uint64_t id;
   Callback on_settled;
+  std::function<void()> on_held;
   std::vector<HomeWrites> parts;
   std::vector<HomeWrites> held_parts;
   const std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
@@ -59,9 +60,11 @@ bool Array::try_omit_parity(uint64_t row, uint32_t member) {
   return !is_being_copied(member) && validity.try_omit(member, {row, row + 1}) && !is_being_copied(member);
 }
 
-uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled) {
+uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled,
+                             std::function<void()> on_held) {
   ECVOL_CHECK(std::ranges::is_sorted(updates, {}, &RowUpdate::row), updates.size());
   const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
+  batch->on_held = std::move(on_held);
   for (const RowUpdate& update : updates) {
     if (checksums.exists() && !update.blocks.empty()) checksums.prefetch_entry({update.row, update.blocks[0].position});
   }
@@ -72,7 +75,7 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
     records.reserve(updates.size());
     for (const RowUpdate& update : updates) {
       for (const auto& [position, block] : update.blocks) {
-        if (position >= context.layout.data_count) continue;
+        if (position >= context.layout.data_count || update.is_rejournaled) continue;
         const BlockLocation location{update.row, position};
         const uint32_t entry =
             derive_entry(context.hash, context.layout.get_address(location), context.hash.hash_data_block(block));
@@ -136,7 +139,7 @@ void Array::clear_incoming_damage(const std::vector<RowUpdate>& updates) {
   const uint32_t member = sessions.incoming_copy.load().member;
   for (const RowUpdate& update : updates) {
     for (const auto& [position, block] : update.blocks) {
-      if (block && context.layout.get_member(update.row, position) == member)
+      if (block && !update.is_rejournaled && context.layout.get_member(update.row, position) == member)
         validity.clear_damage(slot, {update.row, update.row + 1});
     }
   }
@@ -160,6 +163,7 @@ void Array::distribute_writes(const BatchPointer& batch, std::vector<HomeWrites>
       finish_flush(batch);
     };
     part.on_settled = [batch] { batch->finish_part(); };
+    part.on_held = batch->on_held;
     post_writes(slot, std::move(part));
   };
   for (HomeWrites& part : parts) {

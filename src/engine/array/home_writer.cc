@@ -64,8 +64,7 @@ Task<> HomeWriter::write_items() {
     if (const SessionId session_id = sessions_.get_session_id(slot_); session_id != session_id_)
       restart_items(session_id);
     if (slot_ == context_.layout.get_incoming_slot()) forward_stale_items();
-    if (session_id_ == kNoSession) omit_items();
-    update_tail_hold();
+    update_tail_hold(session_id_ == kNoSession && omit_items());
     const bool is_flush_due = !written_.empty() && get_time() >= flush_time;
     if (session_id_ == kNoSession && !queued_.empty()) {
       // The repair of a row permits an omission too, and notifies nobody.
@@ -107,13 +106,13 @@ Task<> HomeWriter::settle_items() {
     return !flushed_.empty() && checkpointer_.is_settled(slot_, session_id_, flushed_.front().settle_sequence);
   };
   while (co_await context_.scope.wait_until(confirmed, is_front_settled)) {
-    while (is_front_settled()) settle_front(flushed_);
+    while (is_front_settled()) settle_item(flushed_, 0);
   }
 }
 
-void HomeWriter::settle_front(std::deque<Item>& items) {
-  Callback on_settled = std::move(items.front().content.on_settled);
-  items.pop_front();
+void HomeWriter::settle_item(std::deque<Item>& items, size_t index) {
+  Callback on_settled = std::move(items[index].content.on_settled);
+  items.erase(items.begin() + static_cast<ptrdiff_t>(index));
   publish_lag();
   on_settled();
 }
@@ -158,6 +157,7 @@ bool HomeWriter::is_waiting_for_disk(TimePoint time, uint64_t committed_sequence
 
 void HomeWriter::restart_items(SessionId session_id) {
   session_id_ = session_id;
+  has_reported_hold_ = false;
   for (std::deque<Item>* items : {&written_, &flushed_}) {
     context_.counters.repeated_home_writes.add(items->size());
     queued_.insert(queued_.begin(), std::move_iterator(items->begin()), std::move_iterator(items->end()));
@@ -195,27 +195,42 @@ bool HomeWriter::try_omit(const HomeWrites& content) {
   });
 }
 
-void HomeWriter::omit_items() {
-  while (!queued_.empty() && try_omit(queued_.front().content)) {
-    context_.counters.omitted_home_writes.add(queued_.front().content.writes.size());
-    queued_.front().has_omission = true;
-    queued_.front().report_flush();
-    settle_front(queued_);
-  }
+bool HomeWriter::is_needed_by_damaged_row(const HomeWrites& content) const {
+  return slot_ < context_.layout.get_member_count() &&
+         std::ranges::any_of(
+             content.writes,
+             [&](const HomeWrites::Write& write) {
+               return is_current(content, write) && validity_.is_needed_by_damaged_row(slot_, write.row);
+             });
 }
 
-void HomeWriter::update_tail_hold() {
-  const auto is_needed = [&](const HomeWrites::Write& write) {
-    return is_current(queued_.front().content, write) && validity_.is_needed_by_damaged_row(slot_, write.row);
-  };
-  const bool is_holding = session_id_ == kNoSession && !queued_.empty() && slot_ < context_.layout.get_member_count() &&
-                          std::ranges::any_of(queued_.front().content.writes, is_needed);
+// An item that a damaged row needs stays until its lane has rejournaled the row, which may wait for later items.
+bool HomeWriter::omit_items() {
+  size_t held_count = 0;
+  while (held_count < queued_.size()) {
+    Item& item = queued_[held_count];
+    if (try_omit(item.content)) {
+      context_.counters.omitted_home_writes.add(item.content.writes.size());
+      item.has_omission = true;
+      item.report_flush();
+      settle_item(queued_, held_count);
+    } else if (is_needed_by_damaged_row(item.content)) {
+      ++held_count;
+      if (item.content.on_held) item.content.on_held();
+    } else {
+      break;
+    }
+  }
+  return held_count != 0;
+}
+
+void HomeWriter::update_tail_hold(bool is_holding) {
   if (std::exchange(is_holding_tail_, is_holding) == is_holding) return;
   sessions_.tail_holding_member_count += is_holding ? 1 : -1;
-  if (!is_holding) return;
+  if (!is_holding || std::exchange(has_reported_hold_, true)) return;
   context_.emit_event(EventSeverity::kWarning, "journal_held",
-                      "a damaged row needs a write to the unreachable member {}; writes fail once the journal is full, "
-                      "until the row is readable again, or the member returns or is replaced with 'ecvol disk replace'",
+                      "a damaged row needs a write to the unreachable member {}; the write stays in the journal until "
+                      "the row is readable again, or the member returns or is replaced with 'ecvol disk replace'",
                       slot_);
 }
 

@@ -27,6 +27,7 @@ struct HomeWrites {
   absl::AnyInvocable<void(bool has_omission)> on_flushed;
   Callback on_settled;
   PendingWrites::Token pending_token{};
+  std::function<void()> on_held{};  // Optional. Called repeatedly while a damaged row needs one of the writes (A12).
 };
 
 // Belongs to the executor of its channels. It has one round of writes outstanding and writes only a block's newest
@@ -56,14 +57,16 @@ class HomeWriter {
   Task<> settle_items();
   Task<> follow_sessions();
   void restart_items(SessionId session_id);
-  void omit_items();
-  void update_tail_hold();
+  // Returns whether an item remains that a damaged row needs (A12).
+  bool omit_items();
+  bool is_needed_by_damaged_row(const HomeWrites& content) const;
+  void update_tail_hold(bool is_holding);
   bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
   bool try_omit(const HomeWrites& content);
   std::vector<MemberIo> take_round();
   void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const;
   void forward_stale_items();
-  void settle_front(std::deque<Item>& items);
+  void settle_item(std::deque<Item>& items, size_t index);
   void publish_lag();
   Task<> measure_disk_wait();
   bool is_waiting_for_disk(TimePoint time, uint64_t committed_sequence) const;
@@ -83,6 +86,7 @@ class HomeWriter {
   std::deque<Item> flushed_;
   SessionId session_id_ = kNoSession;
   bool is_holding_tail_ = false;
+  bool has_reported_hold_ = false;  // Since the last session.
   Notifier wake_;
 };
 

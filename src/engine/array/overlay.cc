@@ -65,7 +65,7 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
     entries.push_back({content, batch_id});
     if (content.position < layout_.data_count && !update.witnessed_parities.is_empty())
       node->held_positions.insert(content.position);
-    if (is_replayed && content.position >= layout_.data_count) continue;
+    if (update.is_rejournaled || (is_replayed && content.position >= layout_.data_count)) continue;
     validity_.clear_damage(layout_.get_member(update.row, content.position), {update.row, update.row + 1});
   }
 }

@@ -29,6 +29,9 @@ struct RowUpdate {
   // The positions of which the intent has only witnesses. If there are any, the row's data is held: it is not written
   // before they are flushed (W1).
   BitMask witnessed_parities{};
+  // The blocks are the overlay's own, in the order of their positions. The intent holds them all, and publishing them
+  // again changes no mark and no checksum.
+  bool is_rejournaled = false;
 };
 
 // How far the home writes of one batch are. A write that is omitted or superseded counts as flushed.

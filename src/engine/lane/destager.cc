@@ -66,6 +66,7 @@ Task<> Destager::run() {
     if (context_.scope.is_stopped()) co_return;
     cache_.update_budget();
     trim_journals();
+    if (!is_rejournaling_ && has_held_write_.exchange(false)) context_.scope.get_tasks().spawn(run_held_row_pass());
     const TimePoint now = get_time();
     const TimePoint due_time = get_due_time();
     if (running_count_ < get_max_batch_count() && due_time <= now) {
@@ -199,9 +200,13 @@ void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replay
   budget_.unsettled_bytes += batch->data_bytes;
   budget_.journal_bytes += batch->parity_bytes;
   ++space_.unsettled_batch_count;
-  batch->id = array_.publish_rows(batch->updates, is_replayed, [this, batch] {
+  Callback on_settled = [this, batch] {
     batch->is_settled = true;
     --space_.unsettled_batch_count;
+    wake_.notify_all();
+  };
+  batch->id = array_.publish_rows(batch->updates, is_replayed, std::move(on_settled), [this] {
+    has_held_write_ = true;
     wake_.notify_all();
   });
 }
@@ -237,7 +242,10 @@ void Destager::trim_journals() {
 
 Task<> Destager::finish_trim(uint64_t previous_data_tail, std::vector<std::shared_ptr<Batch>> batches) {
   const auto entry = releasing_tails_.insert(previous_data_tail);
-  if (!batches.empty()) co_await run_on(intent_journal_.get_executor(), release_batches(std::move(batches)));
+  if (!batches.empty()) co_await run_on(intent_journal_.get_executor(), release_batches(batches));
+  for (const std::shared_ptr<Batch>& batch : batches) {
+    for (const auto row : batch->unpinned_rows) unpinned_rows_.erase(row);
+  }
   releasing_tails_.erase(entry);
   trimmed_.notify_all();
 }
@@ -264,7 +272,8 @@ Task<bool> Destager::wait_until_trimmed(TimePoint deadline, RowPredicate is_row_
         // The records that hold a rejournaled row end at the head once it is published.
         if (std::exchange(has_awaited_row, rejournaler_.has_row(is_row_awaited)) || has_awaited_row)
           head = cache_.get_head();
-        return !has_awaited_row && (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head;
+        return !has_awaited_row && std::ranges::none_of(unpinned_rows_, is_row_awaited) &&
+               (releasing_tails_.empty() ? cache_.get_tail() : *releasing_tails_.begin()) >= head;
       },
       deadline);
   --trim_waiter_count_;

@@ -30,7 +30,7 @@ class Destager {
   void notify_commit();
   // Returns when the tails have passed every data record that is committed now, and their rows have left the overlay,
   // where the next owner of a freed extent would find them (V2). False at `deadline`. A block that cannot be destaged
-  // moves to newer records, and is awaited only if `is_row_awaited` is null or holds for its row.
+  // or written home moves to newer records, and is awaited only if `is_row_awaited` is null or holds for its row.
   Task<bool> wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited);
 
  private:
@@ -46,6 +46,7 @@ class Destager {
     std::atomic<bool> is_settled = false;
     // The undetermined rows of its intents that were solved and published later (W4).
     std::vector<std::shared_ptr<Batch>> solved_batches;
+    std::vector<std::multiset<uint64_t>::iterator> unpinned_rows;
   };
 
   bool is_urgent() const;
@@ -78,6 +79,12 @@ class Destager {
   // How many rows of a batch fit one intent beside the undetermined rows. Nothing if those alone exceed it.
   std::optional<size_t> count_additional_rows() const;
 
+  // destager_held_rows.cc. A held row has a home write to an absent member that may not be omitted (A12).
+  void collect_held_rows(const Batch& batch, std::set<uint64_t>& rows) const;
+  Task<> run_held_row_pass();
+  Task<> rejournal_held_rows();
+  void add_unpinned_rows(Batch& batch);
+
   Array& array_;
   Context& context_;
   JournalSpace& space_;
@@ -95,12 +102,15 @@ class Destager {
   std::map<uint64_t, std::shared_ptr<Batch>> published_;  // By the sequence of their first intent.
   uint64_t intent_tail_;
   std::multiset<uint64_t> releasing_tails_;  // The data tail before each trim whose rows are still in the overlay.
+  std::multiset<uint64_t> unpinned_rows_;    // Those in the overlay whose batch pins no data record.
   Rejournaler rejournaler_{context_, cache_, write_queue_};
   std::vector<WitnessedRow> undetermined_rows_;  // In row order.
   // The two writers of intents with undetermined rows exclude each other, so a solved row is never journaled again.
-  bool is_compacting_ = false;  // A batch does so, and reads `undetermined_rows_` on another thread.
-  bool is_resolving_ = false;   // resolve_undetermined_rows() does so, or waits for that batch.
-  bool is_blocked_ = false;     // The lane counts in blocked_lane_count.
+  bool is_compacting_ = false;    // A batch does so, and reads `undetermined_rows_` on another thread.
+  bool is_resolving_ = false;     // resolve_undetermined_rows() does so, or waits for that batch.
+  bool is_blocked_ = false;       // The lane counts in blocked_lane_count.
+  bool is_rejournaling_ = false;  // run_held_row_pass() is running.
+  std::atomic<bool> has_held_write_ = false;
   size_t running_count_ = 0;
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;

@@ -109,9 +109,13 @@ void Destager::replay_rows(LaneReplay replay, std::vector<std::optional<Recovere
   }
   std::ranges::sort(batch->updates, {}, &RowUpdate::row);
   batch->end_sequence = end_sequence;
-  // The intents may name any recovered data record (J2).
-  batch->pins.push_back(cache_.get_tail());
-  cache_.pin_record(cache_.get_tail());
+  if (cache_.get_head() == cache_.get_tail()) {
+    add_unpinned_rows(*batch);
+  } else {
+    // The intents may name any recovered data record (J2).
+    batch->pins.push_back(cache_.get_tail());
+    cache_.pin_record(cache_.get_tail());
+  }
   publish_batch(batch, /*is_replayed=*/true);
   published_.emplace(intent_tail_, batch);
   if (undetermined_rows_.empty()) return;

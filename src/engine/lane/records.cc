@@ -62,6 +62,7 @@ RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> row
     for (const auto& [position, block] : update.blocks) {
       if (position < layout.data_count) {
         row.data_positions.insert(position);
+        if (update.is_rejournaled) content.payload.push_back(block);
       } else if (update.witnessed_parities.contains(position)) {
         row.parities.insert(position - layout.data_count);
         row.parities.insert(kWitnessBit);
@@ -71,6 +72,7 @@ RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> row
         content.payload.push_back(block);
       }
     }
+    if (update.is_rejournaled) row.parities.insert(kDataBit);
     if (undetermined_rows.empty() || undetermined_rows.front().update.row != update.row) continue;
     undetermined_rows = undetermined_rows.subspan(1);
     row.parities.insert(kDataBit);
@@ -175,18 +177,20 @@ Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
     const bool has_witnesses = row.parities.contains(kWitnessBit);
     const BitMask parities = row.parities - kFlagBits;
     const bool has_data = row.parities.contains(kDataBit);
-    const BitMask payload_positions = has_data ? row.data_positions : has_witnesses ? BitMask{} : parities;
+    const uint32_t payload_count =
+        (has_data ? row.data_positions.get_count() : 0) + (has_witnesses ? 0 : parities.get_count());
     const bool can_have_witnesses =
         layout.parity_count <= kMaxWitnessedParityCount && !parities.is_empty() &&
         row.data_positions.get_count() <= std::min(kMaxWitnessedDataCount, layout.data_count - 1);
     if (row.row_increment >= layout.get_row_count() - previous_row ||
         !layout.get_data_positions().contains_all(row.data_positions) ||
         !BitMask::make_prefix(layout.parity_count).contains_all(parities) ||
-        (has_witnesses ? !can_have_witnesses : parities != row.parities) ||
-        payload_positions.get_count() > content.payload.end() - next_block) {
+        (has_witnesses ? !can_have_witnesses : row.parities.contains(kHashBit)) ||
+        payload_count > content.payload.end() - next_block) {
       return make_malformed_error("an intent");
     }
     RowUpdate& update = intent.rows.emplace_back(previous_row += row.row_increment);
+    update.is_rejournaled = has_data && !has_witnesses;
     for (const uint32_t position : row.data_positions)
       update.blocks.push_back({position, has_data ? *next_block++ : Block()});
     for (uint32_t parity = 0; parity < layout.parity_count; ++parity) {

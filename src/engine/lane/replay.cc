@@ -121,7 +121,9 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
                         "an intent names data records before {}, and records {} to {} were found",
                         intent->data_sequence, data.state.tail, data.state.complete_sequence);
     };
-    if (intent->data_sequence > data.state.complete_sequence || data.records.empty()) return make_missing_error();
+    if (intent->data_sequence > data.state.complete_sequence ||
+        (data.records.empty() && !std::ranges::all_of(intent->rows, &RowUpdate::is_rejournaled)))
+      return make_missing_error();
     auto next_witness = intent->witnesses.begin();
     for (RowUpdate& update : intent->rows) {
       WitnessedRow& merged = rows[update.row];
