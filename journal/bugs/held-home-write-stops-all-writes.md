@@ -6,9 +6,15 @@
 
 **Cause.** The write may not be omitted, so it holds the tail. With at most p members lost, no request counted as blocked.
 
-**Fix.** Such a member now makes the waiting writes fail within the bound. The event `journal_held` names it and the ways out.
+**First fix.** Such a member made the waiting writes fail within the bound. Writes to intact rows still failed.
 
-**What remains.** Writes to intact rows fail until the row is readable again, or the member returns or is replaced. Moving the block back into its lane's cache, where it would be rejournaled,
-should avoid that. It was not built.
+**Fix.** The lane commits an intent with all of the row's overlay blocks in its payload, and publishes them again. That supersedes the held write, so the tails pass its batch.
+It repeats this whenever the new intent holds the tail. The home writer omits the writes behind a held one, because the batch at a lane's tail may be among them.
 
-**Tests.** `HeldHomeWriteTest.*`. `IntactRowsStayWritable` is the expected failure.
+**Rejected.** Moving the block back into the cache. Decoding uses only the overlay, so the row would lose one of its known blocks, and a parity has no address in the cache.
+
+**What remains.** A held row of the checksum table, an undetermined row, and a row with more overlay blocks than one record holds are not rejournaled. Writes then fail within the bound, as before.
+
+**Cost.** Eight times a second, an intent and home writes for the held rows. Format version 4 gains one combination of an intent's flags.
+
+**Tests.** `HeldHomeWriteTest.*`. `IntactRowsStayWritable` failed before the fix.

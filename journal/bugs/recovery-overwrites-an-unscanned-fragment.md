@@ -12,3 +12,6 @@ an unproved record over the original, and crashed before a checkpoint adopted th
 **Cost.** The member reads its segment table before it takes fragments, also if no record has a proof. That is unmeasured.
 
 **Test.** `UnscannedMemberTest.CopiesOverwriteNoOriginalFragment`. It first passed without the fix, because the original was not in the segment that a new term takes first.
+
+**A false lead.** In that test, a member held a fragment of a journal that its checkpoint does not list. A start with empty journals may reduce the number of lanes, and leaves their trimmed
+fragments on the disks. Those are of terms before every `oldest_term`, so no scan reads them, also after the lane is added again. `RemovedLaneTest.ItsFragmentsAreOfDeadTerms` shows that.

@@ -432,7 +432,9 @@ class SetReader:
             fields = reader.read_int(), reader.read_int(), reader.read_bytes()
             attribute_count = reader.read_int() if has_block_header else 0
             attributes = {reader.read_bytes(): reader.read_bytes() for _ in range(attribute_count)}
-            yield *fields, range(*map(int, attributes.get(b"trim", b"0 0").split()))
+            first_block, end_block, *partial_sizes = map(int, attributes.get(b"trim", b"0 0").split())
+            assert not partial_sizes, "this reader does not decide a prepared trim"
+            yield *fields, range(first_block, end_block)
 
     def read_extent_owners(self, index):
         has_block_header, body = self.read_catalog_block(index)

@@ -13,7 +13,7 @@ Tenant::Tenant(Cluster& cluster) : cluster_(cluster), scheduler_(cluster.get_sch
   cluster.add_crash_handler([this](const Node& node) {
     for (const OutstandingWrite& write : outstanding_writes_) {
       if (write.node != &node) continue;
-      for (const VolumeHistory::WriteId id : write.ids) write.volume->history.end_write(id, /*is_acknowledged=*/false);
+      write.volume->history.end_write(write.id, /*is_acknowledged=*/false);
     }
   });
 }
@@ -124,16 +124,18 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
     if (!request.late_arrival_delay) co_await connections.main.wait_until_startable(range);
   }
   if (node.is_crashed) co_return make_crash_error();
-  const auto write = outstanding_writes_.insert(
-      outstanding_writes_.end(), {&node, &volume, &Executor::get_current(), request, begin_write(volume, request)});
+  const WriteContent content = request.type == RequestType::kWrite ? WriteContent::kPattern : WriteContent::kZeros;
+  const auto write = outstanding_writes_.insert(outstanding_writes_.end(),
+                                                {&node, &volume, &Executor::get_current(), request,
+                                                 volume.history.begin_write(request.offset, request.length, content)});
   scheduler_.trace("host {} {} {} {}+{} starts as {}", node.host,
                    request.type == RequestType::kWrite ? "write" : "zero", volume.name, request.offset, request.length,
-                   write->ids.front());
+                   write->id);
   std::optional<ClientConnection> abandoned_connection;
   if (request.late_arrival_delay) {
     abandoned_connection.emplace(connections.order).close_socket();
     // From here on the client assumes nothing but P2, and nobody tells it the outcome.
-    for (const VolumeHistory::WriteId id : write->ids) volume.history.end_write(id, /*is_acknowledged=*/false);
+    volume.history.end_write(write->id, /*is_acknowledged=*/false);
     co_await sleep_for(*request.late_arrival_delay);
     const bool can_start = co_await abandoned_connection->wait_until_startable(range) && !node.is_crashed;
     ++scheduler_.get_counters()[can_start ? "late_writes.started" : "late_writes.discarded"];
@@ -144,15 +146,14 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
   }
   const TimePoint start_time = cluster_.get_running_time(node);
   const bool has_payload = request.type == RequestType::kWrite;
-  const std::vector<uint8_t> payload =
-      has_payload ? volume.history.make_payload(write->ids.front()) : std::vector<uint8_t>();
+  const std::vector<uint8_t> payload = has_payload ? volume.history.make_payload(write->id) : std::vector<uint8_t>();
   Status status = co_await (abandoned_connection ? *abandoned_connection : connections.main)
                       .run_request(range, has_payload ? handle.write_bytes(request.offset, payload)
                                                       : handle.write_zeroes(request.offset, request.length));
   check_write_duration(*write, start_time, status.ok());
   if (node.is_crashed) status = make_crash_error();
-  scheduler_.trace("host {} write {} {} ends: {}", node.host, volume.name, write->ids.front(), status.ToString());
-  for (const VolumeHistory::WriteId id : write->ids) volume.history.end_write(id, status.ok() && !abandoned_connection);
+  scheduler_.trace("host {} write {} {} ends: {}", node.host, volume.name, write->id, status.ToString());
+  volume.history.end_write(write->id, status.ok() && !abandoned_connection);
   outstanding_writes_.erase(write);
   co_return status;
 }
@@ -193,22 +194,6 @@ Executor* Tenant::find_conflicting_executor(const Node& node, const VolumeModel&
     }
   }
   return nullptr;
-}
-
-std::vector<VolumeHistory::WriteId> Tenant::begin_write(VolumeModel& volume, Request request) const {
-  const WriteContent content = request.type == RequestType::kWrite ? WriteContent::kPattern : WriteContent::kZeros;
-  const bool is_aligned = request.offset % kBlockSize == 0 && request.length % kBlockSize == 0;
-  if (request.length <= cluster_.get_options().format.max_request_size || is_aligned || are_atomic_trims_required_) {
-    return {volume.history.begin_write(request.offset, request.length, content)};
-  }
-  // A longer request with partial blocks is atomic only per block.
-  std::vector<VolumeHistory::WriteId> ids;
-  for (uint64_t offset = request.offset, end = request.offset + request.length; offset < end;) {
-    const uint64_t length = std::min(end - offset, kBlockSize - offset % kBlockSize);
-    ids.push_back(volume.history.begin_write(offset, length, content));
-    offset += length;
-  }
-  return ids;
 }
 
 Task<Status> Tenant::verify_volume(Node& node, VolumeModel& volume) {

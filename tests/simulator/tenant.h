@@ -41,8 +41,6 @@ class Tenant {
   // For a load in which one round over all volumes outlasts the I/O timeout. The next two commits of each other volume
   // then extend the bound on a volume's writes: the rounds of two lanes may differ by one.
   void permit_long_rounds() { are_long_rounds_permitted_ = true; }
-  // Also for a long trim that starts or ends inside a block.
-  void require_atomic_trims() { are_atomic_trims_required_ = true; }
 
  private:
   struct Progress {
@@ -55,7 +53,7 @@ class Tenant {
     VolumeModel* volume;
     Executor* executor;
     Request request;
-    std::vector<VolumeHistory::WriteId> ids;
+    VolumeHistory::WriteId id{};
   };
 
   struct Connections {
@@ -74,7 +72,6 @@ class Tenant {
   void check_write_duration(const OutstandingWrite& write, TimePoint start_time, bool is_acknowledged);
   uint64_t count_parts(Request request) const;
   Executor* find_conflicting_executor(const Node& node, const VolumeModel& volume, Request request) const;
-  std::vector<VolumeHistory::WriteId> begin_write(VolumeModel& volume, Request request) const;
 
   Cluster& cluster_;
   Scheduler& scheduler_;
@@ -84,7 +81,6 @@ class Tenant {
   std::map<std::pair<const Node*, const VolumeModel*>, Progress> progress_;
   std::map<std::pair<const Node*, const VolumeModel*>, Connections> connections_;
   bool are_long_rounds_permitted_ = false;
-  bool are_atomic_trims_required_ = false;
 };
 
 }  // namespace ecvol::simulator

@@ -111,8 +111,8 @@ Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, 
                 [this](uint32_t volume_id, std::vector<uint32_t> extents) {
                   return run_on(catalog_lane_.get_executor(), release_extents(volume_id, std::move(extents)));
                 },
-                [this](uint32_t volume_id, VolumeBlockRange blocks) {
-                  return run_on(catalog_lane_.get_executor(), store_.store_trim(volume_id, blocks));
+                [this](uint32_t volume_id, StoredTrim trim) {
+                  return run_on(catalog_lane_.get_executor(), store_.store_trim(volume_id, trim));
                 }} {
   for (const VolumeLane& lane : volume_lanes_) drainers_.emplace_back(array_, *lane.lane);
   context_.scope.watch(changed_);

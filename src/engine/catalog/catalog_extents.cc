@@ -63,8 +63,8 @@ void Catalog::load_volumes() {
     ++entry.allocated_extent_count;
   }
   for (const auto& [id, entry] : entries_) {
-    if (added_ids.contains(id) && entry.volume.trimmed_blocks.get_count() != 0)
-      entry.state->resume_trim(entry.volume.trimmed_blocks);
+    if (added_ids.contains(id) && entry.volume.trim.blocks.get_count() != 0)
+      entry.state->resume_trim(entry.volume.trim);
   }
 }
 

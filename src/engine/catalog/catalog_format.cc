@@ -19,7 +19,7 @@ static_assert(sizeof(ExtentOwner) == sizeof(uint64_t));
 static_assert(kPackedOwnerSize * kExtentEntriesPerBlock <= kCatalogBodySize);
 // The longest encoding of a table block's entry count.
 constexpr size_t kMaxEntryCountSize = 2;
-// Holds VolumeEntry::trimmed_blocks on disk.
+// Holds VolumeEntry::trim on disk.
 constexpr char kTrimAttribute[] = "trim";
 // The same for VolumeEntry::nonce.
 constexpr char kNonceAttribute[] = "nonce";
@@ -63,19 +63,28 @@ std::vector<StoredAttribute> to_stored(const VolumeAttributes& attributes) {
 
 StoredEntry to_stored(const VolumeEntry& entry) {
   StoredEntry stored{entry.id, entry.size, entry.name, to_stored(entry.attributes)};
-  if (const VolumeBlockRange blocks = entry.trimmed_blocks; blocks.get_count() != 0)
-    stored.attributes.push_back({kTrimAttribute, fmt::format("{} {}", blocks.begin, blocks.end)});
+  if (const StoredTrim& trim = entry.trim; trim.blocks.get_count() != 0) {
+    stored.attributes.push_back({kTrimAttribute, fmt::format("{} {}", trim.blocks.begin, trim.blocks.end)});
+    if (trim.has_partial_blocks())
+      stored.attributes.back().value += fmt::format(" {} {}", trim.head_size, trim.tail_size);
+  }
   if (entry.nonce != 0) stored.attributes.push_back({kNonceAttribute, std::to_string(entry.nonce)});
   return stored;
 }
 
-bool extract_trimmed_blocks(VolumeEntry& entry) {
+bool extract_trim(VolumeEntry& entry) {
   const auto attribute = entry.attributes.extract(kTrimAttribute);
   if (attribute.empty()) return true;
-  const std::pair<std::string, std::string> numbers = absl::StrSplit(attribute.mapped(), ' ');
-  VolumeBlockRange& blocks = entry.trimmed_blocks;
-  return absl::SimpleAtoi(numbers.first, &blocks.begin) && absl::SimpleAtoi(numbers.second, &blocks.end) &&
-         blocks.begin < blocks.end && blocks.end <= entry.size / kBlockSize;
+  const std::vector<std::string> numbers = absl::StrSplit(attribute.mapped(), ' ');
+  StoredTrim& trim = entry.trim;
+  const std::array fields = {&trim.blocks.begin, &trim.blocks.end, &trim.head_size, &trim.tail_size};
+  if (numbers.size() != 2 && numbers.size() != fields.size()) return false;
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    if (!absl::SimpleAtoi(numbers[index], fields[index])) return false;
+  }
+  const VolumeBlockRange touched = trim.get_touched_blocks();
+  return trim.blocks.begin < trim.blocks.end && std::max(trim.head_size, trim.tail_size) < kBlockSize &&
+         touched.begin <= trim.blocks.begin && std::max(touched.end, trim.blocks.end) <= entry.size / kBlockSize;
 }
 
 bool extract_nonce(VolumeEntry& entry) {
@@ -131,7 +140,7 @@ std::optional<CatalogBlock> decode_volume_table(Bytes body, bool has_block_heade
     entries.push_back({entry.id, entry.size, std::move(entry.name), {}});
     for (StoredAttribute& attribute : entry.attributes)
       entries.back().attributes[std::move(attribute.key)] = std::move(attribute.value);
-    if (!extract_trimmed_blocks(entries.back()) || !extract_nonce(entries.back())) return std::nullopt;
+    if (!extract_trim(entries.back()) || !extract_nonce(entries.back())) return std::nullopt;
   }
   return entries;
 }

@@ -8,6 +8,7 @@
 
 #include "engine/format/layout.h"
 #include "engine/volume/name_holders.h"
+#include "engine/volume/stored_trim.h"
 
 namespace ecvol {
 
@@ -33,7 +34,7 @@ struct VolumeEntry {
   uint64_t size = 0;
   std::string name;
   VolumeAttributes attributes;
-  VolumeBlockRange trimmed_blocks{};  // Of a trim in progress. They read as zeros whatever their extents hold (V8).
+  StoredTrim trim{};  // Without blocks, unless one is in progress.
   // Random, and a part of the identity, because an older copy of the set gives `id` out again. 0 before format 4.
   uint32_t nonce = 0;
 };

@@ -24,7 +24,7 @@ const VolumeEntry* CatalogStore::find_volume(uint32_t volume_id) const {
 }
 
 VolumeEntry CatalogStore::copy_trim_into(VolumeEntry entry) const {
-  if (const VolumeEntry* const current = find_volume(entry.id)) entry.trimmed_blocks = current->trimmed_blocks;
+  if (const VolumeEntry* const current = find_volume(entry.id)) entry.trim = current->trim;
   return entry;
 }
 
@@ -58,9 +58,9 @@ Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
   co_return co_await store_entry(copy_trim_into(std::move(entry)));
 }
 
-Task<bool> CatalogStore::store_trim(uint32_t volume_id, VolumeBlockRange trimmed_blocks) {
+Task<bool> CatalogStore::store_trim(uint32_t volume_id, StoredTrim trim) {
   VolumeEntry entry = *find_volume(volume_id);
-  entry.trimmed_blocks = trimmed_blocks;
+  entry.trim = trim;
   if (!choose_table_block(entry)) co_return false;
   co_return co_await store_entry(std::move(entry));
 }

@@ -36,7 +36,7 @@ Task<> VolumeState::release_extents(std::vector<uint64_t> volume_extents) {
 }
 
 void VolumeState::track_zeroed_extents(const WriteEntry& entry) {
-  if (entry.kind == WriteKind::kRemainder || entry.kind == WriteKind::kTrim) return;
+  if (entry.kind == WriteKind::kTrim) return;
   if (entry.kind == WriteKind::kZeros) --zero_write_count_;
   if (entry.kind == WriteKind::kData && zero_write_count_ != 0) {
     for (WriteEntry& other : entries_) other.is_overwritten |= other.blocks.overlaps(entry.blocks);
@@ -70,7 +70,7 @@ Task<> VolumeState::release_zeroed_extents([[maybe_unused]] std::shared_ptr<Volu
     std::erase_if(candidates, [&](uint64_t volume_extent) {
       // A write in progress decides, when it ends, whether the extent is still zero.
       const auto is_writing = [&](const WriteEntry& entry) {
-        return entry.kind != WriteKind::kRemainder && entry.blocks.overlaps(extent_map_.get_blocks(volume_extent));
+        return entry.blocks.overlaps(extent_map_.get_blocks(volume_extent));
       };
       return zeroed_extents_.get_version(volume_extent) == 0 ||
              zeroed_extents_.find_unknown_blocks(volume_extent, get_extent_blocks(volume_extent)).get_count() != 0 ||

@@ -45,7 +45,9 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
   }
   if (services_.is_map_complete) return {};
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
-  if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count() && !trimmed_blocks_.overlaps(blocks)) return {};
+  if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count() && !trimmed_blocks_.overlaps(blocks) &&
+      !prepared_blocks_.overlaps(blocks))
+    return {};
   return make_error(ErrorCode::kDataLoss,
                     "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset,
                     length);

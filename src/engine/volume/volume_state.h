@@ -8,6 +8,7 @@
 #include "base/latency_histogram.h"
 #include "engine/lane/lane.h"
 #include "engine/volume/extent_map.h"
+#include "engine/volume/stored_trim.h"
 #include "engine/volume/volume.h"
 #include "engine/volume/zeroed_extents.h"
 #include "engine/volume/zeroing_queue.h"
@@ -30,8 +31,8 @@ struct VolumeServices {
   std::function<Task<Result<uint32_t>>(uint32_t volume_id, uint32_t volume_extent)> allocate_extent;
   // Commits that a volume no longer has these extents, and starts to free them (V5).
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
-  // Commits the blocks of the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
-  std::function<Task<bool>(uint32_t volume_id, VolumeBlockRange blocks)> store_trim;
+  // Commits the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
+  std::function<Task<bool>(uint32_t volume_id, StoredTrim trim)> store_trim;
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
@@ -53,8 +54,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   void set_size(uint64_t size);
   // Before the first request.
   void load_mapping(uint32_t volume_extent, uint32_t extent) { extent_map_.map_extent(volume_extent, extent); }
-  // After load_mapping() and before the first request. Finishes a trim that an earlier controller has committed.
-  void resume_trim(VolumeBlockRange blocks);
+  // After load_mapping() and before the first request. Finishes a trim that an earlier controller has stored.
+  void resume_trim(StoredTrim trim);
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);
   Task<Status> write_bytes(uint64_t offset, Bytes data);
@@ -70,12 +71,20 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<> wait_for_earlier_reads();
 
  private:
-  enum class WriteKind : uint8_t { kData, kZeros, kRemainder, kTrim };
-  enum class TrimState : uint8_t { kSubmitted, kRefused, kCommitted, kFinished };
+  enum class WriteKind : uint8_t { kData, kZeros, kTrim };
+  enum class TrimState : uint8_t { kSubmitted, kRefused, kPrepared, kAborted, kCommitted, kFinished };
+  struct Trim {
+    StoredTrim stored;
+    TrimState state = TrimState::kSubmitted;
+    TimePoint deadline = kNoDeadline;
+    Status error{};  // Why it was aborted.
+  };
   struct WriteSource {
     const uint8_t* data = nullptr;        // Null for zeros.
     std::optional<bool> is_stored_value;  // Set if the block is bad and gets one of its own values.
     bool is_padding = false;
+    std::optional<VolumeBlockRange>
+        skipped_blocks{};              // The whole blocks of a trim, whose partial blocks this write zeroes.
     TimePoint deadline = kNoDeadline;  // Of the request, if it has waited before this write.
   };
   // A write from its arrival until it has committed or can no longer commit.
@@ -111,6 +120,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
                                                      TimePoint deadline);
   Task<> resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request);
+  // Reads of the entry's blocks wait while it is set (J8).
+  void set_failed(WriteEntry& entry, bool is_failed);
   void remove_entry(WriteEntries::iterator entry);
 
   // The part of the extent that lies inside the volume.
@@ -120,12 +131,18 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   bool fits_one_request(VolumeBlockRange blocks) const {
     return blocks.get_count() <= context_.layout.max_request_block_count;
   }
-  // Zeroes the range atomically. It consists of whole blocks, or has at most the maximum request size.
-  Task<Status> zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position);
+  Task<Status> check_trim_destage(StoredTrim trim, TimePoint deadline);
+  // Both blocks change in one record.
+  Task<Status> zero_partial_blocks(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline);
+  // Without the catalog, and therefore atomic only if it takes one write.
+  Task<Status> journal_trim(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline);
   // `deadline` applies to the first part, and each further part gets a full I/O timeout.
   Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline);
-  Task<Status> trim_blocks(VolumeBlockRange blocks, WriteEntries::iterator position);
-  Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<TrimState> state);
+  Task<Status> trim_range(StoredTrim range, TimePoint deadline);
+  Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<Trim> trim);
+  // Both return whether the prepared trim has committed: the first in its own term, and the second in a later one.
+  Task<bool> commit_partial_blocks(WriteEntries::iterator entry, Trim& trim);
+  Task<bool> are_partial_blocks_zero(StoredTrim trim);
   // Returns false if the controller stops, or the volume is deleted, before the trim has left the catalog.
   Task<bool> apply_trim(WriteEntries::iterator entry);
   Task<> release_extents(std::vector<uint64_t> volume_extents);
@@ -149,7 +166,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::atomic<uint64_t> size_ = 0;
   ExtentMap extent_map_;
   ZeroedExtents zeroed_extents_;
-  VolumeBlockRange trimmed_blocks_;  // As committed in the catalog.
+  VolumeBlockRange trimmed_blocks_;   // As committed in the catalog.
+  VolumeBlockRange prepared_blocks_;  // Those that an earlier term's prepared trim touches, until it is decided.
   // The reads in progress, by epoch. Each wait_for_earlier_reads() starts an epoch.
   std::list<size_t> read_counts_{0};
   uint64_t first_read_epoch_ = 0;

@@ -7,28 +7,22 @@ namespace ecvol {
 namespace {
 constexpr Duration kBudgetPollInterval = 1ms;
 constexpr Duration kTrimRetryDelay = 10ms;
+// One read may fail in an outage that has ended when it returns.
+constexpr int kMaxPartialBlockReadCount = 2;
 }  // namespace
 
 Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
   if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
-  const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
-  if (length <= max_length) co_return co_await zero_part(offset, length, entries_.end());
-  // Later writes wait for this entry, so that no part overwrites them. The parts are listed before it.
   const uint64_t end = offset + length;
-  const auto remainder = entries_.insert(
-      entries_.end(),
-      {.blocks = {offset / kBlockSize, divide_rounding_up(end, kBlockSize)}, .kind = WriteKind::kRemainder});
-  ++unqueued_count_;
-  const absl::Cleanup removal = [&] { remove_entry(remainder); };
-  // The whole blocks are one part, and a partial block at either end is another.
-  for (const uint64_t part_end : {round_up(offset, kBlockSize), end - end % kBlockSize, end}) {
-    if (part_end == offset) continue;
-    ECVOL_CO_RETURN_IF_ERROR(co_await zero_part(offset, part_end - offset, remainder));
-    offset = part_end;
-    remainder->blocks.begin = offset / kBlockSize;
-    changed_.notify_all();
+  const StoredTrim trim{.blocks = {divide_rounding_up(offset, kBlockSize), end / kBlockSize},
+                        .head_size = round_up(offset, kBlockSize) - offset,
+                        .tail_size = end % kBlockSize};
+  const TimePoint deadline = context_.get_io_deadline();
+  if (length > context_.layout.max_request_block_count * kBlockSize ||
+      (!trim.has_partial_blocks() && get_whole_extent_blocks(trim.blocks).get_count() != 0)) {
+    co_return co_await trim_range(trim, deadline);
   }
-  co_return Status{};
+  co_return co_await write_range(offset, length, {.deadline = deadline}, entries_.end());
 }
 
 VolumeBlockRange VolumeState::get_extent_blocks(uint64_t volume_extent) const {
@@ -44,13 +38,32 @@ VolumeBlockRange VolumeState::get_whole_extent_blocks(VolumeBlockRange blocks) c
   return begin < end ? VolumeBlockRange{begin, end} : VolumeBlockRange{};
 }
 
-Task<Status> VolumeState::zero_part(uint64_t offset, uint64_t length, WriteEntries::iterator position) {
-  const VolumeBlockRange blocks{offset / kBlockSize, (offset + length) / kBlockSize};
-  // A partial block has to be read, which may fail after the trim has committed.
-  const bool is_aligned = offset % kBlockSize == 0 && length % kBlockSize == 0;
-  if (is_aligned && (get_whole_extent_blocks(blocks).get_count() != 0 || !fits_one_request(blocks)))
-    return trim_blocks(blocks, position);
-  return write_range(offset, length, {}, position);
+// Only the stripes at the trim's ends have rows that it covers in part, and a released extent needs no destage.
+Task<Status> VolumeState::check_trim_destage(StoredTrim trim, TimePoint deadline) {
+  const uint64_t stripe_block_count = uint64_t{context_.layout.data_count} * context_.layout.strip_block_count;
+  const VolumeBlockRange touched = trim.get_touched_blocks();
+  const VolumeBlockRange released = get_whole_extent_blocks(trim.blocks);
+  const uint64_t head_end = std::min(touched.end, round_up(trim.blocks.begin, stripe_block_count));
+  const uint64_t tail_begin = std::max(head_end, trim.blocks.end - trim.blocks.end % stripe_block_count);
+  std::vector<BlockWrite> writes;
+  for (const VolumeBlockRange blocks : {VolumeBlockRange{touched.begin, head_end}, {tail_begin, touched.end}}) {
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+      if (extent_map_.is_mapped(block) && !released.overlaps({block, block + 1}))
+        writes.push_back({extent_map_.get_address(block), Block::get_zero_block()});
+    }
+  }
+  co_return co_await lane_.check_destage(writes, deadline);
+}
+
+Task<Status> VolumeState::zero_partial_blocks(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline) {
+  return write_range(trim.get_offset(), trim.get_length(), {.skipped_blocks = trim.blocks, .deadline = deadline},
+                     position);
+}
+
+Task<Status> VolumeState::journal_trim(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline) {
+  if (trim.has_partial_blocks())
+    ECVOL_CO_RETURN_IF_ERROR(co_await zero_partial_blocks(trim, position, std::exchange(deadline, kNoDeadline)));
+  co_return co_await journal_zeros(trim.blocks, position, deadline);
 }
 
 Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline) {
@@ -66,59 +79,112 @@ Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::i
 
 // The extents and the blocks at the ends change in different journals. So one change of the catalog commits the trim,
 // and its blocks read as zeros until both are done. The entry is never queued, so later writes wait until then (V8).
-Task<Status> VolumeState::trim_blocks(VolumeBlockRange blocks, WriteEntries::iterator position) {
-  const TimePoint deadline = context_.get_io_deadline();
-  const auto entry = entries_.insert(position, {.blocks = blocks, .kind = WriteKind::kTrim});
+Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
+  const auto entry = entries_.insert(entries_.end(), {.blocks = range.get_touched_blocks(), .kind = WriteKind::kTrim});
   ++unqueued_count_;
   absl::Cleanup removal = [&] { remove_entry(entry); };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
+  if (lane_.needs_destage_check(stream_.account))
+    ECVOL_CO_RETURN_IF_ERROR(co_await check_trim_destage(range, deadline));
   // The journal alone is atomic for one request.
-  const VolumeBlockRange committed_blocks = fits_one_request(blocks) ? get_whole_extent_blocks(blocks) : blocks;
+  const VolumeBlockRange committed_blocks =
+      fits_one_request(entry->blocks) ? get_whole_extent_blocks(range.blocks) : range.blocks;
   if (!services_.is_map_complete || extent_map_.count_mapped_blocks(committed_blocks) == 0)
-    co_return co_await journal_zeros(blocks, entry, deadline);
+    co_return co_await journal_trim(range, entry, deadline);
   if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline))
     co_return context_.make_wait_error("an earlier trim");
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
 
-  const auto state = std::make_shared<TrimState>(TrimState::kSubmitted);
+  const auto trim = std::make_shared<Trim>(Trim{.stored = range, .deadline = deadline});
   is_trimming_ = true;
   // The trim may outlast this request, so it gets an entry of its own.
   const auto trim_entry = entries_.insert(entry, *entry);
   ++unqueued_count_;
-  context_.scope.get_tasks().spawn(run_trim(shared_from_this(), trim_entry, state));
-  const auto has_ended = [&] { return *state == TrimState::kRefused || *state == TrimState::kFinished; };
+  context_.scope.get_tasks().spawn(run_trim(shared_from_this(), trim_entry, trim));
+  const auto has_ended = [&] {
+    return trim->state == TrimState::kRefused || trim->state == TrimState::kAborted ||
+           trim->state == TrimState::kFinished;
+  };
   co_await wait_for_writes(changed_, has_ended, deadline);
-  if (*state == TrimState::kRefused) co_return co_await journal_zeros(blocks, entry, deadline);
-  if (*state != TrimState::kSubmitted) co_return Status{};
-  trim_entry->is_failed = true;
-  ++failed_count_;
+  if (trim->state == TrimState::kRefused) co_return co_await journal_trim(range, entry, deadline);
+  if (trim->state == TrimState::kAborted) co_return trim->error;
+  if (trim->state == TrimState::kCommitted || trim->state == TrimState::kFinished) co_return Status{};
+  set_failed(*trim_entry, true);
   co_return context_.make_wait_error("the journal");
 }
 
-void VolumeState::resume_trim(VolumeBlockRange blocks) {
-  trimmed_blocks_ = blocks;
+void VolumeState::resume_trim(StoredTrim trim) {
+  const bool is_prepared = trim.has_partial_blocks();
+  (is_prepared ? prepared_blocks_ : trimmed_blocks_) = trim.get_touched_blocks();
   is_trimming_ = true;
-  const auto entry = entries_.insert(entries_.end(), {.blocks = blocks, .kind = WriteKind::kTrim});
+  const auto entry = entries_.insert(entries_.end(), {.blocks = trim.get_touched_blocks(), .kind = WriteKind::kTrim});
   ++unqueued_count_;
+  set_failed(*entry, is_prepared);
+  const TrimState state = is_prepared ? TrimState::kPrepared : TrimState::kCommitted;
   context_.scope.get_tasks().spawn_on(
-      get_executor(), run_trim(shared_from_this(), entry, std::make_shared<TrimState>(TrimState::kCommitted)));
+      get_executor(),
+      run_trim(shared_from_this(), entry, std::make_shared<Trim>(Trim{.stored = trim, .state = state})));
 }
 
+// A partial block has to be read, which may fail, so the record that zeroes the partial blocks is the commit.
 Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self, WriteEntries::iterator entry,
-                             std::shared_ptr<TrimState> state) {
-  if (*state == TrimState::kSubmitted) {
-    *state = co_await services_.store_trim(id_, entry->blocks) ? TrimState::kCommitted : TrimState::kRefused;
-    if (std::exchange(entry->is_failed, false)) --failed_count_;
+                             std::shared_ptr<Trim> trim) {
+  const bool is_resumed = trim->state != TrimState::kSubmitted;
+  if (!is_resumed) {
+    const TrimState stored_state = trim->stored.has_partial_blocks() ? TrimState::kPrepared : TrimState::kCommitted;
+    trim->state = co_await services_.store_trim(id_, trim->stored) ? stored_state : TrimState::kRefused;
   }
-  if (*state == TrimState::kCommitted) {
-    trimmed_blocks_ = entry->blocks;
+  if (trim->state == TrimState::kPrepared) {
+    set_failed(*entry, true);
+    const bool is_committed =
+        co_await (is_resumed ? are_partial_blocks_zero(trim->stored) : commit_partial_blocks(entry, *trim));
+    const StoredTrim outcome{.blocks = is_committed ? trim->stored.blocks : VolumeBlockRange{}};
+    const bool is_stored = !is_ending() && co_await services_.store_trim(id_, outcome);
+    if (!is_stored) trim->error = absl::AbortedError("the controller is no longer active");
+    trim->state = is_stored && is_committed ? TrimState::kCommitted : TrimState::kAborted;
+    prepared_blocks_ = {};
+  }
+  if (trim->state == TrimState::kCommitted) {
+    trimmed_blocks_ = entry->blocks = trim->stored.blocks;
+    set_failed(*entry, false);
     changed_.notify_all();
     if (co_await apply_trim(entry)) trimmed_blocks_ = {};
-    *state = TrimState::kFinished;
+    trim->state = TrimState::kFinished;
   }
   is_trimming_ = false;
   remove_entry(entry);
+}
+
+Task<bool> VolumeState::commit_partial_blocks(WriteEntries::iterator entry, Trim& trim) {
+  trim.error = co_await zero_partial_blocks(trim.stored, entry, trim.deadline);
+  // A write that has failed after its submission keeps its entry, and commits unless the term ends (J8).
+  const auto is_resolved = [&] {
+    return std::none_of(entries_.begin(), entry,
+                        [&](const WriteEntry& earlier) { return earlier.blocks.overlaps(entry->blocks); });
+  };
+  if (is_resolved()) co_return trim.error.ok();
+  co_await changed_.wait_until(is_resolved);
+  co_return true;
+}
+
+// Outside an outage, a block that stays unreadable aborts the trim: the journal would have supplied a zeroed one,
+// unless that was destaged before the catalog's next change.
+Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
+  std::vector<uint8_t> bytes(trim.head_size + trim.tail_size);
+  for (int failure_count = 0; !is_ending() && failure_count < kMaxPartialBlockReadCount;
+       co_await context_.scope.sleep_for(kTrimRetryDelay)) {
+    if (!services_.is_map_complete) continue;
+    const TimePoint deadline = get_time() + context_.timeouts.commit_allowance;
+    Status status =
+        co_await read_part(trim.get_offset(), std::span(bytes).first(trim.head_size), deadline, /*is_rewritten=*/true);
+    if (status.ok())
+      status = co_await read_part(trim.blocks.end * kBlockSize, std::span(bytes).last(trim.tail_size), deadline,
+                                  /*is_rewritten=*/true);
+    if (status.ok()) co_return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+    if (!services_.sessions.has_excess_loss()) ++failure_count;
+  }
+  co_return false;
 }
 
 Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {

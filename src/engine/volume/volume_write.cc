@@ -42,7 +42,8 @@ Task<Status> VolumeState::zero_padding_block(uint64_t block) {
 
 Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSource source,
                                       WriteEntries::iterator position) {
-  if (const Status status = source.is_padding ? check_range(0, 0, false) : check_range(offset, length, true);
+  const bool skips_blocks = source.skipped_blocks.has_value();
+  if (const Status status = source.is_padding ? check_range(0, 0, false) : check_range(offset, length, !skips_blocks);
       !status.ok())
     co_return co_await confirm_error(status);
   if (length == 0) co_return Status{};
@@ -64,12 +65,12 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     ECVOL_CO_RETURN_IF_ERROR(co_await map_extents(blocks, deadline));
   std::optional<ZeroingQueue::Ticket> ticket;
   const bool is_part_of_trim = position != entries_.end() && position->kind == WriteKind::kTrim;
-  if (is_zeros && mapped_block_count > (is_part_of_trim ? 0 : kMaxUnqueuedZeroBlockCount))
+  if (is_zeros && !skips_blocks && mapped_block_count > (is_part_of_trim ? 0 : kMaxUnqueuedZeroBlockCount))
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_zeroing_turn(ticket.emplace(zeroing_queue_, zeroing_round_), deadline));
   Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
-  // The zeros at the ends of a committed trim cannot be refused.
+  // A trim is checked before it commits.
   if (!is_part_of_trim && !source.is_padding && lane_.needs_destage_check(stream_.account))
     ECVOL_CO_RETURN_IF_ERROR(co_await lane_.check_destage(*writes, deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
@@ -90,6 +91,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   if (request->state == WriteRequest::State::kCommitted) {
     const TimePoint now = get_time();
     if (is_zeros) entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
+    if (skips_blocks) entry->zeroed_blocks->end = entry->zeroed_blocks->begin;
     (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes).record_latency(now - start_time);
     co_return Status{};
   }
@@ -136,6 +138,10 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
   const bool is_large = source.data != nullptr && length > kCopyBlockCount * kBlockSize;
   if (source.data != nullptr) writes.reserve(divide_rounding_up(end, kBlockSize) - offset / kBlockSize);
   for (uint64_t block = offset / kBlockSize; block * kBlockSize < end; ++block) {
+    if (source.skipped_blocks && source.skipped_blocks->overlaps({block, block + 1})) {
+      block = source.skipped_blocks->end - 1;
+      continue;
+    }
     if (!extent_map_.is_mapped(block)) {
       // Only zeros go to an unmapped extent, which reads as zeros already.
       ECVOL_CHECK(source.data == nullptr, block);
@@ -172,14 +178,17 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
 }
 
 Task<> VolumeState::resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request) {
-  entry->is_failed = true;
-  ++failed_count_;
+  set_failed(*entry, true);
   co_await request->finished.wait_until([&] { return request->is_finished(); });
-  --failed_count_;
   remove_entry(entry);
 }
 
+void VolumeState::set_failed(WriteEntry& entry, bool is_failed) {
+  if (std::exchange(entry.is_failed, is_failed) != is_failed) is_failed ? ++failed_count_ : --failed_count_;
+}
+
 void VolumeState::remove_entry(WriteEntries::iterator entry) {
+  set_failed(*entry, false);
   if (!entry->is_queued) --unqueued_count_;
   track_zeroed_extents(*entry);
   entries_.erase(entry);

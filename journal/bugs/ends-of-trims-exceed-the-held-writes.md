@@ -1,0 +1,11 @@
+# The ends of trims exceed the limit of held writes
+
+**Found by** a code review (a model), and shown in the simulator.
+
+**How it showed.** Trims of whole extents whose ends lay in damaged rows left 12 undestageable blocks in a lane whose limit is 7 (J15). Nothing was lost, but such blocks can stop all writes once they exceed a compaction record.
+
+**Cause.** The zeros at the ends follow the trim's commit and cannot be refused, so they skipped `check_destage`.
+
+**Fix.** The trim checks the partial stripes at its ends before it commits.
+
+**Test.** `HeldWriteTest.EndsOfTrimsAddNoBlocksBeyondOneRecord`. It failed before the fix.

@@ -1,0 +1,23 @@
+// A volume's trim in progress, as the catalog stores it (V8).
+#pragma once
+
+#include "engine/format/layout.h"
+
+namespace ecvol {
+
+// Without partial blocks it is committed: `blocks` read as zeros whatever their extents hold. With partial blocks it is
+// only prepared, and commits with the journal record that zeroes those.
+struct StoredTrim {
+  bool has_partial_blocks() const { return head_size != 0 || tail_size != 0; }
+  uint64_t get_offset() const { return blocks.begin * kBlockSize - head_size; }
+  uint64_t get_length() const { return head_size + blocks.get_count() * kBlockSize + tail_size; }
+  VolumeBlockRange get_touched_blocks() const {
+    return {blocks.begin - (head_size != 0 ? 1 : 0), blocks.end + (tail_size != 0 ? 1 : 0)};
+  }
+
+  VolumeBlockRange blocks{};  // The whole ones.
+  uint64_t head_size = 0;     // The bytes before them, fewer than a block.
+  uint64_t tail_size = 0;     // The bytes after them.
+};
+
+}  // namespace ecvol
