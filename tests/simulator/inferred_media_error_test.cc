@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -87,17 +86,14 @@ TEST_F(IntactBlockTest, RefusedWriteBlamesNoOutstandingRead) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
-// journal/bugs/held-request-counts-as-a-media-error.md
 TEST_F(IntactBlockTest, BlockIsReadableAfterThreeHeldReads) {
-  expect_known_bug("Which is: (UNAVAILABLE|DATA_LOSS)", [&] {
-    uint32_t held_count = 0;
-    disk.set_delay_function([&](const OperationInfo& operation) {
-      return is_read_of_block(operation) && held_count++ < 3 ? 100 * absence_timeout : Duration();
-    });
-    set.read_blocks(volume, 0).IgnoreError();
-    set.run_for(5 * absence_timeout);
-    EXPECT_EQ(set.read_blocks(volume, 0), Status());
+  uint32_t held_count = 0;
+  disk.set_delay_function([&](const OperationInfo& operation) {
+    return is_read_of_block(operation) && held_count++ < 3 ? 100 * absence_timeout : Duration();
   });
+  set.read_blocks(volume, 0).IgnoreError();
+  set.run_for(5 * absence_timeout);
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ namespace ecvol {
 namespace {
 constexpr size_t kMaxRecentFailureCount = 16;
 constexpr uint32_t kUnreadableFailureCount = 2;
+constexpr uint32_t kEarlyRetryCount = 4;
 constexpr int64_t kMaxRetryIntervalCount = 256;
 }  // namespace
 
@@ -76,8 +77,14 @@ void FailedReads::record_hung_read(std::span<const ByteRange> ranges, TimePoint 
     for (uint64_t offset = 0; offset < range.length; offset += kBlockSize)
       blocks_.try_emplace(range.offset + offset, IsolatedBlock{.state = State::kSplit});
   }
-  if (ranges.size() == 1 && ranges.front().length == kBlockSize)
-    add_failure(blocks_.at(ranges.front().offset), now, retry_interval);
+  if (ranges.size() == 1 && ranges.front().length == kBlockSize) {
+    // The disk may only have held some requests. Each hung retry occupies one of its commands, so few come early.
+    uint32_t failed_retry_count = 0;
+    for (const auto& [offset, block] : blocks_)
+      failed_retry_count += block.is_unreadable() ? block.failure_count - kUnreadableFailureCount + 1 : 0;
+    const int divisor = 1 << (kEarlyRetryCount - std::min(kEarlyRetryCount, failed_retry_count));
+    add_failure(blocks_.at(ranges.front().offset), now, retry_interval / divisor);
+  }
   update_bounds();
 }
 

@@ -7,7 +7,7 @@
 // media error.
 //
 // Reading such a block again may cost a session, so a disk's unreadable blocks are retried at a fixed total rate. Once
-// a retry has succeeded, all are retried until one fails.
+// a retry has succeeded, all are retried until one fails. The first retries of a disk whose reads hang come sooner.
 #pragma once
 
 #include <atomic>
