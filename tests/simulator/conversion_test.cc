@@ -86,6 +86,42 @@ TEST_F(ConversionTest, ConvertedRowRejectsAStaleBlockThatMatchedItsCrc) {
   expect_no_loss();
 }
 
+// Four members cannot read an unconverted row that has a block of zeros.
+class UnreadableConversionTest : public ConversionTest {
+ protected:
+  UnreadableConversionTest() {
+    set.start_request(volume, {RequestType::kWriteZeroes, (kStaleBlock + kStripBlockCount) * kBlockSize, kBlockSize});
+    set.run_for(100ms);
+    upgrade_set();
+    set.require_ok(set.get_controller().set_pacer_options({.max_bytes_per_second = 20'000}));
+    for (const uint32_t position : {0, 1, 2, 3})
+      set.get_disk(get_member(position)).add_read_fault(home.disk_block, 1, {});
+    while (set.get_status().bad_block_count == 0) set.read_blocks(volume, kStaleBlock).IgnoreError();
+  }
+  void clear_read_fault(uint32_t position) { set.get_disk(get_member(position)).clear_read_faults(); }
+  void finish_conversion() {
+    set.require_ok(set.get_controller().set_pacer_options({}));
+    wait_until_converted();
+  }
+};
+
+TEST_F(UnreadableConversionTest, BlocksReturnBeforeTheirConversion) {
+  for (const uint32_t position : {0, 1, 2, 3}) clear_read_fault(position);
+  EXPECT_EQ(set.read_blocks(volume, kStaleBlock), Status());
+  ASSERT_EQ(set.get_status().checksums.state, ChecksumState::kConverting);
+  finish_conversion();
+  expect_no_loss();
+}
+
+TEST_F(UnreadableConversionTest, BlockThatReturnsAloneKeepsItsCrc) {
+  clear_read_fault(1);
+  set.read_blocks(volume, kStaleBlock).IgnoreError();
+  finish_conversion();
+  for (const uint32_t position : {0, 2, 3}) clear_read_fault(position);
+  EXPECT_EQ(set.read_blocks(volume, kStaleBlock, kDataCount * kStripBlockCount), Status());
+  expect_no_loss();
+}
+
 TEST_F(ConversionTest, OfflineCheckAcceptsAPartlyConvertedSet) {
   upgrade_set();
   set.start_load(4, 20ms);

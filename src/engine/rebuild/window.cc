@@ -89,8 +89,11 @@ void Window::remove_refuted_marks(const Row& row) {
   const bool has_spare_block = (row.evidence.available - row.evidence.doubtful).get_count() > layout_.data_count;
   for (const uint32_t position : row.checksums&& row.unread.is_empty() ? row.evidence.available& unknown : BitMask{}) {
     const RowCheck check = row.checksums->check;
-    const bool has_entry = check == RowCheck::kEntries && row.checksums->entries[position] != kLostEntry;
-    if (has_spare_block || has_entry || check == RowCheck::kWriteVersion) refuted.insert(position);
+    // A CRC that matches confirms its block only together with the rest of the row (K9).
+    const bool has_failed_entry = check == RowCheck::kEntries && row.checksums->entries[position] != kLostEntry &&
+                                  !(row.checksums->is_unconverted &&
+                                    row.checksums->verify_block({row.row, position}, row.evidence.blocks[position]));
+    if (has_spare_block || has_failed_entry || check == RowCheck::kWriteVersion) refuted.insert(position);
   }
   for (const uint32_t position : refuted& row.evidence.suspect)
     array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kUnreadable, row.row);
@@ -185,7 +188,7 @@ void Window::set_entries() {
       const bool is_known = row.verdict->known.contains(position);
       // The entry of an unconverted block can still confirm it when the row's unreadable blocks return (A7).
       if (!is_known && !row.unreadable.is_empty() && row.checksums->can_verify() &&
-          !(row.evidence.available.contains(position) &&
+          !((row.evidence.available - (row.evidence.suspect - row.evidence.doubtful)).contains(position) &&
             row.checksums->verify_block(location, row.evidence.blocks[position]))) {
         continue;
       }

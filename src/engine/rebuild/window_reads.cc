@@ -176,9 +176,13 @@ void Window::try_verify_lost_blocks(Row& row) const {
   RowChecksums with_crcs = *row.checksums;
   with_crcs.is_unconverted = true;
   const bool has_returned_block = !(evidence.suspect & evidence.available).is_empty() && row.unread.is_empty();
-  if (row.checksums->check == RowCheck::kEntries &&
-      (row.checksums->is_unconverted || (has_returned_block && try_checksums(with_crcs)))) {
-    return;
+  if (row.checksums->check == RowCheck::kEntries) {
+    // Until then, a valid block has a lost mark if it had several candidates, whose evidence may be gone.
+    const bool is_unconverted = row.checksums->is_unconverted;
+    const bool may_be_ambiguous =
+        is_unconverted && (!array_.validity.is_codeword_intact(row.row) ||
+                           !evidence.suspect.contains_all(row.marked_lost & evidence.available));
+    if ((has_returned_block && !may_be_ambiguous && try_checksums(with_crcs)) || is_unconverted) return;
   }
   if (!array_.validity.is_codeword_intact(row.row) || !row.verdict.value().corrupt.is_empty()) return;
   for (const uint32_t position : row.checksums->can_verify() ? row.marked_lost : BitMask{}) {
