@@ -26,8 +26,12 @@ first, C3 closes its connection, and the evidence is gone. So the write of eithe
 | The successor migrates to the host of the fenced, idle process. | A start notification ended the fence, and forgot that the process had not exited. | A fence counts as a sign of a predecessor. | `test_duplicate_stays_refused_when_its_successor_migrates_to_its_host` |
 | The fenced process grows its disk. | `NBD_CMD_DISC` on its first connection ended the fence. | Its other connections are superseded in its place. | `test_replaced_guest_that_grows_its_disk_stays_fenced_until_it_exits` |
 
-The tester's first script then found no overwrite in 25 rounds. In one, the second process was refused before any acknowledged write, and the first kept the volume. That was not traced. By reading,
-it happens if the first one reconnects between the second one's handshake and its start notification, and has not written yet.
+The tester's first script then found no overwrite in 25 rounds. A further tester (a model) found two sequences that fenced the only guest:
+
+- A busy source reconnected between the handshake and the start notification of a destination on its host, and was taken for the new process, in 4 of 40 migrations. A connection that follows
+  the server's close of the writer's is now taken for the writer's (`test_busy_guest_migrates_on_its_host`).
+- The fix for the grow also superseded the current guest's new connection when the duplicate exited. The writer's own `NBD_CMD_DISC` now identifies that connection
+  (`test_exit_of_a_duplicate_admits_the_guest_that_has_grown_its_disk`). A busy guest that is grown beside its duplicate still needs `volume readmit`.
 
 **What remains.** If the second process has lost its connection too, no fix is possible. "Start, write, close by the proxy, start, write, close by the proxy, connect, write" is also what a guest
 sends that crashed, was started again and saw a reload of HAProxy. QEMU's export name is fixed in the guest's definition, so it cannot carry a value for each process.

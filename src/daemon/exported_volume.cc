@@ -135,6 +135,7 @@ void ExportedVolume::record_event(EventSeverity severity, std::string type, cons
 
 void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
   const std::lock_guard lock(mutex_);
+  grant->is_reconnection = follows_closed_writer(*grant);
   grant->is_open = true;
   for (const std::shared_ptr<AccessGrant>& other : grants_) {
     if (may_be_predecessor(*grant, *other)) other->needs_probe = true;

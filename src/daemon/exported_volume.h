@@ -58,6 +58,8 @@ struct AccessGrant {
   bool is_superseded = false;         // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
   bool has_replaced_writer = false;   // An older connection of its name has begun to write, so C3 closes that one.
   bool is_readmitted = false;         // It outlasted a fence, so its write may be a dead process's, and closes it.
+  bool has_closed_writer = false;     // The server has closed the writer's connection while this one was open.
+  bool is_reconnection = false;       // It followed such a close, so it is the writer's, and no new process's.
   bool has_logged_refusal = false;
 };
 
@@ -148,6 +150,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static bool may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer);
   void fence_name_of_duplicate(const AccessGrant& duplicate);
   void handle_connection_end(const AccessGrant& grant, NbdCloseCause cause);
+  bool follows_closed_writer(const AccessGrant& grant) const;
   void supersede_other_connections(const AccessGrant& grant);
   void release_writer();
   void add_grant_candidate(const AccessGrant& grant);

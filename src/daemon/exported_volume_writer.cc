@@ -306,6 +306,12 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
     remove_candidate(name);
     apply_record();
   }
+  for (const std::shared_ptr<AccessGrant>& other : grants_) {
+    if (!grant.is_writer || !other->is_open || other->client_name != name) continue;
+    if (cause == NbdCloseCause::kServer) other->has_closed_writer = true;
+    // The writer has grown its disk, so this connection is not that of a duplicate.
+    if (cause == NbdCloseCause::kDisconnectCommand && other->volume_size != grant.volume_size) other->has_start = true;
+  }
   if (cause != NbdCloseCause::kDisconnectCommand || grant.is_revoked) return;
   if (grant.is_superseded) {
     supersede_other_connections(grant);
@@ -318,6 +324,22 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
     if (name == record_.writer && (grant.is_writer || (grant.has_label && !has_other_process))) release_writer();
   }
   apply_record();
+}
+
+// A new process's handshake makes C3 close a busy writer of its name, which may reconnect before the start
+// notification.
+bool ExportedVolume::follows_closed_writer(const AccessGrant& grant) const {
+  // The writer's grant stays until its requests have finished.
+  bool is_writer_closing = false;
+  for (const std::shared_ptr<AccessGrant>& other : grants_) {
+    if (!other->is_open || other->client_name != grant.client_name || other->executor != grant.executor) continue;
+    if (other->is_writer) {
+      is_writer_closing = other->transport == nullptr || other->transport->query_silence() == Duration::max();
+    } else if (!other->has_start && !other->is_superseded && (is_writer_closing || other->has_closed_writer)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // The process of `grant` may go on with a connection that it has opened to grow its disk.
@@ -399,7 +421,8 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     bool has_found_disk = false;
     for (const std::shared_ptr<AccessGrant>& other : std::views::reverse(grants_)) {
       if (!other->is_open || other->client_name != name) continue;
-      if (other->has_start || other->is_writer || other->is_superseded || std::exchange(has_found_disk, true))
+      if (other->has_start || other->is_writer || other->is_superseded || other->is_reconnection ||
+          std::exchange(has_found_disk, true))
         other->is_earlier_process = true;
       other->has_start = true;
       other->may_have_predecessor = name == record_.writer || is_started_guest(name) || record_.is_fenced(name);

@@ -156,6 +156,41 @@ def test_busy_duplicate_never_takes_the_volume_back(cluster, uri, reconnects_bef
     assert second.read_range(0, 4096) == b"\2" * 4096
 
 
+@pytest.mark.parametrize("has_running_write", [False, True])
+def test_busy_guest_migrates_on_its_host(cluster, uri, has_running_write):
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    if has_running_write:
+        set_disk_latency(cluster, "500ms")
+        source.send_write(4096, bytes(4096))
+        source.socket.sendall(encode_request(READ, 0, 0))
+        source.receive_error()  # The write has started.
+    destination = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    with pytest.raises(ConnectionError):  # A newer connection has its name.
+        while True:
+            write_value(source, 1)
+    source = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    send_start_notification(f"{uri}+vm1", HOSTS[0])
+    set_disk_latency(cluster, "0ms")
+    assert write_value(source, 2) == 0
+    source.disconnect()
+    wait_for_connection_count(cluster, 1)
+    with pytest.raises(ConnectionError):
+        write_value(destination, 3)
+    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 3) == 0
+
+
+def test_exit_of_a_duplicate_admits_the_guest_that_has_grown_its_disk(cluster, uri):
+    first, second = (start_guest(f"{uri}+vm1", HOSTS[0]) for _ in range(2))
+    assert write_value(second, 1) == 0
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    for client, connection_count in ((second, 2), (first, 1)):
+        client.disconnect()
+        wait_for_connection_count(cluster, connection_count)
+    assert write_value(new_node, 2) == 0
+
+
 def test_duplicate_that_reads_before_the_first_write_of_its_successor_is_refused(cluster, uri):
     assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
     wait_for_connection_count(cluster, 0)
