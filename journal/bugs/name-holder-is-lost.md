@@ -13,12 +13,12 @@ The set's list of about 150 former holders drops no entry either. While it is fu
 
 **Rejected.** A `*` in the set's list would refuse the plain name of every volume after an ordinary deletion. A Bloom filter of the dropped names does the same once it is saturated, and cannot be cleared.
 
-**What remains.** In an outage or with a damaged catalog the handshake does not wait, because reads must go on, so a crash can lose the entry.
-The expected failure is `test_holder_that_connects_in_an_outage_outlasts_a_crash`. Nothing can be committed then, so the next controller sees the same disks whether or not that client has connected.
+**In an outage** nothing can be committed, so the next controller would not know a client that had connected meanwhile. Such a handshake is therefore refused, unless the client's entry is stored
+and no removal of it is being committed (`test_outage_admits_only_the_stored_holders_of_a_name`). A one-off command needs the printed URI then, although release 3.0.0 served its plain name.
+Recording `*` after every crash instead would refuse each script that deletes and creates a volume.
 
-**Tried, and not kept.** The handshake was refused in an outage unless the client's entry was stored already. That refused the test's client, and 98 tests of the commands, the runbook and the daemon passed.
-But P4 keeps the reads that an outage does not affect, and every one-off command that opens a plain name would lose them, which release 3.0.0 served. It also left the damaged catalog, and an entry whose
-removal is being committed when the outage begins. The fault campaign was not run with it. Recording `*` after every crash instead would refuse each script that deletes and creates a volume.
+**What remains.** With a damaged catalog the handshake does not wait, so a crash can lose the entry. That state lasts until an operator acts, and a refusal would stop every new client of a plain
+name on the intact volumes, which `test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume` forbids. The expected failure is `test_holder_outlasts_a_crash_while_the_catalog_is_damaged`.
 
 **Cost.** Opening a volume without its identity takes one commit of the catalog. This is not measured. An entry leaves the set's list only by `volume readmit` on a later volume of its name, so a full list tends to stay full.
 

@@ -206,6 +206,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   std::vector<std::shared_ptr<AccessGrant>> grants_;  // Oldest first.
   // The stored holders whose connections this process has all seen. Only their entries end with a connection (V6).
   std::set<NameHolder> observed_name_holders_;
+  std::set<NameHolder> removed_name_holders_;  // Those whose removal is being committed.
 };
 
 }  // namespace ecvol

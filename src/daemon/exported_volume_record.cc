@@ -175,29 +175,39 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
   co_return absl::IsAborted(status) ? status : Status();
 }
 
-// A set that cannot commit may still answer reads, and neither renames nor deletes a volume. So its clients do not
-// wait.
+// A set that cannot commit may still answer reads. In an outage it admits only the holders that are stored already,
+// because a crash would lose a new entry.
 Task<Status> ExportedVolume::hold_name(std::shared_ptr<AccessGrant> grant, std::string name,
                                        std::shared_ptr<Volume> handle) {
   // The export name may consist of the identity alone.
   if (name == identity_) co_return Status();
+  bool is_stored = false;
   {
     const std::lock_guard lock(mutex_);
     grant->held_name = name;
+    const std::vector<std::string> holders = list_name_holders(info_.attributes);
+    is_stored = std::ranges::count(holders, kAnyNameHolder) != 0 ||
+                (std::ranges::count(holders, grant->client_name) != 0 &&
+                 !removed_name_holders_.contains({name, grant->client_name}));
   }
+  const auto make_name_error = [&](const std::string& cause) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "cannot record the client of the name {0}; open {0}@{1}, as in the URI of `ecvol volume show`: {2}", name,
+        identity_, cause);
+  };
   const auto update = std::make_shared<HolderUpdate>();
   services_.tasks.spawn(store_name_holder(shared_from_this(), grant, std::move(handle), update));
   const TimePoint deadline = get_time() + kNameHolderTimeout;
   const auto is_finished = [&] { return update->result.has_value(); };
   while (!co_await update->finished.wait_until(is_finished, get_time() + kPollInterval)) {
-    if (is_set_unavailable()) co_return Status();
+    if (is_set_unavailable()) co_return is_stored ? Status() : make_name_error("the set is unavailable");
     if (get_time() >= deadline) co_return absl::UnavailableError("timeout while storing the holder of the name");
   }
   const Status& status = *update->result;
   if (status.ok() || absl::IsDataLoss(status)) co_return Status();
   if (absl::IsAborted(status) || absl::IsNotFound(status)) co_return status;
-  co_return make_error(ErrorCode::kFailedPrecondition, "cannot record the client of the name {0}; open {0}@{1}: {2}",
-                       name, identity_, get_message(status));
+  co_return make_name_error(get_message(status));
 }
 
 void ExportedVolume::release_name(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
@@ -229,7 +239,9 @@ Status ExportedVolume::edit_name_holder(const AccessGrant& grant, VolumeInfo& in
     set_name_holder(info.attributes, grant.client_name, true);
   } else if (!is_held) {
     // Otherwise another program with this name may be idle, with a connection that it takes for open.
-    if (observed_name_holders_.erase(holder) != 0) set_name_holder(info.attributes, grant.client_name, false);
+    if (observed_name_holders_.erase(holder) == 0) return {};
+    removed_name_holders_.insert(holder);
+    set_name_holder(info.attributes, grant.client_name, false);
   } else if (std::ranges::count(list_name_holders(info.attributes), grant.client_name) == 0) {
     observed_name_holders_.insert(holder);
     set_name_holder(info.attributes, grant.client_name, true);
@@ -251,9 +263,12 @@ Task<> ExportedVolume::store_name_holder(std::shared_ptr<ExportedVolume> self, s
         co_await self->services_.controller.update_volume_attributes(self->identity_, edit_attributes);
     if (!absl::IsUnavailable(status)) update->result = status;
     update->finished.notify_all();
-    if (status.ok()) co_return;
     {
       const std::lock_guard lock(self->mutex_);
+      if (status.ok()) {
+        self->removed_name_holders_.erase({grant->held_name, grant->client_name});
+        co_return;
+      }
       const bool is_connected = std::ranges::count(self->grants_, grant) != 0;
       if (absl::IsUnavailable(status) ? !is_connected && !grant->is_name_lost
                                       : !is_connected || !absl::IsDataLoss(status)) {

@@ -97,6 +97,23 @@ def test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume(start_clu
         verify_pattern(uri, value)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged catalog cannot store the entry")
+def test_holder_outlasts_a_crash_while_the_catalog_is_damaged(start_cluster):
+    cluster = start_cluster(data=2, parity=1)
+    cluster.create_volume("lost", "8MiB")
+    uri = cluster.create_volume("db", "8MiB")
+    cluster.run_verb("stop", "controller0")
+    for copy in (0, 1):
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
+    start_controller(cluster)
+    idle_client = RawClient(uri)
+    cluster.run_verb("kill", "controller0")
+    start_controller(cluster)
+    idle_client.close()
+    assert run_json(cluster, "volume", "show", "db")["name_holders"] == ["127.0.0.1"]
+
+
 def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_cluster):
     cluster = start_cluster(data=2, parity=1)
     cluster.create_volume("lost", "8MiB")

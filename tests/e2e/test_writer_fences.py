@@ -603,17 +603,19 @@ def test_holder_is_stored_before_its_handshake_ends(cluster, uri):
     assert len(show_volume(cluster)["name_holders"]) == len(clients)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handshake in an outage does not wait for its entry")
-def test_holder_that_connects_in_an_outage_outlasts_a_crash(cluster, uri):
+def test_outage_admits_only_the_stored_holders_of_a_name(cluster, uri):
+    holder, identity_uri = RawClient(f"{uri}+holder"), show_volume(cluster)["uri"]
     for disk in cluster.disks[:4]:
         cluster.run_verb("kill", disk["name"])
     cluster.wait_for_state("unavailable")
-    idle_client = RawClient(uri)
+    assert "open db@" in run_program("qemu-img", "info", "-f", "raw", uri, expected_status=1).stderr
+    clients = [holder, RawClient(f"{uri}+holder"), RawClient(identity_uri)]
     cluster.run_verb("kill", "controller0")
     cluster.run_verb("up")
     cluster.wait_for_state("healthy")
-    idle_client.close()
-    assert show_volume(cluster)["name_holders"] == ["127.0.0.1"]
+    for client in clients:
+        client.close()
+    assert show_volume(cluster)["name_holders"] == ["127.0.0.1+holder"]
 
 
 def test_holder_beyond_the_space_of_the_list_never_reaches_a_later_volume(cluster, uri):
