@@ -179,8 +179,9 @@ Status run_bad_block_discard(const CommandContext& context, Json arguments) {
   }
   if (total.distrusted_row_count != 0) {
     return make_error(ErrorCode::kUnavailable,
-                      "discarded {} rows; {} others depend on a member that has returned wrong bytes, so run "
-                      "`ecvol scrub start --wait` with every member in sync, and repeat this command",
+                      "discarded {} rows; {} others depend on a member that has returned wrong bytes, and nothing "
+                      "can verify them; repeat this command with `--distrusted discard` to give them up, or with "
+                      "`--distrusted believe` to serve their stored bytes, which may be wrong",
                       total.discarded_row_count, total.distrusted_row_count);
   }
   const std::string text =
@@ -220,6 +221,9 @@ void add_bad_block_commands(CLI::App& app, CommandContext& context) {
   // An empty name, as from an unset shell variable, must not select every volume.
   add_request_option<std::string>(discard, "VOLUME", arguments, "volume_name", "The volume's name (default: all)")
       ->check([](const std::string& name) { return name.empty() ? "the volume's name is empty" : ""; });
+  add_request_option<std::string>(discard, "--distrusted", arguments, "distrusted",
+                                  "For unverifiable blocks of a member that has returned wrong bytes (default: keep)")
+      ->check(CLI::IsMember({"keep", "believe", "discard"}));
   discard
       .add_flag_callback(
           "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },

@@ -108,8 +108,16 @@ void AdminApi::add_volume_operations() {
       return absl::InvalidArgumentError("argument 'accept_data_loss' must be true");
     const auto volume_name = arguments.read_value<std::string>("volume_name", "");
     const auto first_row = arguments.read_value<uint64_t>("first_row", 0);
+    const std::map<std::string, DistrustedBlockChoice> choices = {{"keep", DistrustedBlockChoice::kKeep},
+                                                                  {"believe", DistrustedBlockChoice::kBelieve},
+                                                                  {"discard", DistrustedBlockChoice::kDiscard}};
+    const auto choice = arguments.read_value<std::string>("distrusted", "keep");
+    if (!choices.contains(choice)) {
+      return make_error(ErrorCode::kInvalidArgument, "argument 'distrusted' is '{}'; expected keep, believe or discard",
+                        choice);
+    }
     const Result<DiscardProgress> progress =
-        run_task(arguments, controller_.discard_bad_blocks(volume_name, first_row));
+        run_task(arguments, controller_.discard_bad_blocks(volume_name, first_row, choices.at(choice)));
     ECVOL_RETURN_IF_ERROR(progress.status());
     if (first_row == 0)
       dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});

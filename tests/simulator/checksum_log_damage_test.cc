@@ -106,8 +106,10 @@ TEST(LogDamageTest, DistrustMakesNoLossFinal) {
   EXPECT_EQ(early_progress.discarded_row_count, 0);
   EXPECT_GT(early_progress.distrusted_row_count, 0);
   EXPECT_GT(set.get_status().bad_block_count, 0);
+  // A scrub cannot verify these rows, so it changes nothing.
   set.complete_scrub();
-  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 0);
+  EXPECT_EQ(discard_bad_blocks(set).distrusted_row_count, early_progress.distrusted_row_count);
+  EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kBelieve).discarded_row_count, 0);
   EXPECT_EQ(set.get_status().bad_block_count, 0);
   set.verify_set();
 }

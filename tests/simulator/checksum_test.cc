@@ -321,6 +321,10 @@ TEST(LargeDamageTest, MemberOfGarbageBesideTwoDeadDisksGivesNoWrongAnswer) {
     set.wait_for_state(SetState::kHealthy);
     wait_for_checksums(set);
     discard_bad_blocks(set);
+    // A scrub cannot verify the remaining rows, so it must not end the distrust.
+    set.complete_scrub();
+    discard_bad_blocks(set);
+    EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kDiscard).distrusted_row_count, 0);
     // The tenant fails the run at a wrong answer.
     uint64_t read_count = 0;
     for (uint64_t block = 0; block < volume.size / kBlockSize; ++block)

@@ -122,6 +122,32 @@ TEST_F(UnreadableConversionTest, BlockThatReturnsAloneKeepsItsCrc) {
   expect_no_loss();
 }
 
+// The conversion of a set without checksums gives the lost entry to unreadable blocks.
+TEST(RestoredEntryTest, CrashAfterTheRestorationLosesNoBlock) {
+  TestSet set(remove_checksums(make_cluster_options(kDataCount, 2)));
+  VolumeModel& volume = set.create_volume("volume", 64 * kKiB);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  const Home home = set.find_home(volume, 0);
+  for (uint32_t position = 0; position < kDataCount; ++position)
+    set.get_disk((home.member_index + position) % kMemberCount).add_read_fault(home.disk_block, 1, {});
+  set.get_cluster().upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
+  set.restart_controller();
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+  ASSERT_EQ(set.get_status().bad_block_count, kDataCount);
+  // Checkpoints overtake the writes of the checksum log.
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && operation.traffic_class == TrafficClass::kDestage ? 30ms : 0ms;
+  });
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  ASSERT_EQ(set.read_blocks(volume, 0), Status());
+  set.run_for(20ms);
+  set.crash_and_discard_caches();
+  set.set_delay_function(nullptr);
+  set.restart_controller();
+  set.verify_volumes();
+}
+
 TEST_F(ConversionTest, OfflineCheckAcceptsAPartlyConvertedSet) {
   upgrade_set();
   set.start_load(4, 20ms);

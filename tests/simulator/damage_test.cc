@@ -355,12 +355,8 @@ TEST(DataLossTest, AcceptingTheLossUnderLoadAndCrashesGivesNoWrongAnswer) {
                       (!member.rebuild || member.rebuild->checkpoint_bytes == member.rebuild->total_bytes);
              });
     });
-    const DiscardProgress progress = discard_bad_blocks(set);
+    discard_bad_blocks(set, "", DistrustedBlockChoice::kDiscard);
     set.wait_for_state(SetState::kHealthy);
-    if (progress.distrusted_row_count != 0) {
-      set.complete_scrub();
-      EXPECT_EQ(discard_bad_blocks(set).distrusted_row_count, 0);
-    }
     set.stop_load();
     set.wait_until_destaged();
     for (const uint64_t block : verify_bad_blocks(set, volume)) ASSERT_TRUE(set.write_blocks(volume, block).ok());

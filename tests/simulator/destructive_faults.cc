@@ -239,14 +239,11 @@ Task<> FaultInjector::discard_bad_blocks() {
   if (node == nullptr) co_return;
   record_command("discard_bad_blocks");
   uint64_t first_row = 0;
-  bool needs_scrub = false;
   do {
-    const Result<DiscardProgress> part =
-        co_await cluster_.call_node(*node, node->controller->discard_bad_blocks("", first_row));
+    const Result<DiscardProgress> part = co_await cluster_.call_node(
+        *node, node->controller->discard_bad_blocks("", first_row, DistrustedBlockChoice::kDiscard));
     first_row = part.ok() ? part->next_row : 0;
-    needs_scrub |= part.ok() && part->distrusted_row_count != 0;
   } while (first_row != 0);
-  if (needs_scrub && monitor_.get_status().scrub.state == ScrubState::kIdle) co_await start_scrub();
 }
 
 Task<> FaultInjector::repair_data_loss() {
@@ -260,6 +257,10 @@ Task<> FaultInjector::repair_data_loss() {
                       "the recomputation of the checksums");
   co_await wait_until_destaged();
   for (SimulatedDisk* disk : monitor_.get_set_disks()) disk->get_media().clear_media_errors();
+  // Only now can a window find that a row of the checksum table is lost.
+  co_await complete_scrub();
+  co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },
+                      "the recomputation of the checksums");
 }
 
 }  // namespace ecvol::simulator

@@ -494,8 +494,7 @@ TEST_F(DistrustTest, OutlastsAScrubWhoseRepairsTheDiskLoses) {
   rebuild_without_entries();
   set.run_for(3s);
   EXPECT_GT(set.get_status().bad_block_count, 0);
-  // The scrub has confirmed the distrust, so the discard waits for no further one.
-  EXPECT_EQ(discard_bad_blocks(set).distrusted_row_count, 0);
+  EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kDiscard).distrusted_row_count, 0);
 }
 
 TEST_F(DistrustTest, ReturnedBlocksConfirmThoseOfADistrustedMember) {

@@ -317,8 +317,10 @@ Task<Result<std::vector<BadBlock>>> list_failing_blocks(ActivePointer active, si
   co_return blocks;
 }
 
-Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::string volume_name, uint64_t first_row) {
-  if (volume_name.empty()) co_return co_await active->get_walker().discard_bad_blocks(first_row, nullptr);
+Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::string volume_name, uint64_t first_row,
+                                                  DistrustedBlockChoice distrusted_choice) {
+  if (volume_name.empty())
+    co_return co_await active->get_walker().discard_bad_blocks(first_row, nullptr, distrusted_choice);
   const Result<VolumeInfo> volume = active->get_catalog().get_volume_info(volume_name);
   if (!volume.ok()) co_return volume.status();
   const Walker::RowPredicate is_in_volume = [&](uint64_t row) {
@@ -326,7 +328,7 @@ Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::str
         active->get_catalog().locate_address(active->get_context().layout.get_address({row, 0}));
     return location && location->name == volume->name;
   };
-  co_return co_await active->get_walker().discard_bad_blocks(first_row, is_in_volume);
+  co_return co_await active->get_walker().discard_bad_blocks(first_row, is_in_volume, distrusted_choice);
 }
 
 }  // namespace
@@ -510,9 +512,10 @@ Task<Status> Controller::resolve_bad_block(std::string volume_name, uint64_t off
   });
 }
 
-Task<Result<DiscardProgress>> Controller::discard_bad_blocks(std::string volume_name, uint64_t first_row) {
+Task<Result<DiscardProgress>> Controller::discard_bad_blocks(std::string volume_name, uint64_t first_row,
+                                                             DistrustedBlockChoice distrusted_choice) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return discard_volume_rows(active, volume_name, first_row);
+    return discard_volume_rows(active, volume_name, first_row, distrusted_choice);
   });
 }
 

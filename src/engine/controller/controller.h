@@ -95,7 +95,9 @@ class Controller {
   Task<Status> resolve_bad_block(std::string volume_name, uint64_t offset, BadBlockChoice choice);
   // Makes the loss of the bad blocks of one volume final, or of all if `volume_name` is empty, so that their rows are
   // redundant and writable again. The first call has `first_row` 0, and each further one the `next_row` of the last.
-  Task<Result<DiscardProgress>> discard_bad_blocks(std::string volume_name, uint64_t first_row);
+  Task<Result<DiscardProgress>> discard_bad_blocks(
+      std::string volume_name, uint64_t first_row,
+      DistrustedBlockChoice distrusted_choice = DistrustedBlockChoice::kKeep);
 
  private:
   class Implementation;

@@ -229,7 +229,6 @@ std::vector<uint64_t> Validity::list_suspected_rows() {
 void Validity::trust_scrubbed_members() {
   const std::lock_guard lock(mutex_);
   for (const uint32_t member : layout_.get_all_members()) {
-    slots_[member].has_failed_scrub = slots_[member].is_scrub_outdated && slots_[member].suspected_row;
     if (slots_[member].is_scrub_outdated ||
         count_marks(member, RowMark::kRepairable) != count_marks(member, RowMark::kUnreadable)) {
       continue;
@@ -237,15 +236,6 @@ void Validity::trust_scrubbed_members() {
     slots_[member].suspected_row.reset();
     assign_bit(distrusted_members_, member, false);
   }
-}
-
-BitMask Validity::get_failed_scrub_members() {
-  const std::lock_guard lock(mutex_);
-  BitMask members;
-  for (const uint32_t member : get_distrusted_members() & layout_.get_all_members()) {
-    if (slots_[member].has_failed_scrub) members.insert(member);
-  }
-  return members;
 }
 
 void Validity::set_connected(uint32_t slot, bool is_connected) {
@@ -278,7 +268,7 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   const std::lock_guard lock(mutex_);
   ++state.generation;
   state.suspected_row.reset();
-  state.was_distrusted = state.has_failed_scrub = false;
+  state.was_distrusted = false;
   if (slot < layout_.get_member_count()) {
     distrusted_members_ &= ~BitMask::make_single(slot).bits;
   }
@@ -292,7 +282,6 @@ void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
   for (const uint32_t slot : {first_slot, second_slot}) {
     ++slots_[slot].generation;
     slots_[slot].is_scrub_outdated = true;
-    slots_[slot].has_failed_scrub = false;
     if (slot < layout_.get_member_count()) slots_[slot].was_distrusted = get_distrusted_members().contains(slot);
   }
   SlotValidity& first = slots_[first_slot];

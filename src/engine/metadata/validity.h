@@ -110,8 +110,6 @@ class Validity {
   // cursor.
   void trust_scrubbed_members();
   BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
-  // The distrusted members that have returned a wrong block in rows that the last finished scrub had repaired.
-  BitMask get_failed_scrub_members();
 
   // For the membership.
   void set_connected(uint32_t slot, bool is_connected);
@@ -163,7 +161,6 @@ class Validity {
     bool was_distrusted = false;  // When the disk last was a member.
     std::optional<uint64_t> suspected_row;
     bool is_scrub_outdated = false;  // The disk may have wrong blocks below `scrub_cursor_`.
-    bool has_failed_scrub = false;
   };
   static constexpr uint32_t kNoSlot = UINT32_MAX;
 

@@ -5,10 +5,13 @@
 
 namespace ecvol {
 
+// What a discard does with the unverifiable blocks that depend on a distrusted member (K5).
+enum class DistrustedBlockChoice : uint8_t { kKeep, kBelieve, kDiscard };
+
 struct DiscardProgress {
   uint64_t discarded_row_count = 0;
   uint64_t blocked_row_count = 0;     // Left as they are, because an unreachable member may complete them.
-  uint64_t distrusted_row_count = 0;  // Left as they are, because a scrub may end the distrust of their member.
+  uint64_t distrusted_row_count = 0;  // Left as they are, because of DistrustedBlockChoice::kKeep.
   uint64_t next_row = 0;              // Where the next part starts, or 0 after the last one.
 };
 

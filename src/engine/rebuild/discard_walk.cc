@@ -25,7 +25,8 @@ bool Walker::has_unverifiable_rows() const {
          !table.is_belief_accepted(coverage.uncovered_rows.begin);
 }
 
-Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, RowPredicate selection) {
+Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, RowPredicate selection,
+                                                         DistrustedBlockChoice distrusted_choice) {
   if (array_.checksums.exists() && array_.checksums.is_loading())
     co_return make_error(ErrorCode::kUnavailable, "the checksums are still loading, and may restore bad blocks");
   const TimePoint deadline = get_time() + context_.options.io_timeout / 2;
@@ -41,7 +42,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     array_.checksums.accept_unchecked_rows();
     std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
   }
-  WindowJob job{.is_repair = true, .is_discard = true};
+  WindowJob job{.is_repair = true, .is_discard = true, .distrusted_choice = distrusted_choice};
   std::vector<uint64_t> generations;
   for (const uint32_t member : context_.layout.get_all_members()) {
     if (const std::optional<WindowTarget> target = get_target(member)) {

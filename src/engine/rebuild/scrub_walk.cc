@@ -115,7 +115,9 @@ Task<bool> Walker::advance_scrub() {
   while (has_pending_repairs() && !is_cancelled() && get_time() < deadline) {
     if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) co_return false;
   }
-  if (scrub.corrupt_row_count == 0 && co_await verify_suspected_rows()) validity_.trust_scrubbed_members();
+  // The scrub has not verified the bad blocks, for which alone the distrust matters.
+  if (scrub.corrupt_row_count == 0 && validity_.count_bad_blocks() == 0 && co_await verify_suspected_rows())
+    validity_.trust_scrubbed_members();
   if (is_cancelled()) co_return true;
   scrub.is_started = false;
   scrub.is_paused = false;

@@ -50,7 +50,8 @@ class Walker {
   Task<Status> set_scrub_paused(bool is_paused);
   // Gives up the unknown blocks of the rows from `first_row` on, for about half of the I/O timeout. A null `selection`
   // covers all rows.
-  Task<Result<DiscardProgress>> discard_bad_blocks(uint64_t first_row, RowPredicate selection);
+  Task<Result<DiscardProgress>> discard_bad_blocks(uint64_t first_row, RowPredicate selection,
+                                                   DistrustedBlockChoice distrusted_choice);
 
  private:
   std::optional<WindowTarget> get_target(uint32_t slot) const;

@@ -44,6 +44,7 @@ Task<WindowResult> Window::process_rows(BitMask failed_members) {
     writes.push_back(write_durably(channels_, job_.targets[index], std::move(io)));
   }
   if (!co_await log_discarded_entries()) co_return result_;
+  if (!co_await log_restored_entries()) co_return result_;
   // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
   if (needs_checkpoint_ && !(co_await array_.checkpointer.commit_checkpoint(array_.context.get_io_deadline())).ok())
     co_return result_;

@@ -83,12 +83,14 @@ class Window {
   bool should_repeat_discard(const Row& row) const;
   // Ignores the contradicted blocks.
   bool are_unknown_blocks_given_up(const Row& row) const;
-  // Whether the operator's consent would restore further blocks after a scrub has ended the distrust of their members.
-  bool can_scrub_restore_blocks(const Row& row) const;
+  // Whether the operator's consent would restore further blocks if no member were distrusted.
+  bool depends_on_distrusted_member(const Row& row) const;
   void mark_lost(const Row& row, BitMask positions);
   void discard_unknown_blocks(Row& row);
   // Returns false if the entries are not in the checksum log within the I/O timeout.
   Task<bool> log_discarded_entries();
+  // Gives the restored blocks their entries. Returns false if their lost marks must stay until those are in the log.
+  Task<bool> log_restored_entries();
   void publish_loss_change(const Row& row);
   void apply_deferred_marks(const Row& row);
 

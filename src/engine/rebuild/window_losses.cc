@@ -44,7 +44,8 @@ void Window::handle_unknown_blocks(Row& row) {
                              : (row.evidence.suspect - row.evidence.doubtful) & unknown;
     row.writable = row.writable | (layout_.get_all_members() - kept);
     row.copyable = row.copyable & verdict.contradicted;
-  } else if (job_.is_discard && can_scrub_restore_blocks(row)) {
+  } else if (job_.is_discard && job_.distrusted_choice == DistrustedBlockChoice::kKeep &&
+             depends_on_distrusted_member(row)) {
     ++result_.distrusted_row_count;
   } else if (job_.is_discard || should_repeat_discard(row)) {
     discard_unknown_blocks(row);
@@ -146,10 +147,10 @@ bool Window::are_unknown_blocks_given_up(const Row& row) const {
   return true;
 }
 
-bool Window::can_scrub_restore_blocks(const Row& row) const {
+bool Window::depends_on_distrusted_member(const Row& row) const {
+  if (row.distrusted.is_empty()) return false;
   Row trusting = row;
-  trusting.distrusted = row.distrusted & layout_.get_positions(row.row, array_.validity.get_failed_scrub_members());
-  if (trusting.distrusted == row.distrusted) return false;
+  trusting.distrusted = {};
   decide_row(trusting);
   if (!trusting.other_blocks.empty()) apply_other_blocks(trusting);
   return !row.verdict.value().known.contains_all(trusting.verdict.value().known);
@@ -207,6 +208,39 @@ Task<bool> Window::log_discarded_entries() {
       queue.changed, [&] { return is_logged->load(); }, array_.context.get_io_deadline());
 }
 
+// Without its lost mark, a block whose logged entry is still kLostEntry would be taken for a placeholder (K4).
+Task<bool> Window::log_restored_entries() {
+  ChecksumTable& table = array_.checksums;
+  ChecksumQueue& queue = array_.checksum_queue;
+  std::vector<LogRecord> records;
+  bool has_checked_block = false;
+  for (const Row& row : rows_) {
+    if (!row.has_deferred_marks || !table.exists() || table.get_geometry().find_table_row(layout_, row.row)) continue;
+    const RowVerdict& verdict = row.verdict.value();
+    const bool has_entries = row.checksums && row.checksums->can_verify();
+    for (const uint32_t position : verdict.known & row.marked_lost) {
+      const BlockLocation location{row.row, position};
+      const uint32_t entry = table.compute_entry(location, verdict.codeword[position]);
+      has_checked_block |= has_entries;
+      if (!has_entries || row.checksums.value().entries[position] != entry) table.set_entry(location, entry, records);
+    }
+  }
+  if (!records.empty()) {
+    ++queue.unlogged_restoration_count;
+    queue.append_records(std::move(records), [&queue] {
+      --queue.unlogged_restoration_count;
+      queue.changed.notify_all();
+    });
+  } else if (!has_checked_block) {
+    co_return true;
+  }
+  // The log may wait for a fence of this pass. The next attempt then finds the entries of checked blocks unchanged.
+  const bool is_logged = co_await array_.context.scope.wait_until(
+      queue.changed, [&] { return queue.unlogged_restoration_count == 0; },
+      get_time() + array_.context.options.absence_timeout);
+  co_return is_logged || !has_checked_block;
+}
+
 void Window::publish_loss_change(const Row& row) {
   array_.overlay.invalidate_reads(row.row);
   array_.checksum_queue.changed.notify_all();
@@ -226,16 +260,6 @@ void Window::apply_deferred_marks(const Row& row) {
     for (const uint32_t position : (row.unread | row.unreadable) & uncertain)
       array_.overlay.try_mark_invalid(row.row, position, std::nullopt, RowMark::kRepairable);
     invalidate_other_disks(row, (is_complete ? uncertain : restored) - row.confirmed_others);
-  }
-  if (array_.checksums.exists() && !array_.checksums.get_geometry().find_table_row(layout_, row.row)) {
-    // The blocks may have had a CRC or no entry.
-    std::vector<LogRecord> records;
-    for (const uint32_t position : restored) {
-      const BlockLocation location{row.row, position};
-      array_.checksums.set_entry(location, array_.checksums.compute_entry(location, verdict.codeword[position]),
-                                 records);
-    }
-    array_.checksum_queue.append_records(std::move(records), nullptr);
   }
   // A reader that has exempted a placeholder from its check starts again before the mark is gone.
   publish_loss_change(row);

@@ -102,6 +102,7 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
               .suspect = blocks.suspect};
   row.marked_lost = evidence.lost;
   row.distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
+  if (job_.distrusted_choice == DistrustedBlockChoice::kBelieve) row.distrusted = {};
   if (row.checksums && !row.checksums->can_verify() && array_.validity.is_codeword_intact(row.row)) evidence.lost = {};
   const BitMask unread = blocks.get_unread_positions();
   if (needs_every_block(row) && !(unread & blocks.valid).is_empty()) return unread & blocks.valid;

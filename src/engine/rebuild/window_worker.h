@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/array/array.h"
+#include "engine/rebuild/discard_progress.h"
 
 namespace ecvol {
 
@@ -38,6 +39,7 @@ struct WindowJob {
   bool is_scrub = false;  // Sets no entries.
   // The operator accepts the loss: blocks that nothing can check are believed, and unknown ones get placeholders.
   bool is_discard = false;
+  DistrustedBlockChoice distrusted_choice = DistrustedBlockChoice::kKeep;
 };
 
 struct WindowResult {
@@ -56,7 +58,7 @@ struct WindowResult {
   uint64_t corrupt_row_count = 0;
   uint64_t discarded_row_count = 0;
   uint64_t blocked_row_count = 0;     // Rows that wait for an unreachable member.
-  uint64_t distrusted_row_count = 0;  // Rows whose discard waits for a scrub of a distrusted member.
+  uint64_t distrusted_row_count = 0;  // Rows whose discard waits for the operator's choice.
 };
 
 // Makes the ranges of `io` durable on the target. Returns whether that has succeeded.
