@@ -8,6 +8,7 @@
 
 **Fix (S6).** A session that ends because the disk has refused a write blames no read. A wrongly blamed block is read again after 16 absence timeouts, and no longer 64 or more.
 
+A hung read blames no block while the disk also holds a write, because such a disk holds arbitrary requests.
 A disk's first four retries of hung blocks now come after 1, 2, 4 and 8 absence timeouts, so a wrong inference lasts about as long as its cause. More early retries would use up the commands of a drive with real hung sectors.
 
 **Still open.** A disk that holds three consecutive reads of one block, and answers later requests, gives the same answers as one with a hung sector. The read that met them therefore fails, and so do others until the retry.
@@ -16,4 +17,4 @@ A write that fails with `EIO` on a local drive, or closes the connection, still 
 
 **Cost.** Up to four more retries for each disk with hung sectors.
 
-**Tests.** `IntactBlockTest.RefusedWriteBlamesNoOutstandingRead` and `IntactBlockTest.BlockIsReadableAfterThreeHeldReads`.
+**Tests.** `IntactBlockTest.RefusedWriteBlamesNoOutstandingRead`, `IntactBlockTest.DiskThatHoldsWritesToo*` and `IntactBlockTest.BlockIsReadableAfterThreeHeldReads`.

@@ -86,6 +86,18 @@ TEST_F(IntactBlockTest, RefusedWriteBlamesNoOutstandingRead) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
+TEST_F(IntactBlockTest, DiskThatHoldsWritesTooHasNoMediaError) {
+  disk.set_delay_function([&](const OperationInfo& operation) {
+    return is_read_of_block(operation) || set.is_data_record_write(operation) ? 7 * absence_timeout / 2 : Duration();
+  });
+  set.start_request(volume, {RequestType::kWrite, 64 * kBlockSize, 64 * kBlockSize});
+  set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+  set.run_for(4 * absence_timeout);
+  disk.set_delay_function(nullptr);
+  EXPECT_EQ(set.get_status().members[home.member_index].media_error_count, 0);
+  set.run_for(4 * absence_timeout);
+}
+
 TEST_F(IntactBlockTest, BlockIsReadableAfterThreeHeldReads) {
   uint32_t held_count = 0;
   disk.set_delay_function([&](const OperationInfo& operation) {

@@ -295,9 +295,14 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
       (has_slow_blocks ? kSlowBlockTimeoutFactor : kBlockTimeoutFactor) * context_.options.absence_timeout;
   std::vector<Request*> hung_reads;
   bool needs_probe = false;
+  DiskActivity& activity = sessions_.get_activity(slot);
   for (Request& request : channel.requests) {
     if (std::exchange(request.has_progress, false)) request.progress_time = now;
     const MemberIo& io = request.io;
+    if (io.operation == DiskOperation::kWrite && request.is_sent && request.session_id == channel.session_id &&
+        activity.has_answered_request_after(request.progress_time + context_.options.absence_timeout)) {
+      activity.held_write_time = now;
+    }
     const bool is_probe = io.ranges.empty() && io.offset == kProbeOffset;
     if (io.operation != DiskOperation::kRead || is_probe || !request.is_sent || request.is_refused ||
         request.session_id != channel.session_id) {
@@ -325,7 +330,9 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
   for (Request* request : hung_reads) {
     if (request->io.length == kBlockSize && !request->is_repeated) {
       repeat_read(*request);
-    } else {
+    } else if (request->io.length != kBlockSize ||
+               activity.held_write_time.load() < now - 2 * timeouts.silence_check_interval) {
+      // A disk that holds a write too says nothing about this block. Its session ends if that lasts (S1).
       abandon_read(*request, now);
     }
   }

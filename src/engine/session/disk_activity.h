@@ -59,6 +59,8 @@ class DiskActivity {
     return std::exchange(latencies_, {});
   }
 
+  // When a write was last seen to be outstanding although the disk had answered much later requests.
+  std::atomic<TimePoint> held_write_time = TimePoint::min();
   FailedReads failed_reads;
   // When the disk last supplied a block whose read had already counted as a media error.
   std::atomic<TimePoint> slow_read_time = TimePoint::min();
