@@ -13,6 +13,8 @@ corrupted these rows too, so the operator chooses with `--distrusted believe` or
 **Failed attempt.** The first version asked for a scrub, which ended or confirmed the distrust. An independent tester (a model) of the checksums showed that this scrub verified none of the rows in question:
 762 of 2,048 blocks then read with wrong content. With two distrusted members, the discard and the scrub also waited for each other.
 
+The same tester found that a restart ended the distrust unless checksums were lost already, after which a discard served 928 wrong blocks. Every checkpoint now stores it (`DistrustTest.OutlastsARestart*`).
+
 **Still open.** The list omits the blocks that fail because their table block is unreadable beside p lost members, since their rows are not uncovered. A copy of a distrusted member ends its distrust, although it copies unverified blocks.
 
 **Cost.** A second command for such rows. The time of the longer list was not measured.

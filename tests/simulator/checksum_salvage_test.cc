@@ -90,7 +90,7 @@ TEST_F(ChecksumSalvageTest, LostWriteVersionsCostNoBlock) {
   set.restart_and_accept_checksum_loss();
   rebuild_members();
   set.complete_scrub();
-  discard_bad_blocks(set);
+  discard_bad_blocks(set, "", DistrustedBlockChoice::kBelieve);
   EXPECT_EQ(count_failed_reads(), 0);
 }
 

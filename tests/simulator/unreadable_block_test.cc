@@ -482,6 +482,14 @@ TEST_F(DistrustTest, EndsWhenAScrubHasRepairedTheMember) {
   expect_no_loss();
 }
 
+TEST_F(DistrustTest, OutlastsARestartBeforeTheLossOfChecksums) {
+  set.verify_volumes();
+  set.run_for(500ms);
+  set.restart_controller();
+  rebuild_without_entries();
+  EXPECT_GT(set.get_status().bad_block_count, 0);
+}
+
 TEST_F(DistrustTest, OutlastsAScrubWhoseRepairsTheDiskLoses) {
   set.get_disk(0).set_write_fault_function([&](const OperationInfo& operation, uint64_t) {
     return set.is_in_volume_area(operation) ? WriteFault{WriteFault::Kind::kLost} : WriteFault{};

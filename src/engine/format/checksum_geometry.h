@@ -110,7 +110,7 @@ struct ChecksumRecord {
   RowRange uncovered_rows;                     // Their entries are still to be computed.
   std::vector<RowRange> later_uncovered_rows;  // Further such ranges, in ascending order.
   bool was_damaged = false;                    // The uncovered rows had entries, which were lost.
-  BitMask distrusted_members;                  // With was_damaged: they have returned wrong bytes in several rows.
+  BitMask distrusted_members;                  // They have returned wrong bytes in several rows.
   uint64_t unconverted_row_count = 0;          // The array's last rows, which may have CRC entries of format version 2.
   std::vector<HeaderMask> header_masks{};      // In ascending order of their terms.
   bool has_earlier_headers = false;            // The table or the log may still have blocks from before the last mask.

@@ -357,8 +357,9 @@ std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
   std::vector<std::vector<MarkChange>> changes_by_set;
   {
     const std::lock_guard lock(mutex_);
-    // A discard may believe the bad blocks that remain after the recomputation (K5).
-    checkpoint.checksums.distrusted_members = checkpoint.checksums.was_damaged ? get_distrusted_members() : BitMask{};
+    // A later term may lose the checksums, or discard the bad blocks (K5).
+    checkpoint.checksums.distrusted_members =
+        checkpoint.checksums.geometry.exists() ? get_distrusted_members() : BitMask{};
     checkpoint.has_bad_blocks = count_damage_marks() != 0;
     for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) checkpoint.slots[slot].cursor = get_cursor(slot);
     for (AlternateRecord& alternate : checkpoint.alternates)
