@@ -165,11 +165,10 @@ std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange
 bool OrderedConnection::needs_new_connection(RequestRange range) const {
   if (!range.is_write) return false;
   if (is_replaced()) return true;
-  const bool is_single_writer = order_->is_single_writer_;
-  if (!is_single_writer && !client_.is_proxied) return false;
+  if (!order_->is_single_writer_ && !client_.is_proxied) return false;
   return order_->write_history_.has_write(range.begin, range.end, [&](const WriteHistory::Origin& origin) {
     return origin.connection_id != id_ && origin.epoch >= id_ &&
-           !(is_single_writer && label_hash_ != 0 && origin.label_hash == label_hash_);
+           (client_.is_proxied || label_hash_ == 0 || origin.label_hash != label_hash_);
   });
 }
 

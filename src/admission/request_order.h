@@ -12,8 +12,8 @@
 //       or any client began to read while its request was in transit. One confirmation ends that state.
 //   C6  A proxy acknowledges bytes for a closed client, so only a handshake proves that a client behind it is alive. A
 //       write never starts if it overlaps one that another connection started after its own connection's handshake.
-//       On a shared volume this applies only behind a declared proxy. On any other, the fences order the clients that
-//       have one label, so it does not apply between them.
+//       On a shared volume this applies only behind a declared proxy. On any other, a direct client is exempt for the
+//       writes of clients with its label: the destination of a migration may not reconnect, and C1 confirms it.
 #pragma once
 
 #include <atomic>

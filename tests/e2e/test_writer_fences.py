@@ -20,6 +20,7 @@ from relay import Relay
 from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
 
 PROXY_HEADER = b"PROXY TCP4 127.0.0.1 127.0.0.1 40000 10809\r\n"
+REMOTE_PROXY_HEADER = b"PROXY TCP4 192.0.2.1 192.0.2.9 40000 10809\r\n"
 MAX_REPLACED_CLIENT_COUNT = 138
 
 
@@ -376,8 +377,7 @@ def test_readmission_applies_to_an_open_connection(cluster, uri):
     assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 2) == 0
 
 
-@pytest.mark.parametrize("proxy_header", [b"PROXY TCP4 192.0.2.1 192.0.2.9 40000 10809\r\n", b""],
-                         ids=["proxied", "direct"])
+@pytest.mark.parametrize("proxy_header", [REMOTE_PROXY_HEADER, b""], ids=["proxied", "direct"])
 def test_late_write_of_a_readmitted_guest_has_no_effect(cluster, uri, proxy_header):
     with Relay(cluster.uri, source_host=HOSTS[0]) as relay:
         killed_guest = RawClient(f"nbd://{relay.address}/db+vm1", proxy_header=proxy_header)
@@ -391,6 +391,47 @@ def test_late_write_of_a_readmitted_guest_has_no_effect(cluster, uri, proxy_head
         session.deliver_requests()
     assert successor.read_range(0, 4096) == b"\2" * 4096
     assert write_value(successor, 3) == 0
+
+
+def deliver_late_first_write(cluster, uri, proxy_header):
+    """Returns the source of a migration, which has written twos after its destination was killed."""
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    with Relay(cluster.uri, source_host=HOSTS[1]) as relay:
+        destination = RawClient(f"nbd://{relay.address}/db+vm1", proxy_header=proxy_header)
+        session = relay.hold_last_session()
+        destination.send_write(0, b"\3" * 4096)
+        destination.close()
+        assert write_value(source, 2) == 0
+        session.deliver_requests()
+    return source
+
+
+@pytest.mark.parametrize("proxy_header", [
+    pytest.param(REMOTE_PROXY_HEADER, id="declared"),
+    pytest.param(b"", id="undeclared", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="it looks like the first write of a direct, live destination"))])
+def test_late_first_write_of_a_killed_destination_overwrites_nothing(cluster, uri, proxy_header):
+    assert deliver_late_first_write(cluster, uri, proxy_header).read_range(0, 4096) == b"\2" * 4096
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write claims the volume before it is ordered")
+def test_late_first_write_of_a_killed_destination_fences_nobody(cluster, uri):
+    source = deliver_late_first_write(cluster, uri, REMOTE_PROXY_HEADER)
+    assert write_value(source, 4) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the killed destination may only be idle")
+def test_destination_has_the_volume_after_an_earlier_failed_migration(cluster, uri):
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    start_guest(f"{uri}+vm1", HOSTS[1]).close()
+    destination = start_guest(f"{uri}+vm1", "127.0.0.4")
+    wait_for_connection_count(cluster, 2)
+    source.disconnect()
+    wait_for_connection_count(cluster, 1)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    destination.close()
 
 
 @pytest.mark.parametrize("length", [4096, MIB])

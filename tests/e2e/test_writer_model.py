@@ -26,7 +26,7 @@ class Process:
     serial: int
     connection: RawClient | None = None
     was_refused: bool = False
-    is_overtaken: bool = False  # Another label has written last, and after its connection was opened.
+    is_overtaken: bool = False  # Another client has written last, and after its connection was opened (C6).
     readmitted_connection: RawClient | None = None
     # The connection on which it was first refused, or which was open when it was replaced.
     fenced_connection: RawClient | None = None
@@ -104,7 +104,7 @@ class VolumeModel:
             self.value, self.writer, self.last_written_serial = value, process, process.serial
             process.was_refused = False
             for other_process in self.processes.values():
-                other_process.is_overtaken = False
+                other_process.is_overtaken = self.is_proxied and other_process is not process
 
     def find_successor(self):
         """After the writer's exit, the volume may pass to a connected process that may write."""
