@@ -3,6 +3,11 @@
 namespace ecvol {
 namespace {
 
+constexpr uint64_t kFirstSequence = 1;  // Of a term's checkpoints.
+
+}  // namespace
+namespace {
+
 constexpr size_t kListedMarkCount = 1024;
 
 }  // namespace
@@ -21,7 +26,6 @@ MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity&
       state(takeover.newest.checkpoint),
       slots(layout.get_slot_count()) {
   // The checkpoint that was read may be uncommitted. The first one of this term commits what it says.
-  constexpr uint64_t kFirstSequence = 1;
   state.is_stopped = false;
   for (uint32_t slot = 0; slot < state.slots.size(); ++slot) {
     const MemberRecord& record = state.slots[slot];
@@ -278,7 +282,10 @@ bool MemberTable::activate_disks(uint64_t committed_sequence) {
       continue;
     }
     // A member that is neither complete nor recorded as out of sync was given up while p others were recorded.
-    if (!state.slots[slot].is_out_of_sync && validity.get_cursor(slot) < layout.get_row_count()) continue;
+    // Until its record is committed, home writes beyond its cursor are not omitted, and would overlap windows (A4).
+    const bool is_recorded = state.slots[slot].is_out_of_sync &&
+                             member.get_record_sequence() <= std::max(committed_sequence, kFirstSequence);
+    if (!is_recorded && validity.get_cursor(slot) < layout.get_row_count()) continue;
     member.activate_disk();
     has_activated = true;
   }
