@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 
-from harness import check_logs, run_ecvol, verify_pattern, wait_until, write_pattern
+from harness import check_logs, run_ecvol, run_program, verify_pattern, wait_until, write_pattern
 from loop_set import LoopSet
 
 
@@ -79,5 +79,21 @@ def test_member_joins_if_an_inaccessible_device_has_its_previous_name(loop_set):
     os.mknod(name, stat.S_IFBLK, loop_set.names[6].stat().st_rdev)
     loop_set.start_controller([new_name, *loop_set.names[1:6]],
                               ["setpriv", "--inh-caps=-all", "--bounding-set=-dac_override,-dac_read_search"])
+    loop_set.wait_for_state("healthy")
+    verify_pattern(f"{loop_set.uri}/volume", 1)
+
+
+def test_member_joins_while_an_adopted_copy_holds_its_previous_name(loop_set):
+    name, new_name = loop_set.names[0], loop_set.directory / "new_name"
+    copies = [loop_set.directory / f"copy{index}" for index in range(6)]
+    for original, copy in zip(loop_set.names, copies):
+        run_program("cp", "--sparse=always", original.with_suffix(".img"), copy.with_suffix(".img"))
+        loop_set.attach_device(copy, copy.with_suffix(".img"), 512)
+    run_ecvol("adopt", *copies)
+    name.rename(new_name)
+    copies[0].rename(name)
+    # The copy's controller would hold the device like this.
+    loop_set.descriptors.append(os.open(name, os.O_RDONLY | os.O_EXCL))
+    loop_set.start_controller([new_name, *loop_set.names[1:6]])
     loop_set.wait_for_state("healthy")
     verify_pattern(f"{loop_set.uri}/volume", 1)

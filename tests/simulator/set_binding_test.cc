@@ -106,7 +106,7 @@ TEST_F(SetBindingTest, FirstStartDoesNotFollowAReusedDiskWhileTheOtherDisksAreUn
   for (const std::string& address : members_) cluster_.get_disk(address).power_off();
   set_.select_node(cluster_.start_controller(addresses));
   expect_refusal(OutageCause::kOtherSet);
-  EXPECT_THAT(set_.get_status().reason, HasSubstr(members_[1]));
+  EXPECT_THAT(set_.get_status().reason, HasSubstr("unknown to that set"));
   EXPECT_EQ(set_.get_controller().get_known_set().set_uuid, "");
 }
 

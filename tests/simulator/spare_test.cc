@@ -35,6 +35,20 @@ TEST(SpareUseTest, FormatRefusesTheSpareOfASetWithALongLease) {
   EXPECT_THAT(get_message(report.status()), testing::HasSubstr("in use"));
 }
 
+// With two device nodes, the claim of one does not end the spare's writes through the other.
+TEST(SpareUseTest, SpareIsNotClaimedThroughAnotherAddress) {
+  TestSet set(3, 2);
+  SimulatedDisk& spare = add_spare(set);
+  const std::string address = set.get_cluster().get_address(spare);
+  const std::string alias = set.get_cluster().add_alias(spare);
+  for (const bool force : {false, true}) {
+    const Status status = set.call(set.get_controller().replace_disk(0, alias, {.force = force}));
+    EXPECT_THAT(get_message(status), testing::HasSubstr("is the spare " + address));
+  }
+  ASSERT_EQ(set.call(set.get_controller().replace_disk(0, address, {})), Status());
+  EXPECT_THAT(set.get_status().spare_addresses, testing::IsEmpty());
+}
+
 TEST(SpareUseTest, MembersThatExchangeAddressesWithSparesKeepTheirRows) {
   for (const uint32_t moved_count : {1, 3}) {
     TestSet set(3, 2);

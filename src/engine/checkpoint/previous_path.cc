@@ -3,11 +3,13 @@
 namespace ecvol {
 namespace {
 
-Task<bool> holds_another_disk(DiskConnector& connector, std::string address, Uuid disk_uuid, Duration timeout) {
+// An adopted copy keeps the UUIDs of its disks.
+Task<bool> holds_another_disk(DiskConnector& connector, std::string address, const Superblock& own, Duration timeout) {
   Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, std::move(address), timeout);
   if (!disk.ok()) co_return false;
   const Result<Superblock> superblock = co_await disk->read_superblock();
-  co_return superblock.ok() ? superblock->disk_uuid != disk_uuid : absl::IsNotFound(superblock.status());
+  if (!superblock.ok()) co_return absl::IsNotFound(superblock.status());
+  co_return superblock->set_uuid != own.set_uuid || superblock->disk_uuid != own.disk_uuid;
 }
 
 }  // namespace
@@ -22,7 +24,7 @@ Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& d
   }
   const std::vector<std::string> other_paths = connector.list_other_paths(address, previous_address);
   for (const std::string& path : other_paths) {
-    if (co_await holds_another_disk(connector, path, superblock.disk_uuid, timeout) ||
+    if (co_await holds_another_disk(connector, path, superblock, timeout) ||
         !co_await connector.is_path_held(path, timeout)) {
       continue;
     }

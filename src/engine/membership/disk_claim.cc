@@ -47,6 +47,13 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
   if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
   if (superblock.ok()) {
     ECVOL_CO_RETURN_IF_ERROR(table.check_term(*superblock));
+    // A reservation covers one device node, so the spare's writes would continue through another one (L4).
+    for (const auto& [address, disk_uuid] : table.reserved_spares) {
+      if (disk_uuid != superblock->disk_uuid || address == disk.get_address()) continue;
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "disk {} is the spare {}; name it by that address, or remove the spare first",
+                           disk.get_address(), address);
+    }
     const Status lineage_status =
         table.check_lineage(*superblock, {disk.get_address(), disk.get_drive_identity().serial_number});
     if (!lineage_status.ok()) co_return options.force ? Status{} : lineage_status;

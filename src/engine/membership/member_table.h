@@ -1,6 +1,8 @@
 // The state that the parts of the membership share, and the steps that change it.
 #pragma once
 
+#include <map>
+
 #include "engine/checkpoint/checkpointer.h"
 #include "engine/membership/absence_timer.h"
 #include "engine/membership/failure_detector.h"
@@ -119,6 +121,7 @@ class MemberTable {
 
   Checkpoint state;  // The content of the next checkpoint.
   std::vector<SlotEntry> slots;
+  std::map<std::string, Uuid> reserved_spares;  // The disk that is being written at each such address.
 
  private:
   void publish_out_of_sync_members();

@@ -82,7 +82,7 @@ Task<> SparePool::keep_reserved(std::string address) {
       continue;
     }
     // A claim of the disk also ends these writes, so only the next reservation tells whether the spare has failed.
-    spare.disk_uuid = reserved->superblock.disk_uuid;
+    table_.reserved_spares[address] = reserved->superblock.disk_uuid;
     const DriveIdentity drive = reserved->disk.get_drive_identity();
     std::erase_if(table_.state.spare_drives, [&](const DriveRecord& record) { return record.address == address; });
     table_.state.spare_drives.push_back({address, drive.model, drive.serial_number, drive.slot});
@@ -90,7 +90,7 @@ Task<> SparePool::keep_reserved(std::string address) {
     while (co_await sleep_while_listed(address, delay) &&
            (co_await reserved->disk.write_superblock(reserved->superblock)).ok()) {
     }
-    spare.disk_uuid.reset();
+    table_.reserved_spares.erase(address);
   }
   spares_.erase(address);
 }
@@ -101,9 +101,9 @@ Task<Status> SparePool::add_spare(std::string address, bool force) {
     const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
     ECVOL_CO_RETURN_IF_ERROR(lock.status());
     const auto is_same_disk = [&](const auto& entry) {
-      return probe.superblock.ok() && entry.second.disk_uuid == probe.superblock->disk_uuid;
+      return probe.superblock.ok() && entry.second == probe.superblock->disk_uuid;
     };
-    if (is_listed(address) || std::ranges::any_of(spares_, is_same_disk))
+    if (is_listed(address) || std::ranges::any_of(table_.reserved_spares, is_same_disk))
       co_return make_error(ErrorCode::kAlreadyExists, "disk {} is already a spare", address);
     if (table_.state.spare_addresses.size() >= kMaxSpareCount) {
       co_return make_error(ErrorCode::kFailedPrecondition, "the set already has {} spares, which is the limit",
@@ -125,7 +125,7 @@ Task<Status> SparePool::add_spare(std::string address, bool force) {
   // So that the disk is reserved when the command returns.
   const auto is_probed = [&] {
     const auto spare = spares_.find(address);
-    return spare == spares_.end() || spare->second.disk_uuid || !spare->second.problem.ok();
+    return spare == spares_.end() || table_.reserved_spares.contains(address) || !spare->second.problem.ok();
   };
   co_await context_.scope.wait_until(table_.sessions.changed, is_probed, get_time() + context_.options.absence_timeout);
   co_return Status{};

@@ -26,7 +26,6 @@ class SparePool {
  private:
   struct Spare {
     Status problem;
-    std::optional<Uuid> disk_uuid;  // While it is reserved.
   };
   struct ReservedSpare {
     DiskHandle disk;
