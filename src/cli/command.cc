@@ -72,6 +72,7 @@ CLI::App& add_request_command(CLI::App& parent, CommandContext& context, const C
                               const std::string& operation, std::shared_ptr<Json> arguments,
                               std::function<std::string(const Json&)> format_response) {
   return add_admin_command(parent, context, description, [=, &context]() -> Status {
+    if (arguments->value("force", false) && !context.timeout) context.timeout = kForcedClaimTimeout;
     const Result<Json> response = context.make_client().send_request(operation, *arguments);
     ECVOL_RETURN_IF_ERROR(response.status());
     context.print_result(*response, format_response(*response));

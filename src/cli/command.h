@@ -14,6 +14,8 @@ namespace ecvol {
 inline constexpr int kExitSuccess = 0;
 inline constexpr int kExitError = 1;
 inline constexpr int kExitUsage = 2;
+// Before it overwrites a disk, the controller watches it and then its peers, each for a lease of up to a minute.
+inline constexpr Duration kForcedClaimTimeout = kDefaultAdminTimeout + std::chrono::minutes(2);
 // The timeout of a command that waits for a long operation, unless --timeout is given.
 inline constexpr Duration kUnlimitedTimeout = std::chrono::hours(24 * 365 * 10);
 

@@ -37,6 +37,16 @@ def test_spare_is_reserved_and_probed(start_cluster):
     other_cluster.run_admin("disk", "add-spare", spare)
 
 
+def test_force_waits_for_the_long_lease_of_another_set(start_cluster):
+    cluster, other_cluster = start_cluster("--controller-argument=--set=engine.lease_duration=32s"), start_cluster()
+    spare = cluster.disks[6]["uri"]
+    cluster.run_admin("disk", "add-spare", spare)
+    result = other_cluster.run_admin("disk", "add-spare", spare, "--force", expected_status=1)
+    assert "in use by a running controller" in result.stderr
+    cluster.run_verb("kill", "controller0")
+    other_cluster.run_admin("disk", "add-spare", spare, "--force")
+
+
 def test_add_spare_overwrites_a_used_disk_only_with_force(cluster):
     with open(cluster.disks[6]["file"], "r+b") as disk_file:
         disk_file.write(b"\x53\xef" * 2048)
