@@ -105,8 +105,8 @@ The table shows errors under `history record` at 4,000 requests per second on 10
 ## A pause failed requests
 
 A request's deadline ran on while the controller was paused. After a pause longer than `io_timeout`, a request in flight failed
-although its disks had answered, or because the lease was not yet renewed. The campaign could not see this, because it excuses errors
-that overlap a pause of a controller.
+although its disks had answered, or because the lease was not yet renewed. The campaign could not see this, because it excused errors
+that overlapped a pause of a controller. It now subtracts the pause from the reply time, and excuses no error for it.
 
 | Option | Verdict |
 |---|---|

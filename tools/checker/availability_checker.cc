@@ -26,6 +26,13 @@ bool AvailabilityChecker::overlaps_any(const Periods& periods, Period period, Du
   return position != periods.end() && position->begin <= period.end;
 }
 
+Duration AvailabilityChecker::sum_overlaps(const Periods& periods, Period period) {
+  Duration sum{};
+  for (auto other = periods.rbegin(); other != periods.rend() && other->end > period.begin; ++other)
+    sum += std::max(Duration::zero(), std::min(other->end, period.end) - std::max(other->begin, period.begin));
+  return sum;
+}
+
 void AvailabilityChecker::add_condition(Timestamp time, const ConditionEvent& event) {
   has_conditions_ = true;
   update_periods(conditions_[static_cast<size_t>(event.condition)], time - event.age, event.is_present);
@@ -55,13 +62,13 @@ void AvailabilityChecker::add_reply(Timestamp submit_time, Timestamp time, const
   if (outcome == Outcome::kSuccess && request.type != RequestType::kRead) {
     add_successful_write(submit_time, time, request);
   }
-  if (overlaps_any(pauses_[request.address_index], period, Duration::zero())) return;
   if (outcome == Outcome::kError) errors_.push_back({period, describe_request(request)});
   // Without condition events, a request that has no reply may have been sent to a paused or unreachable controller.
   const bool has_reply = outcome == Outcome::kSuccess || outcome == Outcome::kError;
   if (!has_reply && !has_conditions_) return;
-  max_reply_time_ = std::max(max_reply_time_, time - submit_time);
-  if (time - submit_time > limits_.reply_timeout) {
+  const Duration reply_time = time - submit_time - sum_overlaps(pauses_[request.address_index], period);
+  max_reply_time_ = std::max(max_reply_time_, reply_time);
+  if (reply_time > limits_.reply_timeout) {
     report_period(ViolationKind::kLateReply, {period, describe_request(request)});
   }
 }

@@ -11,7 +11,7 @@
 namespace ecvol::history {
 
 struct AvailabilityLimits {
-  Duration reply_timeout = 5s;  // For every reply, unless its controller is paused.
+  Duration reply_timeout = 5s;  // For every reply, without the pauses of its controller.
   // After a fault that excuses errors has ended, errors stop and writes succeed within this time.
   Duration resume_timeout = 10s;
   Duration refusal_delay = 2s;  // Writes are refused this long after more than p members became unreachable.
@@ -46,6 +46,7 @@ class AvailabilityChecker {
 
   static void update_periods(Periods& periods, Timestamp time, bool is_present);
   static bool overlaps_any(const Periods& periods, Period period, Duration extension);
+  static Duration sum_overlaps(const Periods& periods, Period period);
   const Periods& get_periods(Condition condition) const { return conditions_[static_cast<size_t>(condition)]; }
   void add_successful_write(Timestamp submit_time, Timestamp time, const RequestEvent& request);
   void end_write_gap(Timestamp time, uint32_t volume_index);

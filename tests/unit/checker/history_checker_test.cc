@@ -266,6 +266,20 @@ TEST_F(HistoryCheckerTest, CatchesLateReplyUnlessItsControllerIsPaused) {
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kLateReply));
 }
 
+TEST_F(HistoryCheckerTest, PauseExcusesOnlyItsOwnDurationAndNoError) {
+  add_event(ConditionEvent{Condition::kExcessLoss, false});
+  for (const auto& [running_duration, outcome] :
+       {std::pair(4s, Outcome::kSuccess), {6s, Outcome::kSuccess}, {1s, Outcome::kError}}) {
+    const int64_t write = send_write(0, 8);
+    add_event(PauseEvent{0, true});
+    advance_time(3s);
+    add_event(PauseEvent{0, false});
+    advance_time(running_duration);
+    add_reply(write, outcome);
+  }
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kLateReply, ViolationKind::kUnexpectedError));
+}
+
 TEST_F(HistoryCheckerTest, CatchesRequestWithoutReply) {
   add_event(ConditionEvent{Condition::kExcessLoss, true});
   send_write(0, 8);
