@@ -47,8 +47,10 @@ void AbsenceCheck::record_progress(Term& term, const Checkpoint& previous, const
       disk.progress_id.reset();
     }
     const bool is_complete = !record.is_out_of_sync && record.cursor == layout.get_row_count();
-    if (!disk.progress_id && (is_complete || record.cursor > previous.slots[*previous_slot].cursor ||
-                              (checkpoint.is_rebuild_paused && previous.is_rebuild_paused))) {
+    const bool has_advanced = record.cursor > previous.slots[*previous_slot].cursor &&
+                              scheduler_.get_time() > full_end_times_[session.disk_uuid];
+    if (!disk.progress_id &&
+        (is_complete || has_advanced || (checkpoint.is_rebuild_paused && previous.is_rebuild_paused))) {
       disk.progress_id = checkpoint.id;
     }
   }

@@ -25,6 +25,8 @@ class AbsenceCheck {
   void record_reservation(uint64_t key, ReservationEvent event, const Result<Superblock>& superblock);
   // The test delays the disk's requests.
   void record_delay(const Uuid& disk_uuid) { delayed_disks_.insert(disk_uuid); }
+  // The disk is full. Its partial progress does not count before `end_time`.
+  void record_full_disk(const Uuid& disk_uuid, TimePoint end_time) { full_end_times_[disk_uuid] = end_time; }
   // Compares `checkpoint` with the previous one of its term. Checkpoints may be left out or arrive out of order.
   void check_checkpoint(const Checkpoint& checkpoint, const Layout& layout);
 
@@ -59,6 +61,7 @@ class AbsenceCheck {
   std::map<uint64_t, Term> terms_;
   std::map<uint64_t, Session> sessions_;  // By reservation key.
   std::map<Uuid, TimePoint> claim_times_;
+  std::map<Uuid, TimePoint> full_end_times_;
   std::set<Uuid> delayed_disks_;
 };
 

@@ -71,6 +71,11 @@ std::string Cluster::add_alias(SimulatedDisk& disk, uint32_t port) {
 }
 
 void Cluster::check_checkpoint(SimulatedDisk& disk, const OperationInfo& operation) {
+  if (absence_check_ && disk.is_full() && operation.is_write()) {
+    // The controller's 4 absence timeouts start with the reply, and end before the checkpoint that shows the progress.
+    if (const Result<Superblock> full = read_superblock(disk); full.ok())
+      absence_check_->record_full_disk(full->disk_uuid, scheduler_.get_time() + 6 * options_.engine.absence_timeout);
+  }
   if (operation.operation != DiskOperation::kWrite || operation.first_block >= kStateLogOffset / kBlockSize) return;
   if (absence_check_ && disk.has_delay_function()) {
     if (const Result<Superblock> delayed = read_superblock(disk); delayed.ok())

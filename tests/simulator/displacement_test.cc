@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -292,21 +291,36 @@ TEST_F(FailingDiskTest, SpareReplacesAFullDisk) {
   verify_spare_activation(1);
 }
 
+// The disk has space for one window of the rebuild in each session.
+TEST_F(FailingDiskTest, SpareReplacesAFullDiskThatMakesProgressInEachSession) {
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  const TimePoint deadline = set_.get_scheduler().get_time() + 10 * options_.spare_timeout;
+  uint64_t disconnect_count = get_counter("disconnects");
+  uint64_t cursor_bytes = 0;
+  uint32_t progress_count = 0;
+  while (get_counter("spare_activations") == 0) {
+    ASSERT_LT(set_.get_scheduler().get_time(), deadline) << describe_status(set_.get_status());
+    const std::optional<RebuildStatus> rebuild = set_.get_status().members[1].rebuild;
+    if (rebuild && rebuild->cursor_bytes > cursor_bytes) {
+      cursor_bytes = rebuild->cursor_bytes;
+      ++progress_count;
+      disk.set_full(true, /*tears_writes=*/false);
+    }
+    if (std::exchange(disconnect_count, get_counter("disconnects")) != get_counter("disconnects")) disk.set_full(false);
+    set_.run_for(100us);
+  }
+  EXPECT_GE(progress_count, 3);
+  set_.verify_set();
+}
+
 TEST_F(FailingDiskTest, SpareReplacesAFullDiskThatTearsWrites) {
-  expect_known_bug("the spare is unused after 10 spare timeouts", [this] {
-    set_.remove_member(1);
-    SimulatedDisk& disk = set_.replace_member(1);
-    set_.start_load();
-    set_.run_for(5ms);
-    disk.set_full(true, /*tears_writes=*/true);
-    const uint64_t initial_disconnect_count = get_counter("disconnects");
-    set_.run_for(10 * options_.spare_timeout);
-    const SetStatus status = set_.get_status();
-    ASSERT_EQ(set_.stop_load().error_count, 0);
-    ASSERT_GE(get_counter("disconnects"), initial_disconnect_count + 3);
-    EXPECT_TRUE(status.state == SetState::kHealthy || status.members[1].address == spare_address_)
-        << "the spare is unused after 10 spare timeouts";
-  });
+  set_.remove_member(1);
+  SimulatedDisk& disk = set_.replace_member(1);
+  set_.start_load();
+  set_.run_for(5ms);
+  disk.set_full(true, /*tears_writes=*/true);
+  verify_spare_activation(1);
 }
 
 TEST_F(FailingDiskTest, SpareReplacesADiskWhoseWritesTimeOut) {

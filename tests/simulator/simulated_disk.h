@@ -92,6 +92,7 @@ class SimulatedDisk {
     is_full_ = is_full;
     tears_refused_writes_ = tears_writes;
   }
+  bool is_full() const { return is_full_; }
   // The error of a full disk. A block device reports EIO as kUnavailable.
   void set_write_error_code(ErrorCode code) { write_error_code_ = code; }
   // A read fails with the fault of its first unreadable block. Faults survive power_off(), but not restore_image().

@@ -13,7 +13,7 @@ void AbsenceTimer::record_confirmation(const Progress& progress) {
   const bool has_cursor_moved = std::exchange(cursor_, progress.cursor).value_or(progress.cursor) != progress.cursor;
   const bool is_complete = progress.is_rebuilt && progress.dirty_row_count == 0;
   const bool has_caught_up = progress.is_rebuilt && progress.dirty_row_count < min_dirty_row_count_.value_or(0);
-  if (has_cursor_moved || is_complete || has_caught_up || progress.is_blocked) {
+  if (((has_cursor_moved || has_caught_up) && !progress.has_refused_write) || is_complete || progress.is_blocked) {
     absence_ = {};
     absent_since_.reset();
   }

@@ -20,6 +20,8 @@ class AbsenceTimer {
     bool is_rebuilt = false;  // The cursor is at the end.
     uint64_t dirty_row_count = 0;
     bool is_blocked = false;  // The rebuild is paused, or waits for other members.
+    // The disk has refused a write a moment ago. A full one may accept a few more rows in each session.
+    bool has_refused_write = false;
   };
   // The disk has confirmed a checkpoint. The timer restarts if the disk has made progress, or has none to make.
   void record_confirmation(const Progress& progress);

@@ -212,7 +212,9 @@ void Membership::handle_confirmation(uint32_t slot, CheckpointId id) {
       {.cursor = cursor,
        .is_rebuilt = cursor == layout_.get_row_count(),
        .dirty_row_count = validity_.count_marks(slot, RowMark::kDirty),
-       .is_blocked = !is_in_service_ || is_rebuild_paused() || sessions_.has_excess_loss()});
+       .is_blocked = !is_in_service_ || is_rebuild_paused() || sessions_.has_excess_loss(),
+       .has_refused_write = sessions_.get_activity(slot).write_refusal_time.load() >
+                            get_time() - context_.timeouts.stable_session_duration});
   update_invalidatable_slots();
 }
 

@@ -259,6 +259,7 @@ void Channels::finish_request(Request& request, const Status& status) {
     if (traffic_class_ == TrafficClass::kBulk && request.io.counts_media_error)
       add_penalty(channel, context_.options.absence_timeout, now);
   } else if (operation != DiskOperation::kRead && !absl::IsUnavailable(status)) {
+    sessions_.get_activity(request.slot).write_refusal_time = now;
     // The disk has refused a write, so the outstanding reads have not caused the end of the session (S6).
     sessions_.end_session(request.slot, request.session_id, get_message(status));
   } else {

@@ -64,6 +64,7 @@ class DiskActivity {
   FailedReads failed_reads;
   // When the disk last supplied a block whose read had already counted as a media error.
   std::atomic<TimePoint> slow_read_time = TimePoint::min();
+  std::atomic<TimePoint> write_refusal_time = TimePoint::min();  // When it last answered a write with an error.
 
  private:
   static void raise_time(std::atomic<TimePoint>& time, TimePoint minimum) {
