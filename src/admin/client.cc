@@ -45,7 +45,12 @@ class RebuildWatcher {
         incoming_addresses_.erase(entry);
       }
     }
-    return pending;
+    const auto source = std::ranges::find_if(status.members, &MemberStatus::has_abandoned_copy);
+    if (!pending.empty() || source == status.members.end()) return pending;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the copy of member {0} was abandoned; {1} is still in use. Repeat 'ecvol disk replace {0}', or "
+                      "keep the disk with 'ecvol disk cancel {0}'",
+                      source->index, source->address);
   }
 
  private:

@@ -78,7 +78,7 @@ def parse_superblock(body, version):
         return reader.read_struct("disk_uuid address confirmed cursor is_out_of_sync is_rebuilding is_offline "
                                   "has_lost_fragments" + (version >= 2)
                                   * " media_error_count checksum_error_count model serial_number drive_slot"
-                                  + (version >= 4) * " is_copy_declined",
+                                  + (version >= 4) * " is_copy_declined has_abandoned_copy",
                                   disk_uuid=read_pair, address=reader.read_bytes, confirmed=read_pair,
                                   model=reader.read_bytes, serial_number=reader.read_bytes,
                                   drive_slot=reader.read_bytes)
@@ -128,6 +128,7 @@ def parse_superblock(body, version):
         lambda: reader.read_struct("member outgoing_disk", outgoing_disk=read_member)) if version >= 4 else []
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     superblock.is_backup_copy = reader.read_int() if version >= 4 else None
+    superblock.device_path = reader.read_bytes() if version >= 4 else b""
     assert reader.read() == b""
     return superblock
 

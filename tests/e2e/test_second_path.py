@@ -73,6 +73,21 @@ def test_member_follows_no_link_to_a_second_path_while_the_first_may_hold_writes
     verify_pattern(f"{loop_set.uri}/volume", 1)
 
 
+def test_new_controller_follows_no_link_to_a_second_path_while_the_first_may_hold_writes(loop_set):
+    link = loop_set.names[0]
+    descriptor = os.open(link, os.O_RDONLY | os.O_EXCL)
+    try:
+        link.unlink()
+        loop_set.attach_device(link, link.with_suffix(".img"), 512)
+        loop_set.start_controller(loop_set.names[:6])
+        wait_until(lambda: loop_set.get_status()["state"] in ("healthy", "degraded"), "the takeover")
+        wait_until(lambda: is_waiting_for_previous_path(loop_set), "an attempt on the second path")
+    finally:
+        os.close(descriptor)
+    loop_set.wait_for_state("healthy")
+    verify_pattern(f"{loop_set.uri}/volume", 1)
+
+
 def test_member_joins_if_an_inaccessible_device_has_its_previous_name(loop_set):
     name, new_name = loop_set.names[0], loop_set.directory / "new_name"
     name.rename(new_name)

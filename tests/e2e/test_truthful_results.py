@@ -28,6 +28,23 @@ def test_rebuild_wait_fails_for_an_abandoned_copy_whose_source_then_catches_up(s
     assert waiter.returncode == 1
 
 
+def test_rebuild_wait_fails_after_an_abandoned_copy_until_the_operator_cancels_it(start_cluster):
+    cluster = start_cluster("--controller-argument=--set=engine.spare_timeout=1s")
+    write_pattern(cluster.create_volume("db", "64MiB"), 1, 64 * MIB)
+    cluster.start_slow_rebuild(0, cluster.disks[6]["uri"])
+    cluster.run_verb("kill", "disk6")
+    wait_until(lambda: not cluster.get_status()["members"][0]["incoming_address"], "the cancellation")
+    assert "was abandoned" in cluster.run_admin("rebuild", "wait", expected_status=1).stderr
+    # A volume's first write waits for a checkpoint.
+    write_pattern(cluster.create_volume("other", "8MiB"), 1)
+    cluster.run_verb("kill", "controller0")
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("healthy")
+    assert "was abandoned" in cluster.run_admin("rebuild", "wait", expected_status=1).stderr
+    cluster.run_admin("disk", "cancel", 0)
+    cluster.run_admin("rebuild", "wait")
+
+
 def test_check_fails_for_listed_bad_blocks(cluster):
     uri = cluster.create_volume("db", "8MiB")
     write_pattern(uri, 0x5A)

@@ -229,6 +229,7 @@ Task<Status> DiskHandle::write_promise(Superblock& superblock, uint64_t term) {
   // The slot that was read may be volatile, and then the other one is the only durable copy.
   ECVOL_CO_RETURN_IF_ERROR(co_await store_superblock(superblock));
   superblock.promised_term = term;
+  superblock.device_path = device_path_.value_or(superblock.device_path);
   superblock.promise_nonce = Executor::get_current().get_random();
   co_return co_await write_superblock(superblock);
 }

@@ -71,6 +71,8 @@ class DiskHandle {
   // Durably raises the promised term of `superblock`, which was just read from this disk, and keeps its checkpoint
   // (M5).
   Task<Status> write_promise(Superblock& superblock, uint64_t term);
+  // The next promise stores `path` as the superblock's device_path.
+  void set_device_path(std::string path) { device_path_ = std::move(path); }
   // Fails with kFailedPrecondition unless the disk may be overwritten without an explicit request (M6). A disk that was
   // claimed for `set_uuid` and holds no checkpoint counts as blank.
   Task<Status> check_blank(Uuid set_uuid);
@@ -99,6 +101,7 @@ class DiskHandle {
   bool skips_slot_padding_ = connection_->is_local();
   bool has_timed_out_ = false;
   std::string address_;
+  std::optional<std::string> device_path_;
   DiskConnectOptions options_;
   MetadataErrors superblock_errors_;
   bool may_hide_newer_superblock_ = false;

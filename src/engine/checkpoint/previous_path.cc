@@ -1,5 +1,7 @@
 #include "engine/checkpoint/previous_path.h"
 
+#include <set>
+
 namespace ecvol {
 namespace {
 
@@ -14,7 +16,7 @@ Task<bool> holds_another_disk(DiskConnector& connector, std::string address, con
 
 }  // namespace
 
-Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& disk, std::string previous_address,
+Task<Status> check_previous_path(DiskConnector& connector, ReservedDisk& disk, std::string previous_address,
                                  Duration timeout) {
   const Superblock& superblock = disk.superblock;
   const std::string& address = disk.disk.get_address();
@@ -22,7 +24,11 @@ Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& d
       slot && previous_address.empty()) {
     previous_address = superblock.checkpoint.slots[*slot].address;
   }
-  const std::vector<std::string> other_paths = connector.list_other_paths(address, previous_address);
+  std::set<std::string> other_paths;
+  // A recorded address may be a link that leads to the new path by now.
+  for (const std::string& previous : {previous_address, superblock.device_path}) {
+    for (std::string& path : connector.list_other_paths(address, previous)) other_paths.insert(std::move(path));
+  }
   for (const std::string& path : other_paths) {
     if (co_await holds_another_disk(connector, path, superblock, timeout) ||
         !co_await connector.is_path_held(path, timeout)) {
@@ -33,6 +39,7 @@ Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& d
                          "that path, or remove the path from the kernel",
                          address, path);
   }
+  disk.disk.set_device_path(disk.disk.is_local() ? connector.resolve_path(address) : "");
   co_return Status{};
 }
 

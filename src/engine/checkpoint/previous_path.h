@@ -6,8 +6,9 @@
 namespace ecvol {
 
 // Fails while writes that were sent to `disk` through `previous_address` may still execute. An empty address means
-// the one that the disk's own checkpoint records.
-Task<Status> check_previous_path(DiskConnector& connector, const ReservedDisk& disk, std::string previous_address,
+// the one that the disk's own checkpoint records. The same applies to the superblock's device_path, which the next
+// promise updates after a success.
+Task<Status> check_previous_path(DiskConnector& connector, ReservedDisk& disk, std::string previous_address,
                                  Duration timeout);
 
 }  // namespace ecvol

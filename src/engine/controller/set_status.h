@@ -52,10 +52,11 @@ struct MemberStatus {
   MemberState state = MemberState::kAbsent;
   std::string reason;  // Why the member is not in sync.
   bool is_reachable = false;
-  bool is_offline = false;         // By the operator's request.
-  std::string former_address;      // The replaced disk, which is used again if it returns during the rebuild.
-  std::string incoming_address;    // Set while a working disk is copied; `rebuild` then describes the copy.
-  std::string incoming_disk_uuid;  // Changes, and the copy starts again, if that disk comes back empty.
+  bool is_offline = false;          // By the operator's request.
+  std::string former_address;       // The replaced disk, which is used again if it returns during the rebuild.
+  std::string incoming_address;     // Set while a working disk is copied; `rebuild` then describes the copy.
+  std::string incoming_disk_uuid;   // Changes, and the copy starts again, if that disk comes back empty.
+  bool has_abandoned_copy = false;  // The target of its last copy was given up, so `address` is still in use.
   std::optional<RebuildStatus> rebuild;
   uint64_t dirty_bytes = 0;
   // As of the disk's last session. Each is empty where the kernel does not know it.

@@ -24,6 +24,7 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
     member.rebuild = {layout.get_row_count() * kBlockSize, target.cursor * kBlockSize, target.cursor * kBlockSize};
   };
   if (record.is_rebuilding) set_rebuild(record);
+  member.has_abandoned_copy = record.has_abandoned_copy;
   if (!member.is_reachable) {
     member.reason = record.is_offline ? "taken offline" : "unreachable";
   } else if (record.is_rebuilding) {

@@ -84,6 +84,7 @@ Superblock remove_optional_fields(Superblock superblock) {
   lineage.former_locations.clear();
   superblock.checkpoint.former_drives.clear();
   superblock.checkpoint.spare_drives.clear();
+  superblock.device_path.clear();
   return superblock;
 }
 

@@ -48,14 +48,15 @@ struct MemberRecord {
   std::string model{};
   std::string serial_number{};
   std::string drive_slot{};
-  bool is_copy_declined = false;  // The operator has cancelled a copy of this disk while it was failing.
+  bool is_copy_declined = false;    // The operator has cancelled a copy of this disk while it was failing.
+  bool has_abandoned_copy = false;  // The last copy of this disk has ended because its target was given up.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_rebuilding,
             self.is_offline, self.has_lost_fragments);
     if (archive.has_version(2))
       archive(self.media_error_count, self.checksum_error_count, self.model, self.serial_number, self.drive_slot);
-    if (archive.has_version(4)) archive(self.is_copy_declined);
+    if (archive.has_version(4)) archive(self.is_copy_declined, self.has_abandoned_copy);
   }
 };
 
@@ -194,13 +195,14 @@ struct Superblock {
   uint64_t promise_nonce = 0;  // Random for each promise, so that a disk and its copy differ after one.
   // Set only in the backup's slots. A partition at 1 MiB has its first slots where its drive would have the backup.
   bool is_backup_copy = false;
+  std::string device_path{};  // The device node through which a local drive was last written, without links (L4).
   uint32_t stored_format_version = kFormatVersion;  // Of the slot that was decoded. It is not a part of the body.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.set_uuid, self.disk_uuid, self.write_count, self.promised_term, self.uses_second_log_half, self.layout,
             self.checkpoint);
     if (archive.has_version(2)) archive(self.has_backup, self.promise_nonce);
-    if (archive.has_version(4)) archive(self.is_backup_copy);
+    if (archive.has_version(4)) archive(self.is_backup_copy, self.device_path);
   }
   bool has_checkpoint() const { return checkpoint.id != CheckpointId{}; }
   uint64_t get_slot_offset() const { return write_count % 2 * kSuperblockSlotSize; }

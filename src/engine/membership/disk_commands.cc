@@ -168,7 +168,7 @@ Task<Status> DiskCommands::cancel_replacement(uint32_t member, bool needs_confir
                         "the rebuild of member {} onto {} is cancelled, and the member has no disk", member,
                         record.address);
     table_.assign_disk(member, Uuid::generate(), "");
-  } else {
+  } else if (!std::exchange(table_.state.slots[member].has_abandoned_copy, false)) {
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} is neither being copied nor being rebuilt", member);
   }
   co_return co_await commit_change();

@@ -24,6 +24,7 @@ void MemberCopier::start_copy(uint32_t member, Uuid disk_uuid, std::string addre
   ECVOL_CHECK(!table_.has_copy(), member, table_.state.copied_member);
   for (AlternateRecord& alternate : table_.state.alternates) alternate.is_replacement &= alternate.member != member;
   table_.release_former_disk(member);
+  table_.state.slots[member].has_abandoned_copy = false;
   table_.state.slots.emplace_back();
   table_.state.copied_member = member;
   sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
@@ -129,6 +130,7 @@ void MemberCopier::update_copy(bool may_switch) {
       !table_.has_required_blocks(member, incoming_slot_, member)) {
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
                         member, table_.state.slots[incoming_slot_].address, target.get_reason());
+    table_.state.slots[member].has_abandoned_copy = true;
     cancel_copy();
     return;
   }
@@ -172,7 +174,7 @@ void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   record.disk_uuid = copy.disk_uuid;
   record.address = copy.address;
   record.confirmed = copy.confirmed;
-  record.is_offline = record.is_copy_declined = false;
+  record.is_offline = record.is_copy_declined = record.has_abandoned_copy = false;
   MemberTable::SlotEntry& slot = table_.slots[member];
   if (has_lost_fragments) {
     record.has_lost_fragments = true;
