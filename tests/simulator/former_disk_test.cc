@@ -116,6 +116,30 @@ TEST_P(FormerDiskTest, OriginalsThatReturnAfterAThirdFailureEndTheOutage) {
   verify_set_after_copies();
 }
 
+TEST_P(FormerDiskTest, OriginalRestoresTheBlocksThatItCouldNotReadBeforeItsReplacement) {
+  const Home home = set_.find_home(volume_, 0);
+  SimulatedDisk& original = set_.get_disk(home.member_index);
+  const std::array absent_members = {(home.member_index + 3) % 5, (home.member_index + 4) % 5};
+  for (const uint32_t member : absent_members) set_.remove_member(member);
+  set_.fill_volume(volume_);
+  set_.wait_until_destaged();
+  original.add_read_fault(home.disk_block, 1, {});
+  const auto has_bad_blocks = [](const SetStatus& status) { return status.bad_block_count != 0; };
+  for (const uint32_t member : absent_members) set_.get_disk(member).power_on();
+  set_.wait_until(has_bad_blocks);
+  for (const uint32_t member : absent_members) set_.wait_for_member_state(member, MemberState::kInSync);
+  set_.remove_member(home.member_index);
+  set_.replace_member(home.member_index);
+  set_.wait_for_member_state(home.member_index, MemberState::kInSync);
+  set_.restart_controller();
+  set_.run_for(200ms);
+  ASSERT_EQ(set_.get_status().members[home.member_index].former_address, cluster_.get_address(original));
+  original.clear_read_faults();
+  original.power_on();
+  set_.wait_until(std::not_fn(has_bad_blocks));
+  set_.verify_set();
+}
+
 TEST_P(FormerDiskTest, RowsOfBothDisksOfAMemberAreReadableInAnOutage) {
   for (const uint32_t member : {1, 2}) set_.remove_member(member);
   // Only the replacements get these rows, and only the originals have the last ones.

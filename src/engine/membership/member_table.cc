@@ -1,13 +1,11 @@
 #include "engine/membership/member_table.h"
 
+#include "engine/metadata/current_block.h"
+
 namespace ecvol {
 namespace {
 
 constexpr uint64_t kFirstSequence = 1;  // Of a term's checkpoints.
-
-}  // namespace
-namespace {
-
 constexpr size_t kListedMarkCount = 1024;
 
 }  // namespace
@@ -96,7 +94,7 @@ bool MemberTable::is_replaceable(uint32_t member) const {
 // A row without a damage mark has k other blocks, as long as at most p members are lost.
 bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, uint32_t kept_slot) const {
   const auto is_required = [&](uint64_t row) {
-    return validity.is_block_valid(slot, row) &&
+    return has_current_block(validity, slot, row) &&
            (!validity.is_block_valid(kept_slot, row) || validity.has_mark(member, RowMark::kLost, row));
   };
   for (const uint32_t marked_member : layout.get_all_members()) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/metadata/current_block.h"
 #include "engine/rebuild/window.h"
 
 namespace ecvol {
@@ -45,7 +46,7 @@ Task<> Window::read_other_disk(uint32_t member, uint32_t slot) {
     if (!row.verdict || row.verdict->known == layout_.get_data_positions()) continue;
     const BitMask usable =
         (row.evidence.available - row.evidence.suspect - row.verdict->corrupt) | row.evidence.published;
-    if (usable.contains(layout_.get_position(row.row, member)) || !validity.is_block_valid(slot, row.row) ||
+    if (usable.contains(layout_.get_position(row.row, member)) || !has_current_block(validity, slot, row.row) ||
         validity.has_mark(member, RowMark::kContradicted, row.row)) {
       continue;
     }
@@ -64,7 +65,7 @@ Task<> Window::read_other_disk(uint32_t member, uint32_t slot) {
     blocks = co_await read_alternate_(member, rows);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
-    if (blocks[index] && validity.is_block_valid(slot, rows[index]) && validity.get_generation(slot) == generation)
+    if (blocks[index] && has_current_block(validity, slot, rows[index]) && validity.get_generation(slot) == generation)
       needing_rows[index]->other_blocks.push_back({layout_.get_position(rows[index], member), blocks[index]});
   }
 }
