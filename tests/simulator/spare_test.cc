@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -69,6 +70,21 @@ TEST(SpareUseTest, MembersThatExchangeAddressesWithSparesKeepTheirRows) {
     for (const SpareStatus& spare : status.spares) EXPECT_TRUE(spare.is_usable) << spare.reason;
     set.verify_volumes();
   }
+}
+
+TEST(SpareUseTest, SpareIsFollowedToAnotherListedAddress) {
+  expect_known_bug("the renamed spare is unusable", [] {
+    TestSet set(3, 2);
+    Cluster& cluster = set.get_cluster();
+    SimulatedDisk& spare = add_spare(set);
+    set.crash_controller();
+    SimulatedDisk& missing_disk = cluster.get_disk(cluster.add_disk());
+    cluster.swap_addresses(spare, missing_disk);
+    missing_disk.power_off();
+    set.restart_controller();
+    set.run_for(2s);
+    EXPECT_TRUE(set.get_status().spares.at(0).is_usable) << "the renamed spare is unusable";
+  });
 }
 
 TEST(SpareUseTest, RepeatedReadsOfOneUnreadableRowMakeNoMemberFailing) {
