@@ -10,10 +10,12 @@ void AbsenceTimer::update_absence(bool is_absent, TimePoint now, const PauseDete
 }
 
 void AbsenceTimer::record_confirmation(const Progress& progress) {
-  const bool has_cursor_moved = std::exchange(cursor_, progress.cursor).value_or(progress.cursor) != progress.cursor;
+  const bool has_cursor_moved = std::exchange(cursor_, progress.cursor).value_or(progress.cursor) != progress.cursor &&
+                                !progress.has_refused_write;
   const bool is_complete = progress.is_rebuilt && progress.dirty_row_count == 0;
-  const bool has_caught_up = progress.is_rebuilt && progress.dirty_row_count < min_dirty_row_count_.value_or(0);
-  if (((has_cursor_moved || has_caught_up) && !progress.has_refused_write) || is_complete || progress.is_blocked) {
+  const bool has_caught_up =
+      progress.is_rebuilt && progress.dirty_row_count < min_dirty_row_count_.value_or(0) && !progress.has_refused_write;
+  if (has_cursor_moved || is_complete || has_caught_up || progress.is_blocked) {
     absence_ = {};
     absent_since_.reset();
   }
