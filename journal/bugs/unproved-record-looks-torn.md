@@ -19,6 +19,10 @@ and no responsive member is left, so one hung disk still delays no write.
 **What remains.** p + 2 lost or corrupt fragments within that time, or p + 1 if the record had no spare. No design removes this: whatever is stored
 before the acknowledgement, disks that lose all of it leave the state from before the write. A torn spare fragment that was given up can count as a checksum error of its member.
 
+The tester's script still fails because it corrupts every fragment that it does not kill, which is now p + 2 faults. With the one flipped bit of the report, it passed five of five attempts.
+Stopping the recovery at those bytes is no fix: a power loss that tears the two reachable fragments of an unacknowledged write leaves the same ones (`RecordWithoutAProofCountsAsTorn`),
+and two lost writes in place of the flips leave none.
+
 **Cost.** `ecvol-bench run --runs 1 --healthy 3s --cycles 6s --duration 3s --distributions uniform --disk-size 2GiB --skip-read-back --scenarios rebuild,sustained`,
 alternately on an otherwise idle machine with 32 AMD EPYC vCPUs. Both versions carried 150,000 writes/s during the rebuild. Only the bytes written differ by more than the runs do.
 

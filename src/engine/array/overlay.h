@@ -32,6 +32,7 @@ struct RowUpdate {
   // The blocks are the overlay's own, in the order of their positions. The intent holds them all, and publishing them
   // again changes no mark and no checksum.
   bool is_rejournaled = false;
+  bool is_parity_distrusted = false;  // Its destage may not use a read-modify-write (J18).
 };
 
 // How far the home writes of one batch are. A write that is omitted or superseded counts as flushed.

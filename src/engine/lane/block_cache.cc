@@ -152,8 +152,9 @@ std::vector<uint64_t> BlockCache::take_rows(TimePoint dirty_before, TimePoint no
 }
 
 RowUpdate BlockCache::pick_blocks(uint64_t row, std::vector<uint64_t>& pins) {
-  RowUpdate update{.row = row};
-  for (CachedBlock& cached : rows_.at(row).blocks) {
+  Row& entry = rows_.at(row);
+  RowUpdate update{.row = row, .is_parity_distrusted = entry.is_parity_distrusted};
+  for (CachedBlock& cached : entry.blocks) {
     cached.is_picked = true;
     update.blocks.push_back({cached.position, cached.block});
     if (!pins.empty() && pins.back() == cached.sequence) continue;
@@ -161,6 +162,10 @@ RowUpdate BlockCache::pick_blocks(uint64_t row, std::vector<uint64_t>& pins) {
     pin_record(cached.sequence);
   }
   return update;
+}
+
+void BlockCache::distrust_parities() {
+  for (auto& [row, entry] : rows_) entry.is_parity_distrusted = !entry.blocks.empty();
 }
 
 void BlockCache::mark_undestageable(uint64_t row) {
@@ -219,6 +224,7 @@ void BlockCache::return_row(uint64_t row, std::optional<TimePoint> retry_time, T
     retry_rows_.push_back({row, *retry_time});
     return;
   }
+  entry->second.is_parity_distrusted = false;
   if (std::exchange(entry->second.is_undestageable, false)) {
     undestageable_rows_.erase(row);
     for (const CachedBlock& block : blocks) transfer_charge(*block.account, -1);

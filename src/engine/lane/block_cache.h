@@ -75,6 +75,9 @@ class BlockCache {
   // Drops the picked blocks if they were published. Otherwise the row is taken again at `retry_time`.
   void return_row(uint64_t row, std::optional<TimePoint> retry_time, TimePoint now);
 
+  // A lost intent may have changed the stored parity of any cached row, until that row is published (J18).
+  void distrust_parities();
+
   // A taken row is undestageable if its parity needs a lost member or a repair. It stays so until it is published.
   void mark_undestageable(uint64_t row);
   const std::set<uint64_t>& get_undestageable_rows() const { return undestageable_rows_; }
@@ -108,6 +111,7 @@ class BlockCache {
     absl::InlinedVector<CachedBlock, 1> blocks;
     bool is_listed = false;  // Or taken.
     bool is_undestageable = false;
+    bool is_parity_distrusted = false;
   };
   struct RecordState {
     uint32_t pin_count = 0;

@@ -82,6 +82,7 @@ void Lane::start() {
   }
   std::map<uint64_t, BitMask> uncertain_positions = std::move(replay_.uncertain_positions);
   destager_.replay_rows(std::move(replay_), std::move(recovered_rows_), recovered_intent_end_);
+  cache_.distrust_parities();
   context_.scope.get_tasks().spawn(has_lost_records_ ? trim_lost_records(std::move(uncertain_positions))
                                                      : write_queue_.run());
   context_.scope.get_tasks().spawn(destager_.run());

@@ -142,10 +142,10 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
   encode_parity(context, update, context.layout.get_parity_positions(), buffers);
 }
 
-std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed) {
+std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed, bool is_parity_distrusted) {
   const Layout& layout = array.context.layout;
   if (can_lost_block_return(array, row, changed)) return std::nullopt;
-  if (needs_all_data(array, row, changed)) return plan_reconstruct_write(layout, row, changed);
+  if (is_parity_distrusted || needs_all_data(array, row, changed)) return plan_reconstruct_write(layout, row, changed);
   const BitMask parities = layout.get_parity_positions() - predict_omitted_parities(array, row);
   RowRead read;
   read.row = row;
@@ -173,8 +173,8 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
     if (is_full_row(update, layout)) {
       compute_full_row_parity(context, update);
       ++full_count;
-    } else if (std::optional<RowRead> read =
-                   plan_parity_read(array, update.row, get_changed_positions(layout, update))) {
+    } else if (std::optional<RowRead> read = plan_parity_read(array, update.row, get_changed_positions(layout, update),
+                                                              update.is_parity_distrusted)) {
       // A reconstruct-write does not know the old parity, so its intent holds the new one.
       if (witnesses != nullptr)
         read->second_choice_cost = (read->first_choice & layout.get_parity_positions()).get_count();

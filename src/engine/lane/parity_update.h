@@ -19,7 +19,8 @@ struct UnreadRows {
 
 // What the destage of the data positions `changed` has to read, so that `row` has k known blocks afterwards (A11).
 // Nothing if the destage would overwrite bytes from which a bad block may return (A7).
-std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed);
+std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed,
+                                        bool is_parity_distrusted = false);
 
 // Runs on the executor of `channels`, while the caller holds the rows. Appends every parity position to each update, by
 // read-modify-write or reconstruct-write, whichever transfers less. Rows that cannot be read now are removed and
