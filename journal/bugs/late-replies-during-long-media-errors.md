@@ -1,16 +1,20 @@
-# Replies are late while more than p members have media errors or hung sectors (open)
+# Replies are late while more than p members have media errors or hung sectors
 
 **Found by** `ecvol-bench campaign --faults 30 --media-error-overlap 12s`, in 7 of its first 12 runs.
 
-**Symptom.** One to three requests of a run were answered after 5.6 to 6.8 s, with an error or after the media errors had ended. No answer was wrong.
+**Symptom.** Some requests of a run were answered after 5.4 to 6.8 s, with an error or after the media errors had ended. No answer was wrong.
 
-**Cause.** Not isolated. The longest time, 6.75 s, is twice the time after which a blocked request fails, and three times `bad_block_retry_timeout`.
-So a request probably waits behind others before its own timeout starts.
+| Cause | Fix |
+|---|---|
+| A request waited in the NBD server behind a blocked one: for admission, for the order between connections, or in the socket. Its own timeout began only afterwards. | The server passes the arrival time on. The wait counts if a request of the volume has just failed or taken over 1 s. |
+| Hung sectors and slow media errors held up the destage before any row was known to be damaged. Writes waited for journal space, and did not count as blocked. | A request is blocked while more than p members are lost or have recently failed a read, if such failures are slow. |
 
-**Tests.** Two expected failures, with reads and writes of 64 KiB. The simulator's timeouts are a tenth of the defaults, so its bound is 0.5 s.
+**Rejected.** Counting every wait: a backlog under a rate limit would fail in any short outage. Failing all requests at once after the first, as in an outage: a read would no longer succeed as soon as its block returns (A10).
+Ending a slow read at three quarters of the timeout failed `HungReadTest.SlowSectorStaysReadable`, so it gets the whole timeout.
 
-- `UnreadableRowLoadTest.RepliesMeetTheBoundWhileSectorsHang`: sectors hang on three members of a 4+2 set.
-- `UnreadableRowLoadTest.RepliesMeetTheBoundDuringSlowMediaErrors`: five members of a 10+2 set report each media error after 100 ms.
+**Cost.** Under such faults, writes to intact rows fail once the journal is full, where they used to be late.
 
-Reads alone, faults on one member, and media errors without a delay met the bound in the simulator. Whether the tests and the campaign share a cause is not established.
-The campaigns of CI do not use `--media-error-overlap 12s`.
+**What remains.** A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
+The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.
+
+**Tests.** `UnreadableRowLoadTest.*`, which failed before the second fix. `VolumeExportTest.WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest` and `UnreadableRowTest.TimeoutIncludesTheWaitBeforeTheEngine` cover the first.

@@ -12,6 +12,9 @@ constexpr uint64_t kMaxReadCost = 1280 * kKiB;
 // A short trim costs the disks as much as a write. The cap lets mkfs discard a large volume under a bandwidth limit.
 constexpr uint64_t kMaxZeroTokenCount = kMiB;
 
+// A shorter wait fits between the expiry of a blocked request and the bound of P4.
+constexpr Duration kSlowRequestLatency = 1s;
+
 uint64_t get_cost(RequestDemand demand) {
   switch (demand.kind) {
     case RequestKind::kRead:
@@ -62,6 +65,7 @@ void VolumeAdmission::start_request(RequestDemand demand) {
 
 void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, bool is_successful) {
   statistics_->requests[static_cast<size_t>(demand.kind)].record_request(demand.length, latency, is_successful);
+  if (!is_successful || latency > kSlowRequestLatency) delay_end_time_ = get_time();
   const uint64_t cost = get_cost(demand);
   const auto part_count = static_cast<int64_t>(std::max<uint64_t>(demand.length / cost, 1));
   const AdmissionPool::Limits& limits = demand.is_write()                         ? AdmissionPool::kWriteLimits
@@ -69,6 +73,12 @@ void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, boo
                                                                                   : AdmissionPool::kReadLimits;
   get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count, limits);
   if (has_waiters() && !has_timer_ && !is_resuming_) resume_waiters();
+}
+
+Duration VolumeAdmission::get_queue_duration(TimePoint arrival_time) const {
+  if (delay_end_time_ < arrival_time) return {};
+  const TimePoint now = get_time();
+  return now < delay_end_time_ + kSlowRequestLatency ? now - arrival_time : Duration();
 }
 
 VolumeAdmission::Queue* VolumeAdmission::find_startable_queue() {

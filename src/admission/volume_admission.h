@@ -92,6 +92,9 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   void start_request(RequestDemand demand);
   // May resume waiting requests.
   void finish_request(RequestDemand demand, Duration latency, bool is_successful);
+  // The part of a request's I/O timeout that has passed before it starts (P4). Its wait counts only if it may have been
+  // behind a request that failed or was slow, so that a backlog under a rate limit still outlasts a short outage.
+  Duration get_queue_duration(TimePoint arrival_time) const;
 
  private:
   struct Waiter {
@@ -124,6 +127,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   std::array<Queue, 2> queues_;
   uint64_t last_serial_ = 0;
   TimePoint wait_start_time_;
+  TimePoint delay_end_time_ = TimePoint::min();  // The end of the last request that failed or was slow.
   bool has_timer_ = false;  // A waiter needs tokens. Otherwise all need the end of a running request.
   bool is_resuming_ = false;
 };

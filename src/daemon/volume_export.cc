@@ -74,15 +74,15 @@ Task<Status> VolumeExport::run_first_write(Task<Status> write) {
 }
 
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {
-  return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer));
+  return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer, queue_duration_));
 }
 
 Task<Status> VolumeExport::write_bytes(uint64_t offset, Bytes data, bool /*force_unit_access*/) {
-  return run_write({RequestKind::kWrite, data.size()}, volume_->write_bytes(offset, data));
+  return run_write({RequestKind::kWrite, data.size()}, volume_->write_bytes(offset, data, queue_duration_));
 }
 
 Task<Status> VolumeExport::write_zeroes(uint64_t offset, uint64_t length, bool /*force_unit_access*/) {
-  return run_write({RequestKind::kZero, length}, volume_->write_zeroes(offset, length));
+  return run_write({RequestKind::kZero, length}, volume_->write_zeroes(offset, length, queue_duration_));
 }
 
 Task<Status> VolumeExport::flush_writes() {

@@ -32,6 +32,9 @@ class VolumeExport final : public NbdExport {
   bool has_write_access() const override { return grant_->may_write && !grant_->needs_probe; }
   Task<Status> acquire_write_access() override;
 
+  void set_arrival_time(TimePoint time) override {
+    queue_duration_ = request_path_.admission->get_queue_duration(time);
+  }
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override;
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) override;
@@ -51,6 +54,7 @@ class VolumeExport final : public NbdExport {
   const ExportedVolume::RequestPath request_path_;
   ReadScheduler& read_scheduler_ = request_path_.admission->get_read_scheduler();
   std::optional<NbdCloseCause> close_cause_;
+  Duration queue_duration_{};  // Of the request that starts next.
 };
 
 }  // namespace ecvol

@@ -96,6 +96,8 @@ class NbdExport {
   virtual bool has_write_access() const { return true; }
   virtual Task<Status> acquire_write_access() { co_return Status(); }
 
+  // Precedes the call that starts a request, with no suspension in between. The client sent it no earlier than `time`.
+  virtual void set_arrival_time(TimePoint /*time*/) {}
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) = 0;
   // Serves TRIM too.

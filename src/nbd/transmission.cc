@@ -126,6 +126,11 @@ void Transmission::finish_turn() {
     close();
     return;
   }
+  if (!can_receive()) {
+    if (!input_stall_time_) input_stall_time_ = get_time();
+  } else if (incoming_request_ == nullptr && !channel_.is_readable()) {
+    input_stall_time_.reset();
+  }
   const bool has_unadmitted_request = incoming_request_ != nullptr && !incoming_request_->is_admitted;
   if ((can_receive() && (channel_.is_readable() || has_unadmitted_request)) || (has_output && channel_.is_writable())) {
     loop_.schedule_batch(*this);
@@ -233,6 +238,7 @@ void Transmission::receive_header() {
     stop_receiving();
   } else {
     incoming_request_ = std::make_unique<Request>(header_, session_, !channel_.is_encrypted());
+    incoming_request_->arrival_time = input_stall_time_.value_or(get_time());
     read_ahead_length_ = choose_read_ahead_length(incoming_request_->get_payload_length(), sizeof(header_));
   }
 }
@@ -341,6 +347,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
       if (is_ordered) order_->start_request(request->order, range);
       if (is_ordered && order_->has_earlier_write(request->order))
         co_await order_->wait_for_earlier_writes(request->order);
+      session_.export_handle->set_arrival_time(request->arrival_time);
       status = co_await request->execute();
       if (is_ordered) order_->finish_request(request->order);
       has_written_ |= range.is_write && status.ok();

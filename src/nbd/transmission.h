@@ -45,6 +45,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
     uint64_t guaranteed_bytes = 0;  // Its memory is charged to the connection's guarantee or to the shared budget.
     uint64_t shared_bytes = 0;
     uint64_t output_end_position = 0;
+    TimePoint arrival_time;
     OrderedRequest order;
   };
 
@@ -140,6 +141,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   uint64_t payload_byte_count_ = 0;            // Received in total.
   size_t received_length_ = 0;                 // Of the header or of the payload.
   size_t read_ahead_length_ = kShortReadAheadLength;
+  std::optional<TimePoint> input_stall_time_;  // Since when requests may have been waiting in the socket.
   uint64_t started_request_count_ = 0;
   uint64_t finished_request_count_ = 0;
 

@@ -30,6 +30,26 @@ TEST_P(HungRowTest, EachReadGetsItsErrorInTime) {
   set.run_for(5s);
 }
 
+Task<Status> write_first_bytes(Volume& volume, Bytes data, Duration queue_duration) {
+  co_return co_await volume.write_bytes(0, data, queue_duration);
+}
+
+TEST(UnreadableRowTest, TimeoutIncludesTheWaitBeforeTheEngine) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t disk_block = set.find_home(volume, 0).disk_block;
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(disk_block, 1, {});
+  const std::shared_ptr<Volume> handle = set.get_node().open_volumes.at(volume.name).handle;
+  const Duration timeout = set.get_cluster().get_options().engine.io_timeout;
+  std::vector<uint8_t> buffer(kBlockSize / 2);
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_FALSE(set.call(handle->read_bytes(0, buffer, timeout)).ok());
+  EXPECT_FALSE(set.call(write_first_bytes(*handle, buffer, timeout)).ok());
+  EXPECT_FALSE(set.call(handle->write_zeroes(0, buffer.size(), timeout)).ok());
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, timeout / 4);
+  EXPECT_EQ(set.call(handle->read_bytes(volume.size - buffer.size(), buffer, timeout)), Status());
+}
+
 // Starts a write or a read of 64 KiB every 3 ms, with `fault` in the volume's rows on members 0 to `fault_count` - 1.
 void run_load_with_read_fault(uint32_t data_count, uint32_t fault_count, const ReadFault& fault) {
   constexpr uint32_t kRequestSize = 64 * kKiB;

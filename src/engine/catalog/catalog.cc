@@ -33,14 +33,14 @@ class VolumeHandle final : public Volume {
   const std::string& get_identity() const override { return identity_; }
   uint64_t get_size() const override { return state_->get_size(); }
   Executor& get_executor() const override { return state_->get_executor(); }
-  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
-    return run_request(state_->read_bytes(offset, buffer));
+  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration) override {
+    return run_request(state_->read_bytes(offset, buffer, queue_duration));
   }
-  Task<Status> write_bytes(uint64_t offset, Bytes data) override {
-    return run_request(state_->write_bytes(offset, data));
+  Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration) override {
+    return run_request(state_->write_bytes(offset, data, queue_duration));
   }
-  Task<Status> write_zeroes(uint64_t offset, uint64_t length) override {
-    return run_request(state_->write_zeroes(offset, length));
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) override {
+    return run_request(state_->write_zeroes(offset, length, queue_duration));
   }
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
     return run_request(state_->get_allocation(offset, length));

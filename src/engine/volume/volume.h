@@ -52,10 +52,11 @@ class Volume {
   virtual const std::string& get_identity() const = 0;
   virtual uint64_t get_size() const = 0;
   virtual Executor& get_executor() const = 0;
-  virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
-  virtual Task<Status> write_bytes(uint64_t offset, Bytes data) = 0;
+  // The I/O timeout of these three includes `queue_duration`, for which the request has waited in the caller.
+  virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration = {}) = 0;
+  virtual Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration = {}) = 0;
   // Serves TRIM too. `length` is unlimited. Extents that are zeroed whole become unallocated a moment later.
-  virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length) = 0;
+  virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration = {}) = 0;
   // Runs that cover the range exactly.
   virtual Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) = 0;
 };

@@ -74,11 +74,11 @@ Task<Status> VolumeState::wait_for_failed_writes(VolumeBlockRange blocks, TimePo
   co_return context_.make_wait_error("the outcome of a failed write to the same range");
 }
 
-Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer) {
+Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration) {
   if (const Status status = check_range(offset, buffer.size(), true); !status.ok())
     co_return co_await confirm_error(status);
   const TimePoint start_time = get_time();
-  const TimePoint deadline = start_time + context_.options.io_timeout;
+  const TimePoint deadline = get_deadline(start_time, queue_duration);
   if (failed_count_ != 0) {
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_failed_writes(
         {offset / kBlockSize, divide_rounding_up(offset + buffer.size(), kBlockSize)}, deadline));

@@ -57,9 +57,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // After load_mapping() and before the first request. Finishes a trim that an earlier controller has stored.
   void resume_trim(StoredTrim trim);
 
-  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer);
-  Task<Status> write_bytes(uint64_t offset, Bytes data);
-  Task<Status> write_zeroes(uint64_t offset, uint64_t length);
+  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration);
+  Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration);
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration);
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length);
   Task<Status> resolve_bad_block(uint64_t offset, bool is_stored);
   // Overwrites a block of the last extent with zeros, if it lies after the volume's end.
@@ -98,6 +98,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   };
   using WriteEntries = std::list<WriteEntry>;
 
+  TimePoint get_deadline(TimePoint start_time, Duration queue_duration) const {
+    return start_time + std::max(context_.options.io_timeout - queue_duration, Duration());
+  }
   Status check_range(uint64_t offset, uint64_t length, bool has_payload) const;
   // Waits for the lease, without which another controller may have changed the volume (M4).
   Task<Status> confirm_authority(TimePoint deadline);

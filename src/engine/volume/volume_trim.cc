@@ -11,13 +11,13 @@ constexpr Duration kTrimRetryDelay = 10ms;
 constexpr int kMaxPartialBlockReadCount = 2;
 }  // namespace
 
-Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length) {
+Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) {
   if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
   const uint64_t end = offset + length;
   const StoredTrim trim{.blocks = {divide_rounding_up(offset, kBlockSize), end / kBlockSize},
                         .head_size = round_up(offset, kBlockSize) - offset,
                         .tail_size = end % kBlockSize};
-  const TimePoint deadline = context_.get_io_deadline();
+  const TimePoint deadline = get_deadline(get_time(), queue_duration);
   if (length > context_.layout.max_request_block_count * kBlockSize ||
       (!trim.has_partial_blocks() && get_whole_extent_blocks(trim.blocks).get_count() != 0)) {
     co_return co_await trim_range(trim, deadline);

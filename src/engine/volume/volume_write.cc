@@ -22,8 +22,9 @@ Task<> copy_payload(std::span<BlockWrite> writes, const uint8_t* data) {
 
 }  // namespace
 
-Task<Status> VolumeState::write_bytes(uint64_t offset, Bytes data) {
-  return write_range(offset, data.size(), {.data = data.data()}, entries_.end());
+Task<Status> VolumeState::write_bytes(uint64_t offset, Bytes data, Duration queue_duration) {
+  const TimePoint deadline = queue_duration == Duration() ? kNoDeadline : get_deadline(get_time(), queue_duration);
+  return write_range(offset, data.size(), {.data = data.data(), .deadline = deadline}, entries_.end());
 }
 
 Task<Status> VolumeState::resolve_bad_block(uint64_t offset, bool is_stored) {

@@ -21,17 +21,24 @@ class RecordingVolume final : public Volume {
   const std::string& get_identity() const override { return identity_; }
   uint64_t get_size() const override { return kGiB; }
   Executor& get_executor() const override { return Executor::get_current(); }
-  Task<Status> read_bytes(uint64_t offset, MutableBytes) override { return write_zeroes(offset, 0); }
-  Task<Status> write_bytes(uint64_t offset, Bytes) override { return write_zeroes(offset, 0); }
-  Task<Status> write_zeroes(uint64_t offset, uint64_t) override {
+  Task<Status> read_bytes(uint64_t offset, MutableBytes, Duration queue_duration) override {
+    return write_zeroes(offset, 0, queue_duration);
+  }
+  Task<Status> write_bytes(uint64_t offset, Bytes, Duration queue_duration) override {
+    return write_zeroes(offset, 0, queue_duration);
+  }
+  Task<Status> write_zeroes(uint64_t offset, uint64_t, Duration queue_duration) override {
     offsets.push_back(offset);
-    co_return Status();
+    last_queue_duration = queue_duration;
+    co_return result;
   }
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t, uint64_t) override {
     co_return std::vector<AllocationRun>();
   }
 
   std::vector<uint64_t> offsets;
+  Duration last_queue_duration{};
+  Status result;
 
  private:
   const std::string identity_ = "volume";
@@ -48,9 +55,16 @@ class VolumeExportTest : public testing::Test {
   }
 
   Task<> run_write(uint64_t offset) {
+    const TimePoint arrival_time = get_time();
     Status status = co_await volume_export.wait_for_admission({RequestKind::kZero, 1});
+    volume_export.set_arrival_time(arrival_time);
     if (status.ok()) status = co_await volume_export.write_zeroes(offset, 1, /*force_unit_access=*/false);
     result_codes.push_back(status.code());
+  }
+
+  Task<> run_queued_write(TimePoint arrival_time) {
+    volume_export.set_arrival_time(arrival_time);
+    (co_await volume_export.write_zeroes(2, 1, /*force_unit_access=*/false)).IgnoreError();
   }
 
   VirtualTimeExecutor executor;
@@ -76,6 +90,20 @@ TEST_F(VolumeExportTest, RevocationStopsWaitingAndNewRequests) {
   executor.advance_time(2s);
   EXPECT_THAT(volume->offsets, testing::ElementsAre(0));
   EXPECT_THAT(result_codes, testing::ElementsAre(ErrorCode::kOk, ErrorCode::kAborted, ErrorCode::kAborted));
+}
+
+TEST_F(VolumeExportTest, WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest) {
+  executor.advance_time(2s);
+  ASSERT_THAT(volume->offsets, testing::ElementsAre(0, 1));
+  EXPECT_EQ(volume->last_queue_duration, Duration());
+
+  volume->result = absl::UnavailableError("timeout");
+  const TimePoint arrival_time = get_time();
+  executor.advance_time(3s);
+  for (const Duration expected_duration : {0s, 3s}) {
+    tasks.spawn(run_queued_write(arrival_time));
+    EXPECT_EQ(volume->last_queue_duration, expected_duration);
+  }
 }
 
 }  // namespace
