@@ -19,4 +19,4 @@ The set became healthy with a mismatched row, and one later disk loss cost a blo
 
 **Cost.** After a crash, the first destage of each cached row reads up to k - 1 blocks and journals its parity. That is unmeasured.
 
-**Test.** `LostIntentTest.UnnoticedLossLeavesNoWrongParity`.
+**Test.** `LostIntentTest.UnnoticedLossLeavesNoWrongParity`. It failed without the fix, and the tester's script passes with it.
