@@ -9,3 +9,6 @@
 **Fix.** The trim checks the partial stripes at its ends before it commits.
 
 **Test.** `HeldWriteTest.EndsOfTrimsAddNoBlocksBeyondOneRecord`. It failed before the fix.
+
+**An open lead on that limit.** In one of 832 random runs, an overwrite of a bad block was refused although the lane held fewer blocks than the limit. Probably `Lane::admitted_addresses_`
+still counted earlier overwrites that had been destaged: an entry lasts for `io_timeout`, and a refused write waits only three quarters of that.

@@ -14,7 +14,9 @@ Ending a slow read at three quarters of the timeout failed `HungReadTest.SlowSec
 
 **Cost.** Under such faults, writes to intact rows fail once the journal is full, where they used to be late.
 
-**What remains.** A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
+**What remains.** Of four campaigns after the fix, on a busy machine, three met the bound. Seed 3 had two writes of 5.4 s, which began just before the media errors and are not traced.
+Both runs of seed 1 ended with over 37,000 bad blocks 20 s after the faults. In one that was examined the count had fallen from 50,474, so the repair may only be slow. The other also had errors 20 s after the media errors had ended.
+A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
 The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.
 
 **Tests.** `UnreadableRowLoadTest.*`, which failed before the second fix. `VolumeExportTest.WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest` and `UnreadableRowTest.TimeoutIncludesTheWaitBeforeTheEngine` cover the first.
