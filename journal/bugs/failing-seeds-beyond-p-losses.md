@@ -1,19 +1,26 @@
 # Open: random runs that fail with more than p faulty members
 
-**Finder.** `ecvol-simulate`, run by a model. Of 6,078 new seeds, 8 failed. None showed a wrong answer, wrong parity or a crash before its violation, which ends a run before its read-back.
+**Finder.** `ecvol-simulate`, run by a model. No run showed a wrong answer, wrong parity or a crash before its violation, which ends a run before its read-back. The goal of 50,000 seeds without a failure is not met.
+A change to the engine redraws the runs, so a seed holds only for its build.
 
-| Seeds | Violation | What the traces suggest |
+| Build | Seeds | Failed |
 |---|---|---|
-| 501319, 501522, 520102, 520284 | A read gets `DATA_LOSS` later than the reply bound after transient media errors during a rebuild. | Whole rows become bad after the errors have ended, as rows without entries do. Whether the blocks return, or need `bad-block discard`, was not established. |
-| 503081 | A read gets `DATA_LOSS` without any injected media error. | A held request counted as a media error. |
-| 521727 | A request takes ten times the reply bound beside permanent media errors on more than p members. | Not traced. One row's media errors repeat throughout. |
-| 521980 | The run does not end after such errors. | Not traced. The set is healthy, with four blocks of backlog and extents that are still being freed. |
-| 522107 | The set does not become healthy after such errors. | A replacement needs `--accept-data-loss`, which the simulated operator never gives. |
+| Up to 46aba09 | 7,579 | 15 |
+| b6e5fa2 | 6,451 | 7 |
+| Just before 48e4736: the merge keeps unreadable table blocks, and the simulated operator discards less | 6,079 | 6 |
+| Just before 1746b52 | 1,617 | 5 |
+| Just before def5098 | 6,536 | 14 |
 
-The seeds from 520000 on ran with the fix of [discarded rows](discarded-row-stayed-without-redundancy.md), and the others before it. A change to the engine redraws the runs.
+| Seeds | Violation | What the traces suggest | State |
+|---|---|---|---|
+| 40001186, 40001326, 40001947, 40002191, 40005058 | Whole rows become bad, or the catalog is unreadable, after media errors have ended. | The merge gave table blocks up on a timer. | Fixed |
+| 42002577, 42002799 | A block is bad without an injected media error. | [A held read counted as one](held-request-counts-as-a-media-error.md). | Fixed if the disk also holds a write |
+| 42001494 | The last start lacks a checksum of the catalog. | The simulator stopped the set before a lost table row was recomputed. | The injector now waits |
+| 43000447 and 15 more of the last two builds | The overwrite of a bad block gets `UNAVAILABLE` although few writes are held. | By reading: `Lane::try_admit_undestageable_writes` counts an admitted block for `io_timeout`, also after its destage. | Open |
+| 44004143 | The set waits for the operator after transient media errors. | The checksum log was given up without consent during a takeover. By reading, `LogLoader` waits for no row while the whole array is uncovered. | Open |
+| 42005558 | A block is briefly listed as bad after a power loss, with only p members lost. | A replay invalidated the parity of a row whose missing block was in the journal, and a window came before the destage. | Open |
+| 42003361 | A read gets `DATA_LOSS` 0.5 s after transient media errors. | Probably a window met the row before its table block had been read again. | Open |
+| 40002324, 42000495, 44001207, 44003704 | A request outlasts the reply bound, by up to 0.14 s, and in the last seed by 5 s until a discard. | Not traced to a cause. | Open |
+| 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
-Of 1,501 further seeds at 46aba09, seven failed and were not traced. In 31000135, 31000537, 31000706, 31001139, 31001432 and 31001439, a block is bad although no member is lost. In 31001002, a spare stays unused.
-
-**Failed attempt.** A directed test with 2 s of media errors in one member's checksum table during the rebuild of a 4+1 set left no bad block, with or without a cache and a restart.
-
-**Test.** None.
+**Test.** The open kinds have none.
