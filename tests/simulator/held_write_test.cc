@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -183,6 +184,20 @@ TEST_F(HeldHomeWriteTest, IntactRowsStayWritable) {
   EXPECT_EQ(write_intact_rows(), Status());
   get_disk(0).power_on();
   expect_no_loss();
+}
+
+TEST_F(HeldHomeWriteTest, OverloadFailsNoWriteToIntactRows) {
+  expect_known_bug("UNAVAILABLE: timeout", [this] {
+    constexpr uint64_t kLength = 30 * kBlockSize;
+    set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time() + 30s);
+    set.set_delay_function(
+        [this](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 20ms : 0ms; });
+    std::vector<std::shared_ptr<std::optional<Status>>> results(100);
+    for (auto& result : results)
+      result = set.start_request(volume, {RequestType::kWrite, volume.size - kLength, kLength});
+    set.run_for(20s);
+    for (const auto& result : results) ASSERT_EQ(result->value_or(Status()), Status());
+  });
 }
 
 TEST_F(HeldHomeWriteTest, ReplacementGetsTheWrite) {
