@@ -8,7 +8,7 @@ import pytest
 
 from checksum_reader import ChecksumReader
 from daemon_support import list_event_types, run_json
-from format_reader import BLOCK_SIZE, SetReader
+from format_reader import BLOCK_SIZE, SetReader, divide_rounding_up
 from harness import run_ecvol, wait_until
 from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT, REBUILDING_MEMBER, STORED_MAX_IOPS,
                         check_crash_state, crash_during_rebuild, create_volumes, edit_slots,
@@ -85,6 +85,25 @@ def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_c
     assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == expected_counts
     event_types = [event_type for event_type in list_event_types(cluster) if event_type.startswith("checksum")]
     assert event_types == expected_events
+
+
+@pytest.mark.parametrize("version", FROZEN_VERSIONS)
+def test_free_extents_of_a_crashed_set_are_zeroed_before_their_use(start_cluster, version):
+    """Any of them may hold the data of a volume whose allocation was lost unnoticed."""
+    images = load_images(version)
+    reader = SetReader(images)
+    state = reader.state
+    owners = reader.read_extent_owners(1 + divide_rounding_up(state.max_volume_count, 16))[:state.extent_count]
+    first_used = next(extent for extent, (volume_id, _) in enumerate(owners) if volume_id != 0)
+    extent = next(extent for extent, (volume_id, _) in enumerate(owners) if volume_id == 0 and extent > first_used)
+    size = state.extent_stripe_count * state.strip_block_count * BLOCK_SIZE
+    offset = reader.stripe_area_offset + extent * size
+    cluster = start_on_images(start_cluster,
+                              [bytes(image[:offset]) + b"x" * size + bytes(image[offset + size:]) for image in images])
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("rebuilding")
+    wait_until(lambda: cluster.get_status()["freeing_bytes"] == 0, "the zeroing")
+    assert not any(read_images(cluster)[0][offset:offset + size])
 
 
 @pytest.mark.parametrize("version", FROZEN_VERSIONS)

@@ -113,6 +113,10 @@ Result<Superblock> decode_slot(Bytes slot) {
   if (ChecksumRecord& checksums = superblock.checkpoint.checksums;
       header.format_version < 3 && checksums.geometry.exists())
     checksums.unconverted_row_count = superblock.layout.get_row_count();
+  // Earlier releases used an extent before a checkpoint proved its allocation, whose loss is then invisible (V1).
+  if (Checkpoint& checkpoint = superblock.checkpoint;
+      header.format_version < 4 && !checkpoint.is_stopped && !checkpoint.journals.empty())
+    checkpoint.journal_region.has_lost_catalog_record = true;
   return superblock;
 }
 
