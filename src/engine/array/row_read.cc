@@ -123,21 +123,22 @@ bool try_complete_by_verdict(Array& array, const RowChecksums& checksums, RowRea
 }
 
 // For a row with CRC entries or none, in which a stale block can pass its check. Only the parities reveal that block,
-// so they are compared before it gets a new entry or is encoded into them (K9).
+// so they are compared before it is answered, gets a new entry or is encoded into them (K9).
 bool try_complete_unconverted_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
   const Layout& layout = array.context.layout;
   if (checksums.can_verify()) drop_corrupt_blocks(array, checksums, row);
   const bool has_first_choice = (row.present - row.distrusted).contains_all(row.first_choice);
   const bool has_second_choice = row.second_choice && row.present.contains_all(*row.second_choice);
-  if (has_first_choice && !has_second_choice && !row.is_rewritten) return true;
+  // A set without a table would read whole rows for good.
+  const bool is_compared = row.is_rewritten || (!row.answered.is_empty() && array.checksums.exists());
+  if (has_first_choice && !has_second_choice && !is_compared) return true;
   const uint32_t block_count = row.present.get_count();
-  row.needs_every_block = row.is_rewritten || has_second_choice || block_count >= layout.data_count;
-  const bool is_for_write = row.is_rewritten || row.second_choice;
-  if (is_for_write && !row.present.contains_all(readable)) return false;
+  row.needs_every_block = is_compared || has_second_choice || block_count >= layout.data_count;
+  if ((is_compared || row.second_choice) && !row.present.contains_all(readable)) return false;
   if (block_count < layout.data_count) return row.has_choice(row.present - row.distrusted);
   if (try_complete_by_verdict(array, checksums, row)) return true;
   // A read-modify-write keeps the difference between the parities and the data.
-  if (!has_first_choice || row.is_rewritten) return false;
+  if (!has_first_choice || is_compared) return false;
   row.present = row.first_choice;
   return true;
 }
