@@ -7,8 +7,16 @@ After a scrub and a replacement of the faulty disk, `bad-block discard` restored
 
 **Cause.** The log does not record which entries a row has changed, so a lost row makes all of them unknown. Nothing can check a row of exactly k blocks without entries, so it is refused until the operator consents.
 
-**Why it stays open.** The remaining entries cannot confirm a block: if its newest entry was in the lost row, a stale block matches the one before.
-Entries from newer rows are current, but the table tracks its coverage by ranges of rows and not by entry, and they would not help if the newest row is lost.
-A fix needs a second record of each log row's ranges, which is a change of the format. It was not attempted.
+**Partial fix (K7).** A row with fewer than 340 records was mostly padding. It now has its records in every data block, and the loader accepts one such block if a second member confirms it.
+That costs no space and no write. It covers the last row of most writes of the log below about 8,000 changes/s (339 for each two checkpoint intervals), and not the rows of a bulk load.
 
-**Test.** `LogDamageTest.LostRowFailsNoBlockThatItDoesNotDescribe` is the expected failure.
+**Why fuller rows stay open.** The remaining entries cannot confirm a block: if its newest entry was in the lost row, a stale block matches the one before. These options were considered and not built:
+
+| Option | Drawback |
+|---|---|
+| A summary of each row's ranges in the next row | Random writes make it cover the whole set. Exact keys are two thirds of the records. |
+| A second copy in the same log | It halves the log, which doubles the merge's writes. |
+| A second log | It needs space that an upgraded set lacks, and it has the same members, so it does not help beside p + 1 lost ones. |
+
+**Tests.** `LogDamageTest.LostRowFailsNoBlockThatItDoesNotDescribe` and `LogDamageTest.ReplicatedRowNeedsTwoMembers`. `LogDamageTest.LostFullRowFailsNoBlockThatItDoesNotDescribe` is the expected failure.
+It and the other directed tests turn the replication off, so that a row with few records stands for a full one.

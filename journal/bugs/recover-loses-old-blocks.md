@@ -16,7 +16,7 @@ blocks become bad blocks, which decode the others without being checked, until t
 until its tails have passed the loss, because the consent is not stored. The catalog's journals still end at their loss, and its checksums are then recomputed.
 The status names every journal with a missing record, and the consent covers exactly those records.
 
-**Cost.** A block of the lost record can read as an error in place of its old content. If the crash left such a row half written, its blocks on absent
+**Cost.** A block of the lost record can read as an error in place of its old content: its home write has replaced that content, and with p members lost nothing can confirm the new one. If the crash left such a row half written, its blocks on absent
 members are lost too. In a set without checksums nothing detects that, as before.
 
 **Tests.** `AcceptedJournalLossTest.*` and `AcceptedIntentLossTest.*`. The tests of the data record and of the consent failed before the fix, in an earlier form of their fixture.

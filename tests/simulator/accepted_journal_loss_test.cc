@@ -136,6 +136,28 @@ TEST_F(AcceptedJournalLossTest, LostCatalogRecordLeavesTheCatalogIntact) {
   EXPECT_EQ(set.get_scheduler().get_counters()["event.data_lost"], 0);
 }
 
+TEST_F(AcceptedJournalLossTest, CrashAfterTheCutOfTheCatalogJournalLeavesTheCatalogIntact) {
+  set.require_ok(set.call(set.get_controller().rename_volume(volume.name, "renamed")));
+  set.run_for(2 * set.get_cluster().get_options().engine.destage_delay + 2ms);
+  lose_record(data_fragments, /*dead_count=*/0);
+  const auto get_journal_term = [&] { return read_superblock(set.get_disk(0))->checkpoint.journals.front().term; };
+  const uint64_t old_term = get_journal_term();
+  // No checkpoint follows the one that cuts the journal.
+  set.set_delay_function([&, old_term](const OperationInfo& operation) {
+    const bool is_checkpoint = operation.first_block * kBlockSize < set.get_cluster().get_layout().journal_offset;
+    return operation.is_write() && is_checkpoint ? Duration(get_journal_term() == old_term ? 1ms : 1min) : Duration();
+  });
+  set.call(set.get_controller().accept_journal_loss()).IgnoreError();
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return get_journal_term() != old_term; }, 10s));
+  set.run_for(5ms);
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
+  set.restart_controller();
+  EXPECT_FALSE(set.get_status().is_catalog_damaged);
+  EXPECT_EQ(set.get_status().volume_count, 1);
+}
+
 TEST_F(AcceptedJournalLossTest, ConsentCoversOnlyTheRecordsThatWereMissing) {
   write_and_destage(0);
   const Fragments first_fragments = std::exchange(data_fragments, {});

@@ -62,22 +62,60 @@ TEST(LogDamageTest, BlocksThatNothingVerifiesAreListedBeforeARebuild) {
   EXPECT_EQ(set.call(set.get_controller().list_bad_blocks(SIZE_MAX))->size(), 0);
 }
 
-// journal/bugs/lost-log-row-fails-unrelated-blocks.md
+ClusterOptions make_replication_options(bool replicates_log_rows = true) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.engine.replicates_log_rows = replicates_log_rows;
+  return options;
+}
+
+void expect_unrelated_block_after_log_damage(bool is_row_replicated) {
+  TestSet set(make_replication_options(is_row_replicated));
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  VolumeModel& volume = set.create_full_volume();
+  set.require_ok(set.write_blocks(volume, 0));
+  set.wait_until_destaged();
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  flip_bit(set, superblock.layout, 0, list_log_rows(superblock).front());
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_on();
+  set.restart_and_accept_checksum_loss();
+  set.wait_for_state(SetState::kHealthy);
+  ASSERT_EQ(set.read_blocks(volume, 64), Status()) << "the unrelated block is unreadable";
+  set.complete_scrub();
+  set.restart_controller();
+  set.verify_set();
+}
+
 TEST(LogDamageTest, LostRowFailsNoBlockThatItDoesNotDescribe) {
-  expect_known_bug("the unrelated block is unreadable", [] {
-    TestSet set(4, 2);
-    for (const uint32_t member : {1, 2}) set.remove_member(member);
+  expect_unrelated_block_after_log_damage(true);
+}
+
+// journal/bugs/lost-log-row-fails-unrelated-blocks.md
+TEST(LogDamageTest, LostFullRowFailsNoBlockThatItDoesNotDescribe) {
+  expect_known_bug("the unrelated block is unreadable", [] { expect_unrelated_block_after_log_damage(false); });
+}
+
+TEST(LogDamageTest, ReplicatedRowNeedsTwoMembers) {
+  for (const uint32_t intact_position : {1, 4, 6}) {
+    TestSet set(make_replication_options());
     VolumeModel& volume = set.create_full_volume();
     set.require_ok(set.write_blocks(volume, 0));
     set.wait_until_destaged();
     set.crash_controller();
     const Superblock superblock = *read_superblock(set.get_disk(0));
-    flip_bit(set, superblock.layout, 0, list_log_rows(superblock).front());
-    for (const uint32_t member : {1, 2}) set.get_disk(member).power_on();
-    set.restart_and_accept_checksum_loss();
-    set.wait_for_state(SetState::kHealthy);
-    EXPECT_EQ(set.read_blocks(volume, 64), Status()) << "the unrelated block is unreadable";
-  });
+    const Layout& layout = superblock.layout;
+    const uint64_t row = list_log_rows(superblock).front();
+    for (const uint32_t position : layout.get_all_members()) {
+      if (position != 2 && position != intact_position) flip_bit(set, layout, layout.get_member(row, position), row);
+    }
+    set.restart_controller();
+    const bool has_second_member = intact_position < layout.get_member_count();
+    EXPECT_EQ(set.get_status().checksums.uncovered_bytes == 0 &&
+                  set.get_scheduler().get_counters()["event.checksums_lost"] == 0,
+              has_second_member)
+        << "intact_position=" << intact_position;
+    set.verify_volumes();
+  }
 }
 
 TEST(LogDamageTest, DistrustMakesNoLossFinal) {

@@ -49,6 +49,11 @@ TEST_F(UncachedTableTest, ReplacementIsNotDistrustedForItsPredecessorsErrors) {
   for (const uint32_t member : {1, 2}) set.remove_member(member);
   for (const uint32_t copy : {0, 1})
     corrupt_block(3, geometry.get_array_row(layout, geometry.get_copy_table_row(layout, 1, copy)));
+  // The tenant fails the run at a wrong answer.
+  uint64_t failed_count = 0;
+  for (uint64_t block = 0; block < volume.size / kBlockSize; ++block)
+    failed_count += !set.read_blocks(volume, block).ok();
+  EXPECT_LE(failed_count, uint64_t{3} * geometry.block_row_count * layout.data_count);
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
   discard_bad_blocks(set);

@@ -38,7 +38,10 @@ class LogRecord {
   static LogRecord make_region_write_version(uint64_t region, WriteVersion write_version) {
     return {Kind::kRegionWriteVersion, region << 32 | write_version.serial, write_version.term};
   }
+  // Ends each data block of a log row whose data blocks all have the same records.
+  static LogRecord make_replica_mark() { return {Kind::kPadding, 0, 1}; }
 
+  bool operator==(const LogRecord&) const = default;
   Kind get_kind() const { return static_cast<Kind>(high_key_ >> 30); }
   BlockLocation get_location() const {
     return {get_key() / kMaxMemberCount, static_cast<uint32_t>(get_key() % kMaxMemberCount)};

@@ -70,6 +70,17 @@ std::vector<LogRecord> ChecksumLog::list_step_records(const MergeStep& step) con
   return records;
 }
 
+// A row whose records fit one block has them in every data block, so that it outlasts more than p losses (K7).
+void ChecksumLog::replicate_last_row(std::vector<LogRecord>& records) const {
+  const size_t count = records.size() % row_record_count_;
+  if (count == 0 || count >= kLogBlockRecordCount) return;
+  const size_t begin = records.size() - count;
+  records.resize(begin + row_record_count_);
+  records[begin + kLogBlockRecordCount - 1] = LogRecord::make_replica_mark();
+  for (size_t index = begin + kLogBlockRecordCount; index < records.size(); ++index)
+    records[index] = records[index - kLogBlockRecordCount];
+}
+
 // Each write takes a row, so one starts only every few checkpoints. Behind a slow disk they become rarer, so that the
 // window lasts until the first is settled, and the log adds little to the time for which that disk holds the tails.
 TimePoint ChecksumLog::get_next_write_time() const {
@@ -114,6 +125,7 @@ Task<bool> ChecksumLog::try_start_write() {
   const bool has_new_coverage = writes_.empty() && encode_value(add_coverage(record_)) != encode_value(record_);
   if (!step_ && records.empty() && callbacks.empty() && !has_new_coverage) co_return false;
 
+  if (array_.context.options.replicates_log_rows) replicate_last_row(records);
   const Bytes payload(reinterpret_cast<const uint8_t*>(records.data()), records.size() * kLogRecordSize);
   std::vector<RowUpdate> updates;
   for (size_t index = 0; index < records.size(); index += row_record_count_, ++head) {

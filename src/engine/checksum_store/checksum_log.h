@@ -24,6 +24,7 @@ class ChecksumLog {
   ChecksumLog(Array& array, ChecksumRecord record, RecordHandler record_handler);
   Task<> run();
   const ChecksumRecord& get_record() const { return record_; }
+  ChecksumRecord add_coverage(ChecksumRecord record) const;
   // The rows that a controller that crashed may have left half written.
   std::vector<uint64_t> list_window_rows() const;
   // The most records that one step may append.
@@ -57,8 +58,8 @@ class ChecksumLog {
 
   TimePoint get_next_write_time() const;
   uint64_t count_free_rows() const;
-  ChecksumRecord add_coverage(ChecksumRecord record) const;
   std::vector<LogRecord> list_step_records(const MergeStep& step) const;
+  void replicate_last_row(std::vector<LogRecord>& records) const;
   // Returns false if there is nothing to write, or no space for it.
   Task<bool> try_start_write();
   Task<> commit_writes();

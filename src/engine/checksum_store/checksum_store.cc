@@ -40,6 +40,10 @@ Task<> ChecksumStore::store_record(ChecksumRecord record) {
   co_return;
 }
 
+void ChecksumStore::record_coverage() {
+  if (log_) record_ = log_->add_coverage(std::move(record_));
+}
+
 void ChecksumStore::start(bool was_stopped_cleanly) {
   if (!log_ || is_closed_) return;
   is_running_ = true;

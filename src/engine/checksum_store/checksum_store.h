@@ -17,6 +17,8 @@ class ChecksumStore {
   // Opens the set's table, if it has one, before the replay of the journals. A checkpoint is committed between this and
   // start(), unless the table is new.
   void open_table();
+  // Has the next checkpoint carry the rows that are uncovered now. Precedes start().
+  void record_coverage();
   // Loads the log in the background. The previous controller's lease has ended.
   void start(bool was_stopped_cleanly);
   // Gives a set of format version 1 a table in the zeroed `geometry.extents`, with every row uncovered.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "engine/array/row_reader.h"
+#include "engine/checksum_store/table_writes.h"
 
 namespace ecvol {
 namespace {
@@ -27,6 +28,10 @@ std::vector<SessionId> list_session_ids(const Array& array) {
   for (const uint32_t member : array.context.layout.get_all_members())
     ids.push_back(array.sessions.get_session_id(member));
   return ids;
+}
+
+bool is_replica(const Block& block) {
+  return get_block_payload<LogRecord>(block).back() == LogRecord::make_replica_mark();
 }
 
 class LogLoader {
@@ -79,7 +84,7 @@ class LogLoader {
         discard_row(row.row);
         continue;
       }
-      for (uint32_t position = layout_.data_count; position-- > 0;) {
+      for (uint32_t position = is_replica(row.blocks[0]) ? 1 : layout_.data_count; position-- > 0;) {
         for (const LogRecord& record : get_block_payload<LogRecord>(row.blocks[position]) | std::views::reverse) {
           if (record.get_kind() == LogRecord::Kind::kPadding) continue;
           if (array_.checksums.is_record_valid(record)) {
@@ -120,6 +125,7 @@ class LogLoader {
         continue;
       }
       if (row.is_damaged) {
+        if (co_await try_read_replicas(channels, sequence, row)) co_return row;
         // One discarded row uncovers every row of the array, so the others are not worth a wait.
         if (!is_complete_ || is_array_uncovered_) break;
         if (!may_row_return(row.row) && session_ids == list_session_ids(array_)) break;
@@ -135,6 +141,40 @@ class LogLoader {
       if (row.is_damaged) delay = std::min(2 * delay + 1ms, context.timeouts.min_repair_pass_interval);
     }
     co_return make_read(sequence);
+  }
+
+  // One data block gives a whole replicated row. It may be from a crashed term, so a second member must confirm it.
+  Task<bool> try_read_replicas(Channels& channels, uint64_t sequence, RowRead& row) {
+    const Context& context = array_.context;
+    const BitMask members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
+                            array_.validity.get_invalid_members(row.row);
+    std::vector<PositionBlock> stored;
+    Block newest;
+    for (const uint32_t position : layout_.get_positions(row.row, members)) {
+      RowRead read = make_read(sequence);
+      read.first_choice = BitMask::make_single(position);
+      const std::vector<RowRead> reads = co_await read_rows(
+          array_, channels, {read}, {.deadline = context.get_io_deadline(), .skips_damaged_rows = true});
+      if (!reads.front().is_successful) continue;
+      const Block& block = stored.emplace_back(PositionBlock{position, reads.front().blocks[position]}).block;
+      if (position < layout_.data_count &&
+          (!newest || read_write_version(block.data()) > read_write_version(newest.data())))
+        newest = block;
+    }
+    if (!newest || !is_replica(newest)) co_return false;
+    const WriteVersion write_version = read_write_version(newest.data());
+    std::vector<Block> blocks;
+    while (blocks.size() < layout_.data_count) blocks.push_back(Block::copy_from(newest.data()));
+    const RowUpdate update =
+        complete_table_row(context, row.row, write_version, array_.checksums.get_header_masks(), blocks);
+    const auto is_confirming = [&](const PositionBlock& content) {
+      return std::ranges::equal(content.block.get_bytes(), update.blocks[content.position].block.get_bytes());
+    };
+    if (std::ranges::count_if(stored, is_confirming) < 2) co_return false;
+    array_.checksums.set_log_write_version(sequence, write_version);
+    for (const auto& [position, block] : update.blocks) row.blocks[position] = block;
+    row.is_successful = true;
+    co_return true;
   }
 
   // Whether a block of the row is unreadable, or is on an absent or a replaced disk.

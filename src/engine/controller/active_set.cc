@@ -228,6 +228,8 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
         run_on(lane.get_executor(), lane.recover(std::move(journals[2 * index]), std::move(journals[2 * index + 1]))));
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(recoveries)));
+  // The checkpoint that cuts the catalog's journals also says that its entries are outdated (J16).
+  checksum_store_.record_coverage();
   space_.set_states(states);
   ECVOL_CO_RETURN_IF_ERROR(co_await checkpointer_.commit_checkpoint(kNoDeadline));
 

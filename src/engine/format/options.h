@@ -61,6 +61,8 @@ struct EngineOptions {
   PoolReserve* checksum_cache_reserve = nullptr;
   // For a set without a table. Tests remove it to make sets like those of format version 1.
   std::optional<ChecksumTableOptions> added_checksum_table = ChecksumTableOptions{};
+  // Tests clear it, so that every row of the checksum log is as easy to lose as a full one.
+  bool replicates_log_rows = true;
   PacerOptions pacer;
 };
 

@@ -48,7 +48,7 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
     }
     return true;
   };
-  // Only a spare block verifies the rows that have lost their entries (K10).
+  // Only a spare block verifies the rows that have lost their entries (K11).
   std::vector<RowRange> unchecked_ranges;
   if (array_.checksums.exists()) {
     if (const ChecksumTable::Coverage coverage = array_.checksums.get_coverage(); coverage.was_damaged) {
