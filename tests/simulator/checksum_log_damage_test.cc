@@ -109,11 +109,10 @@ TEST(LogDamageTest, ReplicatedRowNeedsTwoMembers) {
       if (position != 2 && position != intact_position) flip_bit(set, layout, layout.get_member(row, position), row);
     }
     set.restart_controller();
+    set.run_for(2s);
     const bool has_second_member = intact_position < layout.get_member_count();
-    EXPECT_EQ(set.get_status().checksums.uncovered_bytes == 0 &&
-                  set.get_scheduler().get_counters()["event.checksums_lost"] == 0,
-              has_second_member)
-        << "intact_position=" << intact_position;
+    EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_complete"], has_second_member ? 0 : 1)
+        << "recomputations with intact_position=" << intact_position;
     set.verify_volumes();
   }
 }
