@@ -125,7 +125,7 @@ class LogLoader {
         continue;
       }
       if (row.is_damaged) {
-        if (co_await try_read_replicas(channels, sequence, row)) co_return row;
+        if (context.options.replicates_log_rows && co_await try_read_replicas(channels, sequence, row)) co_return row;
         // One discarded row uncovers every row of the array, so the others are not worth a wait.
         if (!is_complete_ || is_array_uncovered_) break;
         if (!may_row_return(row.row) && session_ids == list_session_ids(array_)) break;
