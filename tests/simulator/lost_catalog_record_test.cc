@@ -68,6 +68,38 @@ TEST_F(LostCatalogRecordTest, AllocationIsProvedBeforeItsExtentIsWritten) {
   EXPECT_EQ(set.get_status().state, SetState::kUnavailable);
 }
 
+TEST_F(LostCatalogRecordTest, UnprovedIntentOfALostRecordLeavesTheCatalogIntact) {
+  VolumeModel& volume = set.create_volume("first", extent_size);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.require_ok(set.call(set.get_controller().rename_volume(volume.name, "renamed")));
+  set.run_for(150ms);
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  std::vector<std::pair<SimulatedDisk*, uint64_t>> intent_blocks;
+  bool is_home_written = false;
+  // No checkpoint follows the intent.
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (!operation.is_write() || is_home_written || operation.first_block * kBlockSize < layout.get_segment_offset(0))
+      return;
+    is_home_written = set.is_in_stripe_area(operation);
+    if (!is_home_written) intent_blocks.emplace_back(&disk, operation.first_block);
+  });
+  set.set_delay_function([&](const OperationInfo& operation) {
+    const bool is_checkpoint = operation.first_block * kBlockSize < layout.get_segment_offset(0);
+    return operation.is_write() && is_checkpoint && !intent_blocks.empty() ? Duration(1min) : Duration();
+  });
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_home_written; }, 1s));
+  set.run_for(2ms);
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
+  for (const auto& [disk, block] : intent_blocks) disk->get_media().corrupt_block(block);
+  lose_catalog_records();
+  EXPECT_GT(set.get_scheduler().get_counters()["event.data_loss_accepted"], 0);
+  EXPECT_FALSE(set.get_status().is_catalog_damaged);
+  EXPECT_EQ(set.get_status().volume_count, 1);
+}
+
 TEST_F(LostCatalogRecordTest, VolumeWhoseExtentsAreZeroedDoesNotReturn) {
   VolumeModel& volume = set.get_tenant().add_volume("deleted", extent_size);
   set.require_ok(set.call(set.get_controller().create_volume(volume.name, volume.size)));

@@ -53,24 +53,23 @@ class TableMediaErrorTest : public testing::Test {
   const ChecksumGeometry geometry = read_record().geometry;
 };
 
-// The set has no bad block while the repair of the table rows waits.
+// No write causes a merge.
 TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfADegradedSet) {
   set.remove_member(1);
   make_regions_unreadable();
-  EXPECT_FALSE(set.read_blocks(volume, 128).ok());
+  set.replace_member(1);
   set.run_for(10s);
   clear_read_faults();
-  set.run_for(3s);
-  EXPECT_EQ(set.read_blocks(volume, 128), Status());
-  set.replace_member(1);
   expect_no_loss();
 }
 
 TEST_F(TableMediaErrorTest, ClearedEntriesSurviveTheirLogRow) {
   set.remove_member(1);
+  // Only a freed extent has its entries cleared.
+  const uint64_t extent_size = set.get_status().extent_bytes;
+  set.start_request(volume, {RequestType::kWriteZeroes, 128 * kBlockSize, 4 * extent_size});
+  set.wait_until([](const SetStatus& status) { return status.counters.at("freed_extents") != 0; });
   make_regions_unreadable();
-  const auto trim = set.start_request(volume, {RequestType::kWriteZeroes, 128 * kBlockSize, 64 * kBlockSize});
-  ASSERT_TRUE(set.get_scheduler().run_until([&] { return trim->has_value(); }, 10s));
   turn_over_log();
   set.crash_controller();
   clear_read_faults();

@@ -57,8 +57,9 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
     co_return context_.make_wait_error("the journal");
   }
   has_lost_records_ = !data.lost_sequences.empty() || !intents.lost_sequences.empty();
-  // The catalog's journals end at their loss, so any of its blocks may be newer at home than its entry.
-  if (is_catalog_ && !data.lost_sequences.empty() && !intents.lost_sequences.empty() && array_.checksums.exists()) {
+  // The catalog's journals end at their loss, so any of its blocks may be newer at home than its entry. The loss of
+  // the intent that wrote it is invisible if no checkpoint has proved that intent.
+  if (is_catalog_ && !data.lost_sequences.empty() && array_.checksums.exists()) {
     const Layout& layout = context_.layout;
     array_.checksums.uncover_rows({0, layout.get_first_volume_extent() * layout.get_extent_row_count()});
   }
