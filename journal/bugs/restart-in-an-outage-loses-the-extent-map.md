@@ -13,6 +13,6 @@ Other locations for the second copy would make it rarer but not impossible, beca
 The block's previous version is no substitute: it may give a volume an extent that another has by now.
 
 **Cost.** None without such a row. The same faults also lose a row of the checksum log (`lost-log-row-fails-unrelated-blocks.md`).
-With p = 1, the volume was therefore readable only after `recover --accept-data-loss` and `bad-block discard` as well. On 10+2 the replacement sufficed.
+With p = 1, the volume was therefore readable only after `recover --accept-data-loss` and `bad-block discard` as well. On 10+2 the replacement sufficed. Since log rows with few records are replicated, it did in one run on 3+1 too.
 
 **Test.** `CatalogEvidenceTest.ChangeThatOneMemberHoldsSurvivesItsLossAndARestart`.

@@ -256,14 +256,14 @@ TEST_F(ConversionTest, EndsDespiteARowThatStaysUnreadable) {
   EXPECT_TRUE(set.read_blocks(volume, kStaleBlock + 2 * kStripBlockCount).ok());
 }
 
-TEST_F(ConversionTest, ReadAndReadModifyWriteReadNoFurtherBlock) {
+TEST_F(ConversionTest, ReadComparesItsRowAndReadModifyWriteReadsNoFurtherBlock) {
   upgrade_set();
   uint64_t read_count = 0;
   set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
     if (operation.operation == DiskOperation::kRead && operation.first_block == home.disk_block) ++read_count;
   });
   set.require_ok(set.read_blocks(volume, kStaleBlock));
-  EXPECT_EQ(std::exchange(read_count, 0), 1);
+  EXPECT_EQ(std::exchange(read_count, 0), kMemberCount);
   set.require_ok(set.write_blocks(volume, kStaleBlock));
   set.wait_until_destaged();
   EXPECT_EQ(read_count, 3);

@@ -89,7 +89,7 @@ TEST_F(LostCatalogRecordTest, UnprovedIntentOfALostRecordLeavesTheCatalogIntact)
     return operation.is_write() && is_checkpoint && !intent_blocks.empty() ? Duration(1min) : Duration();
   });
   ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_home_written; }, 1s));
-  set.run_for(2ms);
+  set.run_for(30ms);
   set.crash_controller();
   set.set_delay_function(nullptr);
   for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();

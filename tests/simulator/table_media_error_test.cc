@@ -130,6 +130,19 @@ TEST_F(BlockedMergeTest, ContinuesWhenTheBlocksReturnAfterARestart) {
   expect_no_loss();
 }
 
+TEST_F(BlockedMergeTest, WriteFailsOnceTheJournalIsFull) {
+  block_merge();
+  for (uint64_t count = 0;; ++count) {
+    ASSERT_LT(count, 100'000);
+    const auto result = set.start_request(volume, {RequestType::kWrite, 0, 64 * kBlockSize});
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return result->has_value(); }, 5s)) << "the write has no reply";
+    if (*result != Status()) break;
+  }
+  clear_read_faults();
+  set.run_for(5s);
+  EXPECT_EQ(set.write_blocks(volume, 0, 64), Status());
+}
+
 TEST_F(BlockedMergeTest, ContinuesAfterTheOperatorsDiscard) {
   block_merge();
   discard_bad_blocks(set);

@@ -340,8 +340,10 @@ Task<Status> ActiveSet::commit_accepted_losses(TimePoint deadline) {
 Task<> ActiveSet::abort_blocked_drain() {
   TimePoint unblocked_time = get_time();
   while (co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) {
-    if (!sessions_.has_excess_loss() && budget_.undestageable_bytes == 0 && array_.undetermined_rows.is_empty())
+    if (!sessions_.has_excess_loss() && budget_.undestageable_bytes == 0 && array_.undetermined_rows.is_empty() &&
+        array_.checksums.get_blocking_rows().empty()) {
       unblocked_time = get_time();
+    }
     if (get_time() < unblocked_time + context_.timeouts.max_reconnect_delay) continue;
     context_.emit_event(EventSeverity::kWarning, "daemon_stopping",
                         "the destage needs a lost member, so the next controller has to recover the journal");
@@ -378,7 +380,9 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
     if (std::ranges::count(bulk_channels_, &channels) == 0)
       inputs.tenant_disk_bytes += channels.get_transferred_bytes();
   }
-  inputs.is_checksum_log_nearly_full = array_.checksum_queue.is_log_nearly_full;
+  // A blocked merge gains nothing from a slower rebuild.
+  inputs.is_checksum_log_nearly_full =
+      array_.checksum_queue.is_log_nearly_full && array_.checksums.get_blocking_rows().empty();
   inputs.is_destage_behind = budget_.is_destage_behind(context_.options);
   inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
   return inputs;

@@ -55,6 +55,8 @@ class Lane {
   Task<Status> check_destage(std::span<const BlockWrite> writes, TimePoint deadline);
   // Whether a block that a read compares with its parity is verified now, even if it has no entry.
   bool can_verify_blocks() const;
+  // The merge cannot free the checksum log, without which the tails do not move (K7).
+  bool is_merge_blocked() const { return !array_.checksums.get_blocking_rows().empty(); }
   // A committed block that no destage has published yet, or null.
   const Block* find_cached_block(uint64_t address) const { return cache_.find_block(address); }
   Channels& get_channels() const { return channels_; }
