@@ -82,7 +82,8 @@ TEST_F(LostCatalogRecordTest, UnprovedIntentOfALostRecordLeavesTheCatalogIntact)
     if (!operation.is_write() || is_home_written || operation.first_block * kBlockSize < layout.get_segment_offset(0))
       return;
     is_home_written = set.is_in_stripe_area(operation);
-    if (!is_home_written) intent_blocks.emplace_back(&disk, operation.first_block);
+    for (uint64_t index = 0; !is_home_written && index < operation.block_count; ++index)
+      intent_blocks.emplace_back(&disk, operation.first_block + index);
   });
   set.set_delay_function([&](const OperationInfo& operation) {
     const bool is_checkpoint = operation.first_block * kBlockSize < layout.get_segment_offset(0);
