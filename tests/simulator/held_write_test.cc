@@ -107,6 +107,42 @@ TEST_F(HeldWriteTest, OverwritingEachBadBlockInTurnRepairsTheRow) {
   expect_no_loss();
 }
 
+// An admission expires after io_timeout, so all overwrites must fall within one.
+class LongTimeoutTest : public HeldWriteTest {
+ protected:
+  LongTimeoutTest() : HeldWriteTest(make_options()) {}
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.engine.io_timeout = 9s;
+    return options;
+  }
+};
+
+TEST_F(LongTimeoutTest, DestagedOverwritesOfBadBlocksLeaveTheBudget) {
+  const uint64_t row_count = layout.get_max_record_block_count() + 8;
+  const uint64_t stripe_block_count = layout.data_count * layout.strip_block_count;
+  // With one held block, every write of the volume is checked.
+  add_media_errors({0, 1, 2});
+  ASSERT_EQ(write_block(0), Status());
+  std::vector<uint64_t> blocks;
+  for (uint64_t row = 1; row <= row_count; ++row) {
+    for (const uint32_t position : {0, 1, 2}) {
+      blocks.push_back(row / layout.strip_block_count * stripe_block_count + row % layout.strip_block_count +
+                       get_volume_block(position));
+      const Home home = set.find_home(volume, blocks.back());
+      set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {});
+    }
+  }
+  for (const uint64_t block : blocks) ASSERT_FALSE(set.read_blocks(volume, block).ok());
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    ASSERT_EQ(set.write_blocks(volume, blocks[index]), Status()) << "index=" << index;
+    if (index % 3 == 2)
+      set.wait_until([](const SetStatus& status) { return status.destage_backlog_bytes == kBlockSize; });
+  }
+  clear_media_errors({0, 1, 2});
+  expect_no_loss();
+}
+
 TEST_F(HeldWriteTest, WritesBeyondOneRecordFailOnlyInDamagedRows) {
   const uint64_t limit = layout.get_max_record_block_count();
   const uint64_t row_count = limit + 8;

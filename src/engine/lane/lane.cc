@@ -106,6 +106,7 @@ Task<> Lane::trim_lost_records(std::map<uint64_t, BitMask> uncertain_positions) 
 void Lane::handle_commit() {
   if (read_balancer_ != nullptr) read_balancer_->record_load(thread_index_, scope_entry_.get_user_count());
   array_.checkpointer.request_checkpoint(Urgency::kNextInterval);  // It proves the commit (J13).
+  for (auto& [address, admission] : admitted_addresses_) admission.was_cached |= cache_.find_block(address) != nullptr;
   destager_.notify_commit();
 }
 
@@ -249,16 +250,16 @@ Task<Result<std::vector<uint64_t>>> Lane::find_undestageable_writes(std::span<co
 bool Lane::try_admit_undestageable_writes(std::span<const uint64_t> addresses) {
   const TimePoint now = get_time();
   std::erase_if(admitted_addresses_, [&](const auto& entry) {
-    const auto& [address, time] = entry;
-    return now > time + context_.options.io_timeout ||
-           (cache_.find_block(address) != nullptr &&
-            cache_.get_undestageable_rows().contains(context_.layout.locate_block(address).row));
+    const auto& [address, admission] = entry;
+    if (now > admission.time + context_.options.io_timeout) return true;
+    if (cache_.find_block(address) == nullptr) return admission.was_cached;
+    return cache_.get_undestageable_rows().contains(context_.layout.locate_block(address).row);
   });
   if (cache_.get_undestageable_block_count() + admitted_addresses_.size() + addresses.size() >
       std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count())) {
     return false;
   }
-  for (const uint64_t address : addresses) admitted_addresses_[address] = now;
+  for (const uint64_t address : addresses) admitted_addresses_[address] = {.time = now};
   return true;
 }
 

@@ -99,8 +99,12 @@ class Lane {
   const uint64_t recovered_intent_end_;
   SharedEntry scope_entry_{context_.scope.get_tasks()};
   size_t foreground_read_cost_ = 0;  // Of its reads in flight on foreground threads.
-  // The admission time of each block of a damaged row that the cache does not count as undestageable yet, by address.
-  std::map<uint64_t, TimePoint> admitted_addresses_;
+  struct Admission {
+    TimePoint time;
+    bool was_cached = false;  // The block has been destaged if the cache no longer has it.
+  };
+  // The admitted blocks of damaged rows that the cache does not count as undestageable yet, by address.
+  std::map<uint64_t, Admission> admitted_addresses_;
   std::atomic<bool> has_lost_records_ = false;
   LaneReplay replay_;
   std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
