@@ -7,14 +7,14 @@
 | Cause | Fix |
 |---|---|
 | A request waited in the NBD server behind a blocked one: for admission, for the order between connections, or in the socket. Its own timeout began only afterwards. | The server passes the arrival time on. The wait counts if a request of the volume has just failed or taken over 1 s. |
-| Hung sectors and slow media errors held up the destage before any row was known to be damaged. Writes waited for journal space, and did not count as blocked. | A request is blocked while more than p members are lost or have recently failed a read, if such failures are slow. |
+| Hung sectors and slow media errors held up the destage before any row was known to be damaged. Writes waited for journal space, and did not count as blocked. | A request is blocked while slow reads find more than p failures in one row. The first rule counted members, and [failed writes of a healthy set](errors-in-different-rows-failed-writes.md). |
 
 **Rejected.** Counting every wait: a backlog under a rate limit would fail in any short outage. Failing all requests at once after the first, as in an outage: a read would no longer succeed as soon as its block returns (A10).
 Ending a slow read at three quarters of the timeout failed `HungReadTest.SlowSectorStaysReadable`, so it gets the whole timeout.
 
 **Cost.** Under such faults, writes to intact rows fail once the journal is full, where they used to be late.
 
-**What remains.** Of four campaigns after the fix, on a busy machine, three met the bound. Seed 3 had two writes of 5.4 s, which began just before the media errors and are not traced.
+**What remains.** Of four campaigns with the first rule, on a busy machine, three met the bound. Seed 3 had two writes of 5.4 s, which began just before the media errors and are not traced.
 Both runs of seed 1 ended with over 37,000 bad blocks 20 s after the faults. In one that was examined the count had fallen from 50,474, so the repair may only be slow. The other also had errors 20 s after the media errors had ended.
 A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
 The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.

@@ -68,6 +68,33 @@ void run_load_with_read_fault(uint32_t data_count, uint32_t fault_count, const R
   set.run_for(5s);
 }
 
+TEST(UnreadableRowLoadTest, SlowMediaErrorsInDifferentRowsFailNoWriteOfAnOverload) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  constexpr uint64_t kLength = 30 * kBlockSize;
+  set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time() + 30s);
+  // The errors of the odd members arrive before a decoding, which needs the even ones.
+  for (const uint32_t member : layout.get_all_members()) {
+    set.get_disk(member).set_delay_function([&set, member](const OperationInfo& operation) {
+      if (set.is_data_record_write(operation)) return 20ms;
+      return member % 2 == 0 && !operation.is_write() ? 40ms : 0ms;
+    });
+  }
+  std::vector<std::shared_ptr<std::optional<Status>>> results(100);
+  for (auto& result : results)
+    result = set.start_request(volume, {RequestType::kWrite, volume.size - kLength, kLength});
+  for (const uint64_t stripe : {0, 1, 2}) {
+    uint64_t block = stripe * layout.data_count * layout.strip_block_count;
+    while (set.find_home(volume, block).member_index != 2 * stripe + 1) block += layout.strip_block_count;
+    const Home home = set.find_home(volume, block);
+    set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.delay = 15ms});
+    results.push_back(set.start_request(volume, {RequestType::kRead, block * kBlockSize, kBlockSize}));
+  }
+  set.run_for(20s);
+  for (const auto& result : results) ASSERT_EQ(result->value_or(absl::UnknownError("no reply")), Status());
+}
+
 TEST(UnreadableRowLoadTest, RepliesMeetTheBoundWhileSectorsHang) {
   run_load_with_read_fault(/*data_count=*/4, /*fault_count=*/3,
                            {.kind = ReadFault::Kind::kTimeout, .is_cleared_by_write = false});

@@ -18,6 +18,7 @@ struct RowRead : RowSnapshot {
 
   // Internal.
   BitMask pending;     // Positions with an outstanding disk read.
+  BitMask failed;      // Positions whose read has hung or failed, alone or merged with other rows.
   BitMask answered;    // Go to a tenant, so a lost mark that appears after the refresh does not waive their check.
   BitMask verified;    // Present data blocks that have passed their check.
   BitMask distrusted;  // Present blocks that may serve a decoding, and not a read-modify-write.

@@ -107,6 +107,16 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return hung;
   }
 
+  // Failures in different rows damage none of them, and must not fail the requests of an overloaded set (P7).
+  void record_failures(RowRead& row, BitMask positions) {
+    row.failed = row.failed | positions;
+    const BitMask valid_members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
+                                  array_.validity.get_invalid_members(row.row);
+    if ((layout_.get_positions(row.row, valid_members) - (row.failed - row.present)).get_count() < layout_.data_count &&
+        get_time() >= start_time_ + array_.context.timeouts.redundant_read_timeout)
+      array_.sessions.record_excess_read_failures();
+  }
+
   // A slow sector may still answer, so it gets the request's whole timeout.
   bool is_delayed_by_failures(TimePoint now) const {
     return now >= std::max(options_.deadline, start_time_ + array_.context.timeouts.redundant_read_timeout) &&
@@ -172,8 +182,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         plan = readable - row.present;
       }
       if (const BitMask hung = plan ? find_hung_blocks(row, now) : BitMask{}; !hung.is_empty()) {
-        for (const uint32_t position : hung)
-          array_.sessions.record_read_failure(layout_.get_member(row.row, position), now - start_time_);
+        record_failures(row, hung);
         // Further sectors of the row may hang too, and must not time out one after the other (P4).
         plan = readable - row.present;
         // A member that answers nothing on this connection cannot show that its sector hangs too.
@@ -333,15 +342,13 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   void store_blocks(uint32_t member, SessionId session_id, const Targets& targets, const Status& status, MemberIo& io) {
-    if (absl::IsDataLoss(status)) {
-      // The next round reads single blocks, to find the bad ones.
-      max_merged_count_ = 1;
-      array_.sessions.record_read_failure(member, get_time() - start_time_);
-    }
+    // The next round reads single blocks, to find the bad ones.
+    if (absl::IsDataLoss(status)) max_merged_count_ = 1;
     for (size_t index = 0; index < targets.size(); ++index) {
       RowRead& row = rows_[targets[index].row_index];
       const uint32_t position = layout_.get_position(row.row, member);
       row.pending.erase(position);
+      if (absl::IsDataLoss(status)) record_failures(row, BitMask::make_single(position));
       if (absl::IsDataLoss(status) && targets.size() == 1) {
         array_.report_media_error(row.row, member, targets[index].version, session_id);
       }

@@ -73,21 +73,12 @@ class Sessions {
     return out_of_sync_members.load() | (context_.layout.get_all_members() - get_connected_members());
   }
   bool has_excess_loss() const { return get_lost_members().get_count() > context_.layout.parity_count; }
-  // A read of `member` has had a media error or hangs, `duration` after its reader began.
-  void record_read_failure(uint32_t member, Duration duration) {
-    slots_[member].read_failure_time = get_time();
-    if (duration >= context_.timeouts.redundant_read_timeout) slow_read_failure_time_ = get_time();
-  }
-  // Whether more than p members are lost or have recently failed a read, and such failures take long. Each row may then
-  // delay a reader or the destage by seconds, until it is known to be damaged.
+  // A reader has taken long to find more than p blocks of one row lost, unreadable or hung.
+  void record_excess_read_failures() { excess_read_failure_time_ = get_time(); }
+  // Whether that has happened recently. Each such row delays a reader or the destage by seconds, until it is known to
+  // be damaged.
   bool has_excess_read_failures() const {
-    const TimePoint start_time = get_time() - context_.options.io_timeout;
-    if (slow_read_failure_time_.load() < start_time) return false;
-    BitMask members = get_lost_members();
-    for (const uint32_t member : context_.layout.get_all_members()) {
-      if (slots_[member].read_failure_time.load() >= start_time) members.insert(member);
-    }
-    return members.get_count() > context_.layout.parity_count;
+    return excess_read_failure_time_.load() >= get_time() - context_.options.io_timeout;
   }
   // The only rule by which a waiting request fails (P4): it is blocked now, and three quarters of the I/O timeout that
   // ends at `deadline` have passed. The last quarter is for the transfer of payloads, which the client's bound
@@ -165,7 +156,6 @@ class Sessions {
     alignas(64) SlotStatistics statistics;
     DiskActivity activity;
     PendingWrites pending_writes;
-    std::atomic<TimePoint> read_failure_time = TimePoint::min();
   };
 
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
@@ -182,7 +172,7 @@ class Sessions {
   std::atomic<uint64_t> connected_slots_ = 0;
   std::atomic<OutageState> outage_state_ = OutageState::kNone;
   std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();
-  std::atomic<TimePoint> slow_read_failure_time_ = TimePoint::min();
+  std::atomic<TimePoint> excess_read_failure_time_ = TimePoint::min();
   std::atomic<TimePoint> outage_start_time_ = kNoDeadline;
   SessionId last_session_id_ = kNoSession;
 };
