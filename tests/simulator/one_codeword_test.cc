@@ -226,27 +226,61 @@ TEST_F(OneCodewordTest, DiscardLeavesARowThatAnAbsentMemberMayComplete) {
   expect_no_loss();
 }
 
-// The copy stores placeholders in unused rows of the log, whose unreadable blocks return before their own repair.
+// Fills the log, and makes its rows unreadable on members 0, 1 and 2.
+void add_log_read_faults(TestSet& set, bool is_cleared_by_write) {
+  VolumeModel& volume = set.create_full_volume();
+  while (read_superblock(set.get_disk(0))->checkpoint.checksums.log_tail < 16) set.fill_volume(volume);
+  set.wait_until_destaged();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
+  const uint64_t log_block =
+      superblock.layout.get_row_offset(geometry.get_array_row(superblock.layout, 0)) / kBlockSize;
+  for (const uint32_t member : {0, 1, 2}) {
+    set.get_disk(member).add_read_fault(log_block, geometry.log_row_count,
+                                        {.is_cleared_by_write = is_cleared_by_write});
+  }
+}
+
+// The copy stores placeholders in unused rows of the log, whose unreadable blocks return before their own repair. With
+// the table first, the member switches to its copy while a window reads the returned blocks.
 TEST(TableCopyTest, CopyKeepsNoPlaceholderOfARowWhoseBlocksReturn) {
-  for (const Duration fault_duration : {2ms, 5ms, 10ms, 20ms, 40ms}) {
-    TestSet set(4, 2);
-    VolumeModel& volume = set.create_full_volume();
-    while (read_superblock(set.get_disk(0))->checkpoint.checksums.log_tail < 16) set.fill_volume(volume);
-    set.wait_until_destaged();
-    const Superblock superblock = *read_superblock(set.get_disk(0));
-    const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
-    const uint64_t log_block =
-        superblock.layout.get_row_offset(geometry.get_array_row(superblock.layout, 0)) / kBlockSize;
-    for (const uint32_t member : {0, 1, 2})
-      set.get_disk(member).add_read_fault(log_block, geometry.log_row_count, {.is_cleared_by_write = false});
-    const std::string target_address = set.get_cluster().get_address(set.replace_member(0));
-    Scheduler& scheduler = set.get_scheduler();
-    ASSERT_TRUE(scheduler.run_until([&] { return scheduler.get_counters()["event.media_error"] != 0; }, 10s));
-    set.run_for(fault_duration);
-    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
-    set.wait_until([&](const SetStatus& status) { return status.members[0].address == target_address; });
-    set.run_for(2s);
-    set.verify_set();
+  for (const bool is_table_last : {false, true}) {
+    for (const Duration fault_duration : {2ms, 5ms, 10ms, 20ms, 40ms}) {
+      ClusterOptions options = make_cluster_options(4, 2);
+      options.format.is_checksum_table_last = is_table_last;
+      TestSet set(options);
+      add_log_read_faults(set, /*is_cleared_by_write=*/false);
+      const std::string target_address = set.get_cluster().get_address(set.replace_member(0));
+      Scheduler& scheduler = set.get_scheduler();
+      ASSERT_TRUE(scheduler.run_until([&] { return scheduler.get_counters()["event.media_error"] != 0; }, 10s));
+      set.run_for(fault_duration);
+      for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+      set.wait_until([&](const SetStatus& status) { return status.members[0].address == target_address; });
+      set.run_for(2s);
+      set.verify_set();
+    }
+  }
+}
+
+// Members 3 to 5 store parities of placeholders. One of them is absent when the unreadable blocks return.
+TEST(UnusedTableRowTest, AbsentMemberKeepsNoPlaceholderOfARowWhoseBlocksReturn) {
+  for (const uint32_t member : {3, 4, 5}) {
+    for (const Duration fault_duration : {8ms, 24ms}) {
+      ClusterOptions options = make_cluster_options(4, 2);
+      options.format.is_checksum_table_last = false;
+      TestSet set(options);
+      add_log_read_faults(set, /*is_cleared_by_write=*/true);
+      set.require_ok(set.call(set.get_controller().start_scrub(1)));
+      Scheduler& scheduler = set.get_scheduler();
+      ASSERT_TRUE(scheduler.run_until([&] { return scheduler.get_counters()["event.media_error"] != 0; }, 10s));
+      set.run_for(fault_duration);
+      for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+      set.remove_member(member);
+      set.run_for(100ms);
+      set.get_disk(member).power_on();
+      set.run_for(2s);
+      set.verify_set();
+    }
   }
 }
 

@@ -15,6 +15,7 @@ Window::Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::sp
       reader_(std::make_shared<WindowReader>(array, channels, rows)),
       rows_(rows.size()) {
   for (size_t index = 0; index < rows.size(); ++index) rows_[index].row = rows[index];
+  for (const uint32_t member : layout_.get_all_members()) generations_.push_back(array.validity.get_generation(member));
   result_.written_rows.resize(job.targets.size());
   result_.undecodable_rows.resize(job.targets.size());
 }
@@ -117,9 +118,12 @@ void Window::accept_row(Row& row) {
   } else if (row.checksums && row.checksums->check == RowCheck::kUnused) {
     // An unused row of the table gets placeholders without lost marks (K5).
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
-    // A copy may have stored them while the blocks of this codeword were unreadable.
-    if ((row.evidence.available - row.evidence.suspect).get_count() < layout_.data_count)
+    // Other disks may have stored them while the blocks of this codeword were unreadable.
+    const BitMask valid = row.evidence.available - row.evidence.suspect - get_switched_positions(row);
+    if (valid.get_count() < layout_.data_count) {
+      mark_invalid(row.row, row.unread, RowMark::kRepairable);
       invalidate_other_disks(row, layout_.get_all_members());
+    }
     result_.repaired_block_count += (verdict.differing - row.evidence.suspect).get_count();
   } else if (parities.get_count() > 1 && (verdict.differing - row.evidence.suspect).contains_all(parities)) {
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);

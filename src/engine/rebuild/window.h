@@ -67,6 +67,8 @@ class Window {
   void apply_other_blocks(Row& row) const;
   bool needs_stored_candidate(const Row& row, const WindowTarget& target) const;
   Task<> read_stored_candidates();
+  // The positions whose member has got another disk since the start of the window.
+  BitMask get_switched_positions(const Row& row) const;
   // For blocks that the other disks may hold from another codeword.
   void invalidate_other_disks(const Row& row, BitMask positions);
 
@@ -116,6 +118,7 @@ class Window {
   const AlternateReader& read_alternate_;
   const std::shared_ptr<WindowReader> reader_;
   std::vector<Row> rows_;
+  std::vector<uint64_t> generations_;       // By member, before the first read.
   std::vector<LogRecord> discard_records_;  // The entries of the discarded blocks.
   bool needs_checkpoint_ = false;
   bool has_reported_loss_ = false;

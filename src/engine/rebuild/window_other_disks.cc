@@ -116,6 +116,14 @@ Task<> Window::read_stored_candidates() {
   }
 }
 
+BitMask Window::get_switched_positions(const Row& row) const {
+  BitMask members;
+  for (const uint32_t member : layout_.get_all_members()) {
+    if (array_.validity.get_generation(member) != generations_[member]) members.insert(member);
+  }
+  return layout_.get_positions(row.row, members);
+}
+
 void Window::invalidate_other_disks(const Row& row, BitMask positions) {
   for (const uint32_t position : positions)
     array_.validity.track_omission(layout_.get_member(row.row, position), row.row);
@@ -126,6 +134,11 @@ void Window::invalidate_other_disks(const Row& row, BitMask positions) {
   if (copy.serial != 0 && positions.contains(layout_.get_position(row.row, copy.member)) &&
       row.row < array_.validity.get_cursor(incoming)) {
     array_.validity.add_mark(incoming, RowMark::kRepairable, row.row);
+  }
+  // No fence delays a switch, so one of those disks may be the member by now. A later switch takes the marks along.
+  for (const uint32_t position : get_switched_positions(row) & positions) {
+    if (row.row < array_.validity.get_cursor(layout_.get_member(row.row, position)))
+      array_.overlay.try_mark_invalid(row.row, position, std::nullopt, RowMark::kRepairable);
   }
 }
 
