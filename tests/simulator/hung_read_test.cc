@@ -2,11 +2,46 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
 
 // The parameter is the seed, which decides whether a connection can stream.
+// Rebuilds the two members after that of `home`, whose sector hangs. Returns the maximum latency of writes to the
+// blocks from `first_block` on.
+Duration measure_write_latency_in_rebuild(TestSet& set, VolumeModel& volume, Home home, uint64_t first_block) {
+  set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
+  for (const uint32_t distance : {1, 2}) set.replace_member((home.member_index + distance) % 6);
+  const TimePoint end_time =
+      set.get_scheduler().get_time() + 6 * set.get_cluster().get_options().engine.absence_timeout;
+  Duration max_latency{};
+  for (uint64_t index = 0; set.get_scheduler().get_time() < end_time; ++index) {
+    const TimePoint start_time = set.get_scheduler().get_time();
+    set.require_ok(set.write_blocks(volume, first_block + index * 7 % 256, 7));
+    max_latency = std::max(max_latency, set.get_scheduler().get_time() - start_time);
+  }
+  return max_latency;
+}
+
+// journal/bugs/hung-sector-delays-writes-in-a-double-rebuild.md
+TEST(HungSectorTest, DoubleRebuildDelaysWritesForOneAbsenceTimeout) {
+  expect_known_bug("the write was late", [] {
+    for (uint64_t seed = 1; seed <= 30 && !testing::Test::HasFailure(); ++seed) {
+      constexpr uint64_t kBlock = 193;
+      ClusterOptions options = make_cluster_options(4, 2, seed);
+      options.format.is_checksum_table_last = false;
+      TestSet set(options);
+      VolumeModel& volume = set.create_full_volume();
+      const Home home = set.find_home(volume, kBlock);
+      for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
+      EXPECT_LT(measure_write_latency_in_rebuild(set, volume, home, kBlock + 16),
+                3 * options.engine.absence_timeout / 2)
+          << "the write was late";
+    }
+  });
+}
+
 class HungReadTest : public testing::TestWithParam<uint64_t> {
  protected:
   HungReadTest() {
@@ -23,16 +58,7 @@ class HungReadTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(HungReadTest, DoubleRebuildKeepsTheSessionAndServesOtherRows) {
-  disk.add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
-  for (const uint32_t distance : {1, 2}) set.replace_member((home.member_index + distance) % 6);
-  const TimePoint end_time = set.get_scheduler().get_time() + 6 * absence_timeout;
-  Duration max_latency{};
-  for (uint64_t index = 0; set.get_scheduler().get_time() < end_time; ++index) {
-    const TimePoint start_time = set.get_scheduler().get_time();
-    ASSERT_EQ(set.write_blocks(volume, kBlock + 16 + index * 7 % 256, 7), Status());
-    max_latency = std::max(max_latency, set.get_scheduler().get_time() - start_time);
-  }
-  EXPECT_LT(max_latency, 3 * absence_timeout / 2);
+  EXPECT_LT(measure_write_latency_in_rebuild(set, volume, home, kBlock + 16), 3 * absence_timeout / 2);
   set.wait_for_state(SetState::kHealthy);
   EXPECT_EQ(get_disconnect_count(), 0);
   EXPECT_LE(set.get_status().bad_block_count, 3);
