@@ -23,6 +23,17 @@ Every run took 150,000 writes/s, and ended with a read-back without two members.
 The first run of 3.0.0 and the last of b6e5fa2 were slow before the rebuild too, which points to the host. The rebuild rates overlap. In the other runs, a write takes about 0.15 ms longer,
 and 12% more bytes are written. The journal's spare fragment is the likely cause of both; it was not measured by itself.
 
+A second comparison, with the later fixes up to 00650a7, gave the same picture:
+
+| Measure | 3.0.0 | 00650a7 |
+|---|---|---|
+| Rebuild, GB/s | 0.87, 0.77, 0.71 | 0.77, 0.57, 0.92 |
+| Write p99 in the rebuild, ms | 2.4, 3.3, 2.8 | 4.2, 3.7, 2.4 |
+| Write p50 in the rebuild, ms | 0.71, 0.92, 0.97 | 1.31, 1.21, 0.97 |
+| Write p99 before it, ms | 1.5, 1.4, 1.5 | 1.9, 1.8, 1.5 |
+| Write p50 before it, ms | 0.48, 0.49, 0.50 | 0.71, 0.61, 0.59 |
+| Bytes written per tenant byte | 6.6, 6.6, 6.5 | 7.2, 7.4, 7.5 |
+
 ## The real size
 
 ```

@@ -2,37 +2,45 @@
 
 ## Weakened tests
 
-An independent reviewer (a model) read the changes to existing tests from d8a6cdf to f6fdd41. None of these is repaired. Paths are in `tests/simulator`.
+Two independent reviewers (models) read the changes to existing tests from d8a6cdf to f6fdd41, and from b6e5fa2 to fb4bbf2. The commits between and after those have had no review.
+These findings are not repaired. Paths are in `tests/simulator`.
 
 | Test | Weakness | Repair |
 |---|---|---|
-| `unreadable_faults.cc` (53cd6f6) | The injector discards after lost checksums, which hides [an open bug](bugs/rebuilt-rows-stay-bad-without-their-checksums.md). | Revert it. |
-| `random_run.cc`, `destructive_faults.cc` | Once a loss is permitted, any stall gets a discard. | Discard only for held writes or a pending copy, after the overwrites. |
-| `checksum_salvage_test.cc` | `K7-stamps` names a renamed test, which counts failed reads only after a discard. | Correct the name, and count before the scrub. |
-| `FenceStopsAWaitingWrite` | Its replacement fences no write that waits for a rate limit. | Add that case, and check the data. |
-| `A7-stored`, `K5-spare` | These mutations are deleted, but their guards remain. | Restore them. |
-| `workload.cc` | Every `Unavailable` of a bad block's overwrite is excused. | Require a full budget of held writes. |
-| `checksum_loss_test.cc`, `OmittedMarkTest` | The degraded read and the placeholder are gone. | Restore both. |
-| `BadBlocksAfterTheEnd*`, `HostResolverTest` | No run with checksums; no test of a hung lookup's timeout. | Add them. |
+| `FaultInjector::repair_data_loss` | A scrub after the overwrites can repair wrong parity before the final check. | Fail if it corrects a readable block outside the checksum table. |
+| `RandomRun::run` | Corruption during the recomputation permits a loss in up to one run of eight, which hides the earlier faults' effects. | Verify the set before that fault too. |
+| `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With that layout, 30 of them failed at 097950f. One showed a bug, now fixed, and most rest on assumptions of the test. | Use the defaults. Trace `ChecksumMergeTest.TailAdvances*` and `WindowCostTest.RebuildKeepsItsRate*`. |
+| `HeldHomeWriteTest` | No test shows that a row that cannot be rejournaled fails writes within the bound. | Hold a row of the checksum table. |
+| `table_media_error_test.cc` | It lost a degraded read before the replacement, and a trim while the table is unreadable. One case reads nothing after its discard. | Add them. |
+| `tests/e2e/test_writer_model.py` | The model accepts the server's choice of a successor, also none. | Require it where one process is eligible. |
+| `AbsenceCheck` | It ignores a full disk's progress for 6 absence timeouts, and the rule says 4. | Add a directed test at 5. |
+| `LateAbsenceRecordTest` | It never asserts that home writes were held. | Assert it. |
+| `checksum_salvage_test.cc` | It counts failed reads only after a discard. | Count before the scrub. |
 
-The simulator still injects no corruption during `recomputing`. With the default layout of the table, 29 directed tests fail, untraced. `K2-parity` and `K5-discarded-parity`
-are undetected; `docs/promises.md` still counts eight, and the reviewer saw two invariants named K10 there. The campaign checker keeps its excuses.
+The mutations `K7-stamps` and `K5-discarded-parity` are undetected, and the whole `scripts/mutate` has not run on this version. The campaign's checker still excuses errors
+for 10 s after an excess loss and bad blocks for 20 s, repeats a scrub, and checks no volume command.
 
 ## Not run
 
-50,000 seeds (15 of 7,579 [failed](bugs/failing-seeds-beyond-p-losses.md)), ten passing campaigns with `--media-error-overlap` (7 of 12 failed), the benchmarks against 3.0.0,
-the real-size stall, and a whole rebuild of 7.68 TB. Format version 4 has no stored set. An independent tester (a model) of 973705a found no new bug, but 2 of 146 copies did not switch with p dead members. Later fixes have had no tester.
-The limits of the checksums, the failing seeds, the omissions of `bad-block list` and the displaced idle writer have no expected-failure test.
+- 50,000 seeds without a failure. The [latest sweeps](bugs/failing-seeds-beyond-p-losses.md) had failures, and none ran on the last commits.
+- Ten passing campaigns with `--media-error-overlap`. One of [four](bugs/late-replies-during-long-media-errors.md) passed whole, and one seed twice ended with over 37,000 bad blocks, whose count was still falling.
+- A whole rebuild of 7.68 TB.
+- A stored set of format version 4, which is not frozen.
+- libvirt itself, and the kernel's NBD client.
+- An independent test of the changes to the catalog and the checksum log from dad62ee on, of the writers after 6ee709d, and of all later fixes.
 
-At 8655dab, 92 of the 108 scripts of the independent testers passed. Four more passed after later fixes. The scripts for late writes, the unproved record, the flipped checksum log,
-the extent map and old blocks after `recover` still fail on the product's behavior, and the other seven in their set-up.
+The failing seeds, the late replies of the campaigns and the limit of three stored candidates have no expected-failure test.
+
+At 8655dab, 92 of the 108 scripts that the independent testers wrote for 3.0.0 passed, and four more after later fixes. They have not been run as a whole since. The scripts for late writes, the unproved record
+and old blocks after `recover` still fail, for the reasons in their files in `bugs`. That for the extent map now stops in `disk replace`, which finds too few reachable members; this is not traced.
 
 ## Leads
 
-- The consents for a journal record and a catalog block last only one term, so a standby may undo them.
-- A crashed 3.0.0 set has no checkpointed allocations, so `recover` during its upgrade may still expose another volume.
-- `set_header_mask` stops adding masks at 32. The ends of long trims skip `check_destage`.
-- A migrated idle guest's volume has no writer. A fenced source that exits properly can keep its fence. Slow readers on 12 exports may stall large requests.
-- In `UnscannedMemberTest`, a member held a fragment of a journal that its checkpoint does not list. The test's helper now skips it; the reason was not traced.
-- **A first start may still follow a reused disk** while the set's own disks are slow, because `Standby::check_listed_majority` counts only probed addresses.
-- A backlog that clears briefly resets `backlog_start_time_` in the pacer, which may suspend the rebuild's share almost always.
+- After a crash, journaled writes to rows with three unreadable data blocks stay held, up to 3,747 in one run. Before the fix for lost intents they were destaged.
+- A takeover drops a prepared trim whose partial block is unreadable, which could expose half of an unacknowledged trim.
+- `MemberCopier`'s `has_more_rows` apparently gave up a running source during a takeover.
+- `LogLoader::remove_repairable_marks` may clear the mark of a corrupt parity. `recompute_table_block` refuses freeing extents, which may block the merge of a healthy set.
+- `disk replace --force` through a second path may drop the stored device node. `--force` holds the membership lock while it watches a disk.
+- A cancelled migration to a host may lift the fence of a disconnected, outdated process there. Fences that are not provisional have no bound.
+- Campaign seed 15 had two read errors at dd957e3, and simulator seed 1084 timed out in a scrub at 0417cbf. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows.
+- `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.

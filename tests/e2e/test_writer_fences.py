@@ -168,7 +168,7 @@ def test_busy_guest_migrates_on_its_host(cluster, uri, has_running_write):
         source.receive_error()  # The write has started.
     destination = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
     with pytest.raises(ConnectionError):  # A newer connection has its name.
-        while True:
+        for _ in range(1000):
             write_value(source, 1)
     source = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
     send_start_notification(f"{uri}+vm1", HOSTS[0])

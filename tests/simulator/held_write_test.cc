@@ -232,7 +232,7 @@ TEST_F(HeldHomeWriteTest, OverloadFailsNoWriteToIntactRows) {
     for (auto& result : results)
       result = set.start_request(volume, {RequestType::kWrite, volume.size - kLength, kLength});
     set.run_for(20s);
-    for (const auto& result : results) ASSERT_EQ(result->value_or(Status()), Status());
+    for (const auto& result : results) ASSERT_EQ(result->value_or(absl::UnknownError("no reply")), Status());
   });
 }
 
