@@ -17,7 +17,7 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | 42002577, 42002799 | A block is bad without an injected media error. | [A held read counted as one](held-request-counts-as-a-media-error.md). | Fixed if the disk also holds a write |
 | 42001494 | The last start lacks a checksum of the catalog. | The simulator stopped the set before a lost table row was recomputed. | The injector now waits |
 | 43000447 and 15 more of the last two builds | The overwrite of a bad block gets `UNAVAILABLE` although few writes are held. | [An admitted block was counted after its destage](destaged-blocks-stayed-in-the-budget.md). | Fixed |
-| 44004143 | The set waits for the operator after transient media errors. | The checksum log was given up without consent during a takeover. By reading, `LogLoader` waits for no row while the whole array is uncovered. | Open |
+| 44004143 | The set waits for the operator after transient media errors. | The checksum log was given up without consent during a takeover. [A directed test shows such a loss](upgraded-set-discards-its-checksum-log.md). | That cause is fixed |
 | 42005558 | A block is briefly listed as bad after a power loss, with only p members lost. | A replay invalidated the parity of a row whose missing block was in the journal, and a window came before the destage. | Open |
 | 42003361 | A read gets `DATA_LOSS` 0.5 s after transient media errors. | Probably a window met the row before its table block had been read again. | Open |
 | 40002324, 42000495, 44001207, 44003704 | A request outlasts the reply bound, by up to 0.14 s, and in the last seed by 5 s until a discard. | Not traced to a cause. | Open |

@@ -194,6 +194,29 @@ TEST(LogDamageTest, ShortMediaErrorsDuringATakeoverLoseNoChecksums) {
   set.verify_set();
 }
 
+// Without the log, reads would need a spare block, which a set that is computing its first checksums does not need.
+TEST(LogDamageTest, MediaErrorsDuringATakeoverDoNotDiscardTheLogOfAnUpgradedSet) {
+  TestSet set(remove_checksums(make_cluster_options(4, 2)));
+  // The computation waits for this member.
+  set.remove_member(5);
+  set.get_cluster().upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
+  set.restart_controller();
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComputing; });
+  VolumeModel& volume = set.create_volume("volume", 16 * kBlockSize);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  ASSERT_EQ(superblock.checkpoint.checksums.uncovered_rows.get_count(), superblock.layout.get_row_count());
+  const uint64_t disk_block = superblock.layout.get_row_offset(list_log_rows(superblock).at(0)) / kBlockSize;
+  for (const uint32_t member : {0, 1, 2}) set.get_disk(member).add_read_fault(disk_block, 1, {.duration = 1s});
+  set.restart_controller();
+  EXPECT_GT(set.get_status().counters.at("media_errors"), 0);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  set.remove_member(4);
+  set.verify_volumes();
+}
+
 TEST(LogDamageTest, RowThatBecomesUndecodableDuringItsWindowIsDiscarded) {
   TestSet set(4, 2);
   set.create_full_volume();

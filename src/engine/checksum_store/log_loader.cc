@@ -281,7 +281,9 @@ class LogLoader {
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
   LogWait& wait_;
+  // Without earlier damage, the loss of a row would make every read need a spare block.
   const bool is_array_uncovered_ =
+      array_.checksums.get_coverage().was_damaged &&
       array_.checksums.get_coverage().uncovered_rows.get_count() == layout_.get_row_count();
   std::atomic<bool> is_complete_ = true;
 };
