@@ -29,5 +29,28 @@ TEST(SwitchHoldTest, CopyBecomesTheMemberIfTheDrainAndTheSwitchOutlastARequest) 
   expect_known_bug("the copy has not switched", [] { verify_switch_with_latency(15ms, /*client_count=*/2); });
 }
 
+// Some requests are older than three quarters of the I/O timeout.
+void verify_overload(bool replaces_member) {
+  TestSet set(4, 2);
+  set.create_full_volume();
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  set.set_delay_function([](const OperationInfo&) { return Duration(8ms); });
+  set.start_load(/*client_count=*/512);
+  set.run_for(1s);
+  if (replaces_member) {
+    const std::string target_address = set.get_cluster().get_address(set.replace_member(0));
+    set.wait_until([&](const SetStatus& status) { return status.members[0].address == target_address; });
+  }
+  set.run_for(1s);
+  EXPECT_EQ(set.stop_load().error_count, 0) << "requests failed under the overload";
+}
+
+// journal/bugs/switch-fails-old-requests.md
+TEST(SwitchHoldTest, SwitchFailsNoRequestUnderOverload) {
+  verify_overload(/*replaces_member=*/false);
+  ASSERT_FALSE(HasFailure());
+  expect_known_bug("requests failed under the overload", [] { verify_overload(/*replaces_member=*/true); });
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
