@@ -18,7 +18,7 @@ blocks and no entries, which a window [does not believe](windows-believed-unchec
 A repair still discards an unreadable row of the log after its delay. That loses nothing: the entries are in memory, and the row is overwritten only after a pass has freed it.
 
 **Regression.** An independent tester (a model) of the checksums found that a write behind the waiting merge got no reply, which also kept the daemon from stopping, and that the pacer slowed the rebuild for the merge.
-Such a write now fails at its deadline, a drain ends early, and the pacer ignores the full log. The tester also saw replacements stay `rebuilding` until a discard, and a discard give the awaited row up while its members were only absent. Those two are not changed.
+Such a write now fails at its deadline, a drain ends early, and the pacer ignores the full log. The tester also saw [replacements stay `rebuilding`](blocked-merge-keeps-a-replacement-rebuilding.md), and [a discard give the awaited row up](discard-ignores-absent-members-of-a-table-row.md) while its members were only absent.
 
 **Option not built.** With a write version for each row, the merge could pass an unreadable row and would wait less often. It changes the log's records.
 

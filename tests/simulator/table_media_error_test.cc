@@ -3,6 +3,7 @@
 
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -63,6 +64,28 @@ TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfADegradedSet) {
   expect_no_loss();
 }
 
+TEST_F(TableMediaErrorTest, BlocksThatFailWithoutTheirEntriesAreListed) {
+  set.wait_until_destaged();
+  set.remove_member(1);
+  make_regions_unreadable();
+  std::vector<uint64_t> failed_offsets;
+  for (uint64_t block = 0; block < volume.size / kBlockSize; ++block) {
+    if (!set.read_blocks(volume, block).ok()) failed_offsets.push_back(block * kBlockSize);
+  }
+  ASSERT_FALSE(failed_offsets.empty());
+  set.run_for(2s);
+  const Result<std::vector<BadBlock>> blocks = set.call(set.get_controller().list_bad_blocks(SIZE_MAX));
+  std::vector<uint64_t> listed_offsets;
+  std::ranges::transform(*blocks, std::back_inserter(listed_offsets), &BadBlock::offset);
+  EXPECT_EQ(listed_offsets, failed_offsets);
+  EXPECT_GE(set.get_status().unreadable_block_count, failed_offsets.size());
+  set.get_disk(1).power_on();
+  set.wait_for_member_state(1, MemberState::kInSync);
+  set.wait_until([](const SetStatus& status) { return status.unreadable_block_count == 0; });
+  EXPECT_EQ(set.call(set.get_controller().list_bad_blocks(SIZE_MAX))->size(), 0);
+  set.verify_volumes();
+}
+
 TEST_F(TableMediaErrorTest, ClearedEntriesSurviveTheirLogRow) {
   set.remove_member(1);
   // Only a freed extent has its entries cleared.
@@ -117,6 +140,14 @@ class BlockedMergeTest : public TableMediaErrorTest {
     set.run_for(5s);
     ASSERT_TRUE(set.get_status().checksums.is_merge_blocked);
   }
+  void write_until_failure() {
+    for (uint64_t count = 0;; ++count) {
+      ASSERT_LT(count, 100'000);
+      const auto result = set.start_request(volume, {RequestType::kWrite, 0, 64 * kBlockSize});
+      ASSERT_TRUE(set.get_scheduler().run_until([&] { return result->has_value(); }, 5s)) << "the write has no reply";
+      if (*result != Status()) break;
+    }
+  }
 };
 
 TEST_F(BlockedMergeTest, ContinuesWhenTheBlocksReturnAfterARestart) {
@@ -132,19 +163,62 @@ TEST_F(BlockedMergeTest, ContinuesWhenTheBlocksReturnAfterARestart) {
 
 TEST_F(BlockedMergeTest, WriteFailsOnceTheJournalIsFull) {
   block_merge();
-  for (uint64_t count = 0;; ++count) {
-    ASSERT_LT(count, 100'000);
-    const auto result = set.start_request(volume, {RequestType::kWrite, 0, 64 * kBlockSize});
-    ASSERT_TRUE(set.get_scheduler().run_until([&] { return result->has_value(); }, 5s)) << "the write has no reply";
-    if (*result != Status()) break;
-  }
+  ASSERT_NO_FATAL_FAILURE(write_until_failure());
   clear_read_faults();
   set.run_for(5s);
   EXPECT_EQ(set.write_blocks(volume, 0, 64), Status());
 }
 
+TEST_F(BlockedMergeTest, DrainEndsBeforeItsDeadline) {
+  block_merge();
+  ASSERT_NO_FATAL_FAILURE(write_until_failure());
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_FALSE(set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)).ok());
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, set.get_cluster().get_options().engine.io_timeout);
+  clear_read_faults();
+  set.start_controller();
+  set.wait_until(is_serving);
+  set.replace_member(1);
+  expect_no_loss();
+}
+
+TEST_F(BlockedMergeTest, DiscardKeepsARowThatAnAbsentMemberMayComplete) {
+  block_merge();
+  EXPECT_GT(discard_bad_blocks(set).blocked_row_count, 0);
+  set.run_for(1s);
+  EXPECT_TRUE(set.get_status().checksums.is_merge_blocked);
+  set.get_disk(1).power_on();
+  set.get_disk(0).clear_read_faults();
+  set.wait_until([](const SetStatus& status) { return !status.checksums.is_merge_blocked; });
+  clear_read_faults();
+  expect_no_loss();
+}
+
+// journal/bugs/blocked-merge-keeps-a-replacement-rebuilding.md
+TEST_F(BlockedMergeTest, RebuildEndsWithAFullJournal) {
+  expect_known_bug("the replacement is not in sync", [this] {
+    block_merge();
+    ASSERT_NO_FATAL_FAILURE(write_until_failure());
+    set.replace_member(1);
+    set.run_for(20s);
+    EXPECT_EQ(set.get_status().members[1].state, MemberState::kInSync) << "the replacement is not in sync";
+  });
+}
+
+TEST_F(BlockedMergeTest, DiscardAfterAReplacementEndsTheFailureOfWrites) {
+  block_merge();
+  ASSERT_NO_FATAL_FAILURE(write_until_failure());
+  set.replace_member(1);
+  set.run_for(5s);
+  discard_bad_blocks(set);
+  set.wait_for_member_state(1, MemberState::kInSync);
+  set.wait_until([](const SetStatus& status) { return !status.checksums.is_merge_blocked; });
+  EXPECT_EQ(set.write_blocks(volume, 0, 64), Status());
+}
+
 TEST_F(BlockedMergeTest, ContinuesAfterTheOperatorsDiscard) {
   block_merge();
+  set.replace_member(1);
   discard_bad_blocks(set);
   set.wait_until([](const SetStatus& status) { return !status.checksums.is_merge_blocked; });
   clear_read_faults();

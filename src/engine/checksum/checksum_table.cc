@@ -57,6 +57,17 @@ TableBlockId ChecksumTable::get_block_id(uint64_t block_index, WriteVersion writ
            static_cast<uint32_t>(offset % layout_.data_count)}};
 }
 
+std::optional<uint64_t> ChecksumTable::find_block_index(BlockLocation location) const {
+  const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, location.row);
+  if (!table_row || *table_row < geometry_.log_row_count) return std::nullopt;
+  const uint64_t region = get_stored_region(*table_row);
+  const uint64_t row_index = (*table_row - geometry_.log_row_count) % geometry_.region_row_count;
+  const uint64_t index = region * region_block_count_ + row_index * layout_.data_count + location.position;
+  const WriteVersion write_version = get_region_write_version(region);
+  if (write_version.is_empty() || get_block_id(index, write_version).location.row != location.row) return std::nullopt;
+  return index;
+}
+
 void ChecksumTable::insert_loaded_entries(Region& region) {
   if (region.loaded_entries.empty()) return;
   for (const auto& [index, entry] : std::exchange(region.loaded_entries, {}))

@@ -87,6 +87,8 @@ class ChecksumTable {
   void apply_frozen_changes(uint64_t region, std::span<const Block> blocks) const;
   void finish_merge(uint64_t region, WriteVersion write_version);
   TableBlockId get_block_id(uint64_t block_index, WriteVersion write_version) const;
+  // The index of the table block at `location`, if that is in a region's current copy.
+  std::optional<uint64_t> find_block_index(BlockLocation location) const;
 
   // Rows without entries.
   struct Coverage {

@@ -34,8 +34,11 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   const RowPredicate is_selected = selection ? selection : [](uint64_t) { return true; };
   if (first_row == 0) progress.blocked_row_count = co_await release_undetermined_rows(is_selected);
   // The windows may need space in the checksum log.
-  for (const uint64_t row : selection ? std::vector<uint64_t>() : array_.checksums.get_blocking_rows())
-    array_.checksums.discard_table_row(row);
+  for (const uint64_t row : selection ? std::vector<uint64_t>() : array_.checksums.get_blocking_rows()) {
+    const BitMask valid_members = context_.layout.get_all_members() - validity_.get_invalid_members(row);
+    // An unreachable member may complete the row (A5), which its window then counts as blocked.
+    if (array_.sessions.get_connected_members().contains_all(valid_members)) array_.checksums.discard_table_row(row);
+  }
   // Without a spare block, the rebuild would give every row without entries lost marks.
   if (!selection && array_.checksums.exists() &&
       membership_.get_lost_members().get_count() >= context_.layout.parity_count) {

@@ -1,5 +1,6 @@
 // Reports the blocks that fail although they have no lost marks.
 #include <algorithm>
+#include <map>
 
 #include "engine/rebuild/walker.h"
 
@@ -8,6 +9,24 @@ namespace {
 // The control thread must keep renewing the lease.
 constexpr size_t kMaxExaminedRowCount = 4096;
 constexpr uint64_t kMaxSkippedRowCount = uint64_t{1} << 20;
+
+// The rows whose entries are in the uncached blocks of the damaged `row` that `members` cannot supply. Empty unless
+// `row` is in a region's current copy.
+std::vector<RowRange> list_rows_with_unreadable_entries(Array& array, uint64_t row, BitMask members) {
+  const Layout& layout = array.context.layout;
+  ChecksumTable& table = array.checksums;
+  if (!table.exists()) return {};
+  const BitMask valid = layout.get_positions(row, members - array.validity.get_invalid_members(row));
+  if (valid.get_count() >= layout.data_count) return {};
+  std::vector<RowRange> ranges;
+  const uint64_t block_row_count = table.get_geometry().block_row_count;
+  for (const uint32_t position : layout.get_data_positions() - valid) {
+    const std::optional<uint64_t> index = table.find_block_index({row, position});
+    if (!index || *index * block_row_count >= layout.get_row_count() || table.copy_cached_block(*index)) continue;
+    ranges.push_back({*index * block_row_count, std::min(layout.get_row_count(), (*index + 1) * block_row_count)});
+  }
+  return ranges;
+}
 }  // namespace
 
 BitMask Walker::find_unreadable_positions(uint64_t row, BitMask members, bool needs_spare_block) const {
@@ -56,6 +75,8 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
       unchecked_ranges.push_back(coverage.uncovered_rows);
     }
   }
+  // The same holds while a row's entries are unreadable. The caller removes the blocks that are visited twice.
+  std::vector<RowRange> unreadable_entry_ranges;
   for (uint64_t next_row = 0; !context_.scope.is_stopped(); co_await yield_execution()) {
     const std::vector<uint64_t> rows = list_damaged_rows(next_row, {RowMark::kRepairable});
     if (rows.empty()) break;
@@ -63,8 +84,11 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
     for (const uint64_t row : rows) {
       const auto contains_row = [row](RowRange range) { return range.overlaps({row, row + 1}); };
       if (std::ranges::none_of(unchecked_ranges, contains_row) && !visit_row(row, false)) co_return;
+      std::ranges::copy(list_rows_with_unreadable_entries(array_, row, members),
+                        std::back_inserter(unreadable_entry_ranges));
     }
   }
+  std::ranges::copy(unreadable_entry_ranges, std::back_inserter(unchecked_ranges));
   for (const RowRange range : unchecked_ranges) {
     for (RowRange rows{range.begin, range.begin}; rows.end < range.end && !context_.scope.is_stopped();) {
       const uint64_t first_row = find_allocated_row(rows.end, kMaxSkippedRowCount);
@@ -84,18 +108,28 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
 std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) const {
   const BitMask connected = array_.sessions.get_connected_members();
   if (connected == context_.layout.get_all_members() || array_.sessions.has_excess_loss()) return {};
-  std::vector<BlockLocation> blocks;
-  size_t examined_count = 0;
-  for (uint64_t next_row = 0; examined_count < kMaxExaminedRowCount;) {
+  std::map<uint64_t, bool> needs_spare_block;  // By examined row.
+  for (uint64_t next_row = 0; needs_spare_block.size() < kMaxExaminedRowCount;) {
     const std::vector<uint64_t> rows = list_damaged_rows(next_row, {RowMark::kRepairable});
     if (rows.empty()) break;
-    examined_count += rows.size();
     next_row = rows.back() + 1;
     for (const uint64_t row : rows) {
-      for (const uint32_t position : find_unreadable_positions(row, connected, false)) {
-        if (blocks.size() == max_count) return blocks;
-        blocks.push_back({row, position});
+      needs_spare_block.try_emplace(row, false);
+      for (const RowRange range : list_rows_with_unreadable_entries(array_, row, connected)) {
+        // Free rows must not use up the limit.
+        if (needs_spare_block.size() >= kMaxExaminedRowCount ||
+            find_allocated_row(range.begin, range.get_count()) >= range.end) {
+          continue;
+        }
+        for (uint64_t data_row = range.begin; data_row < range.end; ++data_row) needs_spare_block[data_row] = true;
       }
+    }
+  }
+  std::vector<BlockLocation> blocks;
+  for (const auto& [row, is_unchecked] : needs_spare_block) {
+    for (const uint32_t position : find_unreadable_positions(row, connected, is_unchecked)) {
+      if (blocks.size() == max_count) return blocks;
+      blocks.push_back({row, position});
     }
   }
   return blocks;
