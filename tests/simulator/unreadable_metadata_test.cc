@@ -74,6 +74,14 @@ TEST_F(UnreadableStateLogTest, ConsentForgetsTheFormerDisk) {
   finish_rebuild();
 }
 
+TEST_F(UnreadableStateLogTest, ConsentCountsAsSoonAsTheStatusAsksForIt) {
+  set_.start_controller();
+  set_.wait_until(
+      [](const SetStatus& status) { return status.reason.find("--accept-data-loss") != std::string::npos; });
+  ASSERT_EQ(set_.call(set_.get_controller().accept_journal_loss()), Status());
+  finish_rebuild();
+}
+
 TEST_F(UnreadableStateLogTest, SuccessfulConsentOutlastsTheController) {
   expect_wait("ecvol recover --accept-data-loss");
   set_.require_ok(set_.call(set_.get_controller().accept_journal_loss()));
@@ -146,6 +154,24 @@ TEST_P(UnreadableSlotTest, ConsentIsNotOfferedForACheckpointThatTheSlotsCannotHo
     EXPECT_EQ(set_.get_status().outage_cause, OutageCause::kCopiedSet) << describe_status(set_.get_status());
     set_.crash_controller();
   }
+}
+
+// The first attempt leaves the offline member out.
+TEST_F(UnreadableMetadataTest, StatusAsksForConsentOnlyAfterAnAttemptWithEveryMember) {
+  set_.require_ok(set_.call(set_.get_controller().set_disk_offline(0)));
+  set_.fill_volume(volume_);
+  set_.wait_until_destaged();
+  set_.require_ok(set_.get_scheduler().run_task(set_.get_cluster().stop_controller(set_.get_node(), StopMode::kDrain)));
+  for (uint32_t member = 1; member < 5; ++member) {
+    SimulatedDisk& disk = set_.get_disk(member);
+    disk.get_media().set_media_error(read_superblock(disk)->get_state_log_offset() / kBlockSize);
+  }
+  set_.start_controller();
+  set_.wait_until(
+      [](const SetStatus& status) { return status.reason.find("--accept-data-loss") != std::string::npos; });
+  ASSERT_EQ(set_.call(set_.get_controller().accept_journal_loss()), Status());
+  set_.wait_for_state(SetState::kDegraded);
+  set_.verify_volumes();
 }
 
 TEST_F(UnreadableMetadataTest, HungBlockBehindASuperblockCostsNoMember) {

@@ -469,11 +469,21 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
                         .duplicates = scan.assembly.duplicates};
   const CheckpointId scanned_id = scan.assembly.newest->checkpoint.id;
   const bool has_moved = !is_at_recorded_address(*scan.assembly.newest);
-  result.reservations = std::make_unique<ReservedDisks>(options_, connector_, scope_.get_tasks(),
-                                                        choose_disks(scan, result.slow_members));
+  std::vector<ReservedDisks::Disk> chosen_disks = choose_disks(scan, result.slow_members);
+  const bool has_every_disk =
+      chosen_disks.size() == scan.assembly.disk_by_member.size() + (scan.assembly.outgoing_index ? 1 : 0);
+  result.reservations =
+      std::make_unique<ReservedDisks>(options_, connector_, scope_.get_tasks(), std::move(chosen_disks));
   Result<ReservedDisks::LoadedCheckpoint> loaded = co_await result.reservations->load_checkpoint(loss_consent_);
   if (absl::IsFailedPrecondition(loaded.status()) || absl::IsDataLoss(loaded.status())) {
-    if (std::exchange(blocked_id_, scanned_id)) blocking_error_ = loaded.status();
+    blocked_id_ = scanned_id;
+    // The status must not name a loss that a remaining disk may prevent, or ask for a consent that would be ignored.
+    if (!has_every_disk) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "metadata of checkpoint {}.{} is unreadable; the next attempt includes every member",
+                           scanned_id.term, scanned_id.sequence);
+    }
+    blocking_error_ = loaded.status();
   }
   if (!loaded.ok()) co_return loaded.status();
   const KnownSet& known_set = standby_options_.known_set;
