@@ -534,6 +534,42 @@ TEST_F(DistrustTest, TakeoverDoesNotCountMediaErrorsAsWrongBlocks) {
   expect_no_loss();
 }
 
+enum class Replacement : uint8_t { kCopy, kRebuild, kRebuildWithRestart };
+class ReplacedDistrustedMemberTest : public testing::TestWithParam<Replacement> {};
+INSTANTIATE_TEST_SUITE_P(Replacements, ReplacedDistrustedMemberTest,
+                         testing::Values(Replacement::kCopy, Replacement::kRebuild, Replacement::kRebuildWithRestart));
+
+TEST_P(ReplacedDistrustedMemberTest, DiscardBelievesNoneOfItsBytes) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  set.crash_controller();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  SimulatedDisk& original = set.get_disk(0);
+  for (uint64_t row = layout.get_first_volume_extent() * layout.get_extent_row_count(); row < layout.get_row_count();
+       ++row) {
+    original.get_media().corrupt_block(layout.get_row_offset(row) / kBlockSize);
+  }
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
+  set.restart_and_accept_checksum_loss();
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_until([](const SetStatus& status) {
+    return status.state == SetState::kHealthy && status.checksums.state == ChecksumState::kComplete;
+  });
+  ASSERT_GT(discard_bad_blocks(set).distrusted_row_count, 0);
+
+  if (GetParam() != Replacement::kCopy) set.require_ok(set.call(set.get_controller().set_disk_offline(0)));
+  const std::string address = set.get_cluster().get_address(set.replace_member(0));
+  set.wait_until([&](const SetStatus& status) {
+    return status.state == SetState::kHealthy && status.members[0].address == address;
+  });
+  if (GetParam() == Replacement::kRebuildWithRestart) set.restart_controller();
+  set.run_for(1s);
+  EXPECT_GT(discard_bad_blocks(set).distrusted_row_count, 0);
+  // The tenant fails the run at a wrong answer.
+  for (uint64_t block = 0; block < volume.size / kBlockSize; ++block) set.read_blocks(volume, block).IgnoreError();
+  EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kDiscard).distrusted_row_count, 0);
+}
+
 // The rebuilt disks hold placeholders that agree with every parity. The tenant fails the run at a wrong answer.
 TEST(OmittedMarkTest, ReadDuringTheLoadOfTheLogReturnsNoPlaceholder) {
   ClusterOptions options = make_cluster_options(4, 2);

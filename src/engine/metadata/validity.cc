@@ -206,8 +206,10 @@ void Validity::defer_repair(uint32_t slot, uint64_t generation, std::span<const 
 
 void Validity::suspect_member(uint32_t member, uint64_t row) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(slots_[member].suspected_row, row).value_or(row) != row)
+  if (std::exchange(slots_[member].suspected_row, row).value_or(row) != row) {
     distrusted_members_ |= BitMask::make_single(member).bits;
+    slots_[member].has_clean_disk = false;
+  }
   slots_[member].is_scrub_outdated |= row < scrub_cursor_;
 }
 
@@ -229,7 +231,7 @@ std::vector<uint64_t> Validity::list_suspected_rows() {
 void Validity::trust_scrubbed_members() {
   const std::lock_guard lock(mutex_);
   for (const uint32_t member : layout_.get_all_members()) {
-    if (slots_[member].is_scrub_outdated ||
+    if (slots_[member].is_scrub_outdated || slots_[member].tracking_slot != kNoSlot ||
         count_marks(member, RowMark::kRepairable) != count_marks(member, RowMark::kUnreadable)) {
       continue;
     }
@@ -268,13 +270,17 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   const std::lock_guard lock(mutex_);
   ++state.generation;
   state.suspected_row.reset();
-  state.was_distrusted = false;
-  if (slot < layout_.get_member_count()) {
-    distrusted_members_ &= ~BitMask::make_single(slot).bits;
-  }
+  state.has_clean_disk = true;
+  if (slot < layout_.get_member_count()) end_inherited_distrust(slot);
   state.cursor = cursor;
   update_summary(slot);
   for (const RowMark mark : kDiskMarks) change_marks(slot, mark, {0, layout_.get_row_count()}, false);
+}
+
+// A former disk still supplies blocks, and a row with bad blocks may encode the bytes of a disk that is gone (K5).
+void Validity::end_inherited_distrust(uint32_t slot) {
+  if (slots_[slot].has_clean_disk && slots_[slot].tracking_slot == kNoSlot && count_bad_blocks() == 0)
+    distrusted_members_ &= ~BitMask::make_single(slot).bits;
 }
 
 void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
@@ -282,7 +288,7 @@ void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
   for (const uint32_t slot : {first_slot, second_slot}) {
     ++slots_[slot].generation;
     slots_[slot].is_scrub_outdated = true;
-    if (slot < layout_.get_member_count()) slots_[slot].was_distrusted = get_distrusted_members().contains(slot);
+    slots_[slot].has_clean_disk = false;
   }
   SlotValidity& first = slots_[first_slot];
   SlotValidity& second = slots_[second_slot];
@@ -292,17 +298,14 @@ void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
   for (SlotValidity& tracked : slots_) {
     if (tracked.tracking_slot == first_slot) tracked.tracking_slot = second_slot;
   }
-  std::swap(first.was_distrusted, second.was_distrusted);
   std::swap(first.suspected_row, second.suspected_row);
-  for (const uint32_t slot : {first_slot, second_slot}) {
-    if (slot < layout_.get_member_count()) assign_bit(distrusted_members_, slot, slots_[slot].was_distrusted);
-    update_summary(slot);
-  }
+  for (const uint32_t slot : {first_slot, second_slot}) update_summary(slot);
 }
 
 void Validity::set_tracking_slot(uint32_t member, std::optional<uint32_t> tracking_slot) {
   const std::lock_guard lock(mutex_);
   slots_[member].tracking_slot = tracking_slot.value_or(kNoSlot);
+  end_inherited_distrust(member);
 }
 
 void Validity::record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion) {

@@ -106,8 +106,8 @@ class Validity {
   void set_scrub_cursor(uint64_t cursor);
   // The row of each member's latest wrong block, in ascending order and without duplicates.
   std::vector<uint64_t> list_suspected_rows();
-  // Ends the distrust of each member that has no unrepaired wrong block, and has returned none below the scrub's
-  // cursor.
+  // Ends the distrust of each member that has no second disk and no unrepaired wrong block, and has returned none below
+  // the scrub's cursor.
   void trust_scrubbed_members();
   BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
 
@@ -120,7 +120,7 @@ class Validity {
   bool try_finish_sync(uint32_t slot);
   // Starts again from `cursor`, with no marks but kLost and kContradicted.
   void reset_slot(uint32_t slot, uint64_t cursor);
-  // Swaps the cursors, the invalid rows and the distrust of two slots without a session. kLost and kContradicted stay
+  // Swaps the cursors and the invalid rows of two slots without a session. kLost, kContradicted and the distrust stay
   // with each slot. If `first_slot` was a tracking slot, `second_slot` is one afterwards.
   void exchange_disks(uint32_t first_slot, uint32_t second_slot);
   // From now on, each write to `member` makes its rows dirty in `tracking_slot`, whose disk does not get it (M13).
@@ -158,7 +158,8 @@ class Validity {
     std::atomic<uint32_t> tracking_slot = kNoSlot;
     bool is_connected = false;
     bool is_invalidatable = false;
-    bool was_distrusted = false;  // When the disk last was a member.
+    // The disk entered this slot empty, so it is no copy, and it has not returned wrong bytes in two rows.
+    bool has_clean_disk = false;
     std::optional<uint64_t> suspected_row;
     bool is_scrub_outdated = false;  // The disk may have wrong blocks below `scrub_cursor_`.
   };
@@ -168,7 +169,7 @@ class Validity {
   MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
-  // The mutex is held for these eight.
+  // The mutex is held for these nine.
   static void record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion);
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
   void repeat_mark(uint32_t slot, RowMark mark, uint64_t row);
@@ -176,6 +177,7 @@ class Validity {
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);
   bool is_last_redundancy(uint32_t member, uint64_t row) const;
+  void end_inherited_distrust(uint32_t slot);
   void update_summary(uint32_t slot);
 
   const Layout layout_;

@@ -48,6 +48,23 @@ TEST(ValidityTest, NewDiskInheritsNoDistrust) {
   EXPECT_EQ(validity.get_distrusted_members().bits, BitMask::make_single(2).bits);
 }
 
+TEST(ValidityTest, DistrustLastsWhileTheSetKeepsTheFormerDisk) {
+  for (const bool has_returned : {false, true}) {
+    Validity validity(kLayout);
+    const uint32_t alternate_slot = kLayout.get_alternate_slot(1);
+    for (const uint64_t row : {10, 11}) validity.suspect_member(1, row);
+    validity.set_tracking_slot(1, alternate_slot);
+    validity.exchange_disks(1, alternate_slot);
+    validity.reset_slot(1, 0);
+    validity.set_scrub_cursor(0);
+    validity.trust_scrubbed_members();
+    EXPECT_TRUE(validity.get_distrusted_members().contains(1));
+    if (has_returned) validity.exchange_disks(1, alternate_slot);
+    validity.set_tracking_slot(1, std::nullopt);
+    EXPECT_EQ(validity.get_distrusted_members().contains(1), has_returned);
+  }
+}
+
 RC_GTEST_PROP(ValidityTest, StateLogRestoresEveryMarkAndCursor, ()) {
   Checkpoint checkpoint = make_superblock(kLayout).checkpoint;
   checkpoint.slots.emplace_back();
