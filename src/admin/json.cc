@@ -12,7 +12,7 @@ namespace ecvol {
   index, address, disk_uuid, state, reason, is_reachable, is_offline, former_address, incoming_address,           \
       incoming_disk_uuid, dirty_bytes, read_bytes, written_bytes, media_error_count, checksum_error_count, model, \
       serial_number, slot, latency_seconds, is_slow, disconnect_count, failure_symptom, is_unreliable,            \
-      same_drive_members, has_abandoned_copy
+      same_drive_members, has_abandoned_copy, repairable_bytes
 #define ECVOL_SET_FIELDS                                                                                               \
   state, reason, is_active, set_uuid, term, data_count, parity_count, tolerated_failure_count, capacity_bytes,         \
       free_bytes, freeing_bytes, unerased_journal_bytes, extent_bytes, volume_count, destage_backlog_bytes,            \

@@ -4,6 +4,7 @@
 #include "engine/checksum/row_verifier.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -568,6 +569,38 @@ TEST_P(ReplacedDistrustedMemberTest, DiscardBelievesNoneOfItsBytes) {
   // The tenant fails the run at a wrong answer.
   for (uint64_t block = 0; block < volume.size / kBlockSize; ++block) set.read_blocks(volume, block).IgnoreError();
   EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kDiscard).distrusted_row_count, 0);
+}
+
+// Member 5 was rebuilt without some rows. They are decodable again, and their repair is slow.
+class PendingRepairTest : public UnreadableBlockTest {
+ protected:
+  PendingRepairTest() {
+    set.remove_member(5);
+    for (const uint32_t member : {0, 3, 4}) add_read_faults(member);
+    set.replace_member(5);
+    set.wait_for_state(SetState::kHealthy);
+    set.crash_controller();
+    clear_read_faults();
+    set.get_disk(5).set_delay_function([this](const OperationInfo& operation) {
+      return operation.is_write() && set.is_in_volume_area(operation) ? Duration(100ms) : Duration();
+    });
+    set.restart_controller();
+    count_failed_reads();
+    set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
+  }
+};
+
+TEST_F(PendingRepairTest, SetSurvivesTheFailuresThatItReportsAsTolerated) {
+  EXPECT_LT(set.get_status().tolerated_failure_count, 2);
+  set.wait_until([](const SetStatus& status) { return status.tolerated_failure_count == 2; });
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
+  set.verify_volumes();
+}
+
+// `rebuild wait` and the health code follow the state.
+TEST_F(PendingRepairTest, SetIsNotHealthyBeforeTheRepair) {
+  expect_known_bug("the replacement lacks rows",
+                   [this] { EXPECT_NE(set.get_status().state, SetState::kHealthy) << "the replacement lacks rows"; });
 }
 
 // The rebuilt disks hold placeholders that agree with every parity. The tenant fails the run at a wrong answer.

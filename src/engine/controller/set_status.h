@@ -59,6 +59,7 @@ struct MemberStatus {
   bool has_abandoned_copy = false;  // The target of its last copy was given up, so `address` is still in use.
   std::optional<RebuildStatus> rebuild;
   uint64_t dirty_bytes = 0;
+  uint64_t repairable_bytes = 0;  // Unreadable, wrong, or left out by a rebuild, and not repaired yet.
   // As of the disk's last session. Each is empty where the kernel does not know it.
   std::string model;
   std::string serial_number;

@@ -90,7 +90,8 @@ void update_tolerated_failures(SetStatus& status) {
       member.same_drive_members.push_back(other.index);
       first_index = std::min(first_index, other.index);
     }
-    ++(member.state == MemberState::kInSync && !member.is_unreliable ? loss_counts[first_index] : lost_count);
+    const bool is_complete = member.state == MemberState::kInSync && member.repairable_bytes == 0;
+    ++(is_complete && !member.is_unreliable ? loss_counts[first_index] : lost_count);
   }
   std::ranges::sort(loss_counts, std::greater());
   status.tolerated_failure_count = 0;
