@@ -42,5 +42,6 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - `LogLoader::remove_repairable_marks` may clear the mark of a corrupt parity. `recompute_table_block` refuses freeing extents, which may block the merge of a healthy set.
 - `disk replace --force` through a second path may drop the stored device node. `--force` holds the membership lock while it watches a disk.
 - A cancelled migration to a host may lift the fence of a disconnected, outdated process there. Fences that are not provisional have no bound.
-- Campaign seed 15 had two read errors at dd957e3, and simulator seed 1084 timed out in a scrub at 0417cbf. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows.
+- Campaign seed 15 had two read errors at dd957e3, and the simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows.
+- After the fix for `bad-block list`, the tester's script still missed 64 of 192 failing blocks, probably because of the list's cap of 1,000.
 - `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.
