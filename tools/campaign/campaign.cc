@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include "tools/campaign/fault_injector.h"
 #include "tools/campaign/hung_drive.h"
@@ -92,7 +93,8 @@ bool retry_operation(const Testbed& testbed, std::stop_token stop_token,
 
 // Creates, uses and deletes small volumes, so that extents are freed and reused during the faults. A new volume must
 // read as zeros, and never as the data of a deleted one.
-void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::ClientOptions options) {
+void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::ClientOptions options,
+                   std::set<std::string>& deleted_names) {
   options.connection_count = 1;
   options.workload.requests_per_second = std::max(options.workload.requests_per_second / 2, 1U);
   for (uint64_t index = 0;; ++index) {
@@ -118,18 +120,33 @@ void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::
           testbed.get_writer().append_volume({.size = kScratchVolumeSize, .name = name}), kScratchVolumeSize});
     }
     if (!retry_operation(testbed, stop_token, delete_volume)) return;
+    deleted_names.insert(name);
   }
+}
+
+Status check_deleted_volumes(const Testbed& testbed, const std::set<std::string>& deleted_names) {
+  const Result<ActiveController> controller = testbed.wait_for_active_controller(30s);
+  if (!controller.ok()) return controller.status();
+  const Result<std::vector<VolumeInfo>> volumes = controller->client.list_volumes();
+  if (!volumes.ok()) return volumes.status();
+  for (const VolumeInfo& volume : *volumes) {
+    if (deleted_names.contains(volume.name))
+      return make_error(ErrorCode::kDataLoss, "volume {} exists, although its deletion was confirmed", volume.name);
+  }
+  return Status{};
 }
 
 Status run_random_faults(Testbed& testbed, history::Recorder& recorder, const history::ClientOptions& client_options,
                          const CampaignOptions& options) {
-  const std::jthread churn(churn_volumes, std::cref(testbed), client_options);
+  std::set<std::string> deleted_names;
+  std::jthread churn(churn_volumes, std::cref(testbed), client_options, std::ref(deleted_names));
   FaultInjector injector(testbed, recorder, options);
   while (count_faults(testbed.get_fault_counts()) < options.fault_count) {
     ECVOL_RETURN_IF_ERROR(injector.run_episode());
     ECVOL_RETURN_IF_ERROR(testbed.get_writer().flush_file());
   }
-  return Status{};
+  churn = {};
+  return check_deleted_volumes(testbed, deleted_names);
 }
 
 Status verify_set(Testbed& testbed, history::Recorder& recorder, uint64_t seed) {
@@ -179,12 +196,13 @@ Status run_load_and_faults(Testbed& testbed, const CampaignOptions& options, Jso
 }
 
 Status check_logs(const Testbed& testbed) {
-  constexpr std::array kCrashMarkers = {"Sanitizer", "runtime error:", "check failed:", "terminate called"};
+  std::vector<const char*> markers = {"Sanitizer", "runtime error:", "check failed:", "terminate called"};
+  // A read or a scrub repairs a wrong block before `ecvol check` can find it.
+  if (!testbed.has_injected_corruption) markers.insert(markers.end(), {" checksum_error: ", " parity_mismatch: "});
   for (const ClusterNode& node : testbed.list_nodes()) {
     std::ifstream log(node.log_path);
     for (std::string line; std::getline(log, line);) {
-      if (std::ranges::any_of(kCrashMarkers,
-                              [&](const char* marker) { return line.find(marker) != std::string::npos; })) {
+      if (std::ranges::any_of(markers, [&](const char* marker) { return line.find(marker) != std::string::npos; })) {
         return make_error(ErrorCode::kInternal, "{}: {}", node.log_path.string(), line);
       }
     }

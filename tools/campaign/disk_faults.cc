@@ -135,7 +135,7 @@ Status FaultInjector::corrupt_disk() {
   const Corruption corruption = draw_corruption(testbed_.get_first_superblock(), random_);
   testbed_.mark_member_faulty(member_index);
   if (corruption.may_damage_superblock) testbed_.mark_member_reset(member_index);
-  has_corruption_ = true;
+  has_corruption_ = testbed_.has_injected_corruption = true;
   testbed_.log_fault(corruption.fault_name, fmt::format("{} (member {}) in {}: {}", disk.name, member_index,
                                                         corruption.region_name, fmt::join(corruption.commands, ", ")));
   for (const std::string& command : corruption.commands) {

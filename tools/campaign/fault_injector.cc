@@ -190,6 +190,13 @@ Status FaultInjector::finish_episode() {
     return make_error(ErrorCode::kDataLoss, "the scrub found inconsistent parity: {}", format_json(status->scrub));
   }
   ECVOL_RETURN_IF_ERROR(clear_disk_faults());
+  // The next episode's load would overwrite some of the blocks that this one has lost.
+  if (options_.media_error_overlap > Duration::zero()) {
+    testbed_.log_message("read-back");
+    recorder_.stop_workload();
+    recorder_.read_back_volumes();
+    recorder_.start_workload();
+  }
   // A later rebuild or scrub would overwrite the evidence of wrong parity.
   if (!has_corruption_ && !random_.draw_chance(25)) return Status{};
   ECVOL_RETURN_IF_ERROR(check_parity(testbed_));

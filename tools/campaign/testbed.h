@@ -85,6 +85,7 @@ class Testbed {
 
   // Until then the controller may not have read the blocks of transient media errors again.
   history::Timestamp bad_block_deadline{};
+  bool has_injected_corruption = false;  // In any episode so far.
 
  private:
   Status apply_node_fault(const ClusterNode& node, NodeFault previous_fault, NodeFault fault, Duration latency) const;
