@@ -21,6 +21,18 @@ Duration Sessions::get_pause_before_outage(TimePoint deadline, TimePoint now) co
          pause_detector.get_paused_duration(std::max(start_time, std::min(outage_start_time_.load(), now)), now);
 }
 
+void Sessions::record_switch(uint32_t member) {
+  const BitMask lost = get_lost_members();
+  if (lost.contains(member) || lost.get_count() != context_.layout.parity_count) return;
+  switching_member_ = member;
+  switch_deadline_ = get_time() + context_.timeouts.commit_allowance;
+}
+
+bool Sessions::is_waiting_for_switch(TimePoint now) const {
+  return now < switch_deadline_.load() &&
+         (get_lost_members() - BitMask::make_single(switching_member_)).get_count() <= context_.layout.parity_count;
+}
+
 void Sessions::set_outage(bool is_outage) {
   outage_start_time_ = is_outage ? std::min(outage_start_time_.load(), get_time()) : kNoDeadline;
   if (is_outage) {
@@ -49,6 +61,9 @@ SessionId Sessions::start_session(uint32_t slot, Session session) {
     slots_[slot].session = std::move(session);
     slots_[slot].session_id = last_session_id_;
     connected_slots_ |= BitMask::make_single(slot).bits;
+    // try_expire_request() remembers the loss of the quorum for this long.
+    if (slot == switching_member_)
+      switch_deadline_ = std::min(switch_deadline_.load(), get_time() + 2 * context_.timeouts.expiry_check_interval);
   }
   session_changed.notify_all();
   changed.notify_all();

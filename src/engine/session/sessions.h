@@ -87,7 +87,7 @@ class Sessions {
     // Sessions that end and restart between two calls would otherwise hide every outage from the request.
     const bool was_blocked = now < quorum_loss_time_.load() + 2 * context_.timeouts.expiry_check_interval;
     is_blocked |= was_blocked;
-    if (!is_blocked || now < get_expiry_time(deadline)) return false;
+    if (!is_blocked || now < get_expiry_time(deadline) || is_waiting_for_switch(now)) return false;
     if (now < get_expiry_time(deadline) + get_pause_before_outage(deadline, now)) return false;
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
@@ -108,6 +108,8 @@ class Sessions {
   // The control thread reports whether the set is in service with more than p members lost.
   void set_outage(bool is_outage);
   void record_quorum_loss() { quorum_loss_time_ = get_time(); }
+  // The controller is about to end the member's session, in order to switch to its copy.
+  void record_switch(uint32_t member);
   // Notifier::wait_until() for a request.
   template <typename Predicate, typename BlockedPredicate>
   Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline,
@@ -139,7 +141,7 @@ class Sessions {
   std::atomic<BitMask> avoided_members;
   // Members whose latency estimate is so high that reads decode their blocks if they can.
   std::atomic<BitMask> slow_members;
-  // Disconnected members with a home write that a damaged row needs, so that its row is rejournaled (A12).
+  // Disconnected members with a home write that a damaged row needs, and that no lane can rejournal (A12).
   std::atomic<uint32_t> tail_holding_member_count = 0;
   // Slots whose last session was on a local drive.
   std::atomic<BitMask> local_slots;
@@ -161,6 +163,8 @@ class Sessions {
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
   // The time in which the controller was paused during a request, and did not yet know of an outage.
   Duration get_pause_before_outage(TimePoint deadline, TimePoint now) const;
+  // Whether more than p members are lost only because of a recent switch, which ends by itself (P7).
+  bool is_waiting_for_switch(TimePoint now) const;
   void change_outage_state(OutageState expected, OutageState next) {
     outage_state_.compare_exchange_strong(expected, next);
   }
@@ -174,6 +178,8 @@ class Sessions {
   std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();
   std::atomic<TimePoint> excess_read_failure_time_ = TimePoint::min();
   std::atomic<TimePoint> outage_start_time_ = kNoDeadline;
+  std::atomic<uint32_t> switching_member_ = 0;
+  std::atomic<TimePoint> switch_deadline_ = TimePoint::min();
   SessionId last_session_id_ = kNoSession;
 };
 
