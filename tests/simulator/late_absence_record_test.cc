@@ -18,11 +18,16 @@ TEST(LateAbsenceRecordTest, RebuildOverlapsNoHomeWriteFromBeforeTheRecord) {
   set.remove_member(3);
   set.run_for(100ms);
   // Member 0 dies while it holds home writes, which then wait for its successor.
+  uint64_t held_write_count = 0;
   set.get_disk(0).set_delay_function([&](const OperationInfo& operation) {
+    held_write_count += operation.is_write() && set.is_in_volume_area(operation) ? 1 : 0;
     return operation.is_write() && set.is_in_stripe_area(operation) ? Duration(1min) : Duration();
   });
   set.fill_volume(volume);
   set.run_for(50ms);
+  ASSERT_GT(held_write_count, 0);
+  const uint64_t backlog_bytes = set.get_status().destage_backlog_bytes;
+  ASSERT_GT(backlog_bytes, 0);
   set.get_disk(0).power_off();
   set.get_disk(3).power_on();
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
@@ -36,6 +41,7 @@ TEST(LateAbsenceRecordTest, RebuildOverlapsNoHomeWriteFromBeforeTheRecord) {
       return operation.is_write() && operation.first_block * kBlockSize < kStateLogOffset ? Duration(20ms) : Duration();
     });
   }
+  ASSERT_EQ(set.get_status().destage_backlog_bytes, backlog_bytes) << "the home writes are no longer held";
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
   set.wait_until([](const SetStatus& status) {
     return status.members[0].is_reachable &&
