@@ -14,8 +14,10 @@ It repeats this whenever the new intent holds the tail. The home writer omits th
 **Rejected.** Moving the block back into the cache. Decoding uses only the overlay, so the row would lose one of its known blocks, and a parity has no address in the cache.
 
 **What remains.** A held row of the checksum table, an undetermined row, and a row with more overlay blocks than one record holds are not rejournaled. Writes then fail within the bound, as before.
-A rejournaled row also still makes every waiting write count as blocked, so under an overload a write to an intact volume fails after 3.4 s. An independent tester (a model) of trims showed that. `HeldHomeWriteTest.OverloadFailsNoWriteToIntactRows` is the expected failure.
+
+**Overload.** An independent tester (a model) of trims showed that a rejournaled row still made every waiting write count as blocked, so that writes to intact volumes failed after 3.4 s.
+A held write now blocks requests only once its lane's intent tail has not advanced for half of `io_timeout`.
 
 **Cost.** Eight times a second, an intent and home writes for the held rows. Format version 4 gains one combination of an intent's flags.
 
-**Tests.** `HeldHomeWriteTest.*`. `IntactRowsStayWritable` failed before the fix.
+**Tests.** `HeldHomeWriteTest.*`. `IntactRowsStayWritable` and `OverloadFailsNoWriteToIntactRows` failed before their fixes. `HeldWideRowTest.*` has a row that cannot be rejournaled.

@@ -11,7 +11,7 @@ struct Array::WriteBatch {
 
   const uint64_t id;
   Callback on_settled;
-  std::function<void()> on_held;
+  std::function<bool()> on_held;
   std::vector<HomeWrites> parts;
   std::vector<HomeWrites> held_parts;
   const std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
@@ -61,7 +61,7 @@ bool Array::try_omit_parity(uint64_t row, uint32_t member) {
 }
 
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled,
-                             std::function<void()> on_held) {
+                             std::function<bool()> on_held) {
   ECVOL_CHECK(std::ranges::is_sorted(updates, {}, &RowUpdate::row), updates.size());
   const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
   batch->on_held = std::move(on_held);

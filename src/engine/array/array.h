@@ -43,8 +43,9 @@ class Array {
   // `on_settled` keeps `updates` alive, and is called on any executor. The rows stay in the overlay until its
   // remove_rows() gets the returned id. They are settled only when their checksum entries are in the log, too (K1).
   // `on_held` is called repeatedly, on any executor, while a damaged row needs a write to an absent member (A12).
+  // It returns whether the tails still move.
   uint64_t publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled,
-                        std::function<void()> on_held = nullptr);
+                        std::function<bool()> on_held = nullptr);
   // The same for whole rows of the checksum table, which have neither an intent nor entries.
   uint64_t publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled);
   // Zeroes rows of freeing extents on every member, and returns when that is settled or the scope stops.

@@ -207,6 +207,7 @@ bool HomeWriter::is_needed_by_damaged_row(const HomeWrites& content) const {
 // An item that a damaged row needs stays until its lane has rejournaled the row, which may wait for later items.
 bool HomeWriter::omit_items() {
   size_t held_count = 0;
+  bool is_holding_tail = false;
   while (held_count < queued_.size()) {
     Item& item = queued_[held_count];
     if (try_omit(item.content)) {
@@ -216,18 +217,22 @@ bool HomeWriter::omit_items() {
       settle_item(queued_, held_count);
     } else if (is_needed_by_damaged_row(item.content)) {
       ++held_count;
-      if (item.content.on_held) item.content.on_held();
+      is_holding_tail |= !item.content.on_held || !item.content.on_held();
+      report_held_write();
     } else {
       break;
     }
   }
-  return held_count != 0;
+  return is_holding_tail;
 }
 
 void HomeWriter::update_tail_hold(bool is_holding) {
   if (std::exchange(is_holding_tail_, is_holding) == is_holding) return;
   sessions_.tail_holding_member_count += is_holding ? 1 : -1;
-  if (!is_holding || std::exchange(has_reported_hold_, true)) return;
+}
+
+void HomeWriter::report_held_write() {
+  if (std::exchange(has_reported_hold_, true)) return;
   context_.emit_event(EventSeverity::kWarning, "journal_held",
                       "a damaged row needs a write to the unreachable member {}; the write stays in the journal until "
                       "the row is readable again, or the member returns or is replaced with 'ecvol disk replace'",

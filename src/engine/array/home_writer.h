@@ -27,7 +27,9 @@ struct HomeWrites {
   absl::AnyInvocable<void(bool has_omission)> on_flushed;
   Callback on_settled;
   PendingWrites::Token pending_token{};
-  std::function<void()> on_held{};  // Optional. Called repeatedly while a damaged row needs one of the writes (A12).
+  // Optional. Called repeatedly while a damaged row needs one of the writes (A12). Returns whether the tails still
+  // move.
+  std::function<bool()> on_held{};
 };
 
 // Belongs to the executor of its channels. It has one round of writes outstanding and writes only a block's newest
@@ -57,10 +59,11 @@ class HomeWriter {
   Task<> settle_items();
   Task<> follow_sessions();
   void restart_items(SessionId session_id);
-  // Returns whether an item remains that a damaged row needs (A12).
+  // Returns whether an item remains that a damaged row needs, and that stops the tails (A12).
   bool omit_items();
   bool is_needed_by_damaged_row(const HomeWrites& content) const;
   void update_tail_hold(bool is_holding);
+  void report_held_write();
   bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
   bool try_omit(const HomeWrites& content);
   std::vector<MemberIo> take_round();

@@ -114,6 +114,7 @@ void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compacti
   const TimePoint dirty_before = is_urgent() ? now : now - context_.options.destage_delay / 2;
   const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count, kMaxBatchBlockCount);
   std::vector<uint64_t> rows = taken_rows;
+  std::erase_if(rows, [this](uint64_t row) { return held_rows_.contains(row); });
   auto lock = std::make_unique<RowLocks::BatchLock>(array_.locks, rows);
   if (rows.size() != taken_rows.size()) {
     context_.counters.fenced_rows.add(taken_rows.size() - rows.size());
@@ -136,6 +137,7 @@ void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compacti
 Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock,
                            std::vector<uint64_t> rows, bool is_compaction) {
   const uint64_t data_sequence = cache_.get_head();
+  const auto running_rows = running_batch_rows_.emplace(running_batch_rows_.end(), rows);
   DestageThreadSelector::Thread& thread = thread_selector_.acquire_thread(
       intent_journal_.get_channels(),
       budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_dirty_bytes / 2);
@@ -159,6 +161,7 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   if (!is_compaction) space_.release_reservation(reserved_block_count_);
 
   co_await switch_to(executor_);
+  running_batch_rows_.erase(running_rows);
   if (context_.scope.is_stopped()) co_return;
   if (!unread.damaged_rows.empty()) {
     for (const uint64_t row : unread.damaged_rows) cache_.mark_undestageable(row);
@@ -205,9 +208,12 @@ void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replay
     --space_.unsettled_batch_count;
     wake_.notify_all();
   };
-  batch->id = array_.publish_rows(batch->updates, is_replayed, std::move(on_settled), [this] {
+  batch->id = array_.publish_rows(batch->updates, is_replayed, std::move(on_settled), [this, start_time = get_time()] {
     has_held_write_ = true;
+    held_write_time_ = get_time();
     wake_.notify_all();
+    // Each pass that rejournals the held rows advances the tail.
+    return get_time() < std::max(start_time, intent_trim_time_.load()) + context_.timeouts.commit_allowance;
   });
 }
 
@@ -232,6 +238,7 @@ void Destager::trim_journals() {
     batches.push_back(batch);
     std::ranges::copy(batch->solved_batches, std::back_inserter(batches));
   }
+  if (intent_tail_ != previous_intent_tail) intent_trim_time_ = get_time();
   const uint64_t previous_data_tail = cache_.get_tail();
   if (cache_.advance_tail() == previous_data_tail && intent_tail_ == previous_intent_tail) return;
   space_.set_tails(lane_, cache_.get_tail(), intent_tail_);

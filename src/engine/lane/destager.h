@@ -1,6 +1,7 @@
 // Moves one lane's cached blocks home, and trims the lane's journals behind them.
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -28,6 +29,8 @@ class Destager {
   // and `recovered_rows` are what recover_parity() has made of the witnessed rows.
   void replay_rows(LaneReplay replay, std::vector<std::optional<RecoveredRow>> recovered_rows, uint64_t end_sequence);
   void notify_commit();
+  // Whether a home writer has just reported a held row. Any thread.
+  bool has_held_row() const { return held_write_time_.load() > get_time() - context_.timeouts.supervision_interval; }
   // Returns when the tails have passed every data record that is committed now, and their rows have left the overlay,
   // where the next owner of a freed extent would find them (V2). False at `deadline`. A block that cannot be destaged
   // or written home moves to newer records, and is awaited only if `is_row_awaited` is null or holds for its row.
@@ -103,6 +106,9 @@ class Destager {
   uint64_t intent_tail_;
   std::multiset<uint64_t> releasing_tails_;  // The data tail before each trim whose rows are still in the overlay.
   std::multiset<uint64_t> unpinned_rows_;    // Those in the overlay whose batch pins no data record.
+  // Batch locks do not exclude each other, so these two keep a held row out of a batch while it is rejournaled.
+  std::set<uint64_t> held_rows_;
+  std::list<std::span<const uint64_t>> running_batch_rows_;
   Rejournaler rejournaler_{context_, cache_, write_queue_};
   std::vector<WitnessedRow> undetermined_rows_;  // In row order.
   // The two writers of intents with undetermined rows exclude each other, so a solved row is never journaled again.
@@ -111,6 +117,8 @@ class Destager {
   bool is_blocked_ = false;       // The lane counts in blocked_lane_count.
   bool is_rejournaling_ = false;  // run_held_row_pass() is running.
   std::atomic<bool> has_held_write_ = false;
+  std::atomic<TimePoint> held_write_time_ = TimePoint::min();
+  std::atomic<TimePoint> intent_trim_time_ = TimePoint::min();  // When `intent_tail_` last advanced.
   size_t running_count_ = 0;
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;

@@ -39,6 +39,7 @@ void Destager::collect_held_rows(const Batch& batch, std::set<uint64_t>& rows) c
 Task<> Destager::run_held_row_pass() {
   is_rejournaling_ = true;
   co_await rejournal_held_rows();
+  held_rows_.clear();
   co_await context_.scope.sleep_for(get_rejournal_interval(context_.options));
   is_rejournaling_ = false;
 }
@@ -49,16 +50,21 @@ Task<> Destager::rejournal_held_rows() {
     return published_.contains(intent_tail_) ? published_.at(intent_tail_) : nullptr;
   };
   const std::shared_ptr<Batch> tail_batch = get_tail_batch();
-  std::set<uint64_t> held_rows;
-  if (tail_batch) collect_held_rows(*tail_batch, held_rows);
-  if (held_rows.empty()) co_return;
-  for (const auto& [sequence, batch] : published_) collect_held_rows(*batch, held_rows);
+  if (tail_batch) collect_held_rows(*tail_batch, held_rows_);
+  if (held_rows_.empty()) co_return;
+  for (const auto& [sequence, batch] : published_) collect_held_rows(*batch, held_rows_);
+  // A batch that has started may still publish newer blocks, which a copy of the overlay would undo.
+  const auto are_batches_finished = [this] {
+    return std::ranges::none_of(running_batch_rows_, [this](std::span<const uint64_t> rows) {
+      return std::ranges::any_of(rows, [this](uint64_t row) { return held_rows_.contains(row); });
+    });
+  };
   // A parity that a replay could not solve is absent from the new intent, so its mark has to be durable before that.
   if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok() ||
-      get_tail_batch() != tail_batch) {
+      !co_await context_.scope.wait_until(wake_, are_batches_finished) || get_tail_batch() != tail_batch) {
     co_return;
   }
-  std::vector<uint64_t> rows(held_rows.begin(), held_rows.end());
+  std::vector<uint64_t> rows(held_rows_.begin(), held_rows_.end());
   const RowLocks::BatchLock lock(array_.locks, rows);
   std::vector<std::shared_ptr<Batch>> batches;
   const size_t max_block_count = context_.layout.get_max_record_block_count();
@@ -84,7 +90,7 @@ Task<> Destager::rejournal_held_rows() {
       !try_reserve_intent(reserved_count) &&
       !(batches.size() > 1 && space_.try_reserve_beyond_term_limit(reserved_count, floors_.internal_admission));
   if (is_compaction &&
-      (batches.size() > 1 || batches.front()->updates.size() != held_rows.size() || running_count_ != 0 ||
+      (batches.size() > 1 || batches.front()->updates.size() != held_rows_.size() || running_count_ != 0 ||
        !undetermined_rows_.empty() || intent_journal_.get_committed_tail() != intent_tail_)) {
     co_return;
   }
