@@ -11,10 +11,20 @@
 **Fix for the partial blocks.** The catalog stores such a trim as prepared, one record zeroes both partial blocks, and the catalog then commits or drops the trim.
 A takeover decides a prepared trim by reading those blocks. Committing first was rejected: a partial block that is unreadable afterwards would hold the range for good, or break the trim.
 
-**What remains.** A long trim runs in parts while the catalog is damaged or the volume table is full. A takeover drops a prepared trim whose partial block is unreadable. If that block had been
-zeroed, destaged and trimmed from the journal before the catalog's next change, and returns later, the unacknowledged trim shows in its partial blocks only. No test has reached that.
+**Three later holes**, which a review (a model) found and the simulator showed:
+
+| Hole | Fix |
+|---|---|
+| A takeover dropped a prepared trim whose partial block was unreadable. That block later returned zeroed, beside old whole blocks. | A trim reads its partial blocks before it is prepared. If one is unreadable after a crash, and the other is not old, requests to the range fail until it returns or the operator discards it. |
+| A long trim ran in parts if the volume table was full. | Only trims may use the last 64 bytes of a table block, and a long trim waits for those of other volumes. It fails with `ENOSPC` if it gets no space for 3.4 s, as in a table that an earlier release has filled. |
+| It also ran in parts while the catalog was damaged. | It is refused. |
+
+Holding the partial blocks in the journal until the catalog's decision was rejected: the held tail could deny the catalog its space, and a damaged catalog would hold it without a bound.
+
+**What remains.** A bad partial block counts as given up once its row's codeword is not intact. If it still returns, with old bytes, it shows beside the committed trim. That takes corruption beyond p in that row, at a crash during the trim.
 
 **Cost.** A long trim inside one extent takes two changes of the catalog more, and one with partial blocks a further one, during which reads of its range wait.
 Later writes to a long trim's range wait for all of it. None of this is measured.
 
-**Tests.** `LongTrimTest.*`. `WithWholeExtentsIsAtomic`, `InsideOneExtentIsAtomic` and `WithPartialBlocksIsAtomic` failed before their fixes. The random runs require every trim to be atomic.
+**Tests.** `LongTrimTest.*`. `WithWholeExtentsIsAtomic`, `InsideOneExtentIsAtomic` and `WithPartialBlocksIsAtomic` failed before their fixes. `UndecidedTrimTest.WaitsForThePartialBlock`, `IsAtomicWithAFullVolumeTable` and `IsRefusedWhileTheCatalogIsDamaged` did too.
+The random runs require every trim to be atomic.

@@ -16,6 +16,8 @@ The set became healthy with a mismatched row, and one later disk loss cost a blo
 **Fix (J18).** Such a row stays in the journal until its other data can be read, and then gets parity from the data alone.
 
 **What remains.** Until then, the row's parities may not decode an absent block, which reads as an error.
+Writes to rows with more than p unreadable blocks stay in the journal after a crash, up to 3,747 in one run, where a read-modify-write used to miss the damage. That is rule A11 and no fault:
+at home they would have no redundancy. `RecoveredHeldWriteTest.*` shows that they stay readable, stop no other write, and are destaged when the row returns or is discarded.
 
 **Cost.** After a crash, the first destage of each cached row reads up to k - 1 blocks and journals its parity. That is unmeasured.
 

@@ -1,8 +1,7 @@
 // Writes to rows that have fewer than k known blocks. They stay in the journal for as long as that lasts (A11).
 #include <gtest/gtest.h>
 
-#include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
+#include "simulator/discard_bad_blocks.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -183,17 +182,21 @@ TEST_F(HeldWriteTest, EndsOfTrimsAddNoBlocksBeyondOneRecord) {
 // The row's damage is found after its intent, so the dead member's home write may not be omitted (A12).
 class HeldHomeWriteTest : public HeldWriteTest {
  protected:
+  explicit HeldHomeWriteTest(uint32_t data_count = 4) : HeldWriteTest(make_cluster_options(data_count, 2)) {}
+
+  // The write covers all data blocks of the row but the last three, which get media errors.
   void SetUp() override {
+    const uint32_t position = layout.data_count - 3;
     bool is_writing = false;
     get_disk(0).set_delay_function([&](const OperationInfo& operation) {
       const bool is_home_write = operation.is_write() && operation.first_block == disk_block;
       is_writing |= is_home_write;
       return is_home_write ? 80ms : 0ms;
     });
-    set.require_ok(write_block(0));
+    set.require_ok(set.write_blocks(volume, 0, get_volume_block(position - 1) + 1));
     EXPECT_TRUE(set.get_scheduler().run_until([&] { return is_writing; }, 1s));
-    add_media_errors({1, 2, 3});
-    set.start_request(volume, {RequestType::kRead, get_volume_block(1) * kBlockSize, kBlockSize});
+    add_media_errors({position, position + 1, position + 2});
+    set.start_request(volume, {RequestType::kRead, get_volume_block(position) * kBlockSize, kBlockSize});
     set.run_for(2ms);
     get_disk(0).discard_pending_writes();
     get_disk(0).set_delay_function(nullptr);
@@ -223,17 +226,25 @@ TEST_F(HeldHomeWriteTest, IntactRowsStayWritable) {
 }
 
 TEST_F(HeldHomeWriteTest, OverloadFailsNoWriteToIntactRows) {
-  expect_known_bug("UNAVAILABLE: timeout", [this] {
-    constexpr uint64_t kLength = 30 * kBlockSize;
-    set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time() + 30s);
-    set.set_delay_function(
-        [this](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 20ms : 0ms; });
-    std::vector<std::shared_ptr<std::optional<Status>>> results(100);
-    for (auto& result : results)
-      result = set.start_request(volume, {RequestType::kWrite, volume.size - kLength, kLength});
-    set.run_for(20s);
-    for (const auto& result : results) ASSERT_EQ(result->value_or(absl::UnknownError("no reply")), Status());
-  });
+  constexpr uint64_t kLength = 30 * kBlockSize;
+  set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time() + 30s);
+  set.set_delay_function(
+      [this](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 20ms : 0ms; });
+  std::vector<std::shared_ptr<std::optional<Status>>> results(100);
+  for (auto& result : results)
+    result = set.start_request(volume, {RequestType::kWrite, volume.size - kLength, kLength});
+  set.run_for(20s);
+  for (const auto& result : results) ASSERT_EQ(result->value_or(absl::UnknownError("no reply")), Status());
+}
+
+TEST_F(HeldHomeWriteTest, StopDoesNotWaitForTheMember) {
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_FALSE(set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)).ok());
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, set.get_cluster().get_options().engine.absence_timeout);
+  set.restart_controller();
+  get_disk(0).power_on();
+  clear_media_errors({1, 2, 3});
+  expect_no_loss();
 }
 
 TEST_F(HeldHomeWriteTest, ReplacementGetsTheWrite) {
@@ -275,6 +286,95 @@ TEST_F(HeldHomeWriteTest, NextOwnerOfTheExtentFindsNoRejournaledBlock) {
   set.restart_controller();
   get_disk(0).power_on();
   expect_no_loss();
+}
+
+// The parameter is the overwrite's delay in milliseconds. The delays cover one period of the rejournaling.
+class HeldRowOverwriteTest : public HeldHomeWriteTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, HeldRowOverwriteTest, testing::Range(0, 80, 20));
+
+TEST_P(HeldRowOverwriteTest, RejournalingUndoesNoWrite) {
+  // Until the fixture's read has failed, the windows that it requests fence the row.
+  set.run_for(1s);
+  set.set_delay_function([this](const OperationInfo& operation) {
+    const bool is_intent =
+        operation.is_write() && operation.traffic_class == TrafficClass::kDestage && !set.is_in_stripe_area(operation);
+    return is_intent ? 40ms : 0ms;
+  });
+  set.run_for(GetParam() * 1ms);
+  ASSERT_EQ(set.write_blocks(volume, 0, layout.data_count * layout.strip_block_count), Status());
+  set.run_for(200ms);
+  set.set_delay_function(nullptr);
+  set.verify_volumes();
+  get_disk(0).power_on();
+  expect_no_loss();
+}
+
+// The row's nine overlay blocks exceed a record, so it cannot be rejournaled.
+class HeldWideRowTest : public HeldHomeWriteTest {
+ protected:
+  HeldWideRowTest() : HeldHomeWriteTest(/*data_count=*/10) {}
+};
+
+TEST_F(HeldWideRowTest, WritesFailWithinTheBoundUntilTheMemberReturns) {
+  ASSERT_LT(layout.get_max_record_block_count(), 9);
+  Status status;
+  for (int count = 0; count < 5 && status.ok(); ++count) status = write_intact_rows();
+  EXPECT_EQ(status.code(), ErrorCode::kUnavailable) << status;
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.journal_held"], 1);
+  get_disk(0).power_on();
+  set.run_for(3s);
+  EXPECT_EQ(write_intact_rows(), Status());
+  clear_media_errors({7, 8, 9});
+  expect_no_loss();
+}
+
+// The first destage after a crash reads all data of a row (J18), and finds damage that a read-modify-write would miss.
+class RecoveredHeldWriteTest : public HeldHomeWriteTest {
+ protected:
+  void SetUp() override {
+    const uint64_t row_count = 2 * layout.get_max_record_block_count();
+    const uint64_t stripe_block_count = layout.data_count * layout.strip_block_count;
+    for (uint64_t row = 0; row < row_count; ++row) {
+      blocks.push_back(row / layout.strip_block_count * stripe_block_count + row % layout.strip_block_count);
+      for (const uint32_t position : {1, 2, 3}) {
+        const Home home = set.find_home(volume, blocks.back() + get_volume_block(position));
+        set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {});
+      }
+    }
+    set.set_delay_function(
+        [&](const OperationInfo& operation) { return set.is_in_volume_area(operation) ? 90ms : 0ms; });
+    for (const uint64_t block : blocks)
+      set.start_request(volume, {RequestType::kWrite, block * kBlockSize, kBlockSize});
+    set.run_for(20ms);
+    set.set_delay_function(nullptr);
+    for (int crash_count = 0; crash_count < 4; ++crash_count) {
+      set.restart_controller();
+      set.run_for(100ms);
+      ASSERT_EQ(set.get_status().undestageable_bytes, row_count * kBlockSize);
+      ASSERT_EQ(write_intact_rows(), Status());
+    }
+  }
+  void expect_readable_blocks() {
+    for (const uint64_t block : blocks) EXPECT_EQ(set.read_blocks(volume, block), Status()) << "block=" << block;
+  }
+
+  std::vector<uint64_t> blocks;
+};
+
+TEST_F(RecoveredHeldWriteTest, SurvivesPLostDisksAndIsDestagedWhenItsRowReturns) {
+  for (const uint32_t member : {0, 1}) set.remove_member(member);
+  set.restart_controller();
+  expect_readable_blocks();
+  for (const uint32_t member : {0, 1}) set.get_disk(member).power_on();
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  expect_no_loss();
+}
+
+TEST_F(RecoveredHeldWriteTest, IsDestagedAfterADiscard) {
+  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, blocks.size());
+  set.wait_until_destaged();
+  expect_readable_blocks();
 }
 
 // The records of two earlier terms admit only a compaction record, which these blocks exceed (J14).

@@ -1,7 +1,7 @@
 // A trim above the maximum request size is entirely visible after a crash, or not at all (V8).
 #include <gtest/gtest.h>
 
-#include "simulator/test_set.h"
+#include "simulator/discard_bad_blocks.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -42,7 +42,7 @@ TEST(LongTrimTest, WithOnePartialBlockIsAtomic) {
   crash_during_trim(/*extent_stripe_count=*/16, 0, 256 * kKiB + kCellBoundaries[1]);
 }
 
-// With `is_crashing`, the next controller finds the trim prepared. The tenant fails the run at a mixture.
+// The tenant fails the run at a mixture.
 void trim_up_to_an_unreadable_block(bool is_crashing) {
   constexpr uint64_t kLastBlock = 128;
   TestSet set(4, 2);
@@ -65,6 +65,123 @@ void trim_up_to_an_unreadable_block(bool is_crashing) {
 TEST(LongTrimTest, UnreadablePartialBlockLeavesTheRangeOld) {
   trim_up_to_an_unreadable_block(/*is_crashing=*/false);
   trim_up_to_an_unreadable_block(/*is_crashing=*/true);
+}
+
+// The next controller finds the trim prepared, and the row of its only partial block unreadable. The parameter says
+// whether that block was zeroed, destaged and trimmed from the journal before the crash.
+class UndecidedTrimTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr uint64_t kLastBlock = 128;
+
+  void SetUp() override {
+    const uint64_t disk_block = set.find_home(volume, kLastBlock).disk_block;
+    bool has_partial_block_record = false;
+    set.set_delay_function([&](const OperationInfo& operation) -> Duration {
+      if (!set.is_data_record_write(operation)) return {};
+      // After its header, a fragment holds the partial block or both copies of a catalog block.
+      if (operation.block_count != 2) return has_partial_block_record ? 1min : 0min;
+      has_partial_block_record = true;
+      return GetParam() ? 0min : 1min;
+    });
+    const auto result =
+        set.start_request(volume, {RequestType::kWriteZeroes, 0, kLastBlock * kBlockSize + kCellBoundaries[1]});
+    set.run_for(60ms);
+    ASSERT_TRUE(has_partial_block_record);
+    ASSERT_FALSE(result->has_value());
+    set.crash_controller();
+    set.set_delay_function(nullptr);
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+      disk.discard_pending_writes();
+      disk.add_read_fault(disk_block, 1, {});
+    }
+    set.restart_controller();
+    set.run_for(3s);
+  }
+  void clear_read_faults() {
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+    set.run_for(3s);
+  }
+
+  TestSet set{4, 2};
+  VolumeModel& volume = set.create_full_volume();
+};
+
+INSTANTIATE_TEST_SUITE_P(IsZeroed, UndecidedTrimTest, testing::Bool());
+
+TEST_P(UndecidedTrimTest, WaitsForThePartialBlock) {
+  EXPECT_FALSE(set.read_blocks(volume, 0).ok());
+  EXPECT_FALSE(set.write_blocks(volume, 1).ok());
+  EXPECT_EQ(set.write_blocks(volume, volume.size / kBlockSize - 1), Status());
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.trim_undecided"], 1);
+  set.restart_controller();
+  clear_read_faults();
+  set.verify_set();
+}
+
+TEST_P(UndecidedTrimTest, DiscardOfThePartialBlockEndsTheWait) {
+  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  set.run_for(1s);
+  EXPECT_EQ(set.read_blocks(volume, 0, 2), Status());
+  clear_read_faults();
+  set.fill_volume(volume);
+  set.verify_set();
+}
+
+// The volume table has one block, and the settings of two volumes take all the space that they are permitted.
+void fill_volume_table(TestSet& set, const std::string& first_name, const std::string& second_name) {
+  const auto try_set_size = [&](const std::string& name, size_t size) {
+    const AttributeEditor editor = [size](VolumeInfo& info) {
+      info.attributes["key"] = std::string(size, 'x');
+      return Status();
+    };
+    return set.call(set.get_controller().update_volume_attributes(name, editor)).ok();
+  };
+  ASSERT_TRUE(try_set_size(first_name, 3000));
+  size_t size = 1100;
+  ASSERT_FALSE(try_set_size(second_name, size));
+  while (!try_set_size(second_name, size)) ASSERT_GT(--size, 0);
+}
+
+TEST(LongTrimTest, IsAtomicWithAFullVolumeTable) {
+  for (const Duration crash_delay : {1ms, 2ms, 4ms, 8ms, 16ms, 400ms}) {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.stripe_area_size = kMiB;
+    TestSet set(options);
+    std::vector<VolumeModel*> volumes;
+    for (const char* name : {"a", "b", "c", "d", "e"})
+      set.fill_volume(*volumes.emplace_back(&set.create_volume(name, 576 * kKiB)));
+    fill_volume_table(set, "a", "b");
+    set.wait_until_destaged();
+    std::vector<std::shared_ptr<std::optional<Status>>> results(volumes.size());
+    for (size_t index = 0; index < volumes.size(); ++index)
+      results[index] = set.start_request(*volumes[index], {RequestType::kWriteZeroes, kCellBoundaries[1], 512 * kKiB});
+    set.run_for(crash_delay);
+    for (size_t index = 0; crash_delay == 400ms && index < results.size(); ++index)
+      EXPECT_EQ(*results[index], Status());
+    set.restart_controller();
+    set.verify_volumes();
+  }
+}
+
+TEST(LongTrimTest, IsRefusedWhileTheCatalogIsDamaged) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  // Both copies lose the catalog's header, and keep the volume table and the extent map.
+  for (const uint64_t row :
+       {uint64_t{0}, uint64_t{layout.get_catalog_extent_count() * layout.get_extent_row_count()}}) {
+    for (const uint32_t position : {0, 4, 5})
+      set.get_disk(layout.get_member(row, position)).add_read_fault(layout.get_row_offset(row) / kBlockSize, 1, {});
+  }
+  set.run_for(100ms);
+  set.restart_controller();
+  ASSERT_TRUE(set.get_status().is_catalog_damaged);
+  const auto long_result = set.start_request(volume, {RequestType::kWriteZeroes, kBlockSize, 512 * kKiB});
+  const auto short_result = set.start_request(volume, {RequestType::kWriteZeroes, 0, 256 * kKiB});
+  set.run_for(set.get_cluster().get_reply_bound());
+  EXPECT_EQ(long_result->value_or(Status()).code(), ErrorCode::kDataLoss);
+  EXPECT_EQ(*short_result, Status());
+  set.verify_volumes();
 }
 
 }  // namespace

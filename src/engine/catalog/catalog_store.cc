@@ -29,14 +29,15 @@ VolumeEntry CatalogStore::copy_trim_into(VolumeEntry entry) const {
 }
 
 // An entry stays in its block while it fits. Otherwise it goes to the emptiest one, where it can grow the most.
-std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry) const {
+std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry, size_t reserve_size) const {
   const size_t size = get_encoded_size(entry);
   if (const auto current = table_indexes_.find(entry.id); current != table_indexes_.end()) {
     const VolumeEntry& old_entry = *std::ranges::find(table_[current->second], entry.id, &VolumeEntry::id);
-    if (size <= remaining_sizes_[current->second] + get_encoded_size(old_entry)) return current->second;
+    const size_t old_size = get_encoded_size(old_entry);
+    if (size <= old_size || size + reserve_size <= remaining_sizes_[current->second] + old_size) return current->second;
   }
   const auto emptiest = std::ranges::max_element(remaining_sizes_);
-  if (size > *emptiest) return std::nullopt;
+  if (size + reserve_size > *emptiest) return std::nullopt;
   return emptiest - remaining_sizes_.begin();
 }
 
@@ -55,18 +56,18 @@ void CatalogStore::set_former_name_holders(std::vector<FormerNameHolder> holders
 }
 
 Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
-  co_return co_await store_entry(copy_trim_into(std::move(entry)));
+  co_return co_await store_entry(copy_trim_into(std::move(entry)), kTrimReserveSize);
 }
 
 Task<bool> CatalogStore::store_trim(uint32_t volume_id, StoredTrim trim) {
   VolumeEntry entry = *find_volume(volume_id);
   entry.trim = trim;
-  if (!choose_table_block(entry)) co_return false;
-  co_return co_await store_entry(std::move(entry));
+  if (!choose_table_block(entry, /*reserve_size=*/0)) co_return false;
+  co_return co_await store_entry(std::move(entry), /*reserve_size=*/0);
 }
 
-Task<bool> CatalogStore::store_entry(VolumeEntry entry) {
-  const std::optional<size_t> table_index = choose_table_block(entry);
+Task<bool> CatalogStore::store_entry(VolumeEntry entry, size_t reserve_size) {
+  const std::optional<size_t> table_index = choose_table_block(entry, reserve_size);
   ECVOL_CHECK(table_index.has_value());
   std::vector<uint64_t> indexes = remove_from_table(entry.id);
   if (indexes.empty() || indexes.front() != 1 + *table_index) indexes.push_back(1 + *table_index);

@@ -40,7 +40,7 @@ class CatalogStore {
   }
   // Whether the table can hold `entry`, in place of the one with the same id.
   bool can_store_volume(const VolumeEntry& entry) const {
-    return choose_table_block(copy_trim_into(entry)).has_value();
+    return choose_table_block(copy_trim_into(entry), kTrimReserveSize).has_value();
   }
 
   // They are committed with the next change of a volume.
@@ -61,6 +61,9 @@ class CatalogStore {
   std::vector<uint64_t> list_undecodable_rows() const;
 
  private:
+  // The last bytes of each table block are for a trim, whose attribute has two numbers of 20 digits and two of 4.
+  static constexpr size_t kTrimReserveSize = 64;
+
   // The blocks that a load could not decide.
   struct Doubt {
     std::optional<uint64_t> index;              // Of one of them.
@@ -87,8 +90,8 @@ class CatalogStore {
 
   const VolumeEntry* find_volume(uint32_t volume_id) const;
   VolumeEntry copy_trim_into(VolumeEntry entry) const;
-  Task<bool> store_entry(VolumeEntry entry);
-  std::optional<size_t> choose_table_block(const VolumeEntry& entry) const;
+  Task<bool> store_entry(VolumeEntry entry, size_t reserve_size);
+  std::optional<size_t> choose_table_block(const VolumeEntry& entry, size_t reserve_size) const;
   // Returns the block indexes that have changed.
   std::vector<uint64_t> remove_from_table(uint32_t volume_id);
   Block encode_block(uint64_t index);

@@ -341,7 +341,7 @@ Task<> ActiveSet::abort_blocked_drain() {
   TimePoint unblocked_time = get_time();
   while (co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) {
     if (!sessions_.has_excess_loss() && budget_.undestageable_bytes == 0 && array_.undetermined_rows.is_empty() &&
-        array_.checksums.get_blocking_rows().empty()) {
+        array_.checksums.get_blocking_rows().empty() && std::ranges::none_of(lanes_, &Lane::has_held_row)) {
       unblocked_time = get_time();
     }
     if (get_time() < unblocked_time + context_.timeouts.max_reconnect_delay) continue;

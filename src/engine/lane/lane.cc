@@ -268,6 +268,14 @@ bool Lane::can_verify_blocks() const {
          (array_.checksums.exists() && array_.checksums.get_coverage().uncovered_rows.get_count() == 0);
 }
 
+bool Lane::is_block_given_up(uint64_t address) const {
+  const auto [row, position] = context_.layout.locate_block(address);
+  const uint32_t member = context_.layout.get_member(row, position);
+  const Validity& validity = array_.validity;
+  return validity.has_mark(member, RowMark::kLost, row) && !validity.has_mark(member, RowMark::kContradicted, row) &&
+         !can_lost_block_return(array_, row, /*changed=*/{});
+}
+
 Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);

@@ -42,6 +42,8 @@ class Lane {
   void start();
   // Whether another recovery would still miss the records that the operator has given up. Any thread.
   bool has_lost_records() const { return has_lost_records_; }
+  // Whether a damaged row needs a home write to an absent member (A12). Any thread.
+  bool has_held_row() const { return destager_.has_held_row(); }
 
   // With `is_rewritten`, blocks without a keyed entry are compared with their parity (K9). The error is kDataLoss only
   // if every failure is a bad block.
@@ -55,6 +57,8 @@ class Lane {
   Task<Status> check_destage(std::span<const BlockWrite> writes, TimePoint deadline);
   // Whether a block that a read compares with its parity is verified now, even if it has no entry.
   bool can_verify_blocks() const;
+  // Whether the block is bad, and its row no longer holds a value for it.
+  bool is_block_given_up(uint64_t address) const;
   // The merge cannot free the checksum log, without which the tails do not move (K7).
   bool is_merge_blocked() const { return !array_.checksums.get_blocking_rows().empty(); }
   // A committed block that no destage has published yet, or null.

@@ -78,15 +78,6 @@ BitMask get_changed_positions(const Layout& layout, const RowUpdate& update) {
   return positions & layout.get_data_positions();
 }
 
-// A bad block may return with the stored bytes of a suspect block or of an intact row, which the destage would replace.
-bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed) {
-  const Layout& layout = array.context.layout;
-  return !array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost).is_empty() &&
-         array.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kFreeing &&
-         (array.validity.is_codeword_intact(row) ||
-          !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty());
-}
-
 // Whether the destage must know all data of the row: it has fewer than k available blocks, or it has no spare one and
 // the write would invalidate an absent block, which a media error that nobody has noticed may need.
 bool needs_all_data(const Array& array, uint64_t row, BitMask changed) {
@@ -140,6 +131,14 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
   }
   CodewordBuffers buffers;
   encode_parity(context, update, context.layout.get_parity_positions(), buffers);
+}
+
+bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed) {
+  const Layout& layout = array.context.layout;
+  return !array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost).is_empty() &&
+         array.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kFreeing &&
+         (array.validity.is_codeword_intact(row) ||
+          !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty());
 }
 
 std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed, bool is_parity_distrusted) {

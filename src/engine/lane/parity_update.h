@@ -17,6 +17,9 @@ struct UnreadRows {
   std::vector<uint64_t> damaged_rows;  // Those that an outage does not explain.
 };
 
+// A bad block may return with the stored bytes of a suspect block or of an intact row, which the destage would replace.
+bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed);
+
 // What the destage of the data positions `changed` has to read, so that `row` has k known blocks afterwards (A11).
 // Nothing if the destage would overwrite bytes from which a bad block may return (A7).
 std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed,

@@ -137,11 +137,14 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> check_trim_destage(StoredTrim trim, TimePoint deadline);
   // Both blocks change in one record.
   Task<Status> zero_partial_blocks(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline);
-  // Without the catalog, and therefore atomic only if it takes one write.
+  // Without the catalog, so at most one of its writes may have mapped blocks.
   Task<Status> journal_trim(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline);
   // `deadline` applies to the first part, and each further part gets a full I/O timeout.
   Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline);
   Task<Status> trim_range(StoredTrim range, TimePoint deadline);
+  // Whether the bytes, which lie in one block, are zero.
+  Task<Result<bool>> are_bytes_zero(uint64_t offset, uint64_t length, TimePoint deadline);
+  Task<bool> store_new_trim(const Trim& trim);
   Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<Trim> trim);
   // Both return whether the prepared trim has committed: the first in its own term, and the second in a later one.
   Task<bool> commit_partial_blocks(WriteEntries::iterator entry, Trim& trim);
@@ -182,6 +185,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   size_t zero_write_count_ = 0;
   size_t map_change_count_ = 0;
   bool is_trimming_ = false;
+  bool is_trim_undecided_ = false;  // An earlier term's prepared trim waits for an unreadable partial block.
   bool is_releasing_ = false;
   bool is_retired_ = false;
   Notifier changed_;

@@ -7,8 +7,6 @@ namespace ecvol {
 namespace {
 constexpr Duration kBudgetPollInterval = 1ms;
 constexpr Duration kTrimRetryDelay = 10ms;
-// One read may fail in an outage that has ended when it returns.
-constexpr int kMaxPartialBlockReadCount = 2;
 }  // namespace
 
 Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) {
@@ -89,8 +87,16 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
   // The journal alone is atomic for one request.
   const VolumeBlockRange committed_blocks =
       fits_one_request(entry->blocks) ? get_whole_extent_blocks(range.blocks) : range.blocks;
+  if (!services_.is_map_complete && !fits_one_request(entry->blocks)) {
+    co_return co_await confirm_error(make_error(
+        ErrorCode::kDataLoss, "the catalog is damaged, and a trim of length={} has to change it", range.get_length()));
+  }
   if (!services_.is_map_complete || extent_map_.count_mapped_blocks(committed_blocks) == 0)
     co_return co_await journal_trim(range, entry, deadline);
+  // After a crash, a prepared trim would wait for an unreadable partial block.
+  ECVOL_CO_RETURN_IF_ERROR((co_await are_bytes_zero(range.get_offset(), range.head_size, deadline)).status());
+  ECVOL_CO_RETURN_IF_ERROR(
+      (co_await are_bytes_zero(range.blocks.end * kBlockSize, range.tail_size, deadline)).status());
   if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline))
     co_return context_.make_wait_error("an earlier trim");
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
@@ -107,7 +113,13 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
            trim->state == TrimState::kFinished;
   };
   co_await wait_for_writes(changed_, has_ended, deadline);
-  if (trim->state == TrimState::kRefused) co_return co_await journal_trim(range, entry, deadline);
+  if (trim->state == TrimState::kRefused) {
+    if (fits_one_request(entry->blocks)) co_return co_await journal_trim(range, entry, deadline);
+    ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(deadline));
+    co_return make_error(ErrorCode::kResourceExhausted,
+                         "the volume table has no space for a trim of length={}; shorten the settings of a volume",
+                         range.get_length());
+  }
   if (trim->state == TrimState::kAborted) co_return trim->error;
   if (trim->state == TrimState::kCommitted || trim->state == TrimState::kFinished) co_return Status{};
   set_failed(*trim_entry, true);
@@ -127,13 +139,31 @@ void VolumeState::resume_trim(StoredTrim trim) {
       run_trim(shared_from_this(), entry, std::make_shared<Trim>(Trim{.stored = trim, .state = state})));
 }
 
+Task<Result<bool>> VolumeState::are_bytes_zero(uint64_t offset, uint64_t length, TimePoint deadline) {
+  std::vector<uint8_t> bytes(length);
+  ECVOL_CO_RETURN_IF_ERROR(co_await read_part(offset, bytes, deadline, /*is_rewritten=*/true));
+  co_return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
+// In a full volume table, a long trim waits for the trims of other volumes to leave the reserved space.
+Task<bool> VolumeState::store_new_trim(const Trim& trim) {
+  while (!co_await services_.store_trim(id_, trim.stored)) {
+    if (fits_one_request(trim.stored.get_touched_blocks()) || is_ending() ||
+        get_time() >= trim.deadline - context_.timeouts.outage_margin) {
+      co_return false;
+    }
+    co_await context_.scope.sleep_for(kTrimRetryDelay);
+  }
+  co_return true;
+}
+
 // A partial block has to be read, which may fail, so the record that zeroes the partial blocks is the commit.
 Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self, WriteEntries::iterator entry,
                              std::shared_ptr<Trim> trim) {
   const bool is_resumed = trim->state != TrimState::kSubmitted;
   if (!is_resumed) {
     const TrimState stored_state = trim->stored.has_partial_blocks() ? TrimState::kPrepared : TrimState::kCommitted;
-    trim->state = co_await services_.store_trim(id_, trim->stored) ? stored_state : TrimState::kRefused;
+    trim->state = co_await store_new_trim(*trim) ? stored_state : TrimState::kRefused;
   }
   if (trim->state == TrimState::kPrepared) {
     set_failed(*entry, true);
@@ -168,21 +198,29 @@ Task<bool> VolumeState::commit_partial_blocks(WriteEntries::iterator entry, Trim
   co_return true;
 }
 
-// Outside an outage, a block that stays unreadable aborts the trim: the journal would have supplied a zeroed one,
-// unless that was destaged before the catalog's next change.
+// An unreadable block may return zeroed or old. So the trim waits for it, unless the other block is old or the operator
+// has given it up.
 Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
-  std::vector<uint8_t> bytes(trim.head_size + trim.tail_size);
-  for (int failure_count = 0; !is_ending() && failure_count < kMaxPartialBlockReadCount;
-       co_await context_.scope.sleep_for(kTrimRetryDelay)) {
+  const absl::Cleanup decision = [this] { is_trim_undecided_ = false; };
+  const std::array parts = {std::pair(trim.get_offset(), trim.head_size),
+                            std::pair(trim.blocks.end * kBlockSize, trim.tail_size)};
+  for (; !is_ending(); co_await context_.scope.sleep_for(get_rejournal_interval(context_.options))) {
     if (!services_.is_map_complete) continue;
-    const TimePoint deadline = get_time() + context_.timeouts.commit_allowance;
-    Status status =
-        co_await read_part(trim.get_offset(), std::span(bytes).first(trim.head_size), deadline, /*is_rewritten=*/true);
-    if (status.ok())
-      status = co_await read_part(trim.blocks.end * kBlockSize, std::span(bytes).last(trim.tail_size), deadline,
-                                  /*is_rewritten=*/true);
-    if (status.ok()) co_return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
-    if (!services_.sessions.has_excess_loss()) ++failure_count;
+    std::optional<uint64_t> unreadable_offset;
+    for (const auto& [offset, length] : parts) {
+      const Result<bool> is_zero =
+          co_await are_bytes_zero(offset, length, get_time() + context_.timeouts.commit_allowance);
+      if (is_zero.ok() && !*is_zero) co_return false;
+      if (!is_zero.ok() && !lane_.is_block_given_up(extent_map_.get_address(offset / kBlockSize)))
+        unreadable_offset = offset;
+    }
+    if (!unreadable_offset) co_return true;
+    if (is_ending() || services_.sessions.has_excess_loss() || std::exchange(is_trim_undecided_, true)) continue;
+    context_.emit_event(EventSeverity::kWarning, "trim_undecided",
+                        "the outcome of an interrupted trim of volume_id={} depends on the unreadable block at offset "
+                        "{}; requests to offset={} length={} fail until that block returns or `ecvol bad-block "
+                        "discard` gives it up",
+                        id_, *unreadable_offset, trim.get_offset(), trim.get_length());
   }
   co_return false;
 }
