@@ -273,7 +273,8 @@ TimePoint Cluster::get_running_time(const Node& node) const {
 void Cluster::check_duration(const Node& node, Duration duration, uint32_t timeout_count) {
   const Duration limit = timeout_count * get_reply_bound();
   if (duration <= limit || scheduler_.get_time() - limit <= reply_bound_start_time_ || node.is_crashed) return;
-  scheduler_.fail("P4: a request to host {} took {} s, limit {} s", node.host, to_seconds(duration), to_seconds(limit));
+  scheduler_.report_violation("P4: a request to host {} took {} s, limit {} s", node.host, to_seconds(duration),
+                              to_seconds(limit));
 }
 
 Result<Superblock> read_superblock(SimulatedDisk& disk) {

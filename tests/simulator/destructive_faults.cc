@@ -1,5 +1,6 @@
 // Faults that destroy data on a disk.
-#include "engine/format/layout.h"
+#include "engine/checksum/row_verifier.h"
+#include "simulator/checksum_area.h"
 #include "simulator/fault_injector.h"
 
 namespace ecvol::simulator {
@@ -55,9 +56,9 @@ Task<> FaultInjector::wait_for_spare(SimulatedDisk& dead_disk, SimulatedDisk& sp
     const std::optional<uint32_t> index = find_member_index(dead_disk);
     if (!index || !monitor_.get_status().members[*index].incoming_address.empty()) co_return;
     if (get_time() > start_time + timeout && !monitor_.was_outage_since(get_time() - timeout)) {
-      scheduler_.fail("P5: spare {} is unused {} s after {} died; status: {}", spare.get_name(),
-                      to_seconds(get_time() - start_time), dead_disk.get_name(),
-                      describe_status(monitor_.get_status()));
+      scheduler_.report_violation("P5: spare {} is unused {} s after {} died; status: {}", spare.get_name(),
+                                  to_seconds(get_time() - start_time), dead_disk.get_name(),
+                                  describe_status(monitor_.get_status()));
     }
   }
 }
@@ -246,6 +247,38 @@ Task<> FaultInjector::discard_bad_blocks() {
   } while (first_row != 0);
 }
 
+// Fails the run if a row outside the checksum table has wrong parity that only a scrub would repair.
+Task<> FaultInjector::check_stored_parity() {
+  co_await wait_until(
+      [&] {
+        const SetStatus& status = monitor_.get_status();
+        return status.state == SetState::kHealthy && status.freeing_bytes == 0 && status.destage_backlog_bytes == 0 &&
+               std::ranges::none_of(status.members, &MemberStatus::repairable_bytes);
+      },
+      "the repair of the marked blocks");
+  const Layout layout = compute_cluster_layout(cluster_.get_options());
+  const Result<Superblock> superblock = read_superblock(monitor_.get_member_disk(0));
+  if (!superblock.ok()) scheduler_.fail("member 0 has no superblock: {}", superblock.status().ToString());
+  const ErasureCode code(layout.data_count, layout.parity_count);
+  const AlignedBuffer parity_buffer(layout.parity_count * kBlockSize);
+  CodewordBuffers parities;
+  for (const uint32_t position : layout.get_parity_positions())
+    parities[position] = parity_buffer.data() + (position - layout.data_count) * kBlockSize;
+  for (uint64_t row = 0; row < layout.get_row_count(); ++row) {
+    if (superblock->checkpoint.checksums.geometry.find_table_row(layout, row)) continue;
+    RowEvidence evidence{.row = row, .available = layout.get_all_members()};
+    for (const uint32_t position : evidence.available) {
+      const DiskMedia& media = monitor_.get_member_disk(layout.get_member(row, position)).get_media();
+      const Block& block = media.get_block(layout.get_row_offset(row) / kBlockSize);
+      evidence.blocks[position] = (block ? block : Block::get_zero_block()).data();
+    }
+    code.compute_positions(kBlockSize, layout.get_data_positions(), evidence.blocks, layout.get_parity_positions(),
+                           parities);
+    if (!find_differing_blocks(evidence, layout.get_data_positions(), parities).is_empty())
+      scheduler_.fail("P5: row {} has wrong parity after the overwrite of the bad blocks", row);
+  }
+}
+
 Task<> FaultInjector::repair_data_loss() {
   if (!monitor_.is_data_loss_permitted()) co_return;
   co_await wait_until_destaged(/*skips_damaged_rows=*/true);
@@ -257,6 +290,7 @@ Task<> FaultInjector::repair_data_loss() {
                       "the recomputation of the checksums");
   co_await wait_until_destaged();
   for (SimulatedDisk* disk : monitor_.get_set_disks()) disk->get_media().clear_media_errors();
+  co_await check_stored_parity();
   // Only now can a window find that a row of the checksum table is lost.
   co_await complete_scrub();
   co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },

@@ -186,6 +186,7 @@ Task<> FaultInjector::repeat_until_accepted(std::string description, AdminOperat
 }
 
 Task<> FaultInjector::run_operator() {
+  is_stopped_ = false;
   while (!is_stopped_) {
     co_await sleep_for(random_.draw_duration(20ms, 60ms));
     // Only permanent media errors beyond p may cost the checksum log.

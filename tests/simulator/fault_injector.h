@@ -96,6 +96,7 @@ class FaultInjector {
   Task<> add_media_errors();
   void add_excess_media_errors();
   Task<> complete_scrub();
+  Task<> check_stored_parity();
   std::vector<uint64_t> get_written_home_blocks(SimulatedDisk& disk) const;
 
   // unreadable_faults.cc

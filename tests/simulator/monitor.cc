@@ -20,6 +20,7 @@ Monitor::Monitor(Cluster& cluster)
 }
 
 Task<> Monitor::run() {
+  is_stopped_ = false;
   while (!is_stopped_) {
     poll_status();
     co_await sleep_for(kPollInterval);
@@ -72,7 +73,7 @@ void Monitor::check_failover_cause(const Node& node, uint64_t term) {
   const Duration max_reaction_time = 2 * cluster_.get_options().engine.absence_timeout;
   if (failed_promise_read_.term != term || failed_promise_read_.time + max_reaction_time < poll_time_) {
     if (was_outage_since(poll_time_)) return;
-    scheduler_.fail(
+    scheduler_.report_violation(
         "P4: term {} of host {} has ended without a controller fault, more than p lost members or the promise of a "
         "failed takeover",
         term, node.host);
@@ -93,15 +94,16 @@ void Monitor::check_resumption(bool is_serving_now) {
   if (is_serving_now || lost_count > status_.parity_count || is_data_loss_permitted_) {
     resumption_deadline_ = kNoDeadline;
   } else if (get_time() > resumption_deadline_) {
-    scheduler_.fail("P4: no controller serves {} s after the promise of a failed takeover ended a term",
-                    to_seconds(cluster_.get_reply_bound()));
+    scheduler_.report_violation("P4: no controller serves {} s after the promise of a failed takeover ended a term",
+                                to_seconds(cluster_.get_reply_bound()));
   }
 }
 
 void Monitor::check_status() {
   if (status_.bad_block_count > 0 && !are_bad_blocks_expected_ && !is_data_loss_permitted_ &&
       get_time() > bad_block_deadline_) {
-    scheduler_.fail("A5: {} blocks are bad without a cause: {}", status_.bad_block_count, describe_status(status_));
+    scheduler_.report_violation("A5: {} blocks are bad without a cause: {}", status_.bad_block_count,
+                                describe_status(status_));
   }
   for (const MemberStatus& member : status_.members) {
     const std::string& address = member.incoming_address.empty() ? member.address : member.incoming_address;

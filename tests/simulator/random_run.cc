@@ -61,21 +61,24 @@ class RandomRun {
 
   Task<> run() {
     cluster_.start_controller();
+    co_await run_phase(inject_faults(), kMinRequestCount);
+    if (monitor_.is_data_loss_permitted() || !scheduler_.get_random().draw_one_in(8)) co_return;
+    // This fault permits a loss, so it follows the complete verification of the others.
+    co_await restart_set();
+    co_await run_phase(corrupt_disk_during_recomputation(), 0);
+  }
+
+ private:
+  // Runs `faults` under a load that lasts for `min_request_count` successful requests, and then verifies the set.
+  Task<> run_phase(Task<> faults, uint64_t min_request_count) {
     TaskGroup observers;
     observers.spawn(monitor_.run());
     observers.spawn(injector_.run_operator());
     TaskGroup load;
     load.spawn(workload_.run());
     co_await sleep_for(scheduler_.get_random().draw_duration({}, 400ms));
-    co_await injector_.inject_faults(scheduler_.get_random().draw_between(kMinFaultCount, 2 * kMinFaultCount));
-    for (int round = 0; round < 8 && workload_.get_successful_request_count() < kMinRequestCount * 2 / 3; ++round) {
-      co_await injector_.inject_faults(2);
-    }
-    scheduler_.trace("the faults have ended");
-    scheduler_.get_counters()["requests.successful_during_faults"] = workload_.get_successful_request_count();
-    co_await wait_until_healthy();
-    if (scheduler_.get_random().draw_one_in(8)) co_await injector_.corrupt_disk_during_recomputation();
-    while (workload_.get_successful_request_count() < kMinRequestCount) co_await sleep_for(10ms);
+    co_await faults;
+    while (workload_.get_successful_request_count() < min_request_count) co_await sleep_for(10ms);
     workload_.stop();
     co_await load.join();
     co_await wait_until_healthy();
@@ -87,7 +90,34 @@ class RandomRun {
     co_await verify_set(*monitor_.get_active_node());
   }
 
- private:
+  Task<> inject_faults() {
+    co_await injector_.inject_faults(scheduler_.get_random().draw_between(kMinFaultCount, 2 * kMinFaultCount));
+    for (int round = 0; round < 8 && workload_.get_successful_request_count() < kMinRequestCount * 2 / 3; ++round) {
+      co_await injector_.inject_faults(2);
+    }
+    scheduler_.trace("the faults have ended");
+    scheduler_.get_counters()["requests.successful_during_faults"] = workload_.get_successful_request_count();
+    co_await wait_until_healthy();
+  }
+
+  Task<> corrupt_disk_during_recomputation() {
+    co_await wait_until_healthy();
+    co_await injector_.corrupt_disk_during_recomputation();
+    co_await sleep_for(scheduler_.get_random().draw_duration({}, 400ms));
+  }
+
+  // Undoes the crash and the power failures of verify_set().
+  Task<> restart_set() {
+    monitor_.begin_controller_fault(/*separates_disks=*/true);
+    for (SimulatedDisk* disk : monitor_.get_set_disks()) {
+      if (!disk->is_powered()) disk->power_on();
+    }
+    const Node& node = cluster_.start_controller();
+    while (!is_serving(node.controller->get_status())) co_await sleep_for(5ms);
+    monitor_.poll_status();
+    monitor_.end_controller_fault();
+  }
+
   Task<> wait_until_healthy() {
     const TimePoint deadline = get_time() + 20s;
     TimePoint discard_time = get_time() + 5s;
@@ -148,7 +178,10 @@ RunReport run_seed(uint64_t seed, bool is_tracing) {
   cluster.format_disks();
   const TimePoint start_time = scheduler.get_time();
   RandomRun run(cluster);
+  scheduler.defer_violations();
   scheduler.run_task(run.run(), 200s);
+  if (scheduler.has_deferred_violation())
+    scheduler.fail("the data and the parity are intact after the violations above");
   if (options.stripe_area_size > kMiB) ++scheduler.get_counters()["geometry.more_than_256_rows"];
   ++scheduler.get_counters()["geometry." + geometry];
   scheduler.get_counters()["simulated_milliseconds"] = (scheduler.get_time() - start_time) / 1ms;

@@ -142,8 +142,12 @@ void Scheduler::print_line(const std::string& line) const {
   fmt::print(stderr, "{:.6f} {}\n", to_seconds(time_.time_since_epoch()), line);
 }
 
-void Scheduler::abort_run(const std::string& message) const {
+void Scheduler::print_violation(const std::string& message) const {
   print_line(fmt::format("violation with seed {}: {}", seed_, message));
+}
+
+void Scheduler::abort_run(const std::string& message) const {
+  print_violation(message);
   std::abort();
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -101,6 +102,16 @@ class Scheduler {
   [[noreturn]] void fail(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     abort_run(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
+  // Like fail(), for a violation after which the run can still verify its data. After defer_violations(), it reports
+  // the first violation of each `format` and returns.
+  template <typename... Arguments>
+  void report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!are_violations_deferred_) fail(format, std::forward<Arguments>(arguments)...);
+    if (violation_formats_.emplace(fmt::string_view(format).data()).second)
+      print_violation(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+  void defer_violations() { are_violations_deferred_ = true; }
+  bool has_deferred_violation() const { return !violation_formats_.empty(); }
 
  private:
   struct Entry {
@@ -122,6 +133,7 @@ class Scheduler {
     }
   }
   void print_line(const std::string& line) const;
+  void print_violation(const std::string& message) const;
   [[noreturn]] void abort_run(const std::string& message) const;
 
   const uint64_t seed_;
@@ -131,6 +143,8 @@ class Scheduler {
   uint64_t next_serial_ = 0;
   uint64_t event_hash_ = 0;
   Counters counters_;
+  bool are_violations_deferred_ = false;
+  std::set<std::string> violation_formats_;
   std::vector<std::unique_ptr<SimulatedExecutor>> executors_;
   std::vector<Entry> heap_;
   std::vector<Callback> callbacks_;

@@ -35,6 +35,7 @@ Workload::Workload(Cluster& cluster, Monitor& monitor)
 }
 
 Task<> Workload::run() {
+  is_stopped_ = false;
   TaskGroup generators;
   generators.spawn(generate_volume_operations());
   generators.spawn(generate_requests());
@@ -111,9 +112,9 @@ void Workload::check_error(const Node& node, const Status& status, TimePoint sta
     monitor_.poll_status();
     if (monitor_.was_outage_since(start_time)) return;
   }
-  scheduler_.fail("P4: a request to host {} from {} s ago failed with {} members lost: {}; status: {}", node.host,
-                  to_seconds(get_time() - start_time), monitor_.count_lost_members(), status.ToString(),
-                  describe_status(monitor_.get_status()));
+  scheduler_.report_violation("P4: a request to host {} from {} s ago failed with {} members lost: {}; status: {}",
+                              node.host, to_seconds(get_time() - start_time), monitor_.count_lost_members(),
+                              status.ToString(), describe_status(monitor_.get_status()));
 }
 
 Task<> Workload::generate_volume_operations() {
