@@ -45,6 +45,7 @@ class RebuildWatcher {
         incoming_addresses_.erase(entry);
       }
     }
+    if (pending.empty() && status.state == SetState::kRebuilding) pending = "damaged blocks are being repaired";
     const auto source = std::ranges::find_if(status.members, &MemberStatus::has_abandoned_copy);
     if (!pending.empty() || source == status.members.end()) return pending;
     return make_error(ErrorCode::kFailedPrecondition,

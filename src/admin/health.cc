@@ -196,6 +196,12 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
         make_warning("SPARE_UNUSABLE", fmt::format("spare {} is unusable: {}", spare.address, spare.reason),
                      "Correct its fault, or remove it and add another", "disk remove-spare " + spare.address));
   }
+  const auto is_syncing = [](const MemberStatus& member) {
+    return is_out_of_sync(member) || !member.incoming_address.empty();
+  };
+  if (status.state == SetState::kRebuilding && std::ranges::none_of(status.members, is_syncing))
+    warnings.push_back(
+        make_warning("REBUILDING", "damaged blocks are being repaired", "Wait for their repair", "rebuild wait"));
   return warnings;
 }
 

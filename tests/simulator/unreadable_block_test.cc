@@ -4,7 +4,6 @@
 #include "engine/checksum/row_verifier.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -599,8 +598,25 @@ TEST_F(PendingRepairTest, SetSurvivesTheFailuresThatItReportsAsTolerated) {
 
 // `rebuild wait` and the health code follow the state.
 TEST_F(PendingRepairTest, SetIsNotHealthyBeforeTheRepair) {
-  expect_known_bug("the replacement lacks rows",
-                   [this] { EXPECT_NE(set.get_status().state, SetState::kHealthy) << "the replacement lacks rows"; });
+  EXPECT_EQ(set.get_status().state, SetState::kRebuilding);
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set.get_status().tolerated_failure_count, 2);
+  set.verify_set();
+}
+
+TEST_F(UnreadableBlockTest, RetriesOfUndecodableRowsKeepTheState) {
+  for (const uint32_t member : {0, 3, 4}) add_read_faults(member);
+  set.complete_scrub();
+  ASSERT_GT(set.get_status().bad_block_count, 0);
+  set.wait_for_state(SetState::kHealthy);
+  for (int step = 0; step < 4000; ++step) {
+    set.run_for(1ms);
+    ASSERT_EQ(set.get_status().state, SetState::kHealthy) << "step " << step;
+  }
+  clear_read_faults();
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set.get_status().tolerated_failure_count, 2);
 }
 
 // The rebuilt disks hold placeholders that agree with every parity. The tenant fails the run at a wrong answer.

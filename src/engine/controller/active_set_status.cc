@@ -122,6 +122,7 @@ SetStatus ActiveSet::get_status() const {
   status.bad_block_count = validity_.count_bad_blocks();
   status.pacer_limit = status.is_rebuild_paused ? "paused" : pacer_.get_limit();
   if (is_serving()) {
+    if (status.state == SetState::kHealthy && walker_.has_decodable_damage()) status.state = SetState::kRebuilding;
     status.is_catalog_damaged = catalog_->get_totals().is_damaged;
     status.free_bytes = catalog_->get_totals().free_bytes;
     status.freeing_bytes = catalog_->get_totals().freeing_bytes;

@@ -21,6 +21,24 @@ bool Walker::has_marked_rows(uint32_t slot) const {
   return count_marked_rows(slot) != waiting_rows_[slot].get_count() || waiting_rows_[slot].is_retry_due();
 }
 
+bool Walker::has_decodable_damage() const {
+  const Layout& layout = context_.layout;
+  for (const uint32_t member : layout.get_all_members()) {
+    const std::vector<uint64_t> first_rows =
+        validity_.list_marks(member, RowMark::kRepairable, {0, layout.get_row_count()}, 1);
+    if (first_rows.empty()) continue;
+    // A window removes the lost marks long before it reports its rows. Rows of the checksum table get none.
+    const bool has_unknown_blocks =
+        validity_.count_bad_blocks() != 0 ||
+        (array_.checksums.exists() && array_.checksums.get_geometry().find_table_row(layout, first_rows.front()));
+    uint64_t undecodable_count = has_unknown_blocks ? waiting_rows_[member].get_undecodable_count() : 0;
+    for (const uint64_t row : array_.undetermined_rows.list_rows())
+      undecodable_count += validity_.has_mark(member, RowMark::kRepairable, row) ? 1 : 0;
+    if (validity_.count_marks(member, RowMark::kRepairable) > undecodable_count) return true;
+  }
+  return false;
+}
+
 std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row) const {
   const RowRange range{first_row, validity_.get_cursor(slot)};
   if (range.begin >= range.end) return {};

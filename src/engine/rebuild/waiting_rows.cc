@@ -4,6 +4,7 @@ namespace ecvol {
 
 void WaitingRows::add_rows(std::span<const uint64_t> rows, BitMask awaited_steps) {
   for (const uint64_t row : rows) rows_.insert_range({row, row + 1});
+  undecodable_count_ = std::max(undecodable_count_.load(), rows_.get_count());
   if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kTableDiscard)))
     table_discard_time_ = std::min(table_discard_time_, get_time() + timeouts_.irreversible_loss_delay);
   if (awaited_steps.contains(static_cast<uint32_t>(LossStep::kLostMarks)))
@@ -11,8 +12,9 @@ void WaitingRows::add_rows(std::span<const uint64_t> rows, BitMask awaited_steps
 }
 
 void WaitingRows::remove_rows(std::span<const uint64_t> rows) {
-  if (rows_.is_empty()) return;
+  if (undecodable_count_ == 0 || rows.empty()) return;
   for (const uint64_t row : rows) rows_.erase_range({row, row + 1});
+  undecodable_count_ = rows_.get_count();
 }
 
 void WaitingRows::request_retry() {
@@ -38,6 +40,7 @@ LossStep WaitingRows::start_pass() {
 void WaitingRows::finish_pass(bool is_complete) {
   is_pass_running_ = false;
   if (is_complete) allowed_step_ = LossStep::kNone;
+  if (is_complete) undecodable_count_ = rows_.get_count();
   if (rows_.is_empty()) {
     retry_time_ = kNoDeadline;
     if (is_complete) lost_mark_time_ = table_discard_time_ = kNoDeadline;

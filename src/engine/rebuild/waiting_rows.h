@@ -1,6 +1,7 @@
 // The marked rows of one slot that cannot be decoded at present, and the schedule on which they are tried again.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <set>
 
@@ -17,6 +18,8 @@ class WaitingRows {
 
   bool contains(uint64_t row) const { return rows_.contains(row); }
   uint64_t get_count() const { return rows_.get_count(); }
+  // Like get_count(), but a retry keeps its value until a row turns out to be decodable. Thread-safe.
+  uint64_t get_undecodable_count() const { return undecodable_count_; }
   bool has_pending_step() const { return allowed_step_ != LossStep::kNone || get_step_time() != kNoDeadline; }
   bool is_retry_due() const { return get_time() >= std::min(retry_time_, get_step_time()); }
 
@@ -42,6 +45,7 @@ class WaitingRows {
   const Timeouts& timeouts_;
   const uint64_t row_count_;
   RowSet rows_;
+  std::atomic<uint64_t> undecodable_count_ = 0;
   std::set<uint64_t> urgent_rows_;
   bool is_pass_running_ = false;
   TimePoint retry_time_ = kNoDeadline;

@@ -44,6 +44,8 @@ class Walker {
   // Whether rows have lost their entries, p members are lost, and the operator has not accepted those rows.
   // Thread-safe.
   bool has_unverifiable_rows() const;
+  // Whether a member has repairable blocks in rows that are not known to be undecodable. Thread-safe.
+  bool has_decodable_damage() const;
 
   Task<Status> start_scrub(uint64_t unix_seconds);
   Task<Status> cancel_scrub();
