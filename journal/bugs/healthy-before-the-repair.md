@@ -7,12 +7,13 @@ Two disk losses then made 698 blocks unreadable, with the pacer limited to 1 MB/
 
 **Cause.** The rebuild leaves undecodable rows to the repair, so that the member returns to sync. A verification removes their lost marks before the paced repair writes them, and the status ignored repairable marks.
 
-**Fix.** Each member reports `repairable_bytes`, and `tolerated_failure_count` does not rely on a member that has any.
+**Fix.** Each member reports `repairable_bytes`, and `tolerated_failure_count` does not rely on a member that has any. A set whose members are all in sync is `rebuilding`
+while one has more repair marks than rows that its last repair found undecodable, so `rebuild wait` and the health code wait for the repair too.
 
-**Cost.** The count is a lower bound: members with damage in different rows each lower it until their repair. Each such change can emit an event and run the health hook.
+**Rejected.** A wait for all repair marks would not end while a row is undecodable. The set of waiting rows is emptied at each retry, so its size would make the state flap.
 
-**Test.** `PendingRepairTest.SetSurvivesTheFailuresThatItReportsAsTolerated`.
+**Cost.** The count is a lower bound: members with damage in different rows each lower it until their repair. Each change of the count or the state can emit an event and run the health hook.
 
-**Open.** The state is `healthy` meanwhile, so `rebuild wait` succeeds, and `ecvol check` after a stop reports the rows as corrupt. A standby's count ignores the repairs.
-A wait for all repairable marks would not end while a row is undecodable, and the status does not tell those rows from the others. No fix was attempted.
-`PendingRepairTest.SetIsNotHealthyBeforeTheRepair` is the expected failure.
+**Tests.** `PendingRepairTest.*`, `UnreadableBlockTest.RetriesOfUndecodableRowsKeepTheState`, `HealthTest.PendingRepairIsAWarning` and `RebuildWaitTest.WaitsForPendingRepairs`.
+
+**Open.** A standby's count ignores the repairs, because the marks are in the state log, and a standby reads only superblocks.

@@ -16,6 +16,15 @@ TEST(HealthTest, ScrubAndCopyAreNotFaults) {
   EXPECT_EQ(assess_health(status).severity, EventSeverity::kInfo);
 }
 
+TEST(HealthTest, PendingRepairIsAWarning) {
+  SetStatus status = make_healthy_status();
+  status.state = SetState::kRebuilding;
+  EXPECT_EQ(assess_health(status).code, "REBUILDING");
+  EXPECT_EQ(assess_health(status).command_arguments, "rebuild wait");
+  status.members[1].incoming_address = "/dev/new";
+  EXPECT_EQ(assess_health(status).code, "OK");
+}
+
 TEST(HealthTest, SeverityFollowsRemainingRedundancy) {
   SetStatus status = make_healthy_status();
   lose_member(status, 4);

@@ -54,6 +54,13 @@ Status wait_for_scripted_rebuild(std::vector<SetStatus> statuses, Duration timeo
   return client.wait_for_rebuild(timeout);
 }
 
+TEST(RebuildWaitTest, WaitsForPendingRepairs) {
+  SetStatus repairing = make_healthy_status();
+  repairing.state = SetState::kRebuilding;
+  EXPECT_EQ(wait_for_scripted_rebuild({repairing}, 0s).code(), ErrorCode::kDeadlineExceeded);
+  EXPECT_EQ(wait_for_scripted_rebuild({repairing, make_healthy_status()}, 60s), Status());
+}
+
 TEST(RebuildWaitTest, SucceedsWhenTheMemberIsInSyncOrNothingRebuilds) {
   EXPECT_EQ(wait_for_scripted_rebuild({SetStatus(), make_rebuilding_status(), make_healthy_status()}, 60s), Status());
   SetStatus degraded = make_healthy_status();
