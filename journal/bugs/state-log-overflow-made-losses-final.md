@@ -12,10 +12,12 @@ The log also dropped the marks that tell a media error from a block that was nev
 It now omits what a read finds again without a checksum: the repair mark of an unreadable block, and the lost mark of an invalid block in an intact row. A scrub follows the restart. If such a mark stops
 being redundant, it is logged again. Media errors therefore widen nothing.
 
-**Still open.** Without checksums, only its lost mark tells a placeholder from data, and the log is finite. So the marks of discarded blocks that exceed it are widened, and the blocks around them read as errors after a restart.
-The same holds for wrong blocks on more than p members. Omitting those marks would give wrong answers. A placeholder cannot identify itself, because the remaining blocks of the row determine some of them.
-The discard could refuse to fill the log, but it is also the only end for held writes. That was not attempted.
+Without checksums, only its lost mark tells a placeholder from data, so the marks of discarded blocks were still widened to blocks that the operator had not given up.
+On a set without a checksum table, the discard now encodes a snapshot first, gives up only as many rows as certainly fit beside it, and repeats that. When none fits, it fails and asks for an overwrite or a trim, which also ends a held write.
+
+**Still open.** Wrong blocks that nothing locates get lost marks without any consent, and a discard has no limit while the checksums are being computed. If these marks exceed the log, they are widened, and the blocks around them read as errors after a restart.
+Omitting them would give wrong answers, and the log is finite. A placeholder cannot identify itself, because the remaining blocks of the row determine some of them.
 
 **Cost.** The snapshot of an overflowing log encodes its marks twice, and visits each extent that has a lost block. Not measured. `bad-block list` is incomplete until the scrub has ended.
 
-**Tests.** `WidenedMarkTest.*` and `SnapshotBuilderTest.Overflow*`. `WidenedMarkTest.BlocksBetweenDiscardedOnes*` is the expected failure.
+**Tests.** `WidenedMarkTest.*` and `SnapshotBuilderTest.Overflow*`. `WidenedMarkTest.BlocksBetweenCorruptOnes*` is the expected failure.

@@ -62,7 +62,7 @@ bool StateLogKeeper::should_compact() const {
 
 Task<> StateLogKeeper::compact_log() {
   compaction_changes_.emplace();
-  SnapshotBuilder builder(context_.layout, validity_, capacity_ * 3 / 4, has_checksums_,
+  SnapshotBuilder builder(context_.layout, validity_, get_max_snapshot_length(capacity_), has_checksums_,
                           std::bind_front(&StateLogKeeper::report_damage_overflow, this));
   std::optional<StateLog> snapshot;
   while (!(snapshot = builder.encode_next_part())) {

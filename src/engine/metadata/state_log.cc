@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kPartCost = 256 * kKiB;
 constexpr uint64_t kContainerCost = kKiB;
 constexpr uint64_t kGroupCost = 64;
+// A mark that is alone in its part needs a change, and a bitmap with one container.
+constexpr uint64_t kMaxMarkLength = MarkChange::kMaxEncodedSize + 20;
 constexpr MarkChange kOmission{.kind = MarkChange::Kind::kOmission};
 
 // A log starts with the row sets in which format versions 1 and 2 kept their snapshot. Each is an empty list.
@@ -65,6 +67,20 @@ bool SnapshotBuilder::has_grouped_damage() const {
   return std::ranges::any_of(sets_, [](const EncodedSet& set) {
     return set.has_redundant_marks || (set.group_row_count != 0 && set.mark != RowMark::kIntact);
   });
+}
+
+void SnapshotBuilder::omit_redundant_marks() {
+  shrink_largest_set();
+  std::ranges::find(sets_, RowMark::kIntact, &EncodedSet::mark)->group_row_count = layout_.get_extent_row_count();
+}
+
+uint64_t SnapshotBuilder::count_recordable_rows() {
+  const auto is_widened = [this](const EncodedSet& set) {
+    return set.group_row_count > (set.mark == RowMark::kIntact ? layout_.get_extent_row_count() : 0);
+  };
+  const uint64_t length = get_damage_length() + dirty_rows_.get_min_length();
+  if (length > max_length_ || std::ranges::any_of(sets_, is_widened)) return 0;
+  return (max_length_ - length) / ((layout_.data_count + layout_.get_member_count()) * kMaxMarkLength);
 }
 
 uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {

@@ -12,6 +12,11 @@ namespace ecvol {
 // The unit in which a long log is read and written.
 inline constexpr uint64_t kStateLogPartSize = kMiB;
 
+// The rest of a log's `capacity` is left for the changes.
+constexpr uint64_t get_max_snapshot_length(uint64_t capacity) {
+  return capacity * 3 / 4;
+}
+
 struct StateLog {
   void append_bytes(Bytes added) {
     bytes.insert(bytes.end(), added.begin(), added.end());
@@ -44,6 +49,10 @@ class SnapshotBuilder {
   // Works for a few milliseconds. Returns the snapshot when it is complete.
   std::optional<StateLog> encode_next_part();
   bool has_grouped_damage() const;
+  // Precedes the first part. The snapshot is then as short as it can be without a widening.
+  void omit_redundant_marks();
+  // Follows the last part. The number of further rows in which every block can get damage marks without a widening.
+  uint64_t count_recordable_rows();
   // Is 1 if the dirty rows are exact.
   uint64_t get_dirty_group_row_count() const { return dirty_rows_.get_max_group_row_count(); }
 

@@ -1,9 +1,26 @@
 // The operator's discard of bad blocks: the only walk that gives up unknown blocks of a volume's rows (A7).
 #include <algorithm>
 
+#include "engine/format/metadata_layout.h"
+#include "engine/metadata/state_log.h"
 #include "engine/rebuild/walker.h"
 
 namespace ecvol {
+namespace {
+
+// Without a checksum, only its lost mark tells a placeholder from data. A full state log would widen those marks to
+// intact blocks, which the operator has not given up (M8).
+Task<int64_t> count_recordable_rows(Array& array) {
+  if (array.checksums.exists()) co_return INT64_MAX;
+  const Layout& layout = array.context.layout;
+  SnapshotBuilder builder(layout, array.validity, get_max_snapshot_length(get_state_log_capacity(layout)),
+                          /*has_checksums=*/false, [](uint32_t, RowMark) {});
+  builder.omit_redundant_marks();
+  while (!builder.encode_next_part()) co_await yield_execution();
+  co_return static_cast<int64_t>(builder.count_recordable_rows());
+}
+
+}  // namespace
 
 Task<uint64_t> Walker::release_undetermined_rows(const RowPredicate& is_selected) {
   std::vector<uint64_t> rows = array_.undetermined_rows.list_rows();
@@ -45,7 +62,11 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     array_.checksums.accept_unchecked_rows();
     std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
   }
-  WindowJob job{.is_repair = true, .is_discard = true, .distrusted_choice = distrusted_choice};
+  std::atomic<int64_t> recordable_row_count = co_await count_recordable_rows(array_);
+  WindowJob job{.is_repair = true,
+                .is_discard = true,
+                .distrusted_choice = distrusted_choice,
+                .recordable_row_count = &recordable_row_count};
   std::vector<uint64_t> generations;
   for (const uint32_t member : context_.layout.get_all_members()) {
     if (const std::optional<WindowTarget> target = get_target(member)) {
@@ -78,7 +99,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     } else {
       is_successful = false;
     }
-    if (progress.next_row == 0 || get_time() >= deadline) break;
+    if (progress.next_row == 0 || recordable_row_count < 0 || get_time() >= deadline) break;
   }
   co_await pipeline.finish_windows();
   if (progress.discarded_row_count != 0) {
@@ -88,6 +109,16 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   }
   if (!is_successful) co_return context_.make_wait_error("the members that store the discarded rows");
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
+  if (recordable_row_count < 0 && progress.discarded_row_count == 0) {
+    co_return make_error(
+        ErrorCode::kResourceExhausted,
+        "the set has no checksums, and its state log cannot record further discarded blocks; overwrite "
+        "or trim the first blocks of `ecvol bad-block list`, and repeat this command");
+  }
+  // The limit assumes the longest encoding, so the next part examines these rows again. Row 0 would end the command.
+  if (recordable_row_count < 0)
+    co_return DiscardProgress{.discarded_row_count = progress.discarded_row_count,
+                              .next_row = std::max<uint64_t>(first_row, 1)};
   if (selection && progress.next_row == 0 && has_unverifiable_rows()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "blocks that have lost their checksums still read as errors; bring a member back, or repeat "

@@ -48,7 +48,7 @@ void Window::handle_unknown_blocks(Row& row) {
              depends_on_distrusted_member(row)) {
     ++result_.distrusted_row_count;
   } else if (job_.is_discard || should_repeat_discard(row)) {
-    discard_unknown_blocks(row);
+    if (job_.recordable_row_count == nullptr || --*job_.recordable_row_count >= 0) discard_unknown_blocks(row);
   } else if (is_intact && checksums.can_verify()) {
     // A former disk has returned with wrong bytes, which are no part of the codeword.
     for (const uint32_t position : row.copyable& unknown) {

@@ -40,6 +40,8 @@ struct WindowJob {
   // The operator accepts the loss: blocks that nothing can check are believed, and unknown ones get placeholders.
   bool is_discard = false;
   DistrustedBlockChoice distrusted_choice = DistrustedBlockChoice::kKeep;
+  // If set, the number of rows that a discard may still give up. It is negative once a row has been left out (M8).
+  std::atomic<int64_t>* recordable_row_count = nullptr;
 };
 
 struct WindowResult {
