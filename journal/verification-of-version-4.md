@@ -7,8 +7,6 @@ These findings are not repaired. Paths are in `tests/simulator`.
 
 | Test | Weakness | Repair |
 |---|---|---|
-| `FaultInjector::repair_data_loss` | A scrub after the overwrites can repair wrong parity before the final check. | Fail if it corrects a readable block outside the checksum table. |
-| `RandomRun::run` | Corruption during the recomputation permits a loss in up to one run of eight, which hides the earlier faults' effects. | Verify the set before that fault too. |
 | `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With that layout, 30 of them failed at 097950f. One showed a bug, now fixed, and most rest on assumptions of the test. | Use the defaults. Trace `ChecksumMergeTest.TailAdvances*` and `WindowCostTest.RebuildKeepsItsRate*`. |
 | `HeldHomeWriteTest` | No test shows that a row that cannot be rejournaled fails writes within the bound. | Hold a row of the checksum table. |
 | `table_media_error_test.cc` | It lost a degraded read before the replacement, and a trim while the table is unreadable. One case reads nothing after its discard. | Add them. |
@@ -42,6 +40,6 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - `LogLoader::remove_repairable_marks` may clear the mark of a corrupt parity. `recompute_table_block` refuses freeing extents, which may block the merge of a healthy set.
 - `disk replace --force` through a second path may drop the stored device node. `--force` holds the membership lock while it watches a disk.
 - A cancelled migration to a host may lift the fence of a disconnected, outdated process there. Fences that are not provisional have no bound.
-- Campaign seed 15 had two read errors at dd957e3, and the simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows.
+- Campaign seed 15 had two read errors at dd957e3, and the simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows, which 350 runs with other seeds, latencies, caps and delays did not repeat.
 - After the fix for `bad-block list`, the tester's script still missed 64 of 192 failing blocks, probably because of the list's cap of 1,000.
 - `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.

@@ -13,7 +13,7 @@ It now omits what a read finds again without a checksum: the repair mark of an u
 being redundant, it is logged again. Media errors therefore widen nothing.
 
 Without checksums, only its lost mark tells a placeholder from data, so the marks of discarded blocks were still widened to blocks that the operator had not given up.
-On a set without a checksum table, the discard now encodes a snapshot first, gives up only as many rows as certainly fit beside it, and repeats that. When none fits, it fails and asks for an overwrite or a trim, which also ends a held write.
+On a set without a checksum table, the discard now encodes a snapshot first, gives up only as many rows as certainly fit beside it, and repeats that. Once half of the space is used, it fails and asks for an overwrite or a trim, which also ends a held write.
 
 **Still open.** Wrong blocks that nothing locates get lost marks without any consent, and a discard has no limit while the checksums are being computed. If these marks exceed the log, they are widened, and the blocks around them read as errors after a restart.
 Omitting them would give wrong answers, and the log is finite. A placeholder cannot identify itself, because the remaining blocks of the row determine some of them.

@@ -79,7 +79,8 @@ uint64_t SnapshotBuilder::count_recordable_rows() {
     return set.group_row_count > (set.mark == RowMark::kIntact ? layout_.get_extent_row_count() : 0);
   };
   const uint64_t length = get_damage_length() + dirty_rows_.get_min_length();
-  if (length > max_length_ || std::ranges::any_of(sets_, is_widened)) return 0;
+  // Without this margin, a discard would take ever smaller steps, and encode a snapshot for each.
+  if (length > max_length_ / 2 || std::ranges::any_of(sets_, is_widened)) return 0;
   return (max_length_ - length) / ((layout_.data_count + layout_.get_member_count()) * kMaxMarkLength);
 }
 
