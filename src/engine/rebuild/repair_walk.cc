@@ -170,6 +170,9 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
     const uint64_t byte_count = rows.size() * kBlockSize;
     Task<bool> turn = is_serial ? pipeline.wait_for_serial_turn(byte_count) : pipeline.wait_for_turn(byte_count);
     if (!co_await turn) break;
+    // Other slots have fenced rows meanwhile. Overlapping windows would form a chain, and each would take a checkpoint.
+    array_.locks.erase_fenced_rows(rows);
+    if (rows.empty()) continue;
     auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
     const bool ends_catch_up =
         next_rows.empty() && validity_.count_marks(slot, RowMark::kDirty) != 0 && !advancing_slots_.contains(slot);
