@@ -17,6 +17,6 @@ until its tails have passed the loss, because the consent is not stored. The cat
 The status names every journal with a missing record, and the consent covers exactly those records.
 
 **Cost.** A block of the lost record can read as an error in place of its old content: its home write has replaced that content, and with p members lost nothing can confirm the new one. If the crash left such a row half written, its blocks on absent
-members are lost too. In a set without checksums nothing detects that, as before.
+members are lost too. [Without checksums](recover-decodes-half-written-rows.md), they are lost in every such row.
 
 **Tests.** `AcceptedJournalLossTest.*` and `AcceptedIntentLossTest.*`. The tests of the data record and of the consent failed before the fix, in an earlier form of their fixture.

@@ -70,6 +70,11 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
   for (const auto& [row, positions] : replay_.uncertain_positions) {
     for (const uint32_t position : positions)
       array_.validity.add_mark(context_.layout.get_member(row, position), RowMark::kLost, row);
+    // The row may be half written, so its parities decode no block that nothing checks.
+    RowChecksums checksums;
+    if (array_.checksums.find_checksums(row, {}, {}, checksums) || checksums.check != RowCheck::kNone) continue;
+    for (const uint32_t position : context_.layout.get_parity_positions())
+      array_.validity.add_mark(context_.layout.get_member(row, position), RowMark::kRepairable, row);
   }
   recovered_rows_ = co_await recover_parity(array_, channels_, replay_.witnessed_rows);
   co_return context_.scope.is_stopped() ? context_.make_wait_error("") : Status{};
