@@ -14,6 +14,8 @@ constexpr uint64_t kMaxZeroTokenCount = kMiB;
 
 // A shorter wait fits between the expiry of a blocked request and the bound of P4.
 constexpr Duration kSlowRequestLatency = 1s;
+// While a fault lasts, blocked requests fail at least this often.
+constexpr Duration kMaxFailureInterval = 5s;
 
 uint64_t get_cost(RequestDemand demand) {
   switch (demand.kind) {
@@ -66,6 +68,7 @@ void VolumeAdmission::start_request(RequestDemand demand) {
 void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, bool is_successful) {
   statistics_->requests[static_cast<size_t>(demand.kind)].record_request(demand.length, latency, is_successful);
   if (!is_successful || latency > kSlowRequestLatency) delay_end_time_ = get_time();
+  if (!is_successful) failure_time_ = delay_end_time_;
   const uint64_t cost = get_cost(demand);
   const auto part_count = static_cast<int64_t>(std::max<uint64_t>(demand.length / cost, 1));
   const AdmissionPool::Limits& limits = demand.is_write()                         ? AdmissionPool::kWriteLimits
@@ -76,9 +79,11 @@ void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, boo
 }
 
 Duration VolumeAdmission::get_queue_duration(TimePoint arrival_time) const {
-  if (delay_end_time_ < arrival_time) return {};
+  TimePoint end_time = failure_time_ + kMaxFailureInterval;
+  if (delay_end_time_ >= arrival_time) end_time = std::max(end_time, delay_end_time_ + kSlowRequestLatency);
+  if (end_time < arrival_time) return {};
   const TimePoint now = get_time();
-  return now < delay_end_time_ + kSlowRequestLatency ? now - arrival_time : Duration();
+  return now < end_time ? now - arrival_time : Duration();
 }
 
 VolumeAdmission::Queue* VolumeAdmission::find_startable_queue() {

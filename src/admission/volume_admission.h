@@ -93,7 +93,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   // May resume waiting requests.
   void finish_request(RequestDemand demand, Duration latency, bool is_successful);
   // The part of a request's I/O timeout that has passed before it starts (P4). Its wait counts only if it may have been
-  // behind a request that failed or was slow, so that a backlog under a rate limit still outlasts a short outage.
+  // behind a slow request or if one has recently failed, so that a backlog under a rate limit outlasts a short outage.
   Duration get_queue_duration(TimePoint arrival_time) const;
 
  private:
@@ -128,6 +128,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   uint64_t last_serial_ = 0;
   TimePoint wait_start_time_;
   TimePoint delay_end_time_ = TimePoint::min();  // The end of the last request that failed or was slow.
+  TimePoint failure_time_ = TimePoint::min();
   bool has_timer_ = false;  // A waiter needs tokens. Otherwise all need the end of a running request.
   bool is_resuming_ = false;
 };

@@ -59,6 +59,17 @@ TEST_F(VolumeAdmissionTest, RequestsWithoutLimitStartAtOnce) {
   EXPECT_EQ(volume.started_indexes.size(), 1000U);
 }
 
+TEST_F(VolumeAdmissionTest, WaitCountsIfItBeganSoonAfterAFailure) {
+  volume.admission->start_request(kSmallRead);
+  volume.admission->finish_request(kSmallRead, 3s, /*is_successful=*/false);
+  for (const auto& [delay, expected_duration] : {std::pair(1s, 2s), {5s, 0s}}) {
+    executor.advance_time(delay);
+    const TimePoint arrival_time = get_time();
+    executor.advance_time(2s);
+    EXPECT_EQ(volume.admission->get_queue_duration(arrival_time), expected_duration);
+  }
+}
+
 TEST_F(VolumeAdmissionTest, IopsLimitAllowsOneBurstAndThenTheRate) {
   volume.admission->set_limits({.max_iops = 1000});
   submit_requests(volume, 5000);
