@@ -218,9 +218,17 @@ Task<> FaultInjector::repair_member(MemberStatus member) {
   const bool is_reused = member.state == MemberState::kFailed && !monitor_.has_fault(disk) && random_.draw_one_in(2);
   if (is_reused) monitor_.allow_cursor_reset(disk);
   const std::string address = is_reused ? member.address : cluster_.add_disk();
-  const Status status = co_await call_active_node(
-      fmt::format("replace {} by {}", member.index, address),
-      [&](Controller& controller) { return controller.replace_disk(member.index, address, {.force = is_reused}); });
+  Controller::ReplaceOptions options{.force = is_reused};
+  const AdminOperation replace_disk = [&](Controller& controller) {
+    return controller.replace_disk(member.index, address, options);
+  };
+  const std::string description = fmt::format("replace {} by {}", member.index, address);
+  Status status = co_await call_active_node(description, replace_disk);
+  // Only the operator can give up a second former disk whose blocks permanently damaged rows need (M13).
+  if (monitor_.is_data_loss_permitted() && get_message(status).find("another former disk") != std::string::npos) {
+    options.accept_data_loss = true;
+    status = co_await call_active_node(description + " with a loss", replace_disk);
+  }
   record_command(status.ok() ? "replace_disk" : "replace_disk_failed");
   if (!status.ok()) co_await sleep_for(options_.absence_timeout);
 }
