@@ -70,6 +70,8 @@ class Array {
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.
   VerificationQueue verification_queue{damage_marked};
+  // When a reader last waited for a row that the connected members cannot supply.
+  std::atomic<TimePoint> blocked_read_time = TimePoint::min();
   Notifier checksums_loaded;
 
  private:

@@ -41,6 +41,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
           array_.sessions.try_expire_request(options_.deadline, now, is_blocked)) {
         break;
       }
+      if (waits_for_members && has_blocked_row_) array_.blocked_read_time = now;
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
       // The requests started after `now`, and must count as late when this wait ends.
       co_await answered_.wait(answered_.get_ticket(),
@@ -209,13 +210,14 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   // Has a window read the suspect blocks of a row with lost ones again. Returns whether to wait for that window,
-  // because media errors may have ended since the last retry (A10).
+  // because media errors may have ended or a member may have returned since the last retry (A10).
   bool request_verification(RowRead& row, TimePoint now) {
     if (!row.verification || *row.verification == VerificationState::kSkipped)
       row.verification = array_.verification_queue.add_row(row.row);
     return (!row.verification || *row.verification != VerificationState::kFinished) &&
            now < start_time_ + array_.context.timeouts.bad_block_retry_timeout && !array_.sessions.is_failing_fast() &&
-           !array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable).is_empty();
+           (array_.validity.is_codeword_intact(row.row) ||
+            !array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable).is_empty());
   }
 
   // Returns false while the row waits for a window.

@@ -156,6 +156,8 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t of
 
 Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadline) {
   using State = ExtentMap::State;
+  // The only free extents may be released ones, whose zeroing waits for the reads of their volume (V5).
+  const auto is_blocked = [&] { return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_read()); };
   // The caller's entry keeps further releases off these extents.
   for (const State pending_state : {State::kReleasing, State::kAllocating}) {
     const VolumeExtentRange extents = extent_map_.get_extents(blocks);
@@ -163,7 +165,7 @@ Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadlin
       if (extent_map_.get_state(index) == State::kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(index));
     }
     const auto is_finished = [&] { return !extent_map_.has_state(blocks, pending_state); };
-    if (!co_await wait_for_writes(changed_, is_finished, deadline))
+    if (!co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked))
       co_return context_.make_wait_error("the allocation of an extent");
   }
   if (extent_map_.has_state(blocks, State::kUnmapped))

@@ -1,0 +1,54 @@
+// Requests that depend on a row with more than p losses.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// The unreadable blocks return during an outage, so only the dirty ones are still bad when it ends (A10).
+TEST(DamagedRowRequestTest, ReadSucceedsAsSoonAsTheLastMemberHasReturned) {
+  constexpr uint64_t kRowCount = 96;
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 1), 2s));
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t disk_block = set.find_home(volume, 0).disk_block;
+  set.remove_member(0);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.get_disk(1).add_read_fault(disk_block, kRowCount, {});
+  for (uint64_t block = 0; block < 4 * kRowCount; block += 64) set.read_blocks(volume, block, 64).IgnoreError();
+  set.remove_member(2);
+  set.get_disk(1).clear_read_faults();
+  set.wait_until(
+      [](const SetStatus& status) { return status.members[1].repairable_bytes < kRowCount * kBlockSize / 3; });
+  ASSERT_GT(set.get_status().bad_block_count, 0);
+  set.get_disk(2).power_on();
+  set.wait_for_state(SetState::kDegraded);
+  for (uint64_t block = 0; block < 4 * kRowCount; block += 64) EXPECT_EQ(set.read_blocks(volume, block, 64), Status());
+}
+
+// The only free extent is zeroed after a blocked read that starts later than the write. The tenant checks the bound.
+TEST(DamagedRowRequestTest, WriteThatWaitsForAFreedExtentEndsInTime) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t extent_size = set.get_status().extent_bytes;
+  const Home home = set.find_home(volume, 0);
+  uint64_t other_block = extent_size / kBlockSize;
+  while (set.find_home(volume, other_block).member_index != home.member_index) ++other_block;
+  for (const uint64_t block : {uint64_t{0}, other_block})
+    set.get_disk(home.member_index).add_read_fault(set.find_home(volume, block).disk_block, 1, {});
+  for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
+  set.start_request(volume, {RequestType::kWrite, 0, 512});
+  set.run_for(5ms);
+  set.start_request(volume, {RequestType::kWriteZeroes, 0, extent_size});
+  set.run_for(5ms);
+  const auto write = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+  set.run_for(300ms);
+  set.start_request(volume, {RequestType::kRead, other_block * kBlockSize, kBlockSize});
+  set.run_for(1s);
+  EXPECT_TRUE(write->has_value());
+  EXPECT_EQ(set.write_blocks(volume, 0), Status());
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
