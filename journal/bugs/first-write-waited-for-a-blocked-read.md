@@ -1,0 +1,15 @@
+# A first write waited for a blocked read beyond its timeout
+
+**Finder.** `ecvol-simulate`, run by a model.
+
+**Symptom.** A write succeeded after 0.52 s, against a bound of 0.5 s.
+
+**Cause.** The only free extent had just been trimmed. Its zeroing waits for all earlier reads of the volume (V5), and one of those waited for a damaged row. That read had started after the write, which did not count as blocked.
+
+**Fix.** A write that still waits for an extent at the end of its whole timeout fails if a reader is waiting for a row with more than p losses.
+
+**Rejected.** The zeroing could wait only for the reads of its own extents, but one of those can be blocked too.
+
+**Cost.** Such a write gets an error in place of a late success. So does a first write that an overload has delayed for the whole timeout, if a damaged row is being read.
+
+**Test.** `DamagedRowRequestTest.WriteThatWaitsForAFreedExtentEndsInTime`.
