@@ -12,7 +12,7 @@ import pytest
 
 from daemon_support import run_json
 from guide_support import QMP_FUNCTION, Guide, read_sections
-from harness import MIB, run_program
+from harness import MIB, run_program, wait_until
 
 VOLUME_SIZE = 8 * MIB
 # Runs FAULT before step number FAILED_STEP. That step is skipped and fails if FAULT fails.
@@ -53,6 +53,8 @@ def run_with_fault(guide, commands, step_index, fault="false"):
 def delete_volumes(*clusters):
     for cluster in clusters:
         for volume in run_json(cluster, "volume", "list"):
+            # A killed guest's connection lasts until its started writes have finished.
+            wait_until(lambda: not run_json(cluster, "volume", "show", volume["name"])["connections"], "the closes")
             cluster.run_admin("volume", "unprotect", volume["name"])
             cluster.run_admin("volume", "delete", volume["name"])
 
