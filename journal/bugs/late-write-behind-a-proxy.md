@@ -34,7 +34,8 @@ Comparing payloads finds only a client that repeats the same bytes. A TLS key up
 
 **Cost.** Several connections that write the same blocks need a `--shared` volume and a direct path, or must reconnect by themselves. A volume with several connections keeps up to 8,192 ranges.
 At first it merged neighbours beyond that, which closed connections whose blocks were only interleaved. The whole blocks of clients without a label now move to bitmaps, one for each
-4 MiB and connection, up to about 200 MiB for all volumes. Only the rest is merged.
+4 MiB and connection, up to about 200 MiB for all volumes. Whole sectors of 512 bytes have bitmaps of their own, because an independent tester (a model) saw fio jobs with interleaved
+ranges of 1 KiB closed. Only the rest is merged.
 An independent tester (a model) found that a merge also closed the only writer, if an idle connection had kept the history of an earlier one. A merged range now keeps its last connection
 apart from the others (`RequestOrderTest.WritesOfEndedConnectionsNeverCloseTheOnlyWriter`). The time for that is not measured.
 

@@ -17,8 +17,10 @@ std::atomic<size_t> total_bitmap_count = 0;
 
 void WriteHistory::clear_writes() {
   entries_.clear();
-  for (const auto& [region_index, bitmaps] : regions_) total_bitmap_count -= bitmaps.size();
-  regions_.clear();
+  for (BitmapTable& table : tables_) {
+    for (const auto& [region_index, bitmaps] : table.regions) total_bitmap_count -= bitmaps.size();
+    table.regions.clear();
+  }
 }
 
 WriteHistory::BlockMask WriteHistory::make_mask(uint64_t region_index, uint64_t begin_block, uint64_t end_block) {
@@ -29,28 +31,29 @@ WriteHistory::BlockMask WriteHistory::make_mask(uint64_t region_index, uint64_t 
 }
 
 // A block that is overwritten only in part stays.
-void WriteHistory::erase_from_bitmaps(uint64_t begin, uint64_t end) {
-  const uint64_t begin_block = (begin + kBlockSize - 1) / kBlockSize;
-  const uint64_t end_block = end / kBlockSize;
-  for (auto region = regions_.lower_bound(begin_block / kRegionBlockCount);
-       region != regions_.end() && region->first * kRegionBlockCount < end_block;) {
+void WriteHistory::erase_from_bitmaps(BitmapTable& table, uint64_t begin, uint64_t end) {
+  const uint64_t begin_block = (begin + table.block_size - 1) / table.block_size;
+  const uint64_t end_block = end / table.block_size;
+  for (auto region = table.regions.lower_bound(begin_block / kRegionBlockCount);
+       region != table.regions.end() && region->first * kRegionBlockCount < end_block;) {
     const BlockMask kept_blocks = ~make_mask(region->first, begin_block, end_block);
     for (Bitmap& bitmap : region->second) bitmap.blocks &= kept_blocks;
     const size_t count = std::erase_if(region->second, [](const Bitmap& bitmap) { return bitmap.blocks.none(); });
     if (count != 0) total_bitmap_count -= count;
-    region = region->second.empty() ? regions_.erase(region) : std::next(region);
+    region = region->second.empty() ? table.regions.erase(region) : std::next(region);
   }
 }
 
 bool WriteHistory::try_add_to_bitmaps(uint64_t end, const Entry& entry) {
-  if (entry.origin.label_hash != 0 || entry.other_origin.epoch != 0 || (entry.begin | end) % kBlockSize != 0 ||
+  BitmapTable& table = tables_[(entry.begin | end) % tables_[0].block_size == 0 ? 0 : 1];
+  if (entry.origin.label_hash != 0 || entry.other_origin.epoch != 0 || (entry.begin | end) % table.block_size != 0 ||
       end - entry.begin > kMaxBitmapRangeLength || total_bitmap_count >= kMaxBitmapCount) {
     return false;
   }
-  const uint64_t begin_block = entry.begin / kBlockSize;
-  const uint64_t end_block = end / kBlockSize;
+  const uint64_t begin_block = entry.begin / table.block_size;
+  const uint64_t end_block = end / table.block_size;
   for (uint64_t index = begin_block / kRegionBlockCount; index * kRegionBlockCount < end_block; ++index) {
-    std::vector<Bitmap>& bitmaps = regions_[index];
+    std::vector<Bitmap>& bitmaps = table.regions[index];
     auto bitmap = std::ranges::find(bitmaps, entry.origin, &Bitmap::origin);
     if (bitmap == bitmaps.end()) {
       bitmap = bitmaps.insert(bitmap, {entry.origin, {}});
@@ -62,7 +65,7 @@ bool WriteHistory::try_add_to_bitmaps(uint64_t end, const Entry& entry) {
 }
 
 void WriteHistory::record_write(uint64_t begin, uint64_t end, Origin origin) {
-  erase_from_bitmaps(begin, end);
+  for (BitmapTable& table : tables_) erase_from_bitmaps(table, begin, end);
   for (auto entry = entries_.upper_bound(begin); entry != entries_.end() && entry->second.begin < end;) {
     if (entry->second.begin < begin) entries_.emplace_hint(entry, begin, entry->second);
     entry->second.begin = end;
@@ -111,13 +114,15 @@ bool WriteHistory::has_write(uint64_t begin, uint64_t end, const std::function<b
     const Origin& other_origin = entry->second.other_origin;
     if (predicate(entry->second.origin) || (other_origin.epoch != 0 && predicate(other_origin))) return true;
   }
-  const uint64_t begin_block = begin / kBlockSize;
-  const uint64_t end_block = (end + kBlockSize - 1) / kBlockSize;
-  for (auto region = regions_.lower_bound(begin_block / kRegionBlockCount);
-       region != regions_.end() && region->first * kRegionBlockCount < end_block; ++region) {
-    const BlockMask blocks = make_mask(region->first, begin_block, end_block);
-    for (const Bitmap& bitmap : region->second) {
-      if ((bitmap.blocks & blocks).any() && predicate(bitmap.origin)) return true;
+  for (const BitmapTable& table : tables_) {
+    const uint64_t begin_block = begin / table.block_size;
+    const uint64_t end_block = (end + table.block_size - 1) / table.block_size;
+    for (auto region = table.regions.lower_bound(begin_block / kRegionBlockCount);
+         region != table.regions.end() && region->first * kRegionBlockCount < end_block; ++region) {
+      const BlockMask blocks = make_mask(region->first, begin_block, end_block);
+      for (const Bitmap& bitmap : region->second) {
+        if ((bitmap.blocks & blocks).any() && predicate(bitmap.origin)) return true;
+      }
     }
   }
   return false;

@@ -1,6 +1,7 @@
 // Which connection wrote each range of a volume last.
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <cstdint>
 #include <functional>
@@ -9,7 +10,7 @@
 
 namespace ecvol {
 
-// It never forgets a write. Beyond its capacity, the whole blocks that clients without a label have written move to
+// It never forgets a write. Beyond its capacity, the whole sectors that clients without a label have written move to
 // bitmaps. It merges the other neighbours, and so reports writes that did not happen.
 class WriteHistory {
  public:
@@ -50,14 +51,20 @@ class WriteHistory {
     BlockMask blocks;
   };
 
+  struct BitmapTable {
+    uint64_t block_size = 0;
+    std::map<uint64_t, std::vector<Bitmap>> regions{};  // By index.
+  };
+
   static BlockMask make_mask(uint64_t region_index, uint64_t begin_block, uint64_t end_block);
-  void erase_from_bitmaps(uint64_t begin, uint64_t end);
+  static void erase_from_bitmaps(BitmapTable& table, uint64_t begin, uint64_t end);
   bool try_add_to_bitmaps(uint64_t end, const Entry& entry);
   static void add_origin(Entry& entry, Origin origin);
   void merge_neighbours(bool merges_connections);
 
-  std::map<uint64_t, Entry> entries_;                // Disjoint ranges, by their end.
-  std::map<uint64_t, std::vector<Bitmap>> regions_;  // By index.
+  std::map<uint64_t, Entry> entries_;  // Disjoint ranges, by their end.
+  // A range goes to the first one to whose blocks it is aligned.
+  std::array<BitmapTable, 2> tables_{{{.block_size = 4096}, {.block_size = 512}}};
 };
 
 }  // namespace ecvol

@@ -53,6 +53,11 @@ TEST(WriteHistoryTest, IsExactForWholeBlocksBeyondItsCapacity) {
   EXPECT_EQ(count_false_conflicts(32 * WriteHistory::kCapacity, choose_any_writer, 3 * kBlockSize), 0U);
 }
 
+TEST(WriteHistoryTest, InterleavedSectorsNeverConflict) {
+  const auto choose_owner = [](uint64_t offset, uint64_t) { return 1 + offset / 8 % 4; };
+  EXPECT_EQ(count_false_conflicts(32 * WriteHistory::kCapacity, choose_owner, 512), 0U);
+}
+
 TEST(WriteHistoryTest, MissesNoWriteAmongWholeAndPartialBlocks) {
   count_false_conflicts(32 * WriteHistory::kCapacity, choose_any_writer, kBlockSize / 2);
 }
