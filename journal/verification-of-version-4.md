@@ -9,7 +9,6 @@ These findings are not repaired. Paths are in `tests/simulator`.
 |---|---|---|
 | `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With that layout, 30 of them failed at 097950f. One showed a bug, now fixed, and most rest on assumptions of the test. | Use the defaults. Trace `ChecksumMergeTest.TailAdvances*` and `WindowCostTest.RebuildKeepsItsRate*`. |
 | `table_media_error_test.cc` | It lost a degraded read before the replacement, and a trim while the table is unreadable. One case reads nothing after its discard. | Add them. |
-| `tests/e2e/test_writer_model.py` | The model accepts the server's choice of a successor, also none. | Require it where one process is eligible. |
 | `AbsenceCheck` | It ignores a full disk's progress for 6 absence timeouts, and the rule says 4. | Add a directed test at 5. |
 | `checksum_salvage_test.cc` | It counts failed reads only after a discard. | Count before the scrub. |
 
@@ -35,7 +34,6 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - `MemberCopier`'s `has_more_rows` apparently gave up a running source during a takeover.
 - `LogLoader::remove_repairable_marks` may clear the mark of a corrupt parity. `recompute_table_block` refuses freeing extents, which may block the merge of a healthy set.
 - `disk replace --force` through a second path may drop the stored device node. `--force` holds the membership lock while it watches a disk.
-- A cancelled migration to a host may lift the fence of a disconnected, outdated process there. Fences that are not provisional have no bound.
 - The simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows, which 350 runs with other seeds, latencies, caps and delays did not repeat.
 - After the fix for `bad-block list`, the tester's script still missed 64 of 192 failing blocks, probably because of the list's cap of 1,000.
 - `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.

@@ -12,11 +12,15 @@ writer. Behind HAProxy it also overwrote an acknowledged block.
 **Cost.** Behind HAProxy, a destination reconnects once if it writes a block that its source wrote after the destination's handshake. It then lacks the original connection by which
 [a duplicate on its host](duplicate-guest-overwrites-its-successor.md) is noticed.
 
-**What remains.** Both cases have expected failures.
+**The claim.** The late write still made its client the writer, so the running guest was fenced, and a late write to another block was stored. A claim against a writer with the same label is now ordered
+like a write to the whole volume. A direct client acknowledges a probe first, which takes one round trip. Behind a declared proxy, the connection is closed if another one has written since its handshake,
+so the destination of a busy guest always reconnects once.
+
+**What remains.**
 
 | Case | Why |
 |---|---|
-| The late write still claims the volume, so the running guest is fenced until `volume readmit`. A late write to a block that the guest has not written since is stored. | The claim precedes the ordering. Closing every destination whose source has written since its handshake would fail each migration of a guest that does not reconnect. Ordering the write before its claim was not tried. |
-| Behind an undeclared proxy, the write still overwrites the newer one. | It has the same bytes as the first write of a direct destination. |
+| Behind a declared proxy, the late write fences a source that has not written since the destination's handshake. Nothing is overwritten. | The server receives the same bytes if the write arrives just before the destination is killed, and the source is outdated then. |
+| Behind an undeclared proxy, the write still overwrites the newer one (an expected failure). | It has the same bytes and acknowledgements as the first write of a direct destination, which may be unable to reconnect. |
 
-**Tests.** `test_late_first_write_of_a_killed_destination_*` in `tests/e2e/test_writer_fences.py`. The model in `test_writer_model.py` now expects that reconnection behind a proxy.
+**Tests.** `test_late_first_write_of_a_killed_destination_*` and `test_first_write_of_an_unreachable_direct_destination_fences_nobody` in `tests/e2e/test_writer_fences.py`. The model in `test_writer_model.py` now expects that reconnection behind a proxy.

@@ -8,10 +8,11 @@
 
 **Fix.** At that release, the oldest candidate with the writer's label becomes the writer, if it is connected and may write. Nobody is fenced.
 
-**What remains.** Nothing is passed to a destination without a connection, which may be that of a failed migration, or to one whose host may run an earlier process. Either could keep the
-volume after the guest's proper exit. A guest that has just been started also has no volume before its first write.
+**Without a succession.** Nothing is passed to a destination whose host may run an earlier process, or that follows a killed destination, as an independent tester (a model) showed.
+Skipping that one needs a fence, which could refuse a live destination. A guest that had just been started had no volume either. Now every connected guest that has sent a start notification refuses
+the first write of another label, without becoming the writer. It fences nobody and stores nothing, so it cannot keep the volume after its end.
 
-An independent tester (a model) showed that one earlier destination that was killed also prevents the succession (`test_destination_has_the_volume_after_an_earlier_failed_migration`, an
-expected failure). Skipping it needs a fence, because the successor's first write would no longer add one, and that fence could refuse a live destination. This was not tried.
+**What remains.** A guest that has not written and has lost its connection refuses nobody. "Start notification, end of the connection, silence" is also what the destination of every failed migration
+sends. Honoring it would refuse `qemu-img` after the real guest's proper exit, on a volume that no process uses.
 
-**Test.** `test_destination_has_the_volume_when_its_source_exits_before_its_first_write` in `tests/e2e/test_writer_fences.py`.
+**Tests.** `test_destination_has_the_volume_*`, `test_connected_guest_has_the_volume_before_its_first_write` and `test_guest_that_has_ended_without_a_write_refuses_nobody` in `tests/e2e/test_writer_fences.py`.

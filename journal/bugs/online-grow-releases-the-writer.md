@@ -20,3 +20,7 @@ stays, because every program of a host has the same name, and the exit of `nbdin
 C3 closes the old node's connection, which reconnects and so replaces the new node's. C3 then closes that one at its first write, and the old node's `NBD_CMD_DISC` is on the last connection.
 Now that command releases nothing if an older connection of the name has begun to write meanwhile. The tester's script then failed in none of 180 grows.
 The test is `test_busy_guest_keeps_its_volume_while_it_grows_its_disk`.
+
+**A restart during the grow.** An independent tester (a model) restarted the controller between `blockdev-add` and `blockdev-reopen`. Only the old node reconnected, so its `NBD_CMD_DISC` released the volume.
+A client that opens a second connection after a resize is now stored as `growing_client` before that handshake ends, and its next `NBD_CMD_DISC` releases nothing. That costs two commits for each grow.
+If the old node is closed without a connection, the guest stays the writer after its exit. The test is `test_guest_keeps_its_volume_through_a_restart_while_it_grows_its_disk`.

@@ -21,9 +21,6 @@ as the reconnection of a replaced guest, which has to be refused (`test_idle_gue
 A replaced guest that opens a connection after its fence, and exits without a write, stays fenced too. Another program with its name on its host sends the same bytes while the guest is
 idle, and ending the fence would let that guest overwrite its successor.
 
-An idle writer without a start notification loses an unprotected volume to another label after a restart (`test_idle_writer_without_a_start_notification_keeps_an_unprotected_volume`, an expected failure).
-"Write, restart, silence" is also what a `qemu-img` sends that the restart ended, and release 3.0.0 documents that the next program then gets the volume. The idle writer is fenced first, so it overwrites nothing.
-
 **Cost.** A guest that its host starts automatically after a crash now takes the volume from its replacement, as one on any other host does.
 
 **Tests.** `test_guest_migrates_back_after_a_restart`, `test_guest_follows_the_address_of_its_proxy` and

@@ -11,4 +11,6 @@ The timer decides only who waits, because C6 still judges the write. Each thread
 
 **Cost.** The same write takes 0.28 to 0.42 s. A client that reconnects and does not repeat its write delays the range once.
 
-**Tests.** `RequestOrderTest.ContinuousWritesDoNotStarveAWriteThatIsRepeatedOnANewConnection` and `RequestOrderTest.WriteThatIsNotRepeated*` in `tests/unit/admission`.
+**Reads** waited for the reservation too, for 4.1 s in a fault campaign whose client repeats no write. Only writes cause a refusal, so reads now wait only during a confirmation.
+
+**Tests.** `RequestOrderTest.ReadDoesNotWaitForTheRepetitionOfARefusedWrite`, `RequestOrderTest.ContinuousWritesDoNotStarveAWriteThatIsRepeatedOnANewConnection` and `RequestOrderTest.WriteThatIsNotRepeated*` in `tests/unit/admission`.

@@ -8,6 +8,8 @@
 namespace ecvol {
 
 inline constexpr std::string_view kStartSuffix = "+start";
+// A label with this prefix declares a program that ends when it loses its connection.
+inline constexpr std::string_view kTemporaryLabelPrefix = "tmp-";
 
 struct VolumeAddress {
   std::string name;

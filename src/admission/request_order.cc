@@ -26,6 +26,7 @@ constexpr Duration kMaxPollInterval = 20ms;
 // A peer that is silent for this long has missed a keepalive.
 constexpr Duration kSuspectSilence = 2s;
 constexpr Duration kSilenceCheckInterval = 100ms;
+constexpr RequestRange kClaimRange{0, UINT64_MAX, /*is_write=*/true};
 
 static_assert(2 * size_t{OrderedConnection::kProxyStepCount} <= PeerTransport::kProbeCapacity);
 
@@ -34,6 +35,12 @@ static_assert(2 * size_t{OrderedConnection::kProxyStepCount} <= PeerTransport::k
 void RequestOrder::ForeignSequence::add_entry(uint64_t connection_id, uint64_t sequence) {
   if (std::exchange(last_connection_id_, connection_id) != connection_id) other_sequence_ = last_sequence_;
   last_sequence_ = sequence;
+}
+
+void RequestOrder::add_history_entry(const HistoryEntry& entry) {
+  history_[++last_sequence_ % kHistoryLength] = entry;
+  foreign_requests_.add_entry(entry.connection_id, last_sequence_);
+  if (entry.is_write) foreign_writes_.add_entry(entry.connection_id, last_sequence_);
 }
 
 OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTransport& transport,
@@ -155,6 +162,7 @@ std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange
   if (retry_ && get_time() < retry_->reservation.expiry_time) own_id = std::min(own_id, retry_->reservation.id);
   for (const RequestOrder::Reservation& reservation : order_->reservations_) {
     if (reservation.id >= own_id) break;
+    if (!range.is_write && !reservation.holds_reads) continue;
     if (reservation.range.overlaps(range.begin, range.end) && get_time() < reservation.expiry_time) {
       return reservation.expiry_time;
     }
@@ -165,6 +173,7 @@ std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange
 bool OrderedConnection::needs_new_connection(RequestRange range) const {
   if (!range.is_write) return false;
   if (is_replaced()) return true;
+  if (range == kClaimRange) return client_.is_proxied && order_->foreign_writes_.get_last(id_) > handshake_sequence_;
   if (!order_->is_single_writer_ && !client_.is_proxied) return false;
   return order_->write_history_.has_write(range.begin, range.end, [&](const WriteHistory::Origin& origin) {
     return origin.connection_id != id_ && origin.epoch >= id_ &&
@@ -191,8 +200,8 @@ Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint
   uint64_t own_id = UINT64_MAX;
   const auto reserve_range = [&](RequestRange reserved_range, TimePoint expiry_time) {
     if (own_id == UINT64_MAX) reservations.push_back({.id = own_id = ++order_->last_reservation_id_});
-    *std::ranges::lower_bound(reservations, own_id, {}, &RequestOrder::Reservation::id) = {reserved_range, own_id,
-                                                                                           expiry_time};
+    *std::ranges::lower_bound(reservations, own_id, {}, &RequestOrder::Reservation::id) = {
+        reserved_range, own_id, expiry_time, /*holds_reads=*/expiry_time != kNoDeadline};
   };
   const auto release_range = [&] {
     if (own_id != UINT64_MAX) release_reservation(std::exchange(own_id, UINT64_MAX));
@@ -225,6 +234,17 @@ Task<bool> OrderedConnection::wait_until_startable(RequestRange range, TimePoint
   }
   if (!is_cancelled_ && !is_replaced() && needs_new_connection(range)) record_refused_write(range);
   co_return false;
+}
+
+Task<bool> OrderedConnection::confirm_claim(TimePoint deadline) {
+  if (!client_.is_proxied) {
+    // Only a claim overlaps this entry, so C1 requires an acknowledgement even if the writer is idle.
+    order_->history_.resize(RequestOrder::kHistoryLength);
+    order_->add_history_entry({.begin = kClaimRange.end - 1, .end = kClaimRange.end, .is_write = true});
+  }
+  if (!co_await wait_until_startable(kClaimRange, deadline)) co_return false;
+  if (retry_ && retry_->range == kClaimRange) end_retry();
+  co_return true;
 }
 
 void OrderedConnection::cancel_wait() {
@@ -315,12 +335,8 @@ void OrderedConnection::start_request(OrderedRequest& request, RequestRange rang
   }
   // A later connection sends its requests after this one has started.
   if (order.connection_count_ == 1) return;
-  const uint64_t sequence = ++order.last_sequence_;
-  order.history_[sequence % RequestOrder::kHistoryLength] = {range.begin, range.end, id_, client_state_.id,
-                                                             range.is_write};
-  order.foreign_requests_.add_entry(id_, sequence);
+  order.add_history_entry({range.begin, range.end, id_, client_state_.id, range.is_write});
   if (range.is_write) {
-    order.foreign_writes_.add_entry(id_, sequence);
     order.write_history_.record_write(range.begin, range.end, {id_, label_hash_, order.last_connection_id_});
   } else {
     mark_suspect_connections();

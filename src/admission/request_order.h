@@ -14,6 +14,7 @@
 //       write never starts if it overlaps one that another connection started after its own connection's handshake.
 //       On a shared volume this applies only behind a declared proxy. On any other, a direct client is exempt for the
 //       writes of clients with its label: the destination of a migration may not reconnect, and C1 confirms it.
+// A claim, by which a client replaces a writer with its label, is ordered like a write to the whole volume.
 #pragma once
 
 #include <atomic>
@@ -65,6 +66,8 @@ class PeerTransport {
   // False if the input so far ends within a request, as it does while the sender has a backlog. With `may_buffer`, the
   // input is moved to memory, so that the backlog can flow.
   virtual bool is_input_complete(bool may_buffer) = 0;
+  // See OrderedConnection::confirm_claim().
+  virtual Task<bool> confirm_claim() { co_return true; }
 };
 
 // One request from its start to its end. It must not move meanwhile.
@@ -124,6 +127,7 @@ class RequestOrder {
     RequestRange range;
     uint64_t id = 0;
     TimePoint expiry_time;
+    bool holds_reads = false;  // Only during the confirmation. A read causes no refusal, and starves no write.
   };
   // A write that C6 has refused. The client's next connection holds `reservation` from its handshake until it repeats
   // the write, or for `duration`, so that no other write makes C6 refuse it again.
@@ -132,6 +136,8 @@ class RequestOrder {
     Reservation reservation;  // It keeps its id over consecutive refusals, and covers all of them.
     Duration duration{};
   };
+
+  void add_history_entry(const HistoryEntry& entry);
 
   std::atomic<bool> is_single_writer_ = false;
   std::map<std::string, ClientState> clients_;  // Those with a connection, by name.
@@ -174,6 +180,9 @@ class OrderedConnection {
   // Returns true when the request can start, and false if the connection must be closed instead: the request needs a
   // new one, it cannot be confirmed before `deadline`, or cancel_wait() was called. One call waits at a time.
   Task<bool> wait_until_startable(RequestRange range, TimePoint deadline);
+  // The same for a claim. It returns true once the client is known to have been alive after every write of another
+  // connection, and for a direct client also after this call began.
+  Task<bool> confirm_claim(TimePoint deadline);
   // Also applies to later calls.
   void cancel_wait();
 
@@ -228,6 +237,7 @@ class OrderedConnection {
   RequestOrder::ClientState& client_state_;
   const uint64_t id_;
   const uint64_t label_hash_ = client_.label.empty() ? 0 : std::hash<std::string>()(client_.label);
+  const uint64_t handshake_sequence_ = order_->last_sequence_;
   // The connection was open after the requests up to this one started.
   uint64_t confirmed_sequence_;
   // The same for the client's end of a connection through a proxy. Without a declared one, it is only established for

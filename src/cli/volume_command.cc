@@ -28,6 +28,10 @@ struct ShowOptions {
   std::optional<int> boot_index;
 };
 
+std::string generate_label(std::string_view prefix) {
+  return fmt::format("{}{:08x}", prefix, std::random_device()());
+}
+
 // A size in decimal units, such as 1GB, is rarely whole blocks. A plain byte count stays exact, so that a forgotten
 // unit is refused.
 Result<uint64_t> parse_volume_size(std::string_view text) {
@@ -63,8 +67,7 @@ Result<ExportLocation> locate_export(const Json& volume, const ShowOptions& opti
     address->host = host_name;
   }
   // Two clients on one host can be told apart only by their labels, so every use of the settings gets its own.
-  const std::string label =
-      options.client_label.empty() ? fmt::format("{:08x}", std::random_device()()) : options.client_label;
+  const std::string label = options.client_label.empty() ? generate_label("") : options.client_label;
   ECVOL_RETURN_IF_ERROR(check_client_label(label));
   // An identity that may write is preferred.
   const Json& identities = volume.at("identities");
@@ -118,8 +121,11 @@ Status run_volume_show(const CommandContext& context, const ShowOptions& options
   ECVOL_RETURN_IF_ERROR(location.status());
   // A label allows one connection. Only a direct client of a shared volume may use several.
   ExportLocation uri_location = *location;
-  if (options.client_label.empty() && options.address.empty() && !volume->at("is_single_writer"))
-    uri_location.export_name = format_volume_address({.name = volume->at("name"), .identity = volume->at("identity")});
+  if (options.client_label.empty()) {
+    const bool needs_label = !options.address.empty() || volume->at("is_single_writer");
+    uri_location.export_name = format_volume_address(
+        {volume->at("name"), volume->at("identity"), needs_label ? generate_label(kTemporaryLabelPrefix) : ""});
+  }
   volume->update({{"uri", format_export_uri(uri_location)},
                   {"qemu_arguments", format_qemu_arguments(*location)},
                   {"qemu_blockdev", describe_qemu_blockdev(*location)},

@@ -21,6 +21,13 @@ Task<Status> rename_volume(const AdminDependencies& dependencies, std::string na
   co_return (co_await dependencies.export_provider.load_volume(new_name)).status();
 }
 
+Task<Status> resize_volume(const AdminDependencies& dependencies, std::string name, uint64_t size) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await dependencies.controller.resize_volume(name, size));
+  const Result<std::shared_ptr<ExportedVolume>> volume = co_await dependencies.export_provider.load_volume(name);
+  if (volume.ok()) (*volume)->handle_resize();
+  co_return Status();
+}
+
 }  // namespace
 
 AdminApi::AdminApi(AdminDependencies dependencies)
@@ -64,8 +71,8 @@ void AdminApi::add_volume_operations() {
                                                 arguments.read_value<uint64_t>("size_bytes"), std::move(attributes)));
   };
   operations_["volume/resize"] = [this](RequestArguments& arguments) {
-    return run_change(arguments, controller_.resize_volume(arguments.read_value<std::string>("name"),
-                                                           arguments.read_value<uint64_t>("size_bytes")));
+    return run_change(arguments, resize_volume(dependencies_, arguments.read_value<std::string>("name"),
+                                               arguments.read_value<uint64_t>("size_bytes")));
   };
   operations_["volume/delete"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.delete_volume(arguments.read_value<std::string>("name")));

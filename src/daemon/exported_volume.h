@@ -54,6 +54,7 @@ struct AccessGrant {
   bool is_writer = false;             // It has begun to write for the volume's writer.
   bool has_start = false;             // A start notification has followed it.
   bool may_have_predecessor = false;  // At that time, an earlier process of its name had not exited properly.
+  bool has_lifted_fence = false;      // That notification ended such a process's fence, and the name has not written.
   bool is_earlier_process = false;    // A start notification has followed another connection of its name.
   bool is_superseded = false;         // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
   bool has_replaced_writer = false;   // An older connection of its name has begun to write, so C3 closes that one.
@@ -93,6 +94,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
 
   // A writer that has closed its connection may return to another controller.
   void handle_deposition();
+  // A guest without a connection grows its disk with no overlap of two connections.
+  void handle_resize();
 
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
   Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const VolumeAddress& address,
@@ -132,9 +135,11 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
 
   // exported_volume_writer.cc decides who writes.
   Task<Status> become_writer(std::shared_ptr<AccessGrant> grant);
+  Task<Status> wait_for_guests_to_leave(std::shared_ptr<AccessGrant> grant);
   Task<Status> wait_for_writer_to_leave(std::shared_ptr<AccessGrant> grant, std::string writer);
   // `get_activity` runs with the mutex held.
   Task<bool> detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity);
+  Task<> lift_fence_of_ended_process(std::shared_ptr<AccessGrant> grant);
   Task<> fence_duplicate_name(std::shared_ptr<AccessGrant> grant);
   Task<> detect_predecessor(std::shared_ptr<AccessGrant> grant);
   // Returns whether the client's socket is still open.
@@ -142,6 +147,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // These require the mutex.
   bool has_open_grant(const std::string& client_name,
                       const std::function<bool(const AccessGrant&)>& predicate = nullptr) const;
+  // Call it on `executor`. Duration::max() if the client has no connection.
+  Duration query_client_silence(const std::string& client_name, const Executor& executor) const;
   Status check_fence(AccessGrant& grant);
   bool is_unidentified_guest(const std::string& name) const;
   void follow_address_change(const AccessGrant& grant);
@@ -150,6 +157,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static bool may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer);
   void fence_name_of_duplicate(const AccessGrant& duplicate);
   void handle_connection_end(const AccessGrant& grant, NbdCloseCause cause);
+  void cancel_guest_start(const std::string& client_name);
   bool follows_closed_writer(const AccessGrant& grant) const;
   void supersede_other_connections(const AccessGrant& grant);
   void release_writer();

@@ -167,11 +167,19 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
   {
     const std::lock_guard lock(mutex_);
     add_grant_candidate(*grant);
+    const auto has_former_size = [&](const AccessGrant& other) { return other.volume_size != grant->volume_size; };
+    if (grant->has_label && !grant->properties.is_read_only && !grant->may_write &&
+        has_open_grant(name, has_former_size)) {
+      record_.growing_client = name;
+      apply_record();
+    }
   }
-  const Status status = co_await wait_for_record([&] {
-    return !record_.has_candidate(name) ||
-           (stored_record_.has_candidate(name) && submitted_record_.has_candidate(name)) || is_set_unavailable();
-  });
+  const auto has_entries = [&](const WriterRecord& record) {
+    return (!record_.has_candidate(name) || record.has_candidate(name)) &&
+           (record_.growing_client != name || record.growing_client == name);
+  };
+  const Status status = co_await wait_for_record(
+      [&] { return (has_entries(stored_record_) && has_entries(submitted_record_)) || is_set_unavailable(); });
   co_return absl::IsAborted(status) ? status : Status();
 }
 
@@ -270,8 +278,7 @@ Task<> ExportedVolume::store_name_holder(std::shared_ptr<ExportedVolume> self, s
         co_return;
       }
       const bool is_connected = std::ranges::count(self->grants_, grant) != 0;
-      if (absl::IsUnavailable(status) ? !is_connected && !grant->is_name_lost
-                                      : !is_connected || !absl::IsDataLoss(status)) {
+      if ((!is_connected && !grant->is_name_lost) || (!absl::IsUnavailable(status) && !absl::IsDataLoss(status))) {
         // A later term may record the client again.
         self->observed_name_holders_.erase({grant->held_name, grant->client_name});
         co_return;

@@ -51,9 +51,13 @@ Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> g
 
 Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
+  co_await lift_fence_of_ended_process(grant);
   co_await detect_predecessor(grant);
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_guests_to_leave(grant));
   bool has_claimed = false;
+  bool is_claim_confirmed = false;
   for (std::string awaited_writer;;) {
+    bool is_successor = false;
     {
       const std::lock_guard lock(mutex_);
       if (grant->may_write) co_return Status();
@@ -66,15 +70,20 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
       };
       if (may_have_moved()) follow_address_change(*grant);
       const std::string& writer = record_.writer;
-      if (writer.empty() || writer == name || writer == awaited_writer ||
-          (have_same_label(writer, name) && !may_have_moved())) {
+      is_successor = have_same_label(writer, name) && !may_have_moved();
+      if (writer.empty() || writer == name || writer == awaited_writer || (is_successor && is_claim_confirmed)) {
         claim_volume(*grant);
         has_claimed = true;
         break;
       }
-      awaited_writer = writer;
+      if (!is_successor) awaited_writer = writer;
     }
-    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_writer_to_leave(grant, awaited_writer));
+    if (is_successor) {
+      is_claim_confirmed = co_await grant->transport->confirm_claim();
+      if (!is_claim_confirmed) co_return absl::AbortedError("the write may be a late one of a client that has ended");
+    } else {
+      ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_writer_to_leave(grant, awaited_writer));
+    }
   }
   // A busy predecessor has reconnected already, because C3 closed its connection at this one's handshake.
   if (has_claimed) co_await detect_predecessor(grant);
@@ -93,6 +102,31 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   }
   grant->may_write = grant->needs_record = true;
   co_return Status();
+}
+
+// A start notification ends no fence while an earlier connection is open. That may be half-open, as after a power loss.
+Task<> ExportedVolume::lift_fence_of_ended_process(std::shared_ptr<AccessGrant> grant) {
+  const std::string& name = grant->client_name;
+  const auto is_new_process_fenced = [&] {
+    return grant->has_start && !grant->is_earlier_process && !grant->is_superseded && is_started_guest(name) &&
+           record_.has_provisional_fence(name);
+  };
+  std::vector<std::shared_ptr<AccessGrant>> earlier_grants;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!is_new_process_fenced()) co_return;
+    std::ranges::copy_if(grants_, std::back_inserter(earlier_grants), [&](const std::shared_ptr<AccessGrant>& other) {
+      return other->client_name == name && other->is_earlier_process && other->executor == grant->executor;
+    });
+  }
+  for (const std::shared_ptr<AccessGrant>& other : earlier_grants) {
+    if (co_await probe_connection(other)) co_return;
+  }
+  const std::lock_guard lock(mutex_);
+  if (!is_new_process_fenced()) co_return;
+  record_.remove_fence(name);
+  grant->has_lifted_fence = true;
+  apply_record();
 }
 
 // A fenced client that tries to write has not ended, so a start notification must no longer end its fence. A process
@@ -124,6 +158,8 @@ Status ExportedVolume::check_fence(AccessGrant& grant) {
 // notification, may belong to a process that is known by another name.
 bool ExportedVolume::is_unidentified_guest(const std::string& name) const {
   if (name == record_.writer || is_started_guest(name)) return false;
+  // The process that released the volume may have been the source of a migration on its own host.
+  if (name == record_.guest_host + "+" + record_.guest_label) return false;
   return record_.has_guest_label(name) || std::ranges::any_of(candidates_, [&](const WriterCandidate& candidate) {
            return candidate.is_guest && have_same_label(candidate.client_name, name);
          });
@@ -151,7 +187,7 @@ void ExportedVolume::follow_address_change(const AccessGrant& grant) {
 void ExportedVolume::claim_volume(AccessGrant& grant) {
   const std::string& name = grant.client_name;
   const std::string former_writer = std::exchange(record_.writer, name);
-  if (is_started_guest(name)) record_.guest_label = get_client_label(name);
+  if (is_started_guest(name) || record_.has_guest_label(name)) record_.set_guest(name);
   std::vector<std::string> earlier_names;
   if (const auto own_candidate = std::ranges::find(candidates_, name, &WriterCandidate::client_name);
       own_candidate != candidates_.end()) {
@@ -179,6 +215,7 @@ void ExportedVolume::claim_volume(AccessGrant& grant) {
   bool is_newer = false;
   for (const std::shared_ptr<AccessGrant>& other : grants_) {
     if (other->client_name != name || !other->has_one_connection || !grant.has_one_connection) continue;
+    other->has_lifted_fence = false;
     if (other.get() == &grant) {
       is_newer = true;
     } else if (is_newer) {
@@ -236,7 +273,7 @@ Task<> ExportedVolume::fence_duplicate_name(std::shared_ptr<AccessGrant> grant) 
 // A guest that was started twice may have had no connection while its successor began to write. To grow its disk, the
 // successor opens a second connection itself.
 bool ExportedVolume::may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer) {
-  return writer.is_writer && writer.may_have_predecessor && !writer.is_earlier_process &&
+  return (writer.is_writer || writer.has_lifted_fence) && writer.may_have_predecessor && !writer.is_earlier_process &&
          grant.client_name == writer.client_name && grant.executor == writer.executor && grant.is_open &&
          !grant.properties.is_read_only && grant.volume_size == writer.volume_size &&
          (!grant.has_start || (grant.is_earlier_process && !grant.is_superseded));
@@ -250,10 +287,10 @@ Task<> ExportedVolume::detect_predecessor(std::shared_ptr<AccessGrant> grant) {
   grant->needs_probe = false;
   {
     const std::lock_guard lock(mutex_);
-    const auto position = std::ranges::find_if(grants_, &AccessGrant::is_writer);
-    if (position == grants_.end() || (*position)->client_name != grant->client_name ||
-        record_.is_fenced(grant->client_name))
-      co_return;
+    const auto position = std::ranges::find_if(grants_, [&](const std::shared_ptr<AccessGrant>& other) {
+      return other->client_name == grant->client_name && (other->is_writer || other->has_lifted_fence);
+    });
+    if (position == grants_.end() || record_.is_fenced(grant->client_name)) co_return;
     writer = *position;
     for (const std::shared_ptr<AccessGrant>& other : grants_) {
       if (may_be_predecessor(*other, *writer)) suspects.push_back(other);
@@ -297,8 +334,13 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   const std::string& name = grant.client_name;
   if (grant.properties.is_read_only) return;
   // The client is about to reconnect the other one, as after the online grow of a busy guest.
-  if (grant.has_replaced_writer && !grant.is_superseded && cause == NbdCloseCause::kDisconnectCommand)
-    cause = NbdCloseCause::kServer;
+  if (cause == NbdCloseCause::kDisconnectCommand) {
+    const bool is_growing = name == record_.growing_client;
+    if ((grant.has_replaced_writer || (is_growing && !has_open_grant(name))) && !grant.is_superseded)
+      cause = NbdCloseCause::kServer;
+    if (is_growing) record_.growing_client.clear();
+    apply_record();
+  }
   if (name == record_.writer) writer_close_time_ = get_time();
   if (grant.is_writer)
     ended_writer_ = cause == NbdCloseCause::kClientClose || cause == NbdCloseCause::kTimeout ? name : "";
@@ -313,6 +355,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
     if (cause == NbdCloseCause::kDisconnectCommand && other->volume_size != grant.volume_size) other->has_start = true;
   }
   if (cause != NbdCloseCause::kDisconnectCommand || grant.is_revoked) return;
+  const bool was_writer = name == record_.writer;
   if (grant.is_superseded) {
     supersede_other_connections(grant);
     if (!has_open_grant(name, is_superseded)) record_.remove_fence(name);
@@ -323,7 +366,28 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
     if (name == record_.writer || !grant.may_have_predecessor) remove_candidate(name);
     if (name == record_.writer && (grant.is_writer || (grant.has_label && !has_other_process))) release_writer();
   }
+  // The guest has left its host, on which its predecessor may still run.
+  if (grant.may_have_predecessor && (grant.is_superseded || was_writer) && name != record_.writer &&
+      have_same_label(name, record_.writer) && !is_started_guest(name)) {
+    fence_client(name, /*is_provisional=*/true);
+  }
+  if (grant.has_start && !grant.is_writer && !grant.is_earlier_process) cancel_guest_start(name);
+  // The process has ended without a write, as after a cancelled migration, so the name is its predecessor's again.
+  if (grant.has_lifted_fence && name != record_.writer && !grant.is_earlier_process &&
+      !has_open_grant(name, [&](const AccessGrant& other) { return other.volume_size != grant.volume_size; })) {
+    remove_candidate(name);
+    fence_client(name, /*is_provisional=*/true);
+  }
   apply_record();
+}
+
+// A second process has exited without a write. If only the writer's connection remains, that is the latest process.
+void ExportedVolume::cancel_guest_start(const std::string& client_name) {
+  if (has_open_grant(client_name, std::not_fn(&AccessGrant::is_writer))) return;
+  for (const std::shared_ptr<AccessGrant>& grant : grants_) {
+    if (grant->client_name == client_name && std::exchange(grant->is_earlier_process, false))
+      remove_candidate(client_name);
+  }
 }
 
 // A new process's handshake makes C3 close a busy writer of its name, which may reconnect before the start
@@ -356,6 +420,7 @@ void ExportedVolume::supersede_other_connections(const AccessGrant& grant) {
 // The source of a migration may exit before its destination has written. That one then has the volume.
 void ExportedVolume::release_writer() {
   const std::string former_writer = std::exchange(record_.writer, {});
+  if (record_.has_guest_label(former_writer)) record_.guest_host = former_writer.substr(0, former_writer.rfind('+'));
   const auto successor = std::ranges::find_if(candidates_, [&](const WriterCandidate& candidate) {
     return have_same_label(candidate.client_name, former_writer);
   });
@@ -367,7 +432,7 @@ void ExportedVolume::release_writer() {
   if (record_.is_fenced(name) || is_unidentified_guest(name)) return;
   if (!successor->is_guest && record_.is_fenced(WriterRecord::kAnyClient)) return;
   record_.writer = name;
-  if (successor->is_guest) record_.guest_label = get_client_label(name);
+  if (successor->is_guest) record_.set_guest(name);
   candidates_.erase(successor);
 }
 
@@ -402,6 +467,13 @@ void ExportedVolume::handle_deposition() {
   ended_writer_.clear();
 }
 
+void ExportedVolume::handle_resize() {
+  const std::lock_guard lock(mutex_);
+  if (!record_.has_guest_label(record_.writer) || has_open_grant(record_.writer)) return;
+  record_.growing_client = record_.writer;
+  apply_record();
+}
+
 void ExportedVolume::remove_candidate(const std::string& client_name) {
   std::erase_if(candidates_, [&](const WriterCandidate& candidate) { return candidate.client_name == client_name; });
 }
@@ -427,8 +499,12 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
       other->has_start = true;
       other->may_have_predecessor = name == record_.writer || is_started_guest(name) || record_.is_fenced(name);
     }
-    if (record_.has_provisional_fence(name) && !has_open_grant(name, &AccessGrant::is_earlier_process))
+    if (record_.has_provisional_fence(name) && !has_open_grant(name, &AccessGrant::is_earlier_process)) {
       record_.remove_fence(name);
+      for (const std::shared_ptr<AccessGrant>& other : grants_)
+        other->has_lifted_fence |= other->is_open && other->client_name == name;
+    }
+    if (name == record_.growing_client) record_.growing_client.clear();
     add_candidate(name, /*is_guest=*/true);
     apply_record();
   }
@@ -448,6 +524,50 @@ Task<bool> ExportedVolume::detect_live_client(TimePoint start_time, std::functio
   }
 }
 
+// A connected guest has the volume before its first write, unless the client has the label of the writer, of the last
+// guest that wrote, or of a guest that started earlier.
+Task<Status> ExportedVolume::wait_for_guests_to_leave(std::shared_ptr<AccessGrant> grant) {
+  const std::string& name = grant->client_name;
+  const TimePoint start_time = grant->contention_time.value_or(get_time());
+  std::string guest_name;
+  const auto get_activity = [&] {
+    ClientActivity activity;
+    if (name == record_.writer || have_same_label(record_.writer, name) || record_.has_guest_label(name) ||
+        record_.is_fenced(name) || grant->may_write || grant->is_admission_cancelled)
+      return activity;
+    for (const WriterCandidate& candidate : candidates_) {
+      if (!candidate.is_guest || record_.is_fenced(candidate.client_name)) continue;
+      const bool is_later = std::any_of(std::as_const(candidates_).data(), &candidate, [&](const WriterCandidate& own) {
+        return own.is_guest && have_same_label(own.client_name, name);
+      });
+      if (have_same_label(candidate.client_name, name) || (is_later && !record_.has_guest_label(candidate.client_name)))
+        continue;
+      const Duration silence = query_client_silence(candidate.client_name, *grant->executor);
+      if (silence >= activity.silence) continue;
+      activity = {silence, true};
+      guest_name = candidate.client_name;
+    }
+    return activity;
+  };
+  const bool is_alive = co_await detect_live_client(start_time, get_activity);
+  if (grant->is_admission_cancelled) co_return absl::AbortedError("the connection has ended");
+  if (!is_alive) co_return Status();
+  grant->contention_time = start_time;
+  co_return make_error(ErrorCode::kPermissionDenied,
+                       "the guest {0} is running; stop it, use `ecvol volume evict {1} --client {0}`, or make the "
+                       "volume --shared",
+                       guest_name, get_name());
+}
+
+Duration ExportedVolume::query_client_silence(const std::string& client_name, const Executor& executor) const {
+  Duration silence = Duration::max();
+  for (const std::shared_ptr<AccessGrant>& grant : grants_) {
+    if (grant->client_name == client_name && grant->executor == &executor && grant->transport != nullptr)
+      silence = std::min(silence, grant->transport->query_silence());
+  }
+  return silence;
+}
+
 Task<Status> ExportedVolume::wait_for_writer_to_leave(std::shared_ptr<AccessGrant> grant, std::string writer) {
   const TimePoint write_time = get_time();
   // It only shortens a refusal. The writer's silence counts from the current write.
@@ -455,18 +575,15 @@ Task<Status> ExportedVolume::wait_for_writer_to_leave(std::shared_ptr<AccessGran
   grant->contention_time = contention_time;
   const auto get_activity = [&]() -> ClientActivity {
     if (record_.writer != writer || grant->is_admission_cancelled) return {};
-    Duration silence = Duration::max();
-    for (const std::shared_ptr<AccessGrant>& other : grants_) {
-      if (other->client_name == writer && other->executor == grant->executor && other->transport != nullptr)
-        silence = std::min(silence, other->transport->query_silence());
-    }
+    const Duration silence = query_client_silence(writer, *grant->executor);
     if (silence != Duration::max()) return {silence, true};
     // The cause of a close is known only once the connection's requests have finished.
     if (has_open_grant(writer)) return {Duration::zero(), false};
     if (ended_writer_ == writer && !record_.has_guest_label(writer)) return {};
     // An idle QEMU opens no connection after a controller or a proxy has ended its last one.
-    if (ended_writer_ != writer && (record_.has_guest_label(writer) || info_.attributes.contains(kProtectedAttribute)))
-      return {Duration::zero(), true};
+    const bool may_be_idle = !get_client_label(writer).starts_with(kTemporaryLabelPrefix) ||
+                             record_.has_guest_label(writer) || info_.attributes.contains(kProtectedAttribute);
+    if (ended_writer_ != writer && may_be_idle) return {Duration::zero(), true};
     return {get_time() - std::max(write_time, writer_close_time_), false};
   };
   const bool is_alive = co_await detect_live_client(contention_time, get_activity);
@@ -540,6 +657,7 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
     if (client_name.empty()) {
       record_.fenced_clients.clear();
       record_.provisional_clients.clear();
+      record_.permanent_fence_hashes.clear();
     }
     if (is_selected(WriterRecord::kAnyClient)) record_.fence_hashes.clear();
     record_.remove_fence(client_name);

@@ -15,15 +15,22 @@ constexpr char kWriterAttribute[] = "writer";
 constexpr char kGuestLabelAttribute[] = "guest_label";
 // Replaces kGuestLabelAttribute if that is the writer's label, because the volume table has 256 bytes for each volume.
 constexpr char kGuestAttribute[] = "guest";
+constexpr char kGuestHostAttribute[] = "guest_host";
+constexpr char kGrowingClientAttribute[] = "growing_client";
 constexpr char kStartedGuestsAttribute[] = "started_guests";
 constexpr char kFencedAttribute[] = "fenced_clients";
 constexpr char kFenceHashesAttribute[] = "fence_hashes";
+constexpr char kPermanentFenceHashesAttribute[] = "permanent_fence_hashes";
 constexpr std::string_view kProvisionalSuffix = "\tprovisional";
 // Marks a candidate that has sent no start notification.
 constexpr char kOpenedSuffix[] = "\to";
 
 uint32_t hash_client_name(const std::string& client_name) {
   return compute_crc32c({reinterpret_cast<const uint8_t*>(client_name.data()), client_name.size()});
+}
+
+bool contains_name(const std::vector<uint32_t>& hashes, const std::string& client_name) {
+  return !hashes.empty() && std::ranges::count(hashes, hash_client_name(client_name)) != 0;
 }
 
 // Base64 of the little-endian values, because attributes are text.
@@ -81,6 +88,10 @@ WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) 
   if (attributes.contains(kGuestAttribute)) record.guest_label = get_client_label(record.writer);
   if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end())
     record.guest_label = entry->second;
+  if (const auto entry = attributes.find(kGuestHostAttribute); entry != attributes.end())
+    record.guest_host = entry->second;
+  if (const auto entry = attributes.find(kGrowingClientAttribute); entry != attributes.end())
+    record.growing_client = entry->second;
   if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end()) {
     for (absl::string_view line : absl::StrSplit(entry->second, '\n')) {
       const bool is_guest = !absl::ConsumeSuffix(&line, kOpenedSuffix);
@@ -89,6 +100,8 @@ WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) 
   }
   if (const auto entry = attributes.find(kFenceHashesAttribute); entry != attributes.end())
     record.fence_hashes = decode_hashes(entry->second);
+  if (const auto entry = attributes.find(kPermanentFenceHashesAttribute); entry != attributes.end())
+    record.permanent_fence_hashes = decode_hashes(entry->second);
   if (const auto entry = attributes.find(kFencedAttribute); entry != attributes.end()) {
     record.fenced_clients = absl::StrSplit(entry->second, '\n');
   }
@@ -106,11 +119,14 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kWriterAttribute, writer);
   store_attribute(attributes, kGuestAttribute, has_guest_label(writer) ? "1" : "");
   store_attribute(attributes, kGuestLabelAttribute, has_guest_label(writer) ? "" : guest_label);
+  store_attribute(attributes, kGuestHostAttribute, guest_host);
+  store_attribute(attributes, kGrowingClientAttribute, growing_client);
   const auto append_candidate = [](std::string* text, const WriterCandidate& candidate) {
     *text += candidate.client_name + (candidate.is_guest ? "" : kOpenedSuffix);
   };
   store_attribute(attributes, kStartedGuestsAttribute, absl::StrJoin(candidates, "\n", append_candidate));
   store_attribute(attributes, kFenceHashesAttribute, encode_hashes(fence_hashes));
+  store_attribute(attributes, kPermanentFenceHashesAttribute, encode_hashes(permanent_fence_hashes));
   std::vector<std::string> lines = fenced_clients;
   for (std::string& line : lines) {
     if (provisional_clients.contains(line)) line += kProvisionalSuffix;
@@ -119,28 +135,31 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
 }
 
 bool WriterRecord::is_fenced(const std::string& client_name) const {
-  return std::ranges::count(fenced_clients, client_name) != 0 || has_provisional_fence(client_name);
+  return std::ranges::count(fenced_clients, client_name) != 0 || has_provisional_fence(client_name) ||
+         contains_name(permanent_fence_hashes, client_name);
 }
 
 bool WriterRecord::has_provisional_fence(const std::string& client_name) const {
-  return provisional_clients.contains(client_name) ||
-         (!fence_hashes.empty() && std::ranges::count(fence_hashes, hash_client_name(client_name)) != 0);
+  return provisional_clients.contains(client_name) || contains_name(fence_hashes, client_name);
 }
 
 void WriterRecord::fence_client(const std::string& client_name, bool is_provisional) {
-  if (!is_provisional) {
-    provisional_clients.erase(client_name);
-    std::erase(fence_hashes, hash_client_name(client_name));
-  }
+  if (!is_provisional && has_provisional_fence(client_name)) remove_fence(client_name);
   if (is_fenced(client_name)) return;
   fenced_clients.push_back(client_name);
   if (is_provisional) provisional_clients.insert(client_name);
-  if (provisional_clients.size() <= kMaxProvisionalFenceCount) return;
-  const std::string oldest_name = *std::ranges::find_first_of(fenced_clients, provisional_clients);
+  const auto has_same_kind = [&](const std::string& name) {
+    return name != kAnyClient && provisional_clients.contains(name) == is_provisional;
+  };
+  if (std::cmp_less_equal(std::ranges::count_if(fenced_clients, has_same_kind),
+                          is_provisional ? kMaxProvisionalFenceCount : kMaxPermanentFenceCount))
+    return;
+  const std::string oldest_name = *std::ranges::find_if(fenced_clients, has_same_kind);
   remove_fence(oldest_name);
-  fence_hashes.push_back(hash_client_name(oldest_name));
-  if (fence_hashes.size() <= kMaxFenceHashCount) return;
-  fence_hashes.erase(fence_hashes.begin());
+  (is_provisional ? fence_hashes : permanent_fence_hashes).push_back(hash_client_name(oldest_name));
+  if (fence_hashes.size() + permanent_fence_hashes.size() <= kMaxFenceHashCount) return;
+  std::vector<uint32_t>& hashes = fence_hashes.empty() ? permanent_fence_hashes : fence_hashes;
+  hashes.erase(hashes.begin());
   if (!is_fenced(kAnyClient)) fenced_clients.emplace_back(kAnyClient);
 }
 
@@ -148,6 +167,7 @@ void WriterRecord::remove_fence(const std::string& client_name) {
   provisional_clients.erase(client_name);
   std::erase(fenced_clients, client_name);
   std::erase(fence_hashes, hash_client_name(client_name));
+  std::erase(permanent_fence_hashes, hash_client_name(client_name));
 }
 
 }  // namespace ecvol

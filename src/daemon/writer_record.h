@@ -29,9 +29,10 @@ struct WriterCandidate {
 };
 
 struct WriterRecord {
-  // Beyond this count, only a hash of the oldest provisional fence's name is kept.
+  // Beyond these counts, only a hash of the oldest such fence's name is kept.
   static constexpr size_t kMaxProvisionalFenceCount = 10;
-  // Beyond this count, kAnyClient replaces the oldest hash.
+  static constexpr size_t kMaxPermanentFenceCount = 10;
+  // Of both kinds together. Beyond it, kAnyClient replaces the oldest hash, a provisional fence's if there is one.
   static constexpr size_t kMaxFenceHashCount = 128;
   // Among the fenced clients, it stands for all but the writer and the guests that have sent a start notification.
   static constexpr char kAnyClient[] = "*";
@@ -50,12 +51,19 @@ struct WriterRecord {
   bool has_guest_label(const std::string& client_name) const {
     return !guest_label.empty() && guest_label == get_client_label(client_name);
   }
+  void set_guest(const std::string& client_name) {
+    guest_label = get_client_label(client_name);
+    guest_host.clear();
+  }
   // A fence that exists never becomes provisional.
   void fence_client(const std::string& client_name, bool is_provisional);
   void remove_fence(const std::string& client_name);
 
   std::string writer;       // Of a single-writer volume. May be empty.
   std::string guest_label;  // Of the last writer that had sent a start notification.
+  std::string guest_host;   // The rest of that writer's name, once it has released the volume.
+  // It has opened a second connection after a resize, so its next NBD_CMD_DISC is no exit.
+  std::string growing_client;
   // In the order of their start notifications, or else of their first handshakes.
   std::vector<WriterCandidate> candidates;
   // They cannot begin to write. The writer is among them while a second process has its name.
@@ -64,6 +72,7 @@ struct WriterRecord {
   std::set<std::string> provisional_clients;
   // The CRC-32C of the names of further provisional fences, oldest first.
   std::vector<uint32_t> fence_hashes;
+  std::vector<uint32_t> permanent_fence_hashes;  // The same for the other fences.
 };
 
 }  // namespace ecvol

@@ -79,6 +79,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool send_probe() override;
   Duration query_silence() const override { return is_closed_ ? Duration::max() : channel_.query_silence(); }
   bool is_input_complete(bool may_buffer) override;
+  Task<bool> confirm_claim() override { return order_->confirm_claim(get_time() + options_.transfer_timeout); }
   void finish_turn();
   void stop_receiving();
   void cancel_memory_wait(Direction& direction);

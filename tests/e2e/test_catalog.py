@@ -2,6 +2,7 @@
 
 import errno
 import json
+import time
 from pathlib import Path
 
 import nbd
@@ -112,6 +113,21 @@ def test_holder_outlasts_a_crash_while_the_catalog_is_damaged(start_cluster):
     start_controller(cluster)
     idle_client.close()
     assert run_json(cluster, "volume", "show", "db")["name_holders"] == ["127.0.0.1"]
+
+
+def test_holder_that_loses_its_connection_while_the_catalog_is_damaged_is_stored_afterwards(start_cluster):
+    cluster = start_cluster(data=2, parity=1)
+    cluster.create_volume("lost", "8MiB")
+    uri = cluster.create_volume("db", "8MiB")
+    cluster.run_verb("stop", "controller0")
+    for copy in (0, 1):
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
+    start_controller(cluster)
+    RawClient(uri, proxy_header=b"PROXY TCP4 192.0.2.1 192.0.2.9 40000 10809\r\n").close()
+    time.sleep(2)  # The controller tries to store the entry once a second.
+    cluster.run_admin("catalog", "restore", "--accept-data-loss")
+    wait_until(lambda: run_json(cluster, "volume", "show", "db")["name_holders"] == ["192.0.2.1"], "the entry")
 
 
 def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_cluster):

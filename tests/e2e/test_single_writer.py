@@ -96,10 +96,11 @@ def test_live_writer_keeps_its_volume_until_it_is_evicted(cluster, uri, work_dir
 def test_writer_that_is_idle_since_a_restart_keeps_a_protected_volume(cluster, uri, is_protected):
     if is_protected:
         cluster.run_admin("volume", "protect", "db")
-    writer = RawClient(f"{uri}+vm1")
+    printed_uri = show_volume(cluster)["uri"]
+    writer = RawClient(printed_uri)
     assert write_value(writer, 1) == 0
     restart_controller(cluster)
-    errors = [write_value(RawClient(f"{uri}+{label}"), 2) for label in ("other", "vm1")]
+    errors = [write_value(RawClient(client_uri), 2) for client_uri in (f"{uri}+other", printed_uri)]
     assert errors == ([errno.EPERM, 0] if is_protected else [0, errno.EPERM])
 
 

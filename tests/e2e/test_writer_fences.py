@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import shlex
 import signal
 import socket
@@ -17,7 +18,15 @@ from daemon_support import list_event_types, run_json, start_configured_cluster
 from harness import BIN_DIRECTORY, MIB, find_free_port, run_program, wait_until
 from raw_client import DISCONNECT, READ, WRITE, RawClient, encode_request
 from relay import Relay
-from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
+from test_single_writer import (
+    HOSTS,
+    drop_incoming_packets,
+    restart_controller,
+    send_start_notification,
+    show_volume,
+    start_guest,
+    write_value,
+)
 
 PROXY_HEADER = b"PROXY TCP4 127.0.0.1 127.0.0.1 40000 10809\r\n"
 REMOTE_PROXY_HEADER = b"PROXY TCP4 192.0.2.1 192.0.2.9 40000 10809\r\n"
@@ -88,6 +97,23 @@ def test_busy_guest_keeps_its_volume_while_it_grows_its_disk(cluster, uri):
     assert write_value(RawClient(f"{uri}+other"), 4) == errno.EPERM
     new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
     assert write_value(new_node, 3) == 0
+    new_node.disconnect()
+    wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
+
+
+def test_guest_keeps_its_volume_through_a_restart_while_it_grows_its_disk(cluster, uri):
+    old_node = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(old_node, 1) == 0
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    restart_controller(cluster)
+    old_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(old_node, 2) == 0
+    old_node.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 3) == errno.EPERM
+    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(new_node, 4) == 0
     new_node.disconnect()
     wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
 
@@ -216,6 +242,28 @@ def test_duplicate_stays_refused_when_its_successor_migrates_to_its_host(cluster
     assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0], proxy_header=PROXY_HEADER), 4) == errno.EPERM
 
 
+@pytest.mark.parametrize("migration", [
+    "running", "cancelled", "cancelled_after_reconnection",
+    pytest.param("killed", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="it looks like a reconnection of the destination"))])
+def test_unfinished_migration_to_its_host_does_not_admit_a_replaced_guest(cluster, uri, migration):
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    assert write_value(source, 2) == 0
+    wait_for_connection_count(cluster, 1)
+    destination = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    if migration in ("cancelled", "killed"):
+        destination.disconnect() if migration == "cancelled" else destination.close()
+        wait_for_connection_count(cluster, 1)
+    replaced_guest = RawClient(f"{uri}+vm1", source_host=HOSTS[0], proxy_header=PROXY_HEADER)
+    if migration == "cancelled_after_reconnection":
+        destination.disconnect()
+        wait_for_connection_count(cluster, 2)
+    assert [write_value(client, 3) for client in (replaced_guest, source)] == [errno.EPERM, 0]
+    replaced_guest.disconnect()
+    wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the name")
+
+
 @pytest.mark.parametrize("successor_host", HOSTS)
 def test_replaced_guest_that_grows_its_disk_stays_fenced_until_it_exits(cluster, uri, successor_host):
     first_connection = start_guest(f"{uri}+vm1", HOSTS[0])
@@ -260,6 +308,58 @@ def test_exit_of_a_second_process_says_nothing_about_the_first(cluster, uri, has
         assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
     assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 3) == 0
     assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 4) == errno.EPERM
+
+
+@pytest.mark.parametrize("has_destination_written", [False, True])
+def test_duplicate_stays_refused_when_its_successor_migrates_away(cluster, uri, has_destination_written):
+    source = start_guest_after_lost_connection(cluster, uri)
+    destination = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    if has_destination_written:
+        assert write_value(destination, 3) == 0
+    source.disconnect()
+    wait_for_connection_count(cluster, 1)
+    assert write_value(RawClient(f"{uri}+vm1"), 4) == errno.EPERM
+    assert write_value(destination, 5) == 0
+
+
+def test_abandoned_grow_does_not_release_the_volume_of_an_idle_guest(cluster, uri):
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER).disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+
+
+def test_exit_releases_the_volume_after_a_cancelled_second_start(cluster, uri):
+    guest = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(guest, 1) == 0
+    start_guest(f"{uri}+vm1", HOSTS[0]).disconnect()
+    wait_for_connection_count(cluster, 1)
+    guest.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert show_volume(cluster)["writer"] is None
+
+
+def test_half_open_connection_does_not_keep_a_returning_guest_fenced(cluster, uri):
+    crashed_guest, source = (start_guest(f"{uri}+vm1", host) for host in HOSTS)
+    assert [write_value(client, 1) for client in (crashed_guest, source)] == [0, 0]
+    drop_incoming_packets(crashed_guest)
+    assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 2) == 0
+
+
+def test_guest_migrates_on_its_host_through_a_restart_beside_an_old_fence(cluster, uri):
+    for host in HOSTS:
+        source = start_guest(f"{uri}+vm1", host)
+        assert write_value(source, 1) == 0
+    destination = start_guest(f"{uri}+vm1", HOSTS[1])
+    restart_controller(cluster)
+    source = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
+    assert write_value(source, 2) == 0
+    source.disconnect()
+    wait_for_connection_count(cluster, 0)
+    destination = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
+    assert write_value(destination, 3) == 0
 
 
 def test_refused_client_does_not_take_the_volume_while_the_writer_reconnects(cluster, uri):
@@ -415,13 +515,23 @@ def test_late_first_write_of_a_killed_destination_overwrites_nothing(cluster, ur
     assert deliver_late_first_write(cluster, uri, proxy_header).read_range(0, 4096) == b"\2" * 4096
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write claims the volume before it is ordered")
 def test_late_first_write_of_a_killed_destination_fences_nobody(cluster, uri):
     source = deliver_late_first_write(cluster, uri, REMOTE_PROXY_HEADER)
     assert write_value(source, 4) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the killed destination may only be idle")
+def test_first_write_of_an_unreachable_direct_destination_fences_nobody(cluster, uri):
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    destination = start_guest(f"{uri}+vm1", HOSTS[1])
+    drop_incoming_packets(destination)
+    destination.send_write(4096, b"\3" * 4096)
+    assert show_volume(cluster)["writer"] == f"{HOSTS[0]}+vm1"
+    reset_connection(destination)
+    assert write_value(source, 2) == 0
+    assert source.read_range(4096, 4096) == bytes(4096)
+
+
 def test_destination_has_the_volume_after_an_earlier_failed_migration(cluster, uri):
     source = start_guest(f"{uri}+vm1", HOSTS[0])
     assert write_value(source, 1) == 0
@@ -482,6 +592,19 @@ def test_eviction_outlasts_a_proper_exit_and_later_fences(cluster, uri):
     assert f"{HOSTS[0]}+vm1" in show_volume(cluster)["fenced_clients"]
 
 
+def test_hundred_evictions_outlast_a_restart_and_leave_space_for_a_migration(cluster, uri):
+    labels = [f"{index:040}" for index in range(100)]
+    for label in labels:
+        assert write_value(RawClient(f"{uri}+{label}"), 1) == 0
+        cluster.run_admin("volume", "evict", "db")
+    restart_controller(cluster)
+    for label in labels[::11]:
+        assert write_value(start_guest(f"{uri}+{label}", "127.0.0.1"), 2) == errno.EPERM
+    cluster.run_admin("volume", "readmit", "db", "--client", f"127.0.0.1+{labels[1]}")
+    for host in ("127.0.0.1", *HOSTS):
+        assert write_value(start_guest(f"{uri}+{labels[1]}", host), 3) == 0
+
+
 def test_replaced_client_stays_fenced_after_eleven_later_writers(cluster, uri):
     for index in range(12):
         assert write_value(RawClient(f"{uri}+client{index}"), 1) == 0
@@ -529,12 +652,32 @@ def test_destination_has_the_volume_when_its_source_exits_before_its_first_write
     assert show_volume(cluster)["fenced_clients"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a program that ended during the restart")
-def test_idle_writer_without_a_start_notification_keeps_an_unprotected_volume(cluster, uri):
-    writer = RawClient(f"{uri}+vm1")
+@pytest.mark.parametrize("settings", ["label", "no_label", "libvirt_xml"])
+def test_idle_writer_without_a_start_notification_keeps_an_unprotected_volume(cluster, uri, settings):
+    libvirt_name = re.findall(r"protocol='nbd' name='(.*?)'", show_volume(cluster)["libvirt_xml"])[0]
+    writer_uri = {"label": f"{uri}+vm1", "no_label": uri, "libvirt_xml": f"{cluster.uri}/{libvirt_name}"}[settings]
+    writer = RawClient(writer_uri)
     assert write_value(writer, 1) == 0
     restart_controller(cluster)
     assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    assert write_value(RawClient(writer_uri), 3) == 0
+
+
+def test_connected_guest_has_the_volume_before_its_first_write(cluster, uri):
+    program = RawClient(f"{uri}+other")
+    guest, later_guest = (start_guest(f"{uri}+{label}", HOSTS[0]) for label in ("vm1", "vm2"))
+    assert [write_value(client, 1) for client in (program, later_guest, guest)] == [errno.EPERM, errno.EPERM, 0]
+
+
+@pytest.mark.parametrize("cause", ["exit", "kill", "eviction"])
+def test_guest_that_has_ended_without_a_write_refuses_nobody(cluster, uri, cause):
+    guest = start_guest(f"{uri}+vm1", HOSTS[0])
+    if cause == "eviction":
+        cluster.run_admin("volume", "evict", "db", "--client", f"{HOSTS[0]}+vm1")
+        guest = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    else:
+        guest.disconnect() if cause == "exit" else guest.close()
+    assert write_value(RawClient(f"{uri}+other"), 1) == 0
 
 
 @pytest.mark.parametrize("successor", ["without_start", "starts_before", "starts_after"])

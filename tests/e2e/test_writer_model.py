@@ -1,7 +1,8 @@
 """Random starts, exits, migrations, evictions, renames, proxy reloads and failovers, against a model of who may write.
 
 The model knows processes, which the controller cannot see. A process may write unless its host is evicted, or one that
-started later has written. A program with another label may write only after the last writer has exited properly.
+started later has written. A program with another label may write only after the last writer has exited properly,
+and while no process that may write is connected.
 """
 
 import errno
@@ -26,6 +27,7 @@ class Process:
     serial: int
     connection: RawClient | None = None
     was_refused: bool = False
+    was_outdated_at_handshake: bool = False  # Its exit then ends no fence.
     is_overtaken: bool = False  # Another client has written last, and after its connection was opened (C6).
     readmitted_connection: RawClient | None = None
     # The connection on which it was first refused, or which was open when it was replaced.
@@ -40,6 +42,9 @@ class VolumeModel:
         cluster.create_volume(self.name, "4KiB")
         self.export_path = urlsplit(self.show_volume()["uri"]).path.partition("+")[0]
         self.processes, self.evicted_hosts, self.steps = {}, set(), []
+        # The hosts on which a process has ended without NBD_CMD_DISC or was evicted, with their latest serial.
+        self.unseen_serials = {}
+        self.readmission_serial = -1  # The latest one at the last readmission, whose host counts as running the guest.
         self.last_serial = self.last_written_serial = self.value = 0
         self.writer = None  # The last process to write, or its successor, until it exits properly or is evicted.
 
@@ -59,6 +64,7 @@ class VolumeModel:
         """Like QEMU, a process reconnects only for a request."""
         if not process.connection:
             process.connection, process.is_overtaken = self.open_connection(process.host_number), False
+            process.was_outdated_at_handshake = self.is_outdated(process)
         return process.connection
 
     def wait_for_closes(self):
@@ -79,6 +85,8 @@ class VolumeModel:
     def start_process(self, host_number):
         self.last_serial += 1
         process = self.processes[host_number] = Process(host_number, self.last_serial)
+        if host_number in self.unseen_serials:
+            self.unseen_serials[host_number] = process.serial
         self.connect_process(process)
         assert self.open_connection(host_number, "+vm1+start").socket.recv(1) == b""
         self.wait_for_closes()
@@ -106,13 +114,23 @@ class VolumeModel:
             for other_process in self.processes.values():
                 other_process.is_overtaken = self.is_proxied and other_process is not process
 
+    def list_eligible_processes(self):
+        return [process for number, process in self.processes.items()
+                if not self.is_outdated(process) and number not in self.evicted_hosts]
+
     def find_successor(self):
-        """After the writer's exit, the volume may pass to a connected process that may write."""
-        candidates = {f"{self.get_host(number)}+vm1": process for number, process in self.processes.items()
-                      if process.connection and not self.is_outdated(process) and number not in self.evicted_hosts}
+        """After the writer's exit, the volume passes to the oldest process that may write, if that is connected."""
+        successor = min(self.list_eligible_processes(), key=lambda process: process.serial, default=None)
+        if successor and not successor.connection:
+            successor = None
+        expected_names = {successor and f"{self.get_host(successor.host_number)}+vm1"}
+        # For the controller, an older process that has ended unseen may still be running, and may be the successor.
+        if successor and (self.last_written_serial <= self.readmission_serial or any(
+                self.last_written_serial < serial <= successor.serial for serial in self.unseen_serials.values())):
+            expected_names.add(None)
         writer_name = self.show_volume()["writer"]
-        assert writer_name is None or writer_name in candidates
-        self.writer = candidates.get(writer_name)
+        assert writer_name in expected_names
+        self.writer = successor if writer_name else None
 
     def exit_process(self, process):
         was_writer = self.writer is process
@@ -120,6 +138,8 @@ class VolumeModel:
             process.connection.disconnect()
             if was_writer:
                 self.writer = None
+        if not process.connection or process.was_outdated_at_handshake:
+            self.unseen_serials[process.host_number] = process.serial
         del self.processes[process.host_number]
         self.wait_for_closes()
         if was_writer and process.connection:
@@ -137,6 +157,9 @@ class VolumeModel:
         if not self.is_outdated(process):
             former_connection = self.connect_process(process)
             process.connection = None
+            # Only the new size tells this connection from that of an earlier process on its host.
+            if process.host_number in self.unseen_serials:
+                self.cluster.run_admin("volume", "resize", self.name, "--size", self.show_volume()["size_bytes"] + 4096)
             self.connect_process(process)
             former_connection.disconnect()
             self.wait_for_closes()
@@ -148,6 +171,7 @@ class VolumeModel:
     def evict_process(self, process):
         self.cluster.run_admin("volume", "evict", self.name, "--client", f"{self.get_host(process.host_number)}+vm1")
         self.evicted_hosts.add(process.host_number)
+        self.unseen_serials[process.host_number] = process.serial
         self.lose_connection(process)
         if self.writer and self.writer.host_number == process.host_number:
             self.writer = None
@@ -156,6 +180,7 @@ class VolumeModel:
         if not (process := self.processes.get(host_number)) or not self.is_outdated(process):
             self.run_readmit(host_number)
             self.evicted_hosts.remove(host_number)
+            self.readmission_serial = self.last_serial
             if process:
                 process.was_refused, process.readmitted_connection = False, process.connection
 
@@ -171,8 +196,10 @@ class VolumeModel:
         connection = self.open_connection(HOST_NUMBERS[0], "+other")
         connection.send_write(0, bytes([self.value]) * 4096)
         error = connection.receive_error()
+        if any(process.connection for process in self.list_eligible_processes()):
+            assert error == errno.EPERM
         # A writer that has ended without a connection may still hold the volume.
-        if not self.writer or self.writer in self.processes.values():
+        elif not self.writer or self.writer in self.processes.values():
             assert error == (errno.EPERM if self.writer else 0)
         if error == 0:
             self.writer = None

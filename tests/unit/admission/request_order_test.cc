@@ -232,6 +232,18 @@ TEST_F(RequestOrderTest, WriteThatIsNotRepeatedDelaysOthersOnlyBrieflyAndNeverFo
   EXPECT_EQ(client.executed_count, 0U);
 }
 
+TEST_F(RequestOrderTest, ReadDoesNotWaitForTheRepetitionOfARefusedWrite) {
+  {
+    TestClient client(order, proxied_client);
+    run_request(newer, kWrite);
+    tasks.spawn(client.run_request(kWrite));
+    executor.advance_time(1s);
+  }
+  const TestClient client(order, proxied_client);
+  tasks.spawn(newer.run_request(kRead));
+  EXPECT_EQ(newer.executed_count, 2U);
+}
+
 TEST_F(RequestOrderTest, DestinationOfAMigrationKeepsItsConnection) {
   order->set_single_writer(true);
   TestClient source(order, labelled_client);

@@ -1,0 +1,17 @@
+# An idle writer without a start notification lost its volume
+
+**Found by** the authors. An independent tester (a model) of the clients showed it for a guest that had started while its volume was shared, which ignores the notification.
+
+**Symptom.** After a restart of the controller or the proxy, a client with another label fenced an idle guest and overwrote its disk, unless the volume was protected. libvirt's `<disk>` element sends no notification.
+
+**Cause.** "Write, lost connection, silence" is also what a `qemu-img` sends that the restart has ended, and the next one has another random label. The default favored that program.
+
+**Fix.** The two need different export names, and the default now favors the data. A writer keeps its volume unless its label begins with `tmp-`. `volume show` gives that prefix to the random label of its URI,
+which has no reconnect delay, and to none of the settings for QEMU or libvirt. A program with a fixed label, or with none on one host, is the same client when it runs again.
+
+**Rejected.** Without the prefix, every interrupted `qemu-img` on the printed URI would need an eviction.
+
+**Cost.** If any other program ends by a restart, or is killed behind HAProxy, a client with another name needs `volume evict`.
+
+**Tests.** `test_idle_writer_without_a_start_notification_keeps_an_unprotected_volume` in `tests/e2e/test_writer_fences.py`. `test_writer_that_is_idle_since_a_restart_keeps_a_protected_volume` required the loss
+for the label `vm1`, and now requires it for the printed URI.
