@@ -12,3 +12,6 @@ A table block counts only after a read of it has failed.
 **Cost.** None without a damaged row.
 
 **Test.** `TableMediaErrorTest.BlocksThatFailWithoutTheirEntriesAreListed`.
+
+**The cap.** The tester's script still missed 64 of the 192 blocks, probably because the list ended at 1,000 without saying so. Without a cap, the test above finds exactly the failing blocks.
+The text output now says when it has reached `--count` (`test_discard_gives_up_*`). The script was not run again.

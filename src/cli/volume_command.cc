@@ -155,13 +155,14 @@ void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& argumen
                                   "TLS identities that may read, separated by commas");
 }
 
-std::string format_bad_blocks(const Json& response) {
+std::string format_bad_blocks(const Json& response, size_t max_count) {
   if (response.empty()) return "No block is bad.";
   TableRows rows = {{"VOLUME", "OFFSET", "MEMBER"}};
   for (const BadBlock& block : response.get<std::vector<BadBlock>>()) {
     rows.push_back({block.volume_name, std::to_string(block.offset), std::to_string(block.member_index)});
   }
-  return format_table(rows);
+  if (response.size() < max_count) return format_table(rows);
+  return fmt::format("{}\nThe list ends at --count {}, and further blocks may be bad.", format_table(rows), max_count);
 }
 
 Status run_bad_block_discard(const CommandContext& context, Json arguments) {
@@ -202,9 +203,10 @@ Status run_bad_block_discard(const CommandContext& context, Json arguments) {
 void add_bad_block_commands(CLI::App& app, CommandContext& context) {
   CLI::App& group = add_command_group(app, "bad-block", "List, resolve and discard blocks that read as an error");
   const std::shared_ptr<Json> arguments = make_arguments();
-  CLI::App& list = add_request_command(group, context,
-                                       {"list", "List bad 4 KiB blocks by volume and offset", "ecvol bad-block list"},
-                                       "bad-block/list", arguments, format_bad_blocks);
+  CLI::App& list = add_request_command(
+      group, context, {"list", "List bad 4 KiB blocks by volume and offset", "ecvol bad-block list"}, "bad-block/list",
+      arguments,
+      [arguments](const Json& response) { return format_bad_blocks(response, arguments->value("max_count", 1000U)); });
   add_request_option<uint32_t>(list, "-n,--count", arguments, "max_count", "Maximum number of blocks (default: 1000)");
 
   CLI::App& resolve = add_request_command(

@@ -35,6 +35,8 @@ def test_discard_gives_up_the_blocks_of_one_volume_and_ends_a_copy(cluster):
     assert "bad block" in cluster.run_admin("scrub", "start", "--wait", expected_status=1).stdout
     blocks = run_json(cluster, "bad-block", "list")
     assert {block["volume_name"] for block in blocks} == set(uris)
+    assert "further blocks may be bad" in cluster.run_admin("bad-block", "list", "--count", 1).stdout
+    assert "further blocks" not in cluster.run_admin("bad-block", "list").stdout
     assert "bad-block discard" in run_json(cluster, "health", expected_status=2)["action"]
 
     cluster.run_admin("disk", "replace", 0, cluster.disks[6]["uri"])
