@@ -17,8 +17,10 @@ The set's list of about 150 former holders drops no entry either. While it is fu
 and no removal of it is being committed (`test_outage_admits_only_the_stored_holders_of_a_name`). A one-off command needs the printed URI then, although release 3.0.0 served its plain name.
 Recording `*` after every crash instead would refuse each script that deletes and creates a volume.
 
-**What remains.** With a damaged catalog the handshake does not wait, so a crash can lose the entry. That state lasts until an operator acts, and a refusal would stop every new client of a plain
-name on the intact volumes, which `test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume` forbids. The expected failure is `test_holder_outlasts_a_crash_while_the_catalog_is_damaged`.
+**A damaged catalog** stored nothing, and the handshake did not wait, so a crash or a lost connection lost the entry. Refusing every plain name was rejected, because that state lasts until an operator acts.
+Now a volume's attributes are stored despite the damage, if its entry stays in its block and the load has omitted, doubted or corrected nothing in that row. The whole row is written, so no damaged row is touched.
+That stores the writer and its fences too. Only the volumes of the other rows refuse a new holder, as in an outage. The tests are `test_holder_outlasts_a_crash_while_the_catalog_is_damaged` and
+`test_damaged_row_of_the_catalog_admits_only_the_stored_holders_of_a_name` in `tests/e2e/test_catalog.py`.
 
 **Cost.** Opening a volume without its identity takes one commit of the catalog. This is not measured. An entry leaves the set's list only by `volume readmit` on a later volume of its name, so a full list tends to stay full.
 

@@ -7,7 +7,6 @@ namespace {
 
 // For retries, and for changes of the set's state.
 constexpr Duration kPollInterval = 50ms;
-constexpr Duration kDamagedCatalogRetryInterval = 1s;
 // The NBD handshake has timed out by then.
 constexpr Duration kNameHolderTimeout = 10s;
 
@@ -213,7 +212,7 @@ Task<Status> ExportedVolume::hold_name(std::shared_ptr<AccessGrant> grant, std::
     if (get_time() >= deadline) co_return absl::UnavailableError("timeout while storing the holder of the name");
   }
   const Status& status = *update->result;
-  if (status.ok() || absl::IsDataLoss(status)) co_return Status();
+  if (status.ok()) co_return Status();
   if (absl::IsAborted(status) || absl::IsNotFound(status)) co_return status;
   co_return make_name_error(get_message(status));
 }
@@ -278,14 +277,13 @@ Task<> ExportedVolume::store_name_holder(std::shared_ptr<ExportedVolume> self, s
         co_return;
       }
       const bool is_connected = std::ranges::count(self->grants_, grant) != 0;
-      if ((!is_connected && !grant->is_name_lost) || (!absl::IsUnavailable(status) && !absl::IsDataLoss(status))) {
+      if ((!is_connected && !grant->is_name_lost) || !absl::IsUnavailable(status)) {
         // A later term may record the client again.
         self->observed_name_holders_.erase({grant->held_name, grant->client_name});
         co_return;
       }
     }
-    if (absl::IsDataLoss(status)) handle.reset();
-    co_await sleep_for(absl::IsDataLoss(status) ? kDamagedCatalogRetryInterval : kPollInterval);
+    co_await sleep_for(kPollInterval);
   }
 }
 

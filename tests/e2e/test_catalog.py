@@ -2,7 +2,6 @@
 
 import errno
 import json
-import time
 from pathlib import Path
 
 import nbd
@@ -98,7 +97,6 @@ def test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume(start_clu
         verify_pattern(uri, value)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged catalog cannot store the entry")
 def test_holder_outlasts_a_crash_while_the_catalog_is_damaged(start_cluster):
     cluster = start_cluster(data=2, parity=1)
     cluster.create_volume("lost", "8MiB")
@@ -113,21 +111,31 @@ def test_holder_outlasts_a_crash_while_the_catalog_is_damaged(start_cluster):
     start_controller(cluster)
     idle_client.close()
     assert run_json(cluster, "volume", "show", "db")["name_holders"] == ["127.0.0.1"]
+    assert cluster.get_status()["is_catalog_damaged"]
+    cluster.run_admin("catalog", "restore", "--accept-data-loss")
+    cluster.run_admin("volume", "delete", "db")
+    with pytest.raises(ConnectionError):
+        RawClient(cluster.create_volume("db", "8MiB"))
 
 
-def test_holder_that_loses_its_connection_while_the_catalog_is_damaged_is_stored_afterwards(start_cluster):
+def test_damaged_row_of_the_catalog_admits_only_the_stored_holders_of_a_name(start_cluster):
     cluster = start_cluster(data=2, parity=1)
     cluster.create_volume("lost", "8MiB")
     uri = cluster.create_volume("db", "8MiB")
+    write_pattern(uri, 7)
+    holder = RawClient(f"{uri}+holder")
     cluster.run_verb("stop", "controller0")
+    holder.close()
     for copy in (0, 1):
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
+    # The row with the entry of db is not intact either.
+    edit_catalog_block(cluster, 2, 0, lambda block: b"\xff" * BLOCK_SIZE)
     start_controller(cluster)
-    RawClient(uri, proxy_header=b"PROXY TCP4 192.0.2.1 192.0.2.9 40000 10809\r\n").close()
-    time.sleep(2)  # The controller tries to store the entry once a second.
-    cluster.run_admin("catalog", "restore", "--accept-data-loss")
-    wait_until(lambda: run_json(cluster, "volume", "show", "db")["name_holders"] == ["192.0.2.1"], "the entry")
+    with pytest.raises(ConnectionError):
+        RawClient(f"{uri}+other")
+    verify_pattern(f"{uri}+holder", 7)
+    verify_pattern(run_json(cluster, "volume", "show", "db")["uri"], 7)
 
 
 def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_cluster):
@@ -140,9 +148,11 @@ def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_clus
     for copy in (0, 1):
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
+    # The row with the entry of db is not intact either.
+    edit_catalog_block(cluster, 2, 0, lambda block: b"\xff" * BLOCK_SIZE)
     start_controller(cluster)
     assert cluster.get_status()["is_catalog_damaged"]
-    successor = RawClient(f"{uri}+vm1")
+    successor = RawClient(run_json(cluster, "volume", "show", "db", "--label", "vm1")["uri"])
     successor.send_write(0, b"\1" * BLOCK_SIZE)
     assert successor.receive_error() == errno.EPERM
     assert "volume evict db --client 127.0.0.2+vm1" in cluster.run_admin("events").stdout

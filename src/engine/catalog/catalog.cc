@@ -321,7 +321,7 @@ Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor
   queued_updates_.push_back(update);
   co_await context_.scope.wait_until(changed_, [&] { return update->result || !is_changing_; }, deadline);
   Status status;
-  if (!update->result) status = co_await wait_for_change(0, deadline);
+  if (!update->result) status = co_await wait_for_turn(deadline);
   if (!update->result && status.ok()) status = co_await apply_change(commit_attribute_updates(), deadline);
   // The editor must not run after its caller has returned.
   std::erase(queued_updates_, update);
@@ -357,6 +357,10 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeB
   });
   if (info.attributes == volume.attributes && removed_count == 0) co_return Status{};
   volume.attributes = std::move(info.attributes);
+  if (totals_.is_damaged && (removed_count != 0 || !store_.stays_in_intact_row(volume))) {
+    co_return make_error(ErrorCode::kDataLoss, "the catalog is damaged, so volume {} cannot be changed",
+                         quote_name(volume.name));
+  }
   ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
   store_.set_former_name_holders(std::move(holders));
   batch[volume.id] = volume.attributes;

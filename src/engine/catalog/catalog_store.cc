@@ -41,6 +41,12 @@ std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry,
   return emptiest - remaining_sizes_.begin();
 }
 
+bool CatalogStore::stays_in_intact_row(const VolumeEntry& entry) const {
+  const size_t table_index = table_indexes_.at(entry.id);
+  return choose_table_block(copy_trim_into(entry), kTrimReserveSize) == table_index &&
+         !outdated_rows_.contains(layout_.locate_block(1 + table_index).row);
+}
+
 std::vector<uint64_t> CatalogStore::remove_from_table(uint32_t volume_id) {
   const auto node = table_indexes_.extract(volume_id);
   if (node.empty()) return {};
@@ -79,6 +85,8 @@ Task<bool> CatalogStore::store_entry(VolumeEntry entry, size_t reserve_size) {
   table_indexes_[entry.id] = *table_index;
   table_[*table_index].push_back(std::move(entry));
   remaining_sizes_[*table_index] = get_remaining_size(table_[*table_index]);
+  // One copy of the row may be unreadable, and the destage of a full row reads nothing.
+  if (!damage_.empty()) co_return co_await store_row(layout_.locate_block(1 + *table_index).row);
   co_return co_await store_blocks(std::move(indexes));
 }
 
@@ -128,9 +136,9 @@ std::vector<uint64_t> CatalogStore::list_undecodable_rows() const {
 }
 
 Task<bool> CatalogStore::store_blocks(std::vector<uint64_t> indexes) {
-  ECVOL_CHECK(damage_.empty());
   std::vector<BlockWrite> writes;
   for (const uint64_t index : indexes) {
+    ECVOL_CHECK(damage_.empty() || !outdated_rows_.contains(layout_.locate_block(index).row));
     const Block block = encode_block(index);
     written_rows_.insert(layout_.locate_block(index).row);
     writes.push_back({index, block});

@@ -24,7 +24,7 @@ class CatalogStore {
   // Counts the wrong blocks that the load has found as errors of their members.
   void report_wrong_blocks();
   // Empty unless a block is lost or blocks contradict each other. What is in doubt has then been left out of the table
-  // and the map, and only restore_catalog() may store anything.
+  // and the map, and only restore_catalog() may store those rows.
   const std::string& get_damage() const { return damage_; }
   // Rewrites the rows in which the load found a wrong block, or one of format version 1.
   Task<bool> store_outdated_rows();
@@ -42,6 +42,9 @@ class CatalogStore {
   bool can_store_volume(const VolumeEntry& entry) const {
     return choose_table_block(copy_trim_into(entry), kTrimReserveSize).has_value();
   }
+  // Whether `entry` fits its current block, in a row of which the load has neither omitted nor doubted anything.
+  // store_volume() accepts such an entry despite damage.
+  bool stays_in_intact_row(const VolumeEntry& entry) const;
 
   // They are committed with the next change of a volume.
   void set_former_name_holders(std::vector<FormerNameHolder> holders);
