@@ -10,8 +10,7 @@
 
 namespace ecvol {
 
-// Linux before 6.2 never sets the deallocate bit, and a drive may then write the zeros to its flash. With the bit, a
-// drive deallocates only if deallocated blocks read as zeros, so it is safe on every drive.
+// Linux before 6.2 never sets the deallocate bit, and a drive may then write the zeros to its flash.
 DeviceZeroer::DeviceZeroer(int descriptor) : descriptor_(descriptor) {
   struct stat attributes{};
   if (fstat(descriptor, &attributes) != 0) return;
@@ -22,7 +21,7 @@ DeviceZeroer::DeviceZeroer(int descriptor) : descriptor_(descriptor) {
       !absl::SimpleAtoi(read_attribute(directory / "queue/write_zeroes_max_bytes"), &max_command_size_)) {
     return;
   }
-  max_command_size_ = std::min(max_command_size_, kMaxZeroedSectorCount * sector_size_) / kBlockSize * kBlockSize;
+  max_command_size_ = get_max_zeroing_size(max_command_size_, sector_size_);
   is_parallel_ = max_command_size_ != 0;
 }
 
@@ -44,7 +43,7 @@ std::optional<ProtectionType> DeviceZeroer::read_protection_type() const {
   alignas(kBlockSize) NamespaceDescription description{};
   nvme_passthru_cmd command = make_identify_command(namespace_id_, description);
   if (ioctl(descriptor_, NVME_IOCTL_ADMIN_CMD, &command) != 0) return std::nullopt;
-  return decode_protection_type(description);
+  return reads_deallocated_blocks_as_zeros(description) ? decode_protection_type(description) : std::nullopt;
 }
 
 bool DeviceZeroer::send_nvme_commands(uint64_t offset, uint64_t length) {

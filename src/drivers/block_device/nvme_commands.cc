@@ -1,5 +1,9 @@
 #include "drivers/block_device/nvme_commands.h"
 
+#include <algorithm>
+
+#include "base/buffer.h"
+
 namespace ecvol {
 namespace {
 
@@ -8,13 +12,16 @@ constexpr uint8_t kWriteZeroesOpcode = 0x08;
 constexpr uint32_t kDeallocateBit = 1U << 25;
 constexpr uint32_t kProtectionActionBit = 1U << 29;  // PRACT: the drive generates the protection information.
 
-// The offsets of FLBAS, DPS and LBAF0 in a NamespaceDescription.
+// The offsets of FLBAS, DPS, DLFEAT and LBAF0 in a NamespaceDescription.
 constexpr size_t kFormatIndexOffset = 26;
 constexpr size_t kProtectionSettingsOffset = 29;
+constexpr size_t kDeallocationFeaturesOffset = 33;
 constexpr size_t kFormatTableOffset = 128;
 constexpr size_t kFormatEntrySize = 4;
 // With more metadata in a sector, the width of the reference tag depends on a further Identify structure.
 constexpr int kProtectionInformationSize = 8;
+// Linux reports about 2^32 sectors for a drive that it zeroes with discards (NVME_QUIRK_DEALLOCATE_ZEROES).
+constexpr uint64_t kMinDiscardingLimit = uint64_t{1} << 40;
 
 }  // namespace
 
@@ -23,6 +30,15 @@ nvme_passthru_cmd make_identify_command(uint32_t namespace_id, NamespaceDescript
           .nsid = namespace_id,
           .addr = reinterpret_cast<uintptr_t>(description.data()),
           .data_len = sizeof(description)};
+}
+
+uint64_t get_max_zeroing_size(uint64_t write_zeroes_max_bytes, uint64_t sector_size) {
+  if (write_zeroes_max_bytes >= kMinDiscardingLimit) return 0;
+  return std::min(write_zeroes_max_bytes, kMaxZeroedSectorCount * sector_size) / kBlockSize * kBlockSize;
+}
+
+bool reads_deallocated_blocks_as_zeros(const NamespaceDescription& description) {
+  return (description[kDeallocationFeaturesOffset] & 0x7) == 1;
 }
 
 std::optional<ProtectionType> decode_protection_type(const NamespaceDescription& description) {

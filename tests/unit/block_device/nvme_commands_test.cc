@@ -41,5 +41,20 @@ TEST(NvmeCommandsTest, WiderOrUnknownProtectionInformationIsLeftToTheKernel) {
   EXPECT_EQ(decode_protection_type(make_description(0x11, 0x4, 1, 8)), std::nullopt);
 }
 
+TEST(NvmeCommandsTest, DeallocationNeedsTheGuaranteeOfZeros) {
+  for (const auto& [dlfeat, expected] :
+       {std::pair(0x00, false), {0x08, false}, {0x0a, false}, {0x01, true}, {0x19, true}}) {
+    NamespaceDescription description{};
+    description[33] = dlfeat;
+    EXPECT_EQ(reads_deallocated_blocks_as_zeros(description), expected) << "dlfeat=" << dlfeat;
+  }
+}
+
+TEST(NvmeCommandsTest, DriveThatLinuxZeroesWithDiscardsIsLeftToTheKernel) {
+  EXPECT_EQ(get_max_zeroing_size(uint64_t{UINT32_MAX} * 512, 512), 0);
+  EXPECT_EQ(get_max_zeroing_size(128 << 10, 512), 128 << 10);
+  EXPECT_EQ(get_max_zeroing_size(1 << 30, 512), 32 << 20);
+}
+
 }  // namespace
 }  // namespace ecvol
