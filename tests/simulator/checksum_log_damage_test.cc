@@ -141,11 +141,13 @@ TEST(LogDamageTest, DistrustMakesNoLossFinal) {
   EXPECT_GT(set.get_status().bad_block_count, 0);
   const DiscardProgress early_progress = discard_bad_blocks(set);
   EXPECT_EQ(early_progress.discarded_row_count, 0);
-  EXPECT_GT(early_progress.distrusted_row_count, 0);
+  // The count includes the catalog's rows until its repair has rewritten them.
+  const uint64_t volume_row_count = volume.size / kBlockSize / layout.data_count;
+  EXPECT_GE(early_progress.distrusted_row_count, volume_row_count);
   EXPECT_GT(set.get_status().bad_block_count, 0);
   // A scrub cannot verify these rows, so it changes nothing.
   set.complete_scrub();
-  EXPECT_EQ(discard_bad_blocks(set).distrusted_row_count, early_progress.distrusted_row_count);
+  EXPECT_EQ(discard_bad_blocks(set).distrusted_row_count, volume_row_count);
   EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kBelieve).discarded_row_count, 0);
   EXPECT_EQ(set.get_status().bad_block_count, 0);
   set.verify_set();

@@ -314,6 +314,30 @@ TEST_F(FailingDiskTest, SpareReplacesAFullDiskThatMakesProgressInEachSession) {
   set_.verify_set();
 }
 
+// AbsenceCheck ignores a full disk's progress for 6 absence timeouts, and the controller may do so for only 4.
+TEST(RefusedWriteTest, ProgressWithinFiveAbsenceTimeoutsKeepsTheDisk) {
+  ClusterOptions cluster_options = limit_rebuild_rate(make_cluster_options(3, 2), 2s);
+  EngineOptions& options = cluster_options.engine;
+  options.spare_timeout = 6 * options.absence_timeout;
+  TestSet set(cluster_options);
+  set.create_full_volume();
+  set.require_ok(set.call(set.get_controller().add_spare(set.get_cluster().add_disk())));
+  set.remove_member(1);
+  SimulatedDisk& disk = set.replace_member(1);
+  for (Duration absence{}; absence < 2 * options.spare_timeout; absence += 4 * options.absence_timeout) {
+    disk.set_full(true, /*tears_writes=*/false);
+    set.wait_until([](const SetStatus& status) { return !status.members[1].is_reachable; });
+    const uint64_t cursor_bytes = set.get_status().members[1].rebuild.value().cursor_bytes;
+    disk.power_off();
+    disk.set_full(false);
+    set.run_for(4 * options.absence_timeout);
+    disk.power_on();
+    set.run_for(options.absence_timeout);
+    ASSERT_EQ(set.get_status().counters.at("spare_activations"), 0);
+    ASSERT_GT(set.get_status().members[1].rebuild.value().cursor_bytes, cursor_bytes);
+  }
+}
+
 TEST_F(FailingDiskTest, SpareReplacesAFullDiskThatTearsWrites) {
   set_.remove_member(1);
   SimulatedDisk& disk = set_.replace_member(1);
