@@ -1,13 +1,16 @@
-# A renamed spare is not followed (open)
+# A renamed spare was not followed
 
 **Found by** an independent tester (a model) of the operator's tools.
 
-**Symptom.** A spare returns at another listed address, as after a boot that renames devices. The health reports `SPARE_UNUSABLE`, and a dead member gets no spare.
+**Symptom.** A spare returned at another listed address, as after a boot that renames devices. The health reported `SPARE_UNUSABLE`, and a dead member got no spare.
 
-**Cause.** A checkpoint records only a spare's address. It follows a spare only if that has exchanged addresses with a member.
+**Cause.** A checkpoint recorded only a spare's address.
 
-**No fix was attempted.** A spare looks like a replacement that was claimed and never used, so the checkpoint would have to record its UUID.
+**Fix.** The spare's drive record holds 32 bits of its disk UUID, in a field that was 0. If that disk is not at the recorded address, the controller searches the listed disks and the other
+spares' addresses for a disk of the set with those bits and no checkpoint. It does so before it claims a blank disk at the old address.
 
-**Workaround.** Run `disk remove-spare` with the old address and `disk add-spare` with the new one. Names in `/dev/disk/by-id` do not change.
+**Rejected.** Following any claimed disk without a checkpoint. That would take a spare back which the operator had removed while it was unreachable.
 
-**Test.** `SpareUseTest.SpareIsFollowedToAnotherListedAddress`, an expected failure.
+**Cost.** Each attempt on a missing spare probes the listed disks that are no members. A spare of an earlier release is followed only after it has been reserved once.
+
+**Tests.** `SpareUseTest.*Followed*` and `SpareUseTest.RemovedSpareIsNotTakenForAMissingOne`.

@@ -127,6 +127,63 @@ TEST(DiskSwitchTest, ProgressOfACopyStaysCompleteDuringItsSwitch) {
   EXPECT_EQ(rebuild.checkpoint_bytes, rebuild.total_bytes);
 }
 
+TEST(DiskSwitchTest, AdoptionEndsACopyWhoseTargetIsNotListed) {
+  ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 2), 1s);
+  options.engine.spare_timeout = 60s;
+  TestSet set(options);
+  set.create_full_volume();
+  const std::vector<std::string> addresses = set.get_member_addresses();
+  set.require_ok(set.call(set.get_controller().replace_disk(0, set.get_cluster().add_disk(), {})));
+  wait_for_quarter(set, 0, 1);
+  set.crash_controller();
+  set.run_for(10ms);
+  set.require_ok(set.get_scheduler().run_task(adopt_set(set.get_cluster().get_connector(), addresses)).status());
+  set.select_node(set.get_cluster().start_controller(addresses));
+  set.wait_until(is_serving);
+  ASSERT_FALSE(set.get_status().members[0].rebuild.has_value());
+  set.replace_member(3);
+  set.wait_for_state(SetState::kHealthy);
+  set.verify_volumes();
+}
+
+// The copy has reached the last row, and has missed fewer writes than its running source.
+TEST(DiskSwitchTest, OnlyALastingOutageSwitchesToAnIncompleteCopy) {
+  ClusterOptions options = limit_rebuild_rate(make_cluster_options(4, 2), 500ms);
+  options.engine.spare_timeout = 60s;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  SimulatedDisk& source = set.get_disk(0);
+  // The latency postpones the switch.
+  source.set_delay_function([](const OperationInfo&) { return Duration(28ms); });
+  SimulatedDisk& target = set.replace_member(0);
+  set.wait_until([](const SetStatus& status) {
+    return status.members[0].rebuild->checkpoint_bytes == status.members[0].rebuild->total_bytes;
+  });
+  target.power_off();
+  source.set_delay_function(nullptr);
+  for (const uint32_t member : {1, 2}) set.get_disk(member).power_on();
+  for (const uint32_t member : {1, 2}) set.wait_for_member_state(member, MemberState::kInSync);
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.require_ok(set.write_blocks(volume, 0, 32));
+  set.wait_until_destaged();
+  target.power_on();
+  source.power_off();
+  set.run_for(200ms);
+  for (uint64_t block = 64; block < 256; block += 32) set.require_ok(set.write_blocks(volume, block, 32));
+  set.wait_until_destaged();
+  source.power_on();
+  set.remove_member(1);
+  set.run_for(200ms);
+
+  set.get_disk(2).reset_connections();
+  set.run_for(500ms);
+  ASSERT_EQ(set.get_status().members[0].address, set.get_cluster().get_address(source));
+  set.get_disk(2).power_off();
+  set.run_for(500ms);
+  EXPECT_EQ(set.get_status().members[0].address, set.get_cluster().get_address(target));
+}
+
 void verify_switch_under_load(uint32_t data_count, uint32_t dead_count) {
   TestSet set(data_count, 2);
   set.create_full_volume();

@@ -90,5 +90,35 @@ TEST_F(ForeignDiskTest, MemberOfASetWithoutAControllerIsOverwrittenOnlyOnRequest
   EXPECT_EQ(replace_with_force(foreign_addresses_[1]), Status());
 }
 
+Task<> replace_and_store_result(TestSet& set, std::string address, std::optional<Status>& result) {
+  Task<Status> task = set.get_controller().replace_disk(0, std::move(address), {.force = true});
+  result = co_await set.get_cluster().call_node(set.get_node(), std::move(task));
+}
+
+TEST(ForcedReplacementTest, WatchOfAForeignDiskDelaysNoOtherChange) {
+  ClusterOptions options = make_cluster_options(3, 2);
+  options.engine.lease_duration = 2 * options.engine.io_timeout;
+  TestSet set(options);
+  Cluster& cluster = set.get_cluster();
+  Scheduler& scheduler = set.get_scheduler();
+  std::vector<std::string> addresses;
+  while (addresses.size() < cluster.get_member_count()) addresses.push_back(cluster.add_disk());
+  set.require_ok(scheduler.run_task(format_set(cluster.get_connector(), addresses, options.format, nullptr)).status());
+  Node& foreign_node = cluster.start_controller(addresses);
+  set.wait_until([&](const SetStatus&) { return is_serving(foreign_node.controller->get_status()); });
+  cluster.crash_controller(foreign_node);
+  for (const std::string& address : std::span(addresses).subspan(1)) cluster.get_disk(address).power_off();
+  set.run_for(10ms);
+
+  std::optional<Status> result;
+  TaskGroup tasks;
+  tasks.spawn_on(scheduler.get_main_executor(), replace_and_store_result(set, addresses[0], result));
+  set.run_for(50ms);
+  EXPECT_EQ(set.call(set.get_controller().add_spare(cluster.add_disk())), Status());
+  EXPECT_EQ(result, std::nullopt);
+  scheduler.run_task(tasks.join());
+  EXPECT_EQ(result, Status());
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -2,8 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -73,18 +74,49 @@ TEST(SpareUseTest, MembersThatExchangeAddressesWithSparesKeepTheirRows) {
 }
 
 TEST(SpareUseTest, SpareIsFollowedToAnotherListedAddress) {
-  expect_known_bug("the renamed spare is unusable", [] {
-    TestSet set(3, 2);
-    Cluster& cluster = set.get_cluster();
-    SimulatedDisk& spare = add_spare(set);
-    set.crash_controller();
-    SimulatedDisk& missing_disk = cluster.get_disk(cluster.add_disk());
-    cluster.swap_addresses(spare, missing_disk);
-    missing_disk.power_off();
-    set.restart_controller();
-    set.run_for(2s);
-    EXPECT_TRUE(set.get_status().spares.at(0).is_usable) << "the renamed spare is unusable";
-  });
+  TestSet set(3, 2);
+  Cluster& cluster = set.get_cluster();
+  SimulatedDisk& spare = add_spare(set);
+  set.crash_controller();
+  SimulatedDisk& missing_disk = cluster.get_disk(cluster.add_disk());
+  cluster.swap_addresses(spare, missing_disk);
+  missing_disk.power_off();
+  set.restart_controller();
+  set.run_for(2s);
+  EXPECT_TRUE(set.get_status().spares.at(0).is_usable) << "the renamed spare is unusable";
+  EXPECT_THAT(set.get_status().spare_addresses, testing::ElementsAre(cluster.get_address(spare)));
+}
+
+// A new blank disk takes the first name, as it may at a boot, and every other disk gets the name of the next one.
+TEST(SpareUseTest, SparesAreFollowedWhenEveryNameShifts) {
+  TestSet set(3, 2);
+  Cluster& cluster = set.get_cluster();
+  SimulatedDisk& first_spare = add_spare(set);
+  SimulatedDisk& second_spare = add_spare(set);
+  set.crash_controller();
+  SimulatedDisk& blank_disk = cluster.get_disk(cluster.add_disk());
+  for (SimulatedDisk& disk : cluster.get_disks() | std::views::reverse) cluster.swap_addresses(disk, blank_disk);
+  set.restart_controller();
+  set.run_for(2s);
+  const SetStatus status = set.get_status();
+  EXPECT_THAT(status.spare_addresses,
+              testing::UnorderedElementsAre(cluster.get_address(first_spare), cluster.get_address(second_spare)));
+  for (const SpareStatus& spare : status.spares) EXPECT_TRUE(spare.is_usable) << spare.reason;
+  EXPECT_FALSE(read_superblock(blank_disk).ok());
+}
+
+TEST(SpareUseTest, RemovedSpareIsNotTakenForAMissingOne) {
+  TestSet set(3, 2);
+  SimulatedDisk& removed_spare = add_spare(set);
+  removed_spare.power_off();
+  set.require_ok(set.call(set.get_controller().remove_spare(set.get_cluster().get_address(removed_spare))));
+  add_spare(set).power_off();
+  removed_spare.power_on();
+  const uint64_t write_count = read_superblock(removed_spare)->write_count;
+  set.restart_controller();
+  set.run_for(2s);
+  EXPECT_FALSE(set.get_status().spares.at(0).is_usable);
+  EXPECT_EQ(read_superblock(removed_spare)->write_count, write_count);
 }
 
 TEST(SpareUseTest, RepeatedReadsOfOneUnreadableRowMakeNoMemberFailing) {

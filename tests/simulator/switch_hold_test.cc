@@ -45,11 +45,9 @@ void verify_overload(bool replaces_member) {
   EXPECT_EQ(set.stop_load().error_count, 0) << "requests failed under the overload";
 }
 
-// journal/bugs/switch-fails-old-requests.md
 TEST(SwitchHoldTest, SwitchFailsNoRequestUnderOverload) {
   verify_overload(/*replaces_member=*/false);
-  ASSERT_FALSE(HasFailure());
-  expect_known_bug("requests failed under the overload", [] { verify_overload(/*replaces_member=*/true); });
+  verify_overload(/*replaces_member=*/true);
 }
 
 }  // namespace

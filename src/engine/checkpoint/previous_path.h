@@ -10,5 +10,8 @@ namespace ecvol {
 // promise updates after a success.
 Task<Status> check_previous_path(DiskConnector& connector, ReservedDisk& disk, std::string previous_address,
                                  Duration timeout);
+// The same for a reserved disk that is about to be overwritten, which erases its device_path. The disk may be a copy
+// whose original is in use at that path.
+Task<Status> check_path_before_overwrite(DiskConnector& connector, DiskHandle& disk, Duration timeout);
 
 }  // namespace ecvol

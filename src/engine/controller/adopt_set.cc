@@ -107,7 +107,13 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     checkpoint.lineage.former_locations.clear();
     checkpoint.spare_addresses.clear();
     checkpoint.pending_switches.clear();
-    for (AlternateRecord& alternate : checkpoint.alternates) alternate.disk.address.clear();
+    // The first controller ends a copy whose target stays with the original set.
+    if (checkpoint.slots.size() > assembly.newest->layout.get_member_count())
+      checkpoint.slots.back().is_offline = checkpoint.slots.back().address.empty();
+    for (AlternateRecord& alternate : checkpoint.alternates) {
+      alternate.disk.address.clear();
+      alternate.is_replacement = false;
+    }
     writes.push_back(rewrite_disk(connector, addresses[index], *superblocks[index]));
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(writes)));

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/task_group.h"
+#include "engine/checkpoint/previous_path.h"
 #include "engine/controller/offline.h"
 #include "engine/membership/shared_drive.h"
 #include "engine/takeover/disk_usage.h"
@@ -104,6 +105,8 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   disks = co_await open_disks(connector, addresses, true);
   if (!disks.ok()) co_return disks.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(*disks, check_still_reserved));
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
+      *disks, [&](DiskHandle& disk) { return check_path_before_overwrite(connector, disk, kOfflineConnectTimeout); }));
 
   uint64_t completed_bytes = 0;
   const std::function<void(uint64_t)> add_progress = [&](uint64_t byte_count) {

@@ -71,21 +71,36 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
 
-Superblock remove_optional_fields(Superblock superblock) {
-  for (MemberRecord& record : superblock.checkpoint.slots) record.model = record.serial_number = record.drive_slot = "";
-  for (AlternateRecord& alternate : superblock.checkpoint.alternates) {
-    MemberRecord& record = alternate.disk;
-    record.address = record.model = record.serial_number = record.drive_slot = "";
-  }
+// No invariant depends on these fields.
+void remove_descriptions(Superblock& superblock) {
+  Checkpoint& checkpoint = superblock.checkpoint;
+  const auto remove_description = [](MemberRecord& record) { record.model = record.drive_slot = ""; };
+  std::ranges::for_each(checkpoint.slots, remove_description);
+  std::ranges::for_each(checkpoint.alternates, remove_description, &AlternateRecord::disk);
+  std::ranges::for_each(checkpoint.pending_switches, remove_description, &SwitchRecord::outgoing_disk);
+  checkpoint.former_drives.clear();
+  checkpoint.spare_drives.clear();
+}
+
+void remove_optional_fields(Superblock& superblock) {
+  for (MemberRecord& record : superblock.checkpoint.slots) record.serial_number = "";
+  for (AlternateRecord& alternate : superblock.checkpoint.alternates)
+    alternate.disk.address = alternate.disk.serial_number = "";
   for (SwitchRecord& entry : superblock.checkpoint.pending_switches)
     entry.outgoing_disk = {.disk_uuid = entry.outgoing_disk.disk_uuid, .confirmed = entry.outgoing_disk.confirmed};
   Lineage& lineage = superblock.checkpoint.lineage;
   if (!lineage.terms.empty()) lineage.terms = {lineage.terms.back()};
   lineage.former_locations.clear();
-  superblock.checkpoint.former_drives.clear();
-  superblock.checkpoint.spare_drives.clear();
-  superblock.device_path.clear();
-  return superblock;
+}
+
+std::vector<uint8_t> encode_body(const Superblock& superblock) {
+  constexpr size_t kMaxBodySize = kSuperblockSlotSize - sizeof(SlotHeader);
+  std::vector<uint8_t> body = encode_value(superblock);
+  if (body.size() <= kMaxBodySize) return body;
+  Superblock reduced = superblock;
+  remove_descriptions(reduced);
+  if (encode_value(reduced).size() > kMaxBodySize) remove_optional_fields(reduced);
+  return encode_value(reduced);
 }
 
 Result<Superblock> decode_slot(Bytes slot) {
@@ -188,13 +203,20 @@ void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
   for (AlternateRecord& alternate : alternates) {
     if (alternate.disk.address == address) alternate.disk.address = vacated_address;
   }
-  std::ranges::replace(spare_addresses, address, vacated_address);
+  if (std::ranges::count(spare_addresses, address) != 0) exchange_spare_addresses(address, vacated_address);
   std::erase(spare_addresses, "");
 }
 
+void Checkpoint::exchange_spare_addresses(const std::string& first, const std::string& second) {
+  const auto exchange_address = [&](std::string& address) {
+    if (address == first || address == second) address = address == first ? second : first;
+  };
+  std::ranges::for_each(spare_addresses, exchange_address);
+  std::ranges::for_each(spare_drives, exchange_address, &DriveRecord::address);
+}
+
 AlignedBuffer encode_superblock(const Superblock& superblock) {
-  std::vector<uint8_t> body = encode_value(superblock);
-  if (sizeof(SlotHeader) + body.size() > kSuperblockSlotSize) body = encode_value(remove_optional_fields(superblock));
+  const std::vector<uint8_t> body = encode_body(superblock);
   AlignedBuffer slot(round_up(sizeof(SlotHeader) + body.size(), kBlockSize));
   ECVOL_CHECK(slot.size() <= kSuperblockSlotSize);
   std::ranges::fill(slot.get_bytes(), 0);

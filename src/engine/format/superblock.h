@@ -83,12 +83,17 @@ struct DriveRecord {
   std::string model;
   std::string serial_number;
   std::string drive_slot;
-  uint32_t member = 0;  // That a former drive held.
+  uint32_t member = 0;  // That a former drive held. A spare has the get_spare_id() of its disk here.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.address, self.model, self.serial_number, self.drive_slot, self.member);
   }
 };
+
+// Tells a spare from the other disks that were claimed for its set. Earlier releases recorded 0.
+inline uint32_t get_spare_id(const Uuid& disk_uuid) {
+  return static_cast<uint32_t>(disk_uuid.low);
+}
 
 // Identifies the records of one journal. Records from start_sequence on are of `term`. Earlier ones are found through
 // previous_term, here and in each record's header.
@@ -181,6 +186,8 @@ struct Checkpoint {
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
   // A disk that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
   void move_slot(uint32_t slot, const std::string& address);
+  // Each spare that is recorded at one of the two addresses gets the other one.
+  void exchange_spare_addresses(const std::string& first, const std::string& second);
 };
 
 struct Superblock {
@@ -210,8 +217,7 @@ struct Superblock {
 };
 
 // The result is padded to whole blocks. Without a checkpoint it fits one 512-byte sector. If many addresses near
-// kMaxAddressLength leave no space in the slot, the drives' descriptions, the alternates' addresses and the earlier
-// terms' lineage are omitted.
+// kMaxAddressLength leave no space in the slot, fields are omitted, in the order that docs/format.md gives.
 AlignedBuffer encode_superblock(const Superblock& superblock);
 // The same for a slot at kBackupSuperblockOffset.
 AlignedBuffer encode_backup_superblock(Superblock superblock);

@@ -1,40 +1,56 @@
 #include "engine/membership/disk_claim.h"
 
 #include "base/units.h"
+#include "engine/checkpoint/previous_path.h"
 #include "engine/membership/shared_drive.h"
 #include "engine/takeover/disk_usage.h"
 
 namespace ecvol {
 namespace {
 
+// This controller itself writes its spares, lists its former disks, and may have written the overwritable disk until a
+// moment ago.
+bool is_own_disk(const MemberTable& table, const Result<Superblock>& superblock, const ClaimOptions& options) {
+  return superblock.ok() && table.is_of_this_set(*superblock) &&
+         (!superblock->has_checkpoint() || superblock->disk_uuid == options.overwritable_uuid ||
+          table.state.find_alternate_disk(superblock->disk_uuid));
+}
+
+Task<Status> check_claimable(MemberTable& table, DiskHandle& disk, ClaimOptions options) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, disk, options));
+  if (!options.force) co_return Status{};
+  const Result<Superblock> superblock = co_await disk.read_superblock();
+  if (!superblock.ok() || is_own_disk(table, superblock, options) ||
+      encode_value(*superblock) == options.watched_superblock)
+    co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being checked", disk.get_address());
+}
+
 // The checks come before the reservation, which would disturb the disk's owner, and are repeated under it.
 Task<Result<DiskHandle>> reserve_new_disk(MemberTable& table, std::string address, ClaimOptions options) {
   const Duration timeout = table.context.options.absence_timeout;
   Result<DiskHandle> disk = co_await DiskHandle::open_read_only(table.connector, address, timeout);
   if (!disk.ok()) co_return disk;
-  const Result<Superblock> checked = co_await disk->read_superblock();
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
-  // This controller itself writes its spares, lists its former disks, and may have written the overwritable disk until
-  // a moment ago.
-  const auto is_own_disk = [&](const Result<Superblock>& superblock) {
-    return superblock.ok() && table.is_of_this_set(*superblock) &&
-           (!superblock->has_checkpoint() || superblock->disk_uuid == options.overwritable_uuid ||
-            table.state.find_alternate_disk(superblock->disk_uuid));
-  };
-  if (options.force && !is_own_disk(checked))
-    ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(table.connector, *disk, table.context.options.lease_duration));
-
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_claimable(table, *disk, options));
   disk = co_await DiskHandle::reserve(table.connector, address, timeout);
   if (!disk.ok()) co_return disk;
-  ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
-  if (!options.force) co_return disk;
-  const Result<Superblock> reserved = co_await disk->read_superblock();
-  if (reserved.ok() && !is_own_disk(reserved) && !(checked.ok() && encode_value(*checked) == encode_value(*reserved)))
-    co_return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being checked", address);
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_claimable(table, *disk, options));
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_path_before_overwrite(table.connector, *disk, timeout));
   co_return disk;
 }
 
 }  // namespace
+
+Task<Status> watch_forced_disk(MemberTable& table, std::string address, ClaimOptions& options) {
+  Result<DiskHandle> disk =
+      co_await DiskHandle::open_read_only(table.connector, address, table.context.options.absence_timeout);
+  if (!disk.ok()) co_return disk.status();
+  const Result<Superblock> superblock = co_await disk->read_superblock();
+  if (superblock.ok()) options.watched_superblock = encode_value(*superblock);
+  if (is_own_disk(table, superblock, options)) co_return Status{};
+  ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, *disk, options));
+  co_return co_await check_disk_unused(table.connector, *disk, table.context.options.lease_duration);
+}
 
 Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions options) {
   const Layout& layout = table.layout;

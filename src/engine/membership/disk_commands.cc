@@ -76,6 +76,8 @@ Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& op
 
 Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, ReplaceOptions options) {
   ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
+  ClaimOptions claim_options{.force = options.force, .overwritable_uuid = table_.state.slots[member].disk_uuid};
+  if (options.force) ECVOL_CO_RETURN_IF_ERROR(co_await watch_forced_disk(table_, address, claim_options));
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   // A disk that died a moment ago may still look connected.
@@ -100,8 +102,8 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
   // The claim has a more exact message for a disk that is a member itself.
   if (!options.force && !(probe.superblock.ok() && table_.find_slot(*probe.superblock)))
     ECVOL_CO_RETURN_IF_ERROR(check_drive_unshared(table_, address, probe.identity, member));
-  ClaimOptions claim_options{.force = options.force};
-  if (options.force && !table_.has_session(member)) claim_options.overwritable_uuid = record.disk_uuid;
+  if (!options.force || table_.has_session(member) || claim_options.overwritable_uuid != record.disk_uuid)
+    claim_options.overwritable_uuid.reset();
   const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, claim_options);
   if (!disk_uuid.ok()) co_return disk_uuid.status();
   ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));

@@ -115,7 +115,20 @@ void MemberCopier::drain_source() {
   next_hold_time_ = end_time + 2 * latency + context_.options.checkpoint_interval;
 }
 
+// In an outage the remaining rows cannot be decoded, so the disk that lacks fewer of them serves. Members that only
+// reconnect are no outage. The source has the other rows, and must find a vacant alternate slot (M13).
+bool MemberCopier::should_switch_in_outage() const {
+  const uint32_t member = table_.state.copied_member;
+  return outage_start_time_ <= get_time() - context_.options.absence_timeout &&
+         table_.state.slots[member].is_out_of_sync && table_.state.find_alternate(member) == nullptr &&
+         table_.state.alternates.size() < kMaxAlternateCount &&
+         validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count() &&
+         validity_.count_current_rows(incoming_slot_) > validity_.count_current_rows(member);
+}
+
 void MemberCopier::update_copy(bool may_switch) {
+  outage_start_time_ =
+      may_switch && sessions_.has_excess_loss() ? std::min(outage_start_time_, get_time()) : kNoDeadline;
   if (!table_.has_copy() && may_switch && !table_.is_changing()) resume_copy();
   if (!table_.has_copy()) return;
   const uint32_t member = table_.state.copied_member;
@@ -125,6 +138,11 @@ void MemberCopier::update_copy(bool may_switch) {
     table_.adopt_record(incoming_slot_, checkpointer_.request_checkpoint(Urgency::kNow));
   }
   const Member& target = table_.get_member(incoming_slot_);
+  if (table_.state.slots[incoming_slot_].is_offline) {
+    context_.emit_event(EventSeverity::kInfo, "copy_cancelled",
+                        "the copy of member {} is cancelled: its target was not adopted", member);
+    return cancel_copy();
+  }
   if (table_.has_absence_expired(incoming_slot_, context_.timeouts.copy_target_timeout) &&
       !(sessions_.has_excess_loss() && table_.state.slots[member].is_out_of_sync) &&
       !table_.has_required_blocks(member, incoming_slot_, member)) {
@@ -141,11 +159,7 @@ void MemberCopier::update_copy(bool may_switch) {
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.
   const bool is_complete =
       validity_.count_marks(incoming_slot_, RowMark::kRepairable) == 0 && validity_.try_finish_sync(incoming_slot_);
-  // In an outage the remaining rows cannot be decoded, so the disk that lacks fewer of them serves.
-  const bool has_more_rows = sessions_.has_excess_loss() && table_.state.slots[member].is_out_of_sync &&
-                             validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count() &&
-                             validity_.count_current_rows(incoming_slot_) > validity_.count_current_rows(member);
-  if (!is_complete && !has_more_rows && !table_.is_replaceable(member)) return;
+  if (!is_complete && !should_switch_in_outage() && !table_.is_replaceable(member)) return;
   const bool is_drained = table_.journals.try_retire_member(member);
   if (!is_drained && !table_.state.slots[member].is_out_of_sync) {
     // The target may disconnect meanwhile, and must not hold the tails then.
@@ -166,6 +180,7 @@ void MemberCopier::update_copy(bool may_switch) {
 
 void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   const uint32_t member = table_.state.copied_member;
+  sessions_.record_switch(member);
   table_.end_session(member, "switching to the copy");
   sessions_.get_statistics(member).assign_counts(sessions_.get_statistics(incoming_slot_));
   MemberRecord& record = table_.state.slots[member];

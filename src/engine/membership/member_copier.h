@@ -26,6 +26,7 @@ class MemberCopier {
   uint64_t count_untrimmed_records() const;
   bool would_switch_fail_requests() const;
   void drain_source();
+  bool should_switch_in_outage() const;
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
   Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence);
   Task<Status> confirm_switch(const MemberRecord& record, uint64_t sequence);
@@ -37,6 +38,7 @@ class MemberCopier {
   Checkpointer& checkpointer_;
   const uint32_t incoming_slot_;
   uint32_t copy_serial_ = 0;
+  TimePoint outage_start_time_ = kNoDeadline;  // Since when more than p members are lost, after the takeover.
   TimePoint next_hold_time_ = TimePoint::min();
   uint64_t held_record_count_ = UINT64_MAX;  // The untrimmed records when the previous hold of a series began.
   bool is_resuming_ = false;                 // The target waits for the writes that started before its copy.

@@ -20,6 +20,7 @@ Membership::Membership(Context& context, Sessions& sessions, Validity& validity,
       view_handler_(std::move(view_handler)),
       table_(context, sessions, validity, checkpointer, journals, connector, takeover),
       connector_(table_, takeover.addresses),
+      spares_(table_, copier_, takeover.addresses),
       committed_(takeover.newest.checkpoint),
       serving_time_(get_time()),
       view_(make_view()) {}

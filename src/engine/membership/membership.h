@@ -75,7 +75,7 @@ class Membership {
   MemberTable table_;
   MemberConnector connector_;
   MemberCopier copier_{table_};
-  SparePool spares_{table_, copier_};
+  SparePool spares_;
   LagMonitor lag_monitor_{context_, sessions_};
   AlternateDisks alternates_{table_, copier_};
   DiskCommands commands_{table_, copier_, alternates_};

@@ -1,7 +1,9 @@
 #include "engine/membership/spare_pool.h"
 
 #include <algorithm>
+#include <set>
 
+#include "engine/checkpoint/previous_path.h"
 #include "engine/membership/disk_claim.h"
 #include "engine/membership/member_connector.h"
 #include "engine/membership/shared_drive.h"
@@ -29,6 +31,11 @@ void SparePool::watch_spare(const std::string& address) {
   if (spares_.emplace(address, Spare{}).second) context_.scope.get_tasks().spawn(keep_reserved(address));
 }
 
+void SparePool::record_drive(const std::string& address, const DriveIdentity& drive, const Uuid& disk_uuid) {
+  std::erase_if(table_.state.spare_drives, [&](const DriveRecord& record) { return record.address == address; });
+  table_.state.spare_drives.push_back({address, drive.model, drive.serial_number, drive.slot, get_spare_id(disk_uuid)});
+}
+
 Task<Status> SparePool::check_spare(std::string address) {
   Result<DiskHandle> disk =
       co_await DiskHandle::open_read_only(table_.connector, address, context_.options.absence_timeout);
@@ -40,12 +47,15 @@ Task<Result<SparePool::ReservedSpare>> SparePool::reserve_spare(std::string addr
   Result<DiskHandle> disk = co_await DiskHandle::reserve(table_.connector, address, context_.options.absence_timeout);
   if (!disk.ok()) co_return disk.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table_, *disk, {}));
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await check_path_before_overwrite(table_.connector, *disk, context_.options.absence_timeout));
   // A disk that is claimed already keeps its UUID, which a later controller may have recorded as a member's.
   Result<Superblock> superblock = co_await disk->read_superblock();
   if (absl::IsNotFound(superblock.status())) superblock = co_await disk->claim_disk(table_.set_uuid, table_.layout);
   if (!superblock.ok()) co_return superblock.status();
   // Tells other sets for how long to watch the disk.
   superblock->checkpoint.lease_nanoseconds = context_.options.lease_duration.count();
+  superblock->device_path = disk->is_local() ? table_.connector.resolve_path(address) : "";
   ECVOL_CO_RETURN_IF_ERROR(co_await disk->write_superblock(*superblock));
   co_return ReservedSpare{*std::move(disk), *std::move(superblock)};
 }
@@ -54,6 +64,42 @@ Task<bool> SparePool::sleep_while_listed(const std::string& address, Duration du
   co_await context_.scope.wait_until(
       table_.sessions.changed, [&] { return !is_listed(address); }, get_time() + duration);
   co_return is_listed(address) && !context_.scope.is_stopped();
+}
+
+Task<bool> SparePool::follow_spare(std::string address) {
+  const auto get_recorded_id = [&] {
+    const auto drive = std::ranges::find(table_.state.spare_drives, address, &DriveRecord::address);
+    return drive != table_.state.spare_drives.end() && is_listed(address) ? drive->member : 0;
+  };
+  const uint32_t spare_id = get_recorded_id();
+  const auto is_spare = [&](const DiskProbe& probe) {
+    return probe.superblock.ok() && table_.is_of_this_set(*probe.superblock) && !probe.superblock->has_checkpoint() &&
+           get_spare_id(probe.superblock->disk_uuid) == spare_id;
+  };
+  if (spare_id == 0) co_return false;
+  if (is_spare(co_await probe_disk(table_, address))) co_return false;
+
+  std::set<std::string> candidates(known_addresses_.begin(), known_addresses_.end());
+  candidates.insert(table_.state.spare_addresses.begin(), table_.state.spare_addresses.end());
+  // A member that has moved vacates its address once it is found.
+  const auto is_taken = [&](const std::string& candidate) {
+    return candidate == address || table_.reserved_spares.contains(candidate) ||
+           std::ranges::count(table_.state.slots, candidate, &MemberRecord::address) != 0;
+  };
+  std::vector<Task<DiskProbe>> tasks;
+  for (const std::string& candidate : candidates) {
+    if (!is_taken(candidate)) tasks.push_back(probe_disk(table_, candidate));
+  }
+  const std::vector<DiskProbe> probes = co_await run_all(std::move(tasks));
+  const auto found = std::ranges::find_if(probes, is_spare);
+  if (found == probes.end()) co_return false;
+  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  if (!lock.ok() || get_recorded_id() != spare_id || is_taken(found->address)) co_return true;
+  context_.emit_event(EventSeverity::kInfo, "spare_moved", "a spare moved from {} to {}", address, found->address);
+  table_.state.exchange_spare_addresses(address, found->address);
+  table_.checkpointer.request_checkpoint(Urgency::kNow);
+  watch_spare(found->address);
+  co_return true;
 }
 
 Task<> SparePool::keep_reserved(std::string address) {
@@ -66,6 +112,7 @@ Task<> SparePool::keep_reserved(std::string address) {
     if (const Status status = co_await check_spare(address); !status.ok()) {
       reserved = status;
     } else {
+      if (co_await follow_spare(address)) continue;
       const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
       // Without the lease, the disk may be a successor's member by now.
       if (!lock.ok() || !table_.checkpointer.has_lease() || !is_listed(address)) continue;
@@ -78,14 +125,12 @@ Task<> SparePool::keep_reserved(std::string address) {
     }
     spare.problem = reserved.status();
     if (!reserved.ok()) {
-      delay = context_.timeouts.spare_retry_delay;
+      if (!co_await follow_spare(address)) delay = context_.timeouts.spare_retry_delay;
       continue;
     }
     // A claim of the disk also ends these writes, so only the next reservation tells whether the spare has failed.
     table_.reserved_spares[address] = reserved->superblock.disk_uuid;
-    const DriveIdentity drive = reserved->disk.get_drive_identity();
-    std::erase_if(table_.state.spare_drives, [&](const DriveRecord& record) { return record.address == address; });
-    table_.state.spare_drives.push_back({address, drive.model, drive.serial_number, drive.slot});
+    record_drive(address, reserved->disk.get_drive_identity(), reserved->superblock.disk_uuid);
     table_.sessions.changed.notify_all();
     while (co_await sleep_while_listed(address, delay) &&
            (co_await reserved->disk.write_superblock(reserved->superblock)).ok()) {
@@ -96,6 +141,8 @@ Task<> SparePool::keep_reserved(std::string address) {
 }
 
 Task<Status> SparePool::add_spare(std::string address, bool force) {
+  ClaimOptions claim_options{.force = force};
+  if (force) ECVOL_CO_RETURN_IF_ERROR(co_await watch_forced_disk(table_, address, claim_options));
   const DiskProbe probe = co_await probe_disk(table_, address);
   {
     const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
@@ -117,7 +164,9 @@ Task<Status> SparePool::add_spare(std::string address, bool force) {
                                                    {other.model, other.serial_number, other.drive_slot}));
       }
     }
-    ECVOL_CO_RETURN_IF_ERROR((co_await claim_new_disk(table_, address, {.force = force})).status());
+    const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, claim_options);
+    ECVOL_CO_RETURN_IF_ERROR(disk_uuid.status());
+    record_drive(address, probe.identity, *disk_uuid);
     table_.state.spare_addresses.push_back(address);
     watch_spare(address);
   }

@@ -13,7 +13,9 @@ namespace ecvol {
 // Belongs to the control thread.
 class SparePool {
  public:
-  SparePool(MemberTable& table, MemberCopier& copier) : table_(table), context_(table.context), copier_(copier) {}
+  // A spare that is not at its recorded address is searched for at `addresses`, and at those of the other spares.
+  SparePool(MemberTable& table, MemberCopier& copier, std::vector<std::string> addresses)
+      : table_(table), context_(table.context), copier_(copier), known_addresses_(std::move(addresses)) {}
   void start();
 
   // `force` overwrites a disk that is not blank.
@@ -34,8 +36,11 @@ class SparePool {
 
   bool is_listed(const std::string& address) const;
   void watch_spare(const std::string& address);
+  void record_drive(const std::string& address, const DriveIdentity& drive, const Uuid& disk_uuid);
   // Returns false if the disk is no longer a spare, or the controller stops.
   Task<bool> sleep_while_listed(const std::string& address, Duration duration);
+  // Returns whether the spare that is recorded at `address` is at another address, and tries to record that.
+  Task<bool> follow_spare(std::string address);
   Task<> keep_reserved(std::string address);
   // The caller holds the change lock, so that the reservation disturbs no claim of the same disk.
   Task<Result<ReservedSpare>> reserve_spare(std::string address);
@@ -49,6 +54,7 @@ class SparePool {
   MemberTable& table_;
   Context& context_;
   MemberCopier& copier_;
+  const std::vector<std::string> known_addresses_;
   std::map<std::string, Spare> spares_;  // Has an entry while keep_reserved() runs for the address.
 };
 

@@ -61,6 +61,86 @@ TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
   EXPECT_TRUE(decode_slots(encode_superblock(superblock).get_bytes().first(512)).ok());
 }
 
+// Every list has its greatest length. The counters are those of decades of service.
+Superblock make_largest_superblock(size_t address_length, size_t table_run_count) {
+  constexpr uint64_t kTerm = 1'000'000;
+  constexpr uint64_t kSequence = uint64_t{1} << 48;
+  constexpr uint64_t kErrorCount = uint64_t{1} << 27;
+  const Uuid uuid{UINT64_MAX, UINT64_MAX};
+  const CheckpointId id{kTerm, uint64_t{1} << 40};
+  const Layout layout = make_layout(28, 4, 30'720'000'000'000);
+  const uint64_t row = layout.get_row_count();
+  const std::string address(address_length, 'a');
+  const DriveRecord drive{address, std::string(40, 'm'), std::string(20, 's'), "Slot 00", UINT32_MAX};
+  const MemberRecord record{uuid,
+                            address,
+                            id,
+                            row,
+                            true,
+                            true,
+                            true,
+                            true,
+                            kErrorCount,
+                            kErrorCount,
+                            drive.model,
+                            drive.serial_number,
+                            drive.drive_slot};
+  Superblock superblock{uuid, uuid, id.sequence, kTerm, true, layout, {}, true, UINT64_MAX, false, "/dev/nvme100n1p10"};
+  Checkpoint& checkpoint = superblock.checkpoint;
+  checkpoint = {
+      .id = id,
+      .lease_nanoseconds = uint64_t{1} << 60,
+      .slots = std::vector(layout.get_slot_count(), record),
+      .journals = std::vector(2 * kMaxLaneCount, JournalState{kSequence, kTerm, kSequence, kTerm, kSequence, kTerm}),
+      .journal_region = {.erased_disks = std::vector(layout.get_member_count(), uuid.low)},
+      .state_log_length = layout.get_state_log_size(),
+      .state_log_crc = UINT32_MAX,
+      .state_log_snapshot_length = layout.get_state_log_size(),
+      .scrub = {true, true, row, kTerm, UINT32_MAX, row, row},
+      .spare_addresses = std::vector(kMaxSpareCount, address),
+      .former_drives = std::vector(8, drive),
+      .spare_drives = std::vector(kMaxSpareCount, drive),
+      .alternates = std::vector(kMaxAlternateCount, AlternateRecord{.disk = record}),
+      .log_indexes = std::vector<uint8_t>(layout.get_tracked_slot_count()),
+      .hash_secret = std::vector<uint8_t>(kHashSecretSize),
+      .pending_switches = {{0, record}}};
+  checkpoint.lineage.committed_id = id;
+  checkpoint.lineage.terms.assign(Lineage::kMaxEntryCount, {kTerm, UINT32_MAX, id.sequence});
+  checkpoint.lineage.former_locations.assign(Lineage::kMaxEntryCount, {kTerm, UINT32_MAX});
+  ChecksumRecord& checksums = checkpoint.checksums;
+  checksums = {.geometry = compute_checksum_geometry(layout, {}),
+               .log_tail = kSequence,
+               .log_head = kSequence,
+               .next_region = kTerm,
+               .uncovered_rows = {row, row},
+               .unconverted_row_count = row};
+  checksums.geometry.extents.assign(table_run_count, {1'000'000, 1'000});
+  checksums.pass_heads.assign(kMaxSectionCount, kSequence);
+  checksums.later_uncovered_rows.assign(kMaxUncoveredRangeCount, {row, row});
+  checksums.header_masks.assign(kMaxHeaderMaskCount, {kTerm, UINT32_MAX});
+  return superblock;
+}
+
+TEST_F(SuperblockTest, FitsItsSlotWithEveryListAtItsMaximum) {
+  EXPECT_EQ(encode_superblock(make_largest_superblock(kMaxAddressLength, kMaxChecksumRunCount)).size(),
+            kSuperblockSlotSize);
+}
+
+TEST_F(SuperblockTest, LongAddressesCostTheDescriptionsBeforeAnyOtherField) {
+  superblock = make_largest_superblock(/*address_length=*/180, /*table_run_count=*/1);
+  const AlignedBuffer slot = encode_superblock(superblock);
+  Superblock stored;
+  Decoder decoder(Bytes(slot.get_bytes()).subspan(24));
+  decoder(stored);
+  ASSERT_TRUE(decoder.is_ok());
+  EXPECT_EQ(stored.checkpoint.slots[0].model, "");
+  EXPECT_EQ(stored.checkpoint.slots[0].serial_number, superblock.checkpoint.slots[0].serial_number);
+  EXPECT_EQ(encode_value(stored.checkpoint.lineage), encode_value(superblock.checkpoint.lineage));
+  EXPECT_NE(stored.checkpoint.alternates[0].disk.address, "");
+  EXPECT_NE(stored.checkpoint.pending_switches[0].outgoing_disk.address, "");
+  EXPECT_EQ(stored.device_path, superblock.device_path);
+}
+
 TEST_F(SuperblockTest, ChoosesTheHigherWriteCount) {
   EXPECT_EQ(decode_slots(encode_slot(6), encode_slot(7)).value().write_count, 7);
   EXPECT_EQ(decode_slots(encode_slot(8), encode_slot(7)).value().write_count, 8);
