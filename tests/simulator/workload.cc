@@ -206,8 +206,9 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
       const FormatOptions& format = cluster_.get_options().format;
       const uint64_t stripe_size = format.data_count * format.strip_size;
       const uint64_t offset = block.offset / stripe_size * stripe_size;
-      status = co_await tenant_.send_request(
-          node, **volume, {RequestType::kWrite, offset, std::min(stripe_size, (*volume)->size - offset)});
+      const RequestType type = stripe_size > format.max_request_size ? RequestType::kWriteZeroes : RequestType::kWrite;
+      status = co_await tenant_.send_request(node, **volume,
+                                             {type, offset, std::min(stripe_size, (*volume)->size - offset)});
     }
     if (!status.ok()) scheduler_.fail("overwriting a bad block failed: {}", status.ToString());
     ++scheduler_.get_counters()["operator.overwrite_bad_block"];
