@@ -50,5 +50,29 @@ TEST(DamagedRowRequestTest, WriteThatWaitsForAFreedExtentEndsInTime) {
   EXPECT_EQ(set.write_blocks(volume, 0), Status());
 }
 
+// The only free extent is zeroed after the destage of its release, whose rows have neither entries nor a spare block.
+TEST(DamagedRowRequestTest, WriteThatWaitsForTheCatalogDestageEndsInTime) {
+  TestSet set(2, 1);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t extent_size = set.get_status().extent_bytes;
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  const ChecksumRecord& record = superblock.checkpoint.checksums;
+  const uint64_t log_row = record.geometry.get_array_row(layout, (record.log_head - 1) % record.geometry.log_row_count);
+  for (const uint32_t member : layout.get_all_members())
+    set.get_disk(member).get_media().corrupt_block(layout.get_row_offset(log_row) / kBlockSize);
+  set.get_disk(0).add_read_fault(layout.get_row_offset(0) / kBlockSize,
+                                 layout.get_first_volume_extent() * layout.get_extent_row_count(), {});
+  set.restart_and_accept_checksum_loss();
+  set.start_request(volume, {RequestType::kWriteZeroes, 0, extent_size});
+  set.run_for(20ms);
+  const auto write = set.start_request(volume, {RequestType::kWrite, 0, extent_size});
+  set.run_for(set.get_cluster().get_reply_bound());
+  EXPECT_TRUE(write->has_value());
+  set.run_for(2s);
+  EXPECT_EQ(set.write_blocks(volume, 0, extent_size / kBlockSize), Status());
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -61,9 +61,10 @@ class Lane {
   bool is_block_given_up(uint64_t address) const;
   // The merge cannot free the checksum log, without which the tails do not move (K7).
   bool is_merge_blocked() const { return !array_.checksums.get_blocking_rows().empty(); }
-  // Whether a reader of any lane has just waited for a row with more than p losses.
-  bool has_blocked_read() const {
-    return array_.blocked_read_time.load() >= get_time() - context_.options.absence_timeout;
+  // Whether a read or a destage of any lane waits for a row that the members cannot supply.
+  bool has_blocked_row() const {
+    return budget_.undestageable_bytes != 0 ||
+           array_.blocked_read_time.load() >= get_time() - context_.options.absence_timeout;
   }
   // A committed block that no destage has published yet, or null.
   const Block* find_cached_block(uint64_t address) const { return cache_.find_block(address); }

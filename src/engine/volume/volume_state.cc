@@ -156,8 +156,8 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t of
 
 Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadline) {
   using State = ExtentMap::State;
-  // The only free extents may be released ones, whose zeroing waits for the reads of their volume (V5).
-  const auto is_blocked = [&] { return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_read()); };
+  // The only free extents may be released ones, whose zeroing waits for earlier reads and the catalog's destage.
+  const auto is_blocked = [&] { return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_row()); };
   // The caller's entry keeps further releases off these extents.
   for (const State pending_state : {State::kReleasing, State::kAllocating}) {
     const VolumeExtentRange extents = extent_map_.get_extents(blocks);
