@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/crc_entries.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -31,9 +30,8 @@ TEST(UnconvertedReadTest, StaleBlockThatMatchesItsCrcIsNotAnswered) {
   read_after_lost_write(/*has_table=*/true);
 }
 
-// journal/bugs/limits-of-the-checksums.md
 TEST(UnconvertedReadTest, StaleBlockOfASetWithoutATableIsNotAnswered) {
-  expect_known_bug("wrong content", [] { read_after_lost_write(/*has_table=*/false); });
+  read_after_lost_write(/*has_table=*/false);
 }
 
 }  // namespace

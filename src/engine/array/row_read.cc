@@ -129,8 +129,7 @@ bool try_complete_unconverted_row(Array& array, const RowChecksums& checksums, B
   if (checksums.can_verify()) drop_corrupt_blocks(array, checksums, row);
   const bool has_first_choice = (row.present - row.distrusted).contains_all(row.first_choice);
   const bool has_second_choice = row.second_choice && row.present.contains_all(*row.second_choice);
-  // A set without a table would read whole rows for good.
-  const bool is_compared = row.is_rewritten || (!row.answered.is_empty() && array.checksums.exists());
+  const bool is_compared = row.is_rewritten || !row.answered.is_empty();
   if (has_first_choice && !has_second_choice && !is_compared) return true;
   const uint32_t block_count = row.present.get_count();
   row.needs_every_block = is_compared || has_second_choice || block_count >= layout.data_count;
