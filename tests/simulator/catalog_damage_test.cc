@@ -6,7 +6,6 @@
 #include "engine/catalog/catalog_format.h"
 #include "engine/format/erasure_code.h"
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -204,27 +203,46 @@ TEST(CatalogDamageTest, WrongParityIsRepaired) {
   set.verify_repair({home.member_index});
 }
 
-// journal/bugs/stale-version-1-catalog-block-wins.md
-TEST(CatalogDamageTest, Version1BlockThatLostAWriteWithOneParityInBothCopiesIsNotBelieved) {
-  expect_known_bug("the stale volume table is in use", [] {
-    CatalogSet set(3, 2, /*has_checksums=*/false);
-    set.convert_to_version_1();
-    const Block table = set.get_block(set.get_home(set.locate_block(kTableBlock, 0)));
-    const Block old_table = Block::copy_from(table.data());
-    std::memset(old_table.data() + kVolumeEntrySize, 0, kVolumeEntrySize);
-    set.store_block(kTableBlock, old_table);
-    std::vector<std::pair<Home, Block>> stale_blocks;
-    for (const uint32_t copy : {0, 1}) {
-      const BlockLocation location = set.locate_block(kTableBlock, copy);
-      for (const Home home : {set.get_home(location), set.get_home({location.row, set.layout.data_count})})
-        stale_blocks.emplace_back(home, set.get_block(home));
+// The blocks at `positions` of both copies lose the write that created the second volume.
+void expect_wait_after_lost_version_1_write(CatalogSet& set, std::initializer_list<uint32_t> positions) {
+  set.convert_to_version_1();
+  const Block table = set.get_block(set.get_home(set.locate_block(kTableBlock, 0)));
+  const Block old_table = Block::copy_from(table.data());
+  std::memset(old_table.data() + kVolumeEntrySize, 0, kVolumeEntrySize);
+  set.store_block(kTableBlock, old_table);
+  std::vector<std::pair<Home, Block>> stale_blocks;
+  for (const uint32_t copy : {0, 1}) {
+    for (const uint32_t position : positions) {
+      const Home home = set.get_home({set.locate_block(kTableBlock, copy).row, position});
+      stale_blocks.emplace_back(home, set.get_block(home));
     }
-    set.store_block(kTableBlock, table);
-    for (const auto& [home, block] : stale_blocks) set.put_block(home, block);
-    set.start_set();
+  }
+  set.store_block(kTableBlock, table);
+  for (const auto& [home, block] : stale_blocks) set.put_block(home, block);
+  // Neither the wait nor a restart may destroy the other version.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    set.crash_controller();
+    set.start_controller();
+    set.run_for(2s);
     const SetStatus status = set.get_status();
-    EXPECT_TRUE(status.is_catalog_damaged || status.volume_count == 2) << "the stale volume table is in use";
-  });
+    ASSERT_EQ(status.state, SetState::kUnavailable);
+    EXPECT_NE(status.reason.find("ecvol recover"), std::string::npos) << status.reason;
+    EXPECT_EQ(status.counters.at("freed_extents"), 0);
+  }
+}
+
+TEST(CatalogDamageTest, Version1BlockThatLostAWriteWithOneParityInBothCopiesIsNotBelieved) {
+  CatalogSet set(3, 2, /*has_checksums=*/false);
+  expect_wait_after_lost_version_1_write(set, {set.locate_block(kTableBlock, 0).position, 3});
+}
+
+TEST(CatalogDamageTest, ConsentToAVersion1BlockWithAStaleParityInBothCopiesLosesNothing) {
+  CatalogSet set(3, 2, /*has_checksums=*/false);
+  ASSERT_NO_FATAL_FAILURE(expect_wait_after_lost_version_1_write(set, {4}));
+  set.require_ok(set.call(set.get_controller().accept_journal_loss()));
+  set.restart_controller();
+  EXPECT_EQ(set.get_status().volume_count, 2);
+  set.verify_set();
 }
 
 TEST(CatalogDamageTest, DifferentCopiesOfVersion1WithoutParityAreNotBelieved) {

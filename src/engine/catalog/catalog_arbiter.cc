@@ -203,7 +203,13 @@ CatalogChoice choose_catalog_block(uint64_t index, uint32_t position, const RowD
       is_ambiguous = true;
     }
   }
-  return is_ambiguous || !best ? CatalogChoice{} : make_choice(best);
+  if (is_ambiguous || !best) return {};
+  CatalogChoice choice = make_choice(best);
+  for (const RowDecodings::Candidate& candidate : first_candidates) {
+    if (!has_same_content(best, candidate.block) && count_supporting_members(second_candidates, candidate.block) != 0)
+      choice.alternatives.push_back(candidate.block);
+  }
+  return choice;
 }
 
 }  // namespace ecvol

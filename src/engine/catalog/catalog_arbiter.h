@@ -41,6 +41,8 @@ class RowDecodings {
 struct CatalogChoice {
   Block block;
   bool is_confirmed = false;  // The wrong blocks of a single member cannot explain it.
+  // Other contents that no generation refutes, and for which neither row has more than p missing or wrong blocks.
+  std::vector<Block> alternatives{};
 };
 
 // Chooses the candidate whose block header has the highest generation, unless one member alone has it and more than p

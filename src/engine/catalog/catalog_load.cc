@@ -34,8 +34,9 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
   if (doubt_.unconfirmed_index &&
       !context_.loss_consent.request_consent(LossKind::kCatalogBlock, doubt_.unconfirmed_ids)) {
     co_return make_error(ErrorCode::kUnavailable,
-                         "block {} has lost its checksum, and only one member confirms it; bring a missing disk back, "
-                         "or use the block although it may be outdated with 'ecvol recover --accept-data-loss'",
+                         "block {} has no checksum, and only one member confirms it or its parity gives another "
+                         "version; bring a missing disk back, or use the block although it may be outdated with "
+                         "'ecvol recover --accept-data-loss'",
                          *doubt_.unconfirmed_index);
   }
   if (header_.is_being_restored) {
@@ -115,13 +116,17 @@ void CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
       choice = choose_catalog_block(index, position, copies[0], copies[1], header_.have_all_blocks_headers,
                                     layout_.parity_count);
     }
-    if (!choice.block || !choice.is_confirmed) {
+    // The content that implies the fewest faults may be the older one.
+    const bool is_ambiguous = std::ranges::any_of(choice.alternatives, [&](const Block& block) {
+      return decode_catalog_block(index, block, layout_).has_value();
+    });
+    if (!choice.block || !choice.is_confirmed || is_ambiguous) {
       doubt_.index = index;
       doubt_.has_unreachable_member |= !(first.unreachable | second.unreachable).is_empty();
       doubt_.has_pending_member |= !(first.pending | second.pending).is_empty();
     }
     // A degraded set of format version 1 has no further evidence.
-    if (choice.block && !choice.is_confirmed && first.checksums.check != RowCheck::kNone) {
+    if (is_ambiguous || (choice.block && !choice.is_confirmed && first.checksums.check != RowCheck::kNone)) {
       doubt_.unconfirmed_index = index;
       doubt_.unconfirmed_ids.insert(fmt::format("{}.{}", index, compute_crc32c(choice.block.get_bytes())));
       outdated_rows_.insert(first.row);
