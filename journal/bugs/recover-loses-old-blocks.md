@@ -18,5 +18,6 @@ The status names every journal with a missing record, and the consent covers exa
 
 **Cost.** A block of the lost record can read as an error in place of its old content: its home write has replaced that content, and with p members lost nothing can confirm the new one. If the crash left such a row half written, its blocks on absent
 members are lost too. [Without checksums](recover-decodes-half-written-rows.md), they are lost in every such row.
+The tester's script expects that block's old content too, so it failed in 8 of 12 runs, each with one bad block. In the three that were traced, it was the block of the lost record.
 
 **Tests.** `AcceptedJournalLossTest.*` and `AcceptedIntentLossTest.*`. The tests of the data record and of the consent failed before the fix, in an earlier form of their fixture.

@@ -136,6 +136,23 @@ TEST_F(AcceptedJournalLossTest, LostCatalogRecordLeavesTheCatalogIntact) {
   EXPECT_EQ(set.get_scheduler().get_counters()["event.data_lost"], 0);
 }
 
+// The catalog's rows then have neither entries nor a spare block, so only whole rows can be destaged.
+TEST_F(AcceptedJournalLossTest, ExtentsAreFreedAfterALostCatalogRecordBesideTwoDeadMembers) {
+  set.require_ok(set.call(set.get_controller().rename_volume(volume.name, "renamed")));
+  set.run_for(2 * set.get_cluster().get_options().engine.destage_delay + 2ms);
+  lose_record(data_fragments);
+  set.wait_until([this](const SetStatus& status) {
+    if (status.reason.find("ecvol recover") != std::string::npos)
+      set.call(set.get_controller().accept_journal_loss()).IgnoreError();
+    return is_serving(status);
+  });
+  set.run_for(1s);
+  set.require_ok(set.call(set.get_controller().delete_volume("renamed")));
+  set.wait_until([](const SetStatus& status) { return status.freeing_bytes == 0; });
+  set.fill_volume(set.create_volume("new", volume.size));
+  set.wait_until_destaged();
+}
+
 TEST_F(AcceptedJournalLossTest, CrashAfterTheCutOfTheCatalogJournalLeavesTheCatalogIntact) {
   set.require_ok(set.call(set.get_controller().rename_volume(volume.name, "renamed")));
   set.run_for(2 * set.get_cluster().get_options().engine.destage_delay + 2ms);

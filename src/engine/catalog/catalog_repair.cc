@@ -27,6 +27,25 @@ std::optional<uint32_t> find_extent_with_lost_block(const Array& array, uint32_t
   return rows.end / layout.get_extent_row_count();
 }
 
+// The cached blocks of those rows of the catalog that are only partly cached, by address.
+std::map<uint64_t, Block> list_partial_row_blocks(const Layout& layout, const Lane& lane) {
+  std::map<uint64_t, Block> blocks;
+  for (uint64_t index = 0; index < layout.get_catalog_block_count(); ++index) {
+    for (const uint64_t address :
+         {index, index + layout.get_catalog_extent_count() * layout.get_extent_block_count()}) {
+      if (const Block* const block = lane.find_cached_block(address)) blocks[address] = *block;
+    }
+  }
+  std::erase_if(blocks, [&](const auto& entry) {
+    const uint64_t row = layout.locate_block(entry.first).row;
+    bool is_full = true;
+    for (const uint32_t position : layout.get_data_positions())
+      is_full &= lane.find_cached_block(layout.get_address({row, position})) != nullptr;
+    return is_full;
+  });
+  return blocks;
+}
+
 }  // namespace
 
 Task<bool> Catalog::rewrite_rows(Task<bool> rewrite) {
@@ -43,9 +62,20 @@ Task<> Catalog::store_outdated_rows() {
 
 // Such a row may be only in this controller's memory. Its records keep it until the members can store it (V10).
 Task<> Catalog::rewrite_undecodable_rows() {
+  std::map<uint64_t, Block> previous_blocks;
   while (co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval)) {
     if (totals_.is_damaged) continue;
-    for (const uint64_t row : store_.list_undecodable_rows()) {
+    std::set<uint64_t> rows;
+    std::ranges::copy(store_.list_undecodable_rows(), std::inserter(rows, rows.end()));
+    // Without entries and a spare block, only a whole row can be destaged, and no extent is freed before that (V2).
+    std::map<uint64_t, Block> blocks;
+    if (!array_.sessions.get_lost_members().is_empty()) blocks = list_partial_row_blocks(layout_, catalog_lane_);
+    for (const auto& [address, block] : std::exchange(previous_blocks, blocks)) {
+      if (blocks.contains(address) && blocks.at(address).data() == block.data())
+        rows.insert(layout_.locate_block(address).row %
+                    (layout_.get_catalog_extent_count() * layout_.get_extent_row_count()));
+    }
+    for (const uint64_t row : rows) {
       if (services_.is_closed || !array_.sessions.has_quorum() || !co_await rewrite_rows(store_.store_row(row))) break;
     }
   }
