@@ -37,6 +37,17 @@ TEST_F(DiskCommandTest, SpareIsReservedByEachControllerAndBlankAfterItsRemoval) 
   EXPECT_EQ(read_superblock(spare).status().code(), ErrorCode::kNotFound);
 }
 
+TEST_F(DiskCommandTest, ReplacementWaitsForTheFirstSessionsOfATakeover) {
+  set_.remove_member(1);
+  set_.crash_controller();
+  set_.set_delay_function([](const OperationInfo&) { return 1ms; });
+  set_.start_controller();
+  set_.wait_until([](const SetStatus& status) { return status.is_active; });
+  ASSERT_EQ(set_.get_status().members[0].state, MemberState::kAbsent);
+  set_.replace_member(1);
+  set_.verify_set();
+}
+
 TEST_F(DiskCommandTest, DeadSpareIsReportedAndPassedOverUntilItReturns) {
   const std::string dead_address = add_spare();
   const std::string live_address = add_spare();

@@ -124,6 +124,14 @@ Status MemberTable::check_retention(uint32_t member) const {
 }
 
 Task<Result<MemberTable::ChangeLock>> MemberTable::lock_changes() {
+  // A takeover reports recorded losses before its sessions start, so a command may arrive that early.
+  const auto is_quorum_decided = [this] {
+    bool is_connecting = false;
+    for (const uint32_t member : layout.get_all_members())
+      is_connecting |= get_member(member).is_in_state(ConnectionState::kConnecting);
+    return sessions.has_quorum() || !is_connecting;
+  };
+  co_await context.scope.wait_until(sessions.changed, is_quorum_decided, get_time() + context.options.absence_timeout);
   if (!co_await context.scope.wait_until(sessions.changed, [this] { return !is_changing_; }, context.get_io_deadline()))
     co_return context.make_wait_error("another change of membership");
   if (!sessions.has_quorum()) {
