@@ -536,6 +536,23 @@ TEST_F(MigrationTest, DoesNotGiveACorruptBlockAChecksum) {
   expect_checksums(0);
 }
 
+TEST_F(MigrationTest, ExtentsThatAreBeingZeroedAreNotReportedAsMissing) {
+  VolumeModel& rest = set.get_tenant().add_volume("rest", set.get_status().free_bytes);
+  set.require_ok(set.call(set.get_controller().create_volume(rest.name, rest.size)));
+  set.fill_volume(rest);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  upgrade_controller();
+  ASSERT_GT(set.get_status().checksums.missing_bytes, 0);
+  set.set_delay_function([](const OperationInfo& operation) { return operation.is_write() ? 20ms : 0ms; });
+  set.require_ok(set.call(set.get_controller().delete_volume(rest.name)));
+  set.run_for(set.get_cluster().get_options().engine.absence_timeout);
+  ASSERT_GT(set.get_status().freeing_bytes, 0);
+  EXPECT_EQ(set.get_status().checksums.missing_bytes, 0);
+  set.set_delay_function(nullptr);
+  expect_checksums(3);
+}
+
 TEST_F(MigrationTest, FullSetServesAndSaysWhatItNeeds) {
   set.fill_volume(volume);
   ASSERT_TRUE(set.call(set.get_controller().create_volume("rest", set.get_status().free_bytes)).ok());

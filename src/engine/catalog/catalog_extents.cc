@@ -134,7 +134,10 @@ Result<std::vector<ExtentRun>> Catalog::take_system_extents(uint64_t extent_coun
     if (free_runs.empty() || free_runs.back().get_end() != extent) free_runs.push_back({extent, 0});
     ++free_runs.back().count;
   }
-  const uint64_t available_count = std::min(extent_count, totals_.free_bytes / extent_size);
+  // Extents that are being zeroed will serve the volumes' reservations, unless they wait for a member.
+  const uint64_t unreserved_count = totals_.is_damaged ? 0 : count_unreserved_extents();
+  const uint64_t available_count =
+      std::min(extent_count, unreserved_count - std::min<uint64_t>(unreserved_count, blocked_extent_count_));
   uint64_t taken_count = 0;
   std::vector<ExtentRun> runs;
   while (taken_count < available_count && runs.size() < max_run_count && !free_runs.empty()) {

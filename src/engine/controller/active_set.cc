@@ -282,9 +282,14 @@ Task<> ActiveSet::add_checksum_table() {
       if ((co_await checksum_store_.create_table(std::move(geometry))).ok()) sessions_.changed.notify_all();
       co_return;
     }
+    const auto& totals = catalog_->get_totals();
+    if (totals.freeing_bytes != 0 &&
+        totals.free_bytes + totals.freeing_bytes >= extent_count * layout.get_extent_size()) {
+      missing_table_bytes_ = 0;
+      continue;
+    }
     // Free extents that are too scattered count as one missing extent.
-    const uint64_t free_count =
-        std::min(catalog_->get_totals().free_bytes / layout.get_extent_size(), extent_count - 1);
+    const uint64_t free_count = std::min(totals.free_bytes / layout.get_extent_size(), extent_count - 1);
     if (missing_table_bytes_.exchange((extent_count - free_count) * layout.get_extent_size()) == 0) {
       context_.emit_event(EventSeverity::kWarning, "checksums_need_space", "blocks have no checksums yet: {}",
                           get_message(runs.status()));
