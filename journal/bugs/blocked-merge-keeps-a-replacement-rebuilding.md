@@ -1,12 +1,23 @@
-# Open: a replacement stays `rebuilding` while the merge is blocked
+# An unreadable row of the checksum table fails all writes
 
 **Found by** an independent tester (a model) of the checksums.
 
-**Symptom.** The merge [waits for an unreadable table row](rebuilt-rows-stay-bad-without-their-checksums.md), and writes have filled the log and the journal. A replacement is rebuilt to its last row,
-but stays `rebuilding`. `bad-block discard` ends that. With a journal that is not full, the replacement got in sync.
+**Symptom.** The merge [waits for an unreadable table row](rebuilt-rows-stay-bad-without-their-checksums.md), and writes fill the log and the journal. All writes then fail. A replacement is rebuilt to its last row,
+but stays `rebuilding`. `bad-block discard` ends both.
 
-**Cause, by reading.** `Membership::update_member` waits until the journals' tails have passed the fragments that the former disk held. The tails do not move while the log is full.
+**Cause.** A region that cannot be merged has its changes logged again, but only within its step's share of the log. With 10+2 disks of 7.68 TB that is 7 rows, and a region's changes take up to 48.
+A replacement gets in sync only when the journals' tails have passed the former disk's fragments, and they do not move while the log is full.
 
-**No fix was attempted.** Those records do lack a fragment, so `in_sync` would overstate the redundancy. A fix has to write the fragments again, or let the merge pass the row.
+**Fix.** Such a region also takes free rows of the log, before tenants do. Tenants leave the rows for one region free, or a sixteenth of the log if that is less, so this also works when the merge is behind.
 
-**Tests.** `BlockedMergeTest.RebuildEndsWithAFullJournal` is the expected failure. `BlockedMergeTest.DiscardAfterAReplacementEndsTheFailureOfWrites` shows the operator's remedy.
+**What stays open.** One pass may fill an eighth of the log in this way, which describes 46 GB in that set. Near a quarter, each pass would make the next one due.
+Beyond that limit, or if several regions meet a full log, the merge still waits. These options were not built:
+
+| Option | Drawback |
+|---|---|
+| A write version for each table row, so that the merge passes an unreadable one | It changes the log's records. |
+| Refusing only the writes to such regions | The admission would have to bound the changes that are still in the journal. |
+
+**Cost.** The log has up to 48 rows less for a merge that is behind.
+
+**Tests.** `UnmergedRegionTest.*`. `BlockedMergeTest.*` sets the limit to 0, because its small set cannot reach it otherwise. `BlockedMergeTest.RebuildEndsWithAFullJournal` is the expected failure.

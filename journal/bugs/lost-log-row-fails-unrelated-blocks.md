@@ -15,6 +15,7 @@ That costs no space and no write. It covers the last row of most writes of the l
 | Option | Drawback |
 |---|---|
 | A summary of each row's ranges in the next row | Random writes make it cover the whole set. Exact keys are two thirds of the records. |
+| Believing a row whose decoded block matches its remaining entry | One lost write of a parity decodes the old content, which matches an outdated entry. |
 | A second copy in the same log | It halves the log, which doubles the merge's writes. |
 | A second log | It needs space that an upgraded set lacks, and it has the same members, so it does not help beside p + 1 lost ones. |
 

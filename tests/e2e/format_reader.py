@@ -108,7 +108,7 @@ def parse_superblock(body, version):
             "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_heads "
             "next_region uncovered_begin uncovered_end was_damaged distrusted_members"
             + " unconverted_row_count later_uncovered_rows" * (version >= 3)
-            + " header_masks has_earlier_headers" * (version >= 4),
+            + " header_masks upgrade_state" * (version >= 4),
             header_masks=lambda: reader.read_list(read_pair),
             pass_heads=lambda: reader.read_list(reader.read_int) if version >= 3 else [reader.read_int()],
             later_uncovered_rows=lambda: reader.read_list(read_pair),

@@ -196,7 +196,30 @@ TEST(LogDamageTest, ShortMediaErrorsDuringATakeoverLoseNoChecksums) {
   set.verify_set();
 }
 
-// Without the log, reads would need a spare block, which a set that is computing its first checksums does not need.
+TEST(LogDamageTest, RowsThatNeverHadEntriesNeedNoSpareBlockAfterTheLossOfALogRow) {
+  TestSet set(remove_checksums(make_cluster_options(4, 2)));
+  for (const uint32_t member : {4, 5}) set.remove_member(member);
+  set.get_cluster().upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
+  set.restart_controller();
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComputing; });
+  set.fill_volume(set.create_volume("volume", 16 * kBlockSize));
+  set.wait_until_destaged();
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  for (const uint32_t member : {0, 1, 2}) flip_bit(set, superblock.layout, member, list_log_rows(superblock).at(0));
+  set.restart_and_accept_checksum_loss();
+  ASSERT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  set.verify_volumes();
+  set.run_for(1s);
+  set.restart_controller();
+  EXPECT_EQ(set.get_status().checksums.state, ChecksumState::kComputing);
+  EXPECT_EQ(set.call(set.get_controller().list_bad_blocks(SIZE_MAX))->size(), 0);
+  set.verify_volumes();
+  for (const uint32_t member : {4, 5}) set.replace_member(member);
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+  set.verify_set();
+}
+
 TEST(LogDamageTest, MediaErrorsDuringATakeoverDoNotDiscardTheLogOfAnUpgradedSet) {
   TestSet set(remove_checksums(make_cluster_options(4, 2)));
   // The computation waits for this member.

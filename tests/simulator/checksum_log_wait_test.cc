@@ -54,6 +54,30 @@ TEST_F(LogWaitTest, FlippedBitBesideAbsentMembersLosesNoChecksums) {
   EXPECT_EQ(count_discards(), 0);
 }
 
+TEST_F(LogWaitTest, WrongParityThatTheLoadDoesNotNeedIsRepaired) {
+  set.restart_controller();
+  set.wait_for_state(SetState::kHealthy);
+  get_disk(5).get_media().flip_bits(get_disk_block());
+  // The controller crashes before the repair.
+  get_disk(5).set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && operation.first_block == get_disk_block() ? Duration(50ms) : Duration();
+  });
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  set.wait_until(
+      [&](const SetStatus& status) { return status.members[layout.get_member(row, 5)].checksum_error_count != 0; });
+  set.run_for(30ms);
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  get_disk(5).discard_pending_writes();
+  for (const uint32_t position : {0, 1}) get_disk(position).add_read_fault(get_disk_block(), 1, {});
+  ASSERT_NO_FATAL_FAILURE(expect_wait());
+  set.crash_controller();
+  for (const uint32_t position : {0, 1}) get_disk(position).clear_read_faults();
+  set.restart_controller();
+  set.run_for(3s);
+  set.verify_set();
+}
+
 TEST_F(LogWaitTest, ReplacementEndsNoWaitForItsFormerDisk) {
   get_disk(0).get_media().flip_bits(get_disk_block());
   for (const uint32_t position : {1, 2}) get_disk(position).power_off();

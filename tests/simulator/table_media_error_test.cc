@@ -1,6 +1,7 @@
 // An unreadable block of the checksum table keeps its entries until it returns or the operator gives it up (K7).
 #include <gtest/gtest.h>
 
+#include "simulator/crc_entries.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 #include "unit/base/known_bug.h"
@@ -64,6 +65,33 @@ TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfADegradedSet) {
   expect_no_loss();
 }
 
+// The set has no bad block while the repair of the table rows waits.
+TEST_F(TableMediaErrorTest, DegradedReadSucceedsWhenItsEntryReturns) {
+  set.remove_member(1);
+  make_regions_unreadable();
+  EXPECT_FALSE(set.read_blocks(volume, 128).ok());
+  set.run_for(10s);
+  clear_read_faults();
+  set.run_for(3s);
+  EXPECT_EQ(set.read_blocks(volume, 128), Status());
+  set.replace_member(1);
+  expect_no_loss();
+}
+
+TEST_F(TableMediaErrorTest, UnconvertedRowsAreRebuiltWhenTheirCrcsReturn) {
+  stop_and_store_crc_entries(set);
+  // The conversion waits for this member.
+  set.get_disk(1).power_off();
+  set.restart_controller();
+  turn_over_log();
+  make_regions_unreadable();
+  set.replace_member(1);
+  set.run_for(10s);
+  ASSERT_FALSE(set.read_blocks(volume, 128).ok());
+  clear_read_faults();
+  expect_no_loss();
+}
+
 TEST_F(TableMediaErrorTest, BlocksThatFailWithoutTheirEntriesAreListed) {
   set.wait_until_destaged();
   set.remove_member(1);
@@ -103,6 +131,22 @@ TEST_F(TableMediaErrorTest, ClearedEntriesSurviveTheirLogRow) {
   expect_no_loss();
 }
 
+TEST_F(TableMediaErrorTest, TrimWhileTheTableIsUnreadableSurvivesItsLogRow) {
+  set.remove_member(1);
+  make_regions_unreadable();
+  const auto trim = set.start_request(volume, {RequestType::kWriteZeroes, 128 * kBlockSize, 64 * kBlockSize});
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return trim->has_value(); }, 10s));
+  EXPECT_EQ(*trim, Status());
+  turn_over_log();
+  set.crash_controller();
+  clear_read_faults();
+  set.restart_controller();
+  set.replace_member(1);
+  set.wait_for_state(SetState::kHealthy);
+  set.complete_scrub();
+  expect_no_loss();
+}
+
 TEST_F(TableMediaErrorTest, EntriesOfRowsWithASpareBlockAreRecomputed) {
   make_regions_unreadable();
   EXPECT_EQ(set.read_blocks(volume, 128), Status());
@@ -113,13 +157,14 @@ TEST_F(TableMediaErrorTest, EntriesOfRowsWithASpareBlockAreRecomputed) {
   expect_no_loss();
 }
 
-// One step can log fewer changes again than the volume has blocks.
+// One step can log fewer changes again than the volume has blocks, and the merge gets no further rows of the log.
 class BlockedMergeTest : public TableMediaErrorTest {
  protected:
   static ClusterOptions make_options() {
     ClusterOptions options = make_uncached_options();
     options.stripe_area_size = 16 * kMiB;
     options.format.checksum_table = {.block_row_count = 128, .region_row_count = 16, .step_region_count = 1};
+    options.engine.max_unmerged_log_fraction = 0;
     return options;
   }
   explicit BlockedMergeTest(const ClusterOptions& options = make_options()) : TableMediaErrorTest(options) {}
@@ -223,6 +268,65 @@ TEST_F(BlockedMergeTest, ContinuesAfterTheOperatorsDiscard) {
   set.wait_until([](const SetStatus& status) { return !status.checksums.is_merge_blocked; });
   clear_read_faults();
   EXPECT_TRUE(try_turn_over_log_with_many_changes());
+  // The rows that lost their entries have no spare block, so they need the operator's consent too (K11).
+  set.wait_for_member_state(1, MemberState::kInSync);
+  EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 0);
+  expect_no_loss();
+}
+
+TEST_F(BlockedMergeTest, FreeingExtentsDoNotBlockItOnceTheRowsHaveASpareBlock) {
+  block_merge();
+  for (uint64_t count = set.get_status().counters.at("checksum_log_waits");
+       set.get_status().counters.at("checksum_log_waits") == count; set.run_for(15ms)) {
+    set.require_ok(set.write_blocks(volume, 0, 4));
+  }
+  set.get_node().open_volumes.clear();
+  set.require_ok(set.call(set.get_controller().delete_volume(volume.name)));
+  set.restart_controller();
+  set.get_disk(1).power_on();
+  set.wait_for_member_state(1, MemberState::kInSync);
+  set.wait_until(
+      [](const SetStatus& status) { return status.freeing_bytes == 0 && !status.checksums.is_merge_blocked; });
+  VolumeModel& new_volume = set.create_volume("new", kMiB);
+  set.fill_volume(new_volume);
+  set.wait_until_destaged();
+  EXPECT_EQ(set.get_scheduler().run_task(set.get_tenant().verify_volume(set.get_node(), new_volume)), Status());
+}
+
+class UnmergedRegionTest : public BlockedMergeTest {
+ protected:
+  static ClusterOptions make_default_options() {
+    ClusterOptions options = make_options();
+    options.engine.max_unmerged_log_fraction = EngineOptions{}.max_unmerged_log_fraction;
+    return options;
+  }
+  UnmergedRegionTest() : BlockedMergeTest(make_default_options()) {
+    set.remove_member(1);
+    make_regions_unreadable();
+  }
+};
+
+TEST_F(UnmergedRegionTest, WritesAndTheRebuildContinue) {
+  ASSERT_TRUE(try_turn_over_log_with_many_changes());
+  set.replace_member(1);
+  ASSERT_TRUE(try_turn_over_log_with_many_changes());
+  set.wait_for_member_state(1, MemberState::kInSync);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+TEST_F(UnmergedRegionTest, CrashKeepsEveryChange) {
+  ASSERT_TRUE(try_turn_over_log_with_many_changes());
+  turn_over_log();
+  set.crash_and_discard_caches();
+  clear_read_faults();
+  set.restart_controller();
+  set.wait_until([](const SetStatus& status) {
+    return status.members[0].repairable_bytes + status.members[2].repairable_bytes == 0;
+  });
+  set.verify_volumes();
+  set.replace_member(1);
+  expect_no_loss();
 }
 
 class CachedBlockedMergeTest : public BlockedMergeTest {

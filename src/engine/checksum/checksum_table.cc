@@ -43,6 +43,9 @@ void ChecksumTable::create(const ChecksumRecord& record) {
     uncovered_ranges_.insert(uncovered_ranges_.begin(), record.uncovered_rows);
   update_uncovered_bounds();
   was_damaged_ = was_damaged_earlier_ = record.was_damaged;
+  const bool is_undamaged_and_computing = !record.was_damaged && record.uncovered_rows.get_count() != 0;
+  first_uncomputed_row_ =
+      is_undamaged_and_computing ? record.uncovered_rows.begin : layout_.get_row_count() - record.uncomputed_row_count;
   unconverted_row_count_ = record.unconverted_row_count;
   exists_ = true;
 }
@@ -146,8 +149,8 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   checksums.is_unconverted = row >= get_unconverted_rows().begin;
   checksums.layout = &layout_;
   checksums.hash = &hash_;
+  if (row >= first_uncomputed_row_) return std::nullopt;
   bool is_row_uncovered = is_uncovered(row);
-  if (is_row_uncovered && !was_damaged_) return std::nullopt;
   checksums.check = RowCheck::kParity;
   if (checksums.is_loading || is_row_uncovered) return std::nullopt;
   const auto accept_entries = [&] {
@@ -358,7 +361,8 @@ void ChecksumTable::finish_merge(uint64_t region, WriteVersion write_version) {
 
 ChecksumTable::Coverage ChecksumTable::get_coverage() const {
   const std::lock_guard lock(mutex_);
-  Coverage coverage{.was_damaged = was_damaged_, .damage_count = damage_count_};
+  Coverage coverage{
+      .was_damaged = was_damaged_, .damage_count = damage_count_, .first_uncomputed_row = first_uncomputed_row_};
   if (uncovered_ranges_.empty()) return coverage;
   coverage.uncovered_rows = uncovered_ranges_.front();
   coverage.later_uncovered_rows.assign(uncovered_ranges_.begin() + 1, uncovered_ranges_.end());
@@ -394,6 +398,7 @@ bool ChecksumTable::try_cover_rows(RowRange rows, const Coverage& coverage) {
   std::erase_if(uncovered_ranges_, [&](RowRange range) { return range.end <= rows.end; });
   if (!uncovered_ranges_.empty()) uncovered_ranges_.front().begin = std::max(uncovered_ranges_.front().begin, rows.end);
   update_uncovered_bounds();
+  first_uncomputed_row_ = std::max(first_uncomputed_row_.load(), rows.end);
   return true;
 }
 

@@ -96,6 +96,13 @@ class ChecksumTable {
     std::vector<RowRange> later_uncovered_rows;
     bool was_damaged = false;
     uint64_t damage_count = 0;
+    // The rows from here on have never had entries, so damage takes nothing from them (K7).
+    uint64_t first_uncomputed_row = 0;
+
+    // The part of the uncovered `rows` that has lost its entries.
+    RowRange get_damaged_part(RowRange rows) const {
+      return {rows.begin, std::clamp(first_uncomputed_row, rows.begin, rows.end)};
+    }
   };
   Coverage get_coverage() const;
   // `rows` start the uncovered rows, and have got their entries. Fails if there was damage since `coverage`.
@@ -206,6 +213,7 @@ class ChecksumTable {
   std::vector<RowRange> uncovered_ranges_;  // In ascending order, and within the next two.
   std::atomic<uint64_t> uncovered_begin_ = 0;
   std::atomic<uint64_t> uncovered_end_ = 0;
+  std::atomic<uint64_t> first_uncomputed_row_ = 0;
   std::atomic<bool> was_damaged_ = false;
   bool was_damaged_earlier_ = false;  // Before this term.
   uint64_t damage_count_ = 0;

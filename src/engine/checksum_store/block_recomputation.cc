@@ -17,13 +17,11 @@ Task<Block> recompute_table_block(Array& array, Channels& channels, uint64_t blo
   for (uint64_t row = first_row; row < end_row; ++row) {
     const ExtentState state = array.get_extent_state(row / layout.get_extent_row_count());
     const BitMask positions = layout.get_data_positions() - table.get_frozen_positions(row);
-    if (positions.is_empty() || state == ExtentState::kFree || table.get_geometry().find_table_row(layout, row))
+    // A freeing extent gets the entries 0 too, and becomes free only when the log has space for them.
+    if (positions.is_empty() || state != ExtentState::kAllocated || table.get_geometry().find_table_row(layout, row))
       continue;
-    // Nothing checks a read of a freeing extent, and a bad block needs its stored entry in order to return.
-    if (!may_read_rows || state == ExtentState::kFreeing ||
-        !array.get_marked_positions(row, positions, RowMark::kLost).is_empty()) {
-      co_return Block();
-    }
+    // A bad block needs its stored entry in order to return.
+    if (!may_read_rows || !array.get_marked_positions(row, positions, RowMark::kLost).is_empty()) co_return Block();
     rows.emplace_back().row = row;
     rows.back().first_choice = positions;
     rows.back().is_rewritten = true;

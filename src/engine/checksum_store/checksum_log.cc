@@ -58,14 +58,19 @@ ChecksumRecord ChecksumLog::add_coverage(ChecksumRecord record) const {
   record.later_uncovered_rows = {coverage.later_uncovered_rows.begin(), coverage.later_uncovered_rows.end()};
   record.unconverted_row_count = array_.checksums.get_unconverted_rows().get_count();
   record.was_damaged = coverage.was_damaged;
+  record.uncomputed_row_count = coverage.was_damaged ? layout_.get_row_count() - coverage.first_uncomputed_row : 0;
   record.has_earlier_headers = has_earlier_headers_;
   return record;
 }
 
+void ChecksumLog::append_entries(std::span<const BlockLocation> locations, std::vector<LogRecord>& records) const {
+  for (const BlockLocation location : locations)
+    records.push_back(LogRecord::make_entry(location, array_.checksums.find_unfrozen_entry(location).value()));
+}
+
 std::vector<LogRecord> ChecksumLog::list_step_records(const MergeStep& step) const {
   std::vector<LogRecord> records = step.region_write_versions;
-  for (const BlockLocation location : step.locations)
-    records.push_back(LogRecord::make_entry(location, array_.checksums.find_unfrozen_entry(location).value()));
+  append_entries(step.locations, records);
   ECVOL_CHECK(records.size() <= get_step_record_count());
   return records;
 }
@@ -109,18 +114,30 @@ Task<> ChecksumLog::run() {
 
 Task<bool> ChecksumLog::try_start_write() {
   std::vector<LogRecord> records = step_ ? list_step_records(*step_) : std::vector<LogRecord>();
-  const uint64_t step_row_count = divide_rounding_up(records.size(), row_record_count_);
+  const uint64_t step_row_count = count_rows(records.size());
   uint64_t& head = next_record_.log_head;
   const uint64_t window_row_count =
       std::min(committed_head_ + geometry_.get_log_window(), record_.log_tail + geometry_.get_max_log_length()) - head;
   const uint64_t free_row_count = count_free_rows();
-  const bool is_nearly_full = free_row_count < (geometry_.get_max_log_length() - geometry_.get_target_log_length()) / 2;
+  const uint64_t reserved_row_count = geometry_.get_reserved_log_row_count();
+  const uint64_t tenant_row_count = free_row_count - std::min(free_row_count, reserved_row_count);
+  const bool is_nearly_full =
+      free_row_count < (geometry_.get_max_log_length() - geometry_.get_target_log_length() + reserved_row_count) / 2;
   if (array_.checksum_queue.is_log_nearly_full.exchange(is_nearly_full) && !is_nearly_full)
     array_.checksum_queue.changed.notify_all();
   if (step_row_count > window_row_count) co_return false;
-  std::vector<Callback> callbacks = array_.checksum_queue.take_records(
-      std::min(window_row_count, step_row_count + free_row_count) * row_record_count_ - records.size(), records);
-  if (free_row_count == 0 && array_.checksum_queue.get_record_count() != 0)
+  const auto count_fitting_records = [&](uint64_t row_count) {
+    return std::min(window_row_count, step_row_count + row_count) * row_record_count_ - records.size();
+  };
+  std::vector<Callback> callbacks;
+  if (relogged_locations_.empty()) {
+    callbacks = array_.checksum_queue.take_records(count_fitting_records(tenant_row_count), records);
+  } else {
+    const size_t count = std::min<size_t>(relogged_locations_.size(), count_fitting_records(window_row_count));
+    append_entries(std::span(relogged_locations_).last(count), records);
+    relogged_locations_.resize(relogged_locations_.size() - count);
+  }
+  if (tenant_row_count == 0 && array_.checksum_queue.get_record_count() != 0)
     array_.context.counters.checksum_log_waits.add();
   const bool has_new_coverage = writes_.empty() && encode_value(add_coverage(record_)) != encode_value(record_);
   if (!step_ && records.empty() && callbacks.empty() && !has_new_coverage) co_return false;
@@ -181,6 +198,14 @@ Task<> ChecksumLog::commit_writes() {
       committed_step_count_ += writes_.front().step_start_sequence ? 1 : 0;
     array_.checksum_queue.changed.notify_all();
   }
+}
+
+Task<> ChecksumLog::relog_changes(std::vector<BlockLocation> locations) {
+  ECVOL_CHECK(count_rows(locations.size()) <= count_free_rows(), locations.size());
+  relogged_locations_ = std::move(locations);
+  array_.checksum_queue.changed.notify_all();
+  co_await array_.context.scope.wait_until(array_.checksum_queue.changed,
+                                           [this] { return relogged_locations_.empty(); });
 }
 
 Task<bool> ChecksumLog::commit_step(MergeStep step) {

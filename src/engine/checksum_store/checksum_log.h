@@ -31,6 +31,11 @@ class ChecksumLog {
   uint64_t get_step_record_count() const { return geometry_.get_step_log_row_count(layout_) * row_record_count_; }
   // Precedes a step's first access to its regions. Steps are committed in the order in which they begin.
   void begin_step() { step_start_sequences_.push_back(next_record_.log_head); }
+  uint64_t count_rows(uint64_t record_count) const { return divide_rounding_up(record_count, row_record_count_); }
+  // The rows that no step needs.
+  uint64_t count_free_rows() const;
+  // Logs unfrozen changes again like a step, but in free rows. Returns when they have their positions in the log.
+  Task<> relog_changes(std::vector<BlockLocation> locations);
   // Returns false if the scope stops.
   Task<bool> commit_step(MergeStep step);
   // The steps that should have begun by now and have not.
@@ -57,7 +62,7 @@ class ChecksumLog {
   };
 
   TimePoint get_next_write_time() const;
-  uint64_t count_free_rows() const;
+  void append_entries(std::span<const BlockLocation> locations, std::vector<LogRecord>& records) const;
   std::vector<LogRecord> list_step_records(const MergeStep& step) const;
   void replicate_last_row(std::vector<LogRecord>& records) const;
   // Returns false if there is nothing to write, or no space for it.
@@ -77,6 +82,7 @@ class ChecksumLog {
   Duration write_duration_{};                  // Of the last write that was settled.
   std::deque<uint64_t> step_start_sequences_;  // Of the steps that have begun and are in no write yet.
   std::optional<MergeStep> step_;
+  std::vector<BlockLocation> relogged_locations_;  // They precede the tenants' records.
   uint64_t committed_step_count_ = 0;
   bool is_damage_committed_ = record_.was_damaged;
   bool has_earlier_headers_ = record_.has_earlier_headers;

@@ -66,18 +66,17 @@ class LogLoader {
   Task<bool> read_chunk(Channels& channels, uint64_t begin, uint64_t end, Chunk& chunk) {
     std::vector<RowRead> rows(end - begin);
     for (uint64_t sequence = begin; sequence < end; ++sequence) rows[sequence - begin] = make_read(sequence);
-    for (const RowRead& row : rows) {
-      const BitMask valid_members =
-          array_.sessions.get_connected_members() - array_.validity.get_invalid_members(row.row);
-      if (valid_members.get_count() < layout_.data_count) remove_repairable_marks(row.row, RowMark::kRepairable);
-    }
+    std::vector<BitMask> suspect_members(rows.size());
+    std::ranges::transform(rows, suspect_members.begin(),
+                           [&](const RowRead& row) { return find_wrong_members(row.row); });
     rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
     const uint64_t region_span = geometry_.get_region_span(layout_);
     for (uint64_t sequence = end; sequence-- > begin;) {
       RowRead& row = rows[sequence - begin];
-      if (!row.is_successful || !record_term(sequence, row)) row = co_await repeat_read(channels, sequence);
+      if (!row.is_successful || !record_term(sequence, row))
+        row = co_await repeat_read(channels, sequence, suspect_members[sequence - begin]);
       if (array_.context.scope.is_stopped()) co_return false;
       // The other rows still give hints.
       if (!row.is_successful) {
@@ -98,8 +97,9 @@ class LogLoader {
     co_return true;
   }
 
-  // Returns an unsuccessful read if the row is given up or the scope stops.
-  Task<RowRead> repeat_read(Channels& channels, uint64_t sequence) {
+  // Returns an unsuccessful read if the row is given up or the scope stops. `suspect_members` were marked as wrong
+  // before the load.
+  Task<RowRead> repeat_read(Channels& channels, uint64_t sequence, BitMask suspect_members) {
     Context& context = array_.context;
     bool has_term = false;
     bool is_waiting = false;
@@ -110,11 +110,16 @@ class LogLoader {
     };
     RowRead row = make_read(sequence);
     for (Duration delay = context.options.reconnect_grace; !context.scope.is_stopped();) {
-      remove_repairable_marks(row.row, RowMark::kUnreadable);
+      const BitMask retried_members = suspend_marks(row.row, suspect_members);
+      remove_media_error_marks(row.row);
       const std::vector<SessionId> session_ids = list_session_ids(array_);
       const std::vector<RowRead> rows = co_await read_rows(
           array_, channels, {make_read(sequence)},
           {.deadline = context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
+      suspect_members = suspect_members - (retried_members & find_wrong_members(row.row));
+      // The read may not have needed these blocks, so only a window makes them valid.
+      for (const uint32_t member : suspect_members - array_.validity.get_invalid_members(row.row))
+        array_.validity.add_mark(member, RowMark::kRepairable, row.row);
       row = rows.front();
       if (row.is_successful && record_term(sequence, row)) co_return row;
       if (row.is_successful) continue;
@@ -238,13 +243,33 @@ class LogLoader {
     return write_version;
   }
 
-  // No window runs during the load, so the loader itself reads the blocks again without which a row is undecodable.
-  // Their write versions reveal the wrong ones. Only the blocks that have `required_mark` become valid.
-  void remove_repairable_marks(uint64_t row, RowMark required_mark) {
+  // No window runs during the load, so the loader itself reads unreadable blocks again.
+  void remove_media_error_marks(uint64_t row) {
     for (const uint32_t member : array_.validity.get_invalid_members(row)) {
-      if (array_.validity.has_mark(member, required_mark, row))
+      if (array_.validity.has_mark(member, RowMark::kUnreadable, row))
         array_.validity.remove_mark(member, RowMark::kRepairable, row);
     }
+  }
+
+  // A full state log omits the marks that tell media errors from wrong content, so these blocks may be intact.
+  BitMask find_wrong_members(uint64_t row) const {
+    const Validity& validity = array_.validity;
+    BitMask members;
+    for (const uint32_t member : validity.get_invalid_members(row)) {
+      if (validity.has_mark(member, RowMark::kRepairable, row) && !validity.has_mark(member, RowMark::kUnreadable, row))
+        members.insert(member);
+    }
+    return members;
+  }
+
+  // Makes the blocks of `members` valid and returns them, if the row is undecodable otherwise. Write versions reveal
+  // the wrong ones.
+  BitMask suspend_marks(uint64_t row, BitMask members) {
+    const BitMask valid_members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
+                                  array_.validity.get_invalid_members(row);
+    if (valid_members.get_count() >= layout_.data_count) return {};
+    for (const uint32_t member : members) array_.validity.remove_mark(member, RowMark::kRepairable, row);
+    return members;
   }
 
   void discard_row(uint64_t row) {
@@ -281,7 +306,7 @@ class LogLoader {
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
   LogWait& wait_;
-  // Without earlier damage, the loss of a row would make every read need a spare block.
+  // An earlier term has given all entries up.
   const bool is_array_uncovered_ =
       array_.checksums.get_coverage().was_damaged &&
       array_.checksums.get_coverage().uncovered_rows.get_count() == layout_.get_row_count();

@@ -140,6 +140,7 @@ Task<> TableMerger::visit_regions(Step& step) {
                                              kMergedChangesPerBlock * geometry_.get_region_block_count(layout_));
   while (step.next_region < step.end_region && !array_.context.scope.is_stopped()) {
     const uint64_t region = step.next_region++;
+    extra_row_counts_.erase(region);
     const bool is_requested = table_.take_recomputation_request(region);
     if (const auto locations =
             table_.list_or_freeze_changes(region, max_relogged_count, is_requested || has_earlier_headers(region))) {
@@ -161,29 +162,45 @@ Task<> TableMerger::try_merge_region(Step& step, RegionMerge& merge) {
   if (merge.blocking_rows.empty()) add_write_version(step.records, merge.region, merge.write_version);
 }
 
-bool TableMerger::try_relog_changes(Step& step, uint64_t region) {
-  const auto locations = table_.try_unfreeze_changes(
-      region, log_.get_step_record_count() - geometry_.step_region_count - step.records.locations.size());
-  if (!locations) return false;
-  step.records.locations.insert(step.records.locations.end(), locations->begin(), locations->end());
+uint64_t TableMerger::count_available_extra_rows() const {
+  auto row_count = static_cast<uint64_t>(geometry_.log_row_count * array_.context.options.max_unmerged_log_fraction);
+  for (const auto& [region, extra_row_count] : extra_row_counts_) row_count -= extra_row_count;
+  return std::min(row_count, log_.count_free_rows());
+}
+
+Task<bool> TableMerger::try_relog_changes(Step& step, uint64_t region, uint64_t max_extra_row_count) {
+  const size_t step_count = log_.get_step_record_count() - geometry_.step_region_count - step.records.locations.size();
+  auto locations =
+      table_.try_unfreeze_changes(region, step_count + max_extra_row_count * layout_.data_count * kLogBlockRecordCount);
+  if (!locations) co_return false;
+  const size_t extra_count = locations->size() - std::min(locations->size(), step_count);
+  step.records.locations.insert(step.records.locations.end(), locations->begin() + extra_count, locations->end());
   add_write_version(step.records, region, table_.get_region_write_version(region));
   step.needs_further_pass |= has_earlier_headers(region) || table_.has_discarded_rows(region);
-  return true;
+  if (extra_count == 0) co_return true;
+  extra_row_counts_[region] = log_.count_rows(extra_count);
+  locations->resize(extra_count);
+  co_await log_.relog_changes(*std::move(locations));
+  co_return true;
 }
 
 // There is no deadline, because the entries may be all that can confirm their blocks (K7).
 Task<> TableMerger::resolve_blocked_merges(Step& step) {
   Context& context = array_.context;
-  step.merges.remove_if(
-      [&](const RegionMerge& merge) { return !merge.blocking_rows.empty() && try_relog_changes(step, merge.region); });
   for (Duration delay = context.options.reconnect_grace; !context.scope.is_stopped();
        delay = std::min(2 * delay + 1ms, context.options.absence_timeout)) {
     std::vector<uint64_t> blocking_rows;
-    for (RegionMerge& merge : step.merges) {
-      if (merge.blocking_rows.empty()) continue;
-      merge.may_read_rows = true;
-      co_await try_merge_region(step, merge);
-      std::ranges::copy(merge.blocking_rows, std::back_inserter(blocking_rows));
+    for (auto merge = step.merges.begin(); merge != step.merges.end() && !context.scope.is_stopped();) {
+      bool is_relogged = false;
+      if (!merge->blocking_rows.empty()) is_relogged = co_await try_relog_changes(step, merge->region, 0);
+      if (!is_relogged && !merge->blocking_rows.empty()) {
+        merge->may_read_rows = true;
+        co_await try_merge_region(step, *merge);
+        if (!merge->blocking_rows.empty())
+          is_relogged = co_await try_relog_changes(step, merge->region, count_available_extra_rows());
+      }
+      if (!is_relogged) std::ranges::copy(merge->blocking_rows, std::back_inserter(blocking_rows));
+      merge = is_relogged ? step.merges.erase(merge) : std::next(merge);
     }
     table_.set_blocking_rows(blocking_rows);
     if (blocking_rows.empty()) break;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "engine/checksum_store/checksum_log.h"
 #include "engine/checksum_store/table_writes.h"
@@ -48,7 +49,9 @@ class TableMerger {
   bool has_earlier_headers(uint64_t region) const;
   // Logs the changes of the regions with blocking rows again, or repeats their merges until none is left.
   Task<> resolve_blocked_merges(Step& step);
-  bool try_relog_changes(Step& step, uint64_t region);
+  // The log rows that one more region may take beyond the share of its step.
+  uint64_t count_available_extra_rows() const;
+  Task<bool> try_relog_changes(Step& step, uint64_t region, uint64_t max_extra_row_count);
   // Returns the blocks of the current copy, unshared. One of a discarded row may be null. Returns none if the scope
   // stops or `merge` has blocking rows.
   Task<std::vector<Block>> read_old_blocks(Channels& channels, RegionMerge& merge);
@@ -63,6 +66,7 @@ class TableMerger {
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
   ChecksumLog& log_;
+  std::map<uint64_t, uint64_t> extra_row_counts_;  // By region, from its last visit.
   uint32_t merge_count_ = 0;
   bool is_closed_ = false;
 };

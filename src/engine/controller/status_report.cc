@@ -61,16 +61,18 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
   return member;
 }
 
-ChecksumState get_checksum_state(const ChecksumRecord& record) {
+ChecksumState get_checksum_state(const Layout& layout, const ChecksumRecord& record) {
+  const bool has_lost_entries =
+      record.was_damaged && record.uncovered_rows.begin + record.uncomputed_row_count < layout.get_row_count();
   if (record.uncovered_rows.get_count() != 0)
-    return record.was_damaged ? ChecksumState::kRecomputing : ChecksumState::kComputing;
+    return has_lost_entries ? ChecksumState::kRecomputing : ChecksumState::kComputing;
   return record.unconverted_row_count != 0 ? ChecksumState::kConverting : ChecksumState::kComplete;
 }
 
 ChecksumStatus describe_checksums(const Layout& layout, const ChecksumRecord& record) {
   if (!record.geometry.exists())
     return {.state = ChecksumState::kNoTable, .uncovered_bytes = layout.get_row_count() * kBlockSize};
-  return {.state = get_checksum_state(record),
+  return {.state = get_checksum_state(layout, record),
           .uncovered_bytes = record.count_uncovered_rows() * kBlockSize,
           .log_bytes = (record.log_head - record.log_tail) * layout.data_count * kBlockSize,
           .unconverted_bytes = record.unconverted_row_count * kBlockSize};

@@ -74,7 +74,8 @@ bool ChecksumRecord::is_valid(const Layout& layout) const {
          is_in_range(pass_heads.size(), geometry.get_section_count(layout)) &&
          std::ranges::max(pass_heads) <= log_head && next_region % geometry.step_region_count == 0 &&
          next_region < geometry.get_region_count(layout) && uncovered_rows.begin <= uncovered_rows.end &&
-         next_row <= layout.get_row_count() && unconverted_row_count <= layout.get_row_count() &&
+         next_row <= layout.get_row_count() &&
+         std::max(unconverted_row_count, uncomputed_row_count) <= layout.get_row_count() &&
          header_masks.size() <= kMaxHeaderMaskCount &&
          std::ranges::is_sorted(header_masks, {}, &HeaderMask::first_term);
 }

@@ -74,6 +74,11 @@ struct ChecksumGeometry {
   uint64_t get_step_log_row_count(const Layout& layout) const {
     return std::min(log_row_count / 4 / get_step_count(layout), get_log_window());
   }
+  // The log rows that tenants leave free for the changes of a region that cannot be merged. This is less than the rows
+  // beyond the target length, so a step is due before tenants wait.
+  uint64_t get_reserved_log_row_count() const {
+    return std::min(region_row_count * kLogRecordSize / sizeof(uint32_t), get_log_window() / 2);
+  }
 
   uint64_t get_max_log_length() const { return log_row_count - get_log_window(); }
   // The merge keeps the log at this length. The rest lasts a minute at 150,000 writes/s if the log has 1 GiB.
@@ -109,11 +114,12 @@ struct ChecksumRecord {
   uint64_t next_region = 0;                    // Of the merge.
   RowRange uncovered_rows;                     // Their entries are still to be computed.
   std::vector<RowRange> later_uncovered_rows;  // Further such ranges, in ascending order.
-  bool was_damaged = false;                    // The uncovered rows had entries, which were lost.
+  bool was_damaged = false;                    // Uncovered rows before the uncomputed ones have lost their entries.
   BitMask distrusted_members;                  // They have returned wrong bytes in several rows.
   uint64_t unconverted_row_count = 0;          // The array's last rows, which may have CRC entries of format version 2.
   std::vector<HeaderMask> header_masks{};      // In ascending order of their terms.
   bool has_earlier_headers = false;            // The table or the log may still have blocks from before the last mask.
+  uint64_t uncomputed_row_count = 0;  // With `was_damaged`: the array's last rows, which have never had entries.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.geometry, self.log_tail, self.log_head);
@@ -125,7 +131,13 @@ struct ChecksumRecord {
     archive(self.next_region, self.uncovered_rows.begin, self.uncovered_rows.end, self.was_damaged,
             self.distrusted_members);
     if (archive.has_version(3)) archive(self.unconverted_row_count, self.later_uncovered_rows);
-    if (archive.has_version(4)) archive(self.header_masks, self.has_earlier_headers);
+    if (!archive.has_version(4)) return;
+    uint64_t upgrade_state = 2 * self.uncomputed_row_count + (self.has_earlier_headers ? 1 : 0);
+    archive(self.header_masks, upgrade_state);
+    if constexpr (!std::is_const_v<std::remove_reference_t<decltype(self)>>) {
+      self.uncomputed_row_count = upgrade_state / 2;
+      self.has_earlier_headers = upgrade_state % 2 != 0;
+    }
   }
   bool is_valid(const Layout& layout) const;
   uint64_t count_uncovered_rows() const;

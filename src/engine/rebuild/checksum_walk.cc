@@ -12,12 +12,14 @@ constexpr uint64_t kMaxClearedRowCount = uint64_t{1} << 22;
 
 // The uncovered rows come first, because their reads cost more or are not verified.
 RowRange get_next_rows(const ChecksumTable& table, const ChecksumTable::Coverage& coverage) {
+  if (const RowRange damaged = coverage.get_damaged_part(coverage.uncovered_rows); damaged.get_count() != 0)
+    return damaged;
   return coverage.uncovered_rows.get_count() != 0 ? coverage.uncovered_rows : table.get_unconverted_rows();
 }
 
 // In a set of an earlier format version, a lost member may hold the only evidence of a stale block (K9).
 bool needs_every_member(const ChecksumTable::Coverage& coverage) {
-  return coverage.uncovered_rows.get_count() == 0 || !coverage.was_damaged;
+  return coverage.get_damaged_part(coverage.uncovered_rows).get_count() == 0;
 }
 }  // namespace
 

@@ -73,6 +73,7 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
     if (const ChecksumTable::Coverage coverage = array_.checksums.get_coverage(); coverage.was_damaged) {
       unchecked_ranges = coverage.later_uncovered_rows;
       unchecked_ranges.push_back(coverage.uncovered_rows);
+      for (RowRange& rows : unchecked_ranges) rows = coverage.get_damaged_part(rows);
     }
   }
   // The same holds while a row's entries are unreadable. The caller removes the blocks that are visited twice.

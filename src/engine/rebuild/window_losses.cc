@@ -1,8 +1,21 @@
 // What a general window does with a row that has unknown blocks. The row keeps its one codeword and every stored block,
 // until those blocks are known again or the operator gives them up (A7).
+#include <algorithm>
+
 #include "engine/rebuild/window.h"
 
 namespace ecvol {
+namespace {
+
+// Whether the row's CRC entries are in an undecodable block of the table, which no merge has given up.
+bool may_crcs_return(const ChecksumTable& table, const RowChecksums& checksums, uint64_t row) {
+  if (checksums.check != RowCheck::kParity || !checksums.is_unconverted) return false;
+  const ChecksumTable::Coverage coverage = table.get_coverage();
+  const auto contains_row = [row](RowRange rows) { return rows.overlaps({row, row + 1}); };
+  return !contains_row(coverage.uncovered_rows) && std::ranges::none_of(coverage.later_uncovered_rows, contains_row);
+}
+
+}  // namespace
 
 void Window::handle_unknown_blocks(Row& row) {
   const RowVerdict& verdict = row.verdict.value();
@@ -27,6 +40,12 @@ void Window::handle_unknown_blocks(Row& row) {
   // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
   if (checksums.check == RowCheck::kWriteVersion || checksums.check == RowCheck::kUnused) return handle_table_row(row);
   if (!new_losses.is_empty() && !can_restore_lost_blocks(checksums) && delay_step(row, LossStep::kLostMarks)) return;
+  // A CRC removes no lost mark of a valid block (K9), and without a spare block there is no contradiction to record.
+  if (!job_.is_discard && row.marked_lost.is_empty() &&
+      (row.evidence.available - row.evidence.doubtful).get_count() <= layout_.data_count &&
+      may_crcs_return(array_.checksums, checksums, row.row)) {
+    return;
+  }
 
   array_.validity.set_codeword_intact(row.row, has_intact_codeword(row));
   const bool is_intact = array_.validity.is_codeword_intact(row.row);
