@@ -8,9 +8,7 @@ These findings are not repaired. Paths are in `tests/simulator`.
 | Test | Weakness | Repair |
 |---|---|---|
 | `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With that layout, 30 of them failed at 097950f. One showed a bug, now fixed, and most rest on assumptions of the test. | Use the defaults. Trace `ChecksumMergeTest.TailAdvances*` and `WindowCostTest.RebuildKeepsItsRate*`. |
-| `table_media_error_test.cc` | It lost a degraded read before the replacement, and a trim while the table is unreadable. One case reads nothing after its discard. | Add them. |
 | `AbsenceCheck` | It ignores a full disk's progress for 6 absence timeouts, and the rule says 4. | Add a directed test at 5. |
-| `checksum_salvage_test.cc` | It counts failed reads only after a discard. | Count before the scrub. |
 
 The mutations `K7-stamps` and `K5-discarded-parity` are undetected, and the whole `scripts/mutate` has not run on this version. The campaign's checker still excuses errors
 for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that met the media errors.
@@ -26,13 +24,12 @@ for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that 
 
 The failing seeds, the late replies of the campaigns and the limit of three stored candidates have no expected-failure test.
 
-At 8655dab, 92 of the 108 scripts that the independent testers wrote for 3.0.0 passed, and four more after later fixes. They have not been run as a whole since. The scripts for late writes, the unproved record
-and old blocks after `recover` still fail, for the reasons in their files in `bugs`. That for the extent map now stops in `disk replace`, which finds too few reachable members; this is not traced.
+At 8655dab, 92 of the 108 scripts that the independent testers wrote for 3.0.0 passed, and five more after later fixes. They have not been run as a whole since. The scripts for late writes, the unproved record
+and old blocks after `recover` still fail, for the reasons in their files in `bugs`.
 
 ## Leads
 
 - `MemberCopier`'s `has_more_rows` apparently gave up a running source during a takeover.
-- `LogLoader::remove_repairable_marks` may clear the mark of a corrupt parity. `recompute_table_block` refuses freeing extents, which may block the merge of a healthy set.
 - `disk replace --force` through a second path may drop the stored device node. `--force` holds the membership lock while it watches a disk.
 - The simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows, which 350 runs with other seeds, latencies, caps and delays did not repeat.
 - After the fix for `bad-block list`, the tester's script still missed 64 of 192 failing blocks, probably because of the list's cap of 1,000.
