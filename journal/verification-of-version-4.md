@@ -16,7 +16,7 @@ for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that 
 ## Not run
 
 - 50,000 seeds without a failure. The [latest sweeps](bugs/failing-seeds-beyond-p-losses.md) had failures, and none ran on the last commits.
-- Ten passing campaigns with `--media-error-overlap`. One of [four](bugs/late-replies-during-long-media-errors.md) passed whole, and one seed twice ended with over 37,000 bad blocks, whose count was still falling.
+- Campaigns with `--media-error-overlap` on an idle machine. [23 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 15 of them passed whole.
 - A whole rebuild of 7.68 TB.
 - A stored set of format version 4, which is not frozen.
 - libvirt itself, and the kernel's NBD client.

@@ -7,6 +7,7 @@
 | Cause | Fix |
 |---|---|
 | A request waited in the NBD server behind a blocked one: for admission, for the order between connections, or in the socket. Its own timeout began only afterwards. | The server passes the arrival time on. The wait counts if a request of the volume has just failed or taken over 1 s. |
+| A request that arrived just after a failure waited 2 s for another connection, and that wait did not count. | Every wait counts for 5 s after a failure of the volume. |
 | Hung sectors and slow media errors held up the destage before any row was known to be damaged. Writes waited for journal space, and did not count as blocked. | A request is blocked while slow reads find more than p failures in one row. The first rule counted members, and [failed writes of a healthy set](errors-in-different-rows-failed-writes.md). |
 
 **Rejected.** Counting every wait: a backlog under a rate limit would fail in any short outage. Failing all requests at once after the first, as in an outage: a read would no longer succeed as soon as its block returns (A10).
@@ -14,9 +15,19 @@ Ending a slow read at three quarters of the timeout failed `HungReadTest.SlowSec
 
 **Cost.** Under such faults, writes to intact rows fail once the journal is full, where they used to be late.
 
-**What remains.** Of four campaigns with the first rule, on a busy machine, three met the bound. Seed 3 had two writes of 5.4 s, which began just before the media errors and are not traced.
-Both runs of seed 1 ended with over 37,000 bad blocks 20 s after the faults. In one that was examined the count had fallen from 50,474, so the repair may only be slow. The other also had errors 20 s after the media errors had ended.
+**Later campaigns.** Seeds 1 to 23 ran once each, on five successive builds, at load averages of 57 to 243. None lost data or gave a wrong answer or wrong parity. The last 16 also read everything back after each episode,
+and fail at a logged checksum error. 15 passed whole, among them all five on the last build. The causes below are read from the histories.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 1, 4 | Errors up to a minute after the faults | [A chain of repair windows](repair-windows-form-a-chain.md), fixed. Three reads of up to 5.2 s in seed 4 are not traced. |
+| 1, 14 | Reads of up to 6.5 s | They waited for the reservation of a refused write. Reads now ignore it. |
+| 8, 9 | Errors after 5.3 s | The second cause above, fixed |
+| 5, 6, 17 | Late replies; in seed 5 also errors, when three disks lost their sessions without an injected fault | Probably the overloaded machine: in seed 6 every commit took 0.5 s. |
+
+**What remains.** A write can wait up to 16 s for the reservation of a client that never repeats its refused writes. If it is then the volume's first request to fail, that wait does not count.
 A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
 The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.
 
-**Tests.** `UnreadableRowLoadTest.*`, which failed before the second fix. `VolumeExportTest.WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest` and `UnreadableRowTest.TimeoutIncludesTheWaitBeforeTheEngine` cover the first.
+**Tests.** `UnreadableRowLoadTest.*`, which failed before the third fix. `VolumeExportTest.WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest` and `UnreadableRowTest.TimeoutIncludesTheWaitBeforeTheEngine` cover the first.
+`VolumeAdmissionTest.WaitCountsIfItBeganSoonAfterAFailure` failed before the second.
