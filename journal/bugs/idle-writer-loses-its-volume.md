@@ -9,6 +9,9 @@
 **Fix.** The two need different export names, and the default now favors the data. A writer keeps its volume unless its label begins with `tmp-`. `volume show` gives that prefix to the random label of its URI,
 which has no reconnect delay, and to none of the settings for QEMU or libvirt. A program with a fixed label, or with none on one host, is the same client when it runs again.
 
+An independent tester (a model) found that fio, which closes its socket without `NBD_CMD_DISC`, then kept the volume after a later restart. So the rule needs the attribute `may_be_idle`, which a claim sets and
+an observed close removes. Writers that release 3.0.0 recorded lack it (`test_close_of_a_program_outlasts_a_restart`).
+
 **Rejected.** Without the prefix, every interrupted `qemu-img` on the printed URI would need an eviction.
 
 **Cost.** If any other program ends by a restart, or is killed behind HAProxy, a client with another name needs `volume evict`.

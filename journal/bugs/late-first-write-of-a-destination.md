@@ -9,12 +9,12 @@ writer. Behind HAProxy it also overwrote an acknowledged block.
 
 **Fix.** The exemption no longer applies behind a declared proxy. A direct connection is confirmed by C1.
 
-**Cost.** Behind HAProxy, a destination reconnects once if it writes a block that its source wrote after the destination's handshake. It then lacks the original connection by which
-[a duplicate on its host](duplicate-guest-overwrites-its-successor.md) is noticed.
+**Cost.** Behind HAProxy, a destination reconnects once if it writes a block that its source wrote after the destination's handshake.
 
 **The claim.** The late write still made its client the writer, so the running guest was fenced, and a late write to another block was stored. A claim against a writer with the same label is now ordered
 like a write to the whole volume. A direct client acknowledges a probe first, which takes one round trip. Behind a declared proxy, the connection is closed if another one has written since its handshake,
-so the destination of a busy guest always reconnects once.
+so the destination of a busy guest always reconnects once. Without a reconnect delay, that write fails. An independent tester (a model) found that the new connection had lost the knowledge of a predecessor on its host.
+It now inherits that (`test_duplicate_stays_refused_when_a_busy_successor_migrates_to_its_host`).
 
 **What remains.**
 

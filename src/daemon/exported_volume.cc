@@ -137,10 +137,19 @@ void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
   const std::lock_guard lock(mutex_);
   grant->is_reconnection = follows_closed_writer(*grant);
   grant->is_open = true;
+  if (closed_claimant_ && closed_claimant_->client_name == grant->client_name) {
+    grant->may_have_predecessor = closed_claimant_->may_have_predecessor;
+    grant->has_lifted_fence = std::exchange(closed_claimant_->has_lifted_fence, false);
+    closed_claimant_.reset();
+  }
   for (const std::shared_ptr<AccessGrant>& other : grants_) {
     if (may_be_predecessor(*grant, *other)) other->needs_probe = true;
   }
   if (grant->has_one_connection && ended_writer_ == grant->client_name) ended_writer_.clear();
+  if (grant->has_label && grant->client_name == record_.writer) {
+    record_.may_writer_be_idle = !record_.has_guest_label(record_.writer);
+    apply_record();
+  }
   add_grant_candidate(*grant);
 }
 

@@ -208,6 +208,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   std::set<std::string> evicted_clients_;  // Since the record was last stored.
   std::string ended_writer_;               // A writer whose last connection it closed itself, or timed out.
   TimePoint writer_close_time_;
+  // The last connection that was closed at its claim. The next one of its name is taken for the same process's.
+  std::shared_ptr<AccessGrant> closed_claimant_;
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;
   std::vector<WriterCandidate> candidates_;           // Oldest first.

@@ -80,7 +80,10 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
     }
     if (is_successor) {
       is_claim_confirmed = co_await grant->transport->confirm_claim();
-      if (!is_claim_confirmed) co_return absl::AbortedError("the write may be a late one of a client that has ended");
+      if (is_claim_confirmed) continue;
+      const std::lock_guard lock(mutex_);
+      if (!grant->is_earlier_process) closed_claimant_ = grant;
+      co_return absl::AbortedError("the write may be a late one of a client that has ended");
     } else {
       ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_writer_to_leave(grant, awaited_writer));
     }
@@ -225,6 +228,7 @@ void ExportedVolume::claim_volume(AccessGrant& grant) {
     }
   }
   grant.is_writer = true;
+  record_.may_writer_be_idle = !record_.has_guest_label(name);
   ended_writer_.clear();
   apply_record();
 }
@@ -273,9 +277,9 @@ Task<> ExportedVolume::fence_duplicate_name(std::shared_ptr<AccessGrant> grant) 
 // A guest that was started twice may have had no connection while its successor began to write. To grow its disk, the
 // successor opens a second connection itself.
 bool ExportedVolume::may_be_predecessor(const AccessGrant& grant, const AccessGrant& writer) {
-  return (writer.is_writer || writer.has_lifted_fence) && writer.may_have_predecessor && !writer.is_earlier_process &&
-         grant.client_name == writer.client_name && grant.executor == writer.executor && grant.is_open &&
-         !grant.properties.is_read_only && grant.volume_size == writer.volume_size &&
+  return &grant != &writer && (writer.is_writer || writer.has_lifted_fence) && writer.may_have_predecessor &&
+         !writer.is_earlier_process && grant.client_name == writer.client_name && grant.executor == writer.executor &&
+         grant.is_open && !grant.properties.is_read_only && grant.volume_size == writer.volume_size &&
          (!grant.has_start || (grant.is_earlier_process && !grant.is_superseded));
 }
 
@@ -344,6 +348,11 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   if (name == record_.writer) writer_close_time_ = get_time();
   if (grant.is_writer)
     ended_writer_ = cause == NbdCloseCause::kClientClose || cause == NbdCloseCause::kTimeout ? name : "";
+  if (grant.is_writer && ended_writer_ == name &&
+      !has_open_grant(name, [](const AccessGrant& other) { return other.has_label || other.is_writer; })) {
+    record_.may_writer_be_idle = false;
+    apply_record();
+  }
   if (cause == NbdCloseCause::kClientClose && !is_started_guest(name) && !has_open_grant(name)) {
     remove_candidate(name);
     apply_record();
@@ -368,7 +377,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   }
   // The guest has left its host, on which its predecessor may still run.
   if (grant.may_have_predecessor && (grant.is_superseded || was_writer) && name != record_.writer &&
-      have_same_label(name, record_.writer) && !is_started_guest(name)) {
+      (record_.writer.empty() || have_same_label(name, record_.writer)) && !is_started_guest(name)) {
     fence_client(name, /*is_provisional=*/true);
   }
   if (grant.has_start && !grant.is_writer && !grant.is_earlier_process) cancel_guest_start(name);
@@ -420,6 +429,7 @@ void ExportedVolume::supersede_other_connections(const AccessGrant& grant) {
 // The source of a migration may exit before its destination has written. That one then has the volume.
 void ExportedVolume::release_writer() {
   const std::string former_writer = std::exchange(record_.writer, {});
+  record_.may_writer_be_idle = false;
   if (record_.has_guest_label(former_writer)) record_.guest_host = former_writer.substr(0, former_writer.rfind('+'));
   const auto successor = std::ranges::find_if(candidates_, [&](const WriterCandidate& candidate) {
     return have_same_label(candidate.client_name, former_writer);
@@ -433,6 +443,7 @@ void ExportedVolume::release_writer() {
   if (!successor->is_guest && record_.is_fenced(WriterRecord::kAnyClient)) return;
   record_.writer = name;
   if (successor->is_guest) record_.set_guest(name);
+  record_.may_writer_be_idle = !record_.has_guest_label(name);
   candidates_.erase(successor);
 }
 
@@ -581,8 +592,9 @@ Task<Status> ExportedVolume::wait_for_writer_to_leave(std::shared_ptr<AccessGran
     if (has_open_grant(writer)) return {Duration::zero(), false};
     if (ended_writer_ == writer && !record_.has_guest_label(writer)) return {};
     // An idle QEMU opens no connection after a controller or a proxy has ended its last one.
-    const bool may_be_idle = !get_client_label(writer).starts_with(kTemporaryLabelPrefix) ||
-                             record_.has_guest_label(writer) || info_.attributes.contains(kProtectedAttribute);
+    const bool may_be_idle =
+        (record_.may_writer_be_idle && !get_client_label(writer).starts_with(kTemporaryLabelPrefix)) ||
+        record_.has_guest_label(writer) || info_.attributes.contains(kProtectedAttribute);
     if (ended_writer_ != writer && may_be_idle) return {Duration::zero(), true};
     return {get_time() - std::max(write_time, writer_close_time_), false};
   };

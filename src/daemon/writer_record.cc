@@ -16,6 +16,7 @@ constexpr char kGuestLabelAttribute[] = "guest_label";
 // Replaces kGuestLabelAttribute if that is the writer's label, because the volume table has 256 bytes for each volume.
 constexpr char kGuestAttribute[] = "guest";
 constexpr char kGuestHostAttribute[] = "guest_host";
+constexpr char kMayBeIdleAttribute[] = "may_be_idle";
 constexpr char kGrowingClientAttribute[] = "growing_client";
 constexpr char kStartedGuestsAttribute[] = "started_guests";
 constexpr char kFencedAttribute[] = "fenced_clients";
@@ -85,6 +86,7 @@ bool have_same_label(const std::string& first_name, const std::string& second_na
 WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) {
   WriterRecord record;
   if (const auto entry = attributes.find(kWriterAttribute); entry != attributes.end()) record.writer = entry->second;
+  record.may_writer_be_idle = attributes.contains(kMayBeIdleAttribute);
   if (attributes.contains(kGuestAttribute)) record.guest_label = get_client_label(record.writer);
   if (const auto entry = attributes.find(kGuestLabelAttribute); entry != attributes.end())
     record.guest_label = entry->second;
@@ -120,6 +122,7 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kGuestAttribute, has_guest_label(writer) ? "1" : "");
   store_attribute(attributes, kGuestLabelAttribute, has_guest_label(writer) ? "" : guest_label);
   store_attribute(attributes, kGuestHostAttribute, guest_host);
+  store_attribute(attributes, kMayBeIdleAttribute, may_writer_be_idle ? "1" : "");
   store_attribute(attributes, kGrowingClientAttribute, growing_client);
   const auto append_candidate = [](std::string* text, const WriterCandidate& candidate) {
     *text += candidate.client_name + (candidate.is_guest ? "" : kOpenedSuffix);

@@ -322,6 +322,35 @@ def test_duplicate_stays_refused_when_its_successor_migrates_away(cluster, uri, 
     assert write_value(destination, 5) == 0
 
 
+@pytest.mark.parametrize("has_destination_exited", [False, True])
+def test_duplicate_stays_refused_when_a_busy_successor_migrates_to_its_host(cluster, uri, has_destination_exited):
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    assert write_value(source, 2) == 0
+    wait_for_connection_count(cluster, 1)
+    destination = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(source, 3) == 0
+    with pytest.raises(ConnectionError):  # The write might be a late one.
+        write_value(destination, 4)
+    destination = RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER)
+    assert write_value(destination, 4) == 0
+    if has_destination_exited:
+        for client in (source, destination):
+            client.disconnect()
+        wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+vm1", proxy_header=PROXY_HEADER), 5) == errno.EPERM
+
+
+def test_close_of_a_program_outlasts_a_restart(cluster, uri):
+    assert write_value(RawClient(uri), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    # The close is stored in the background, by the second later change of the catalog at the latest.
+    for verb in ("protect", "unprotect"):
+        cluster.run_admin("volume", verb, "db")
+    restart_controller(cluster)
+    assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 2) == 0
+
+
 def test_abandoned_grow_does_not_release_the_volume_of_an_idle_guest(cluster, uri):
     assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
     wait_for_connection_count(cluster, 0)
