@@ -8,6 +8,7 @@
 
 **Fix.** Such a connection releases nothing if its name has sent a start notification since the writer's last connection began to write. The exit of a second process also leaves a first one that has not written among the started guests.
 
-**Cost.** A guest that crashed, was started again and exits without a write stays the writer, as it does after the crash alone.
+**Cost.** A guest that crashed, was started again and exits without a write stays the writer, as it does after the crash alone. "Start, write, close, start, `NBD_CMD_DISC`"
+is that history and the symptom's, and only one of them may release the volume.
 
 **Test.** `test_exit_of_a_second_process_says_nothing_about_the_first` in `tests/e2e/test_writer_fences.py`.
