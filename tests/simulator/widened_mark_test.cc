@@ -85,6 +85,27 @@ TEST(WidenedMarkTest, DiscardContinuesAfterAnOverwrite) {
   lose_blocks_across_an_overflow(Variant::kDiscardAndOverwrite);
 }
 
+TEST(WidenedMarkTest, DiscardEndsAlthoughMediaErrorsSurviveItsWrites) {
+  constexpr uint64_t kRowCount = 64;
+  ClusterOptions options = remove_checksums(make_cluster_options(4, 2));
+  options.format.state_log_size = kBlockSize;
+  TestSet set(options);
+  const uint64_t first_block = set.find_home(set.create_full_volume(), 0).disk_block;
+  for (const uint32_t member : {0, 1, 2})
+    set.get_disk(member).add_read_fault(first_block, kRowCount, {.is_cleared_by_write = false});
+  set.complete_scrub();
+  DiscardProgress total;
+  for (uint64_t part_count = 0; part_count == 0 || total.next_row != 0; ++part_count) {
+    ASSERT_LT(part_count, kRowCount);
+    const Result<DiscardProgress> part =
+        set.call(set.get_controller().discard_bad_blocks("", total.next_row, DistrustedBlockChoice::kKeep));
+    ASSERT_EQ(part.status(), Status());
+    total.discarded_row_count += part->discarded_row_count;
+    total.next_row = part->next_row;
+  }
+  EXPECT_GE(total.discarded_row_count, kRowCount);
+}
+
 // journal/bugs/state-log-overflow-made-losses-final.md
 TEST(WidenedMarkTest, BlocksBetweenCorruptOnesAreReadableAfterARestart) {
   expect_known_bug("DATA_LOSS: the block at array address", [] { lose_blocks_across_an_overflow(Variant::kCorrupt); });

@@ -63,6 +63,8 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
   }
   std::atomic<int64_t> recordable_row_count = co_await count_recordable_rows(array_);
+  const bool is_state_log_full = recordable_row_count == 0;
+  uint64_t resumption_row = UINT64_MAX;  // No earlier row is left out for the state log.
   WindowJob job{.is_repair = true,
                 .is_discard = true,
                 .distrusted_choice = distrusted_choice,
@@ -79,6 +81,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
     const WindowResult& result = window.result;
     handle_findings(result);
+    if (recordable_row_count < 0) resumption_row = std::min(resumption_row, window.rows.front());
     progress.discarded_row_count += result.discarded_row_count;
     progress.blocked_row_count += result.blocked_row_count;
     progress.distrusted_row_count += result.distrusted_row_count;
@@ -109,16 +112,14 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   }
   if (!is_successful) co_return context_.make_wait_error("the members that store the discarded rows");
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
-  if (recordable_row_count < 0 && progress.discarded_row_count == 0) {
+  if (recordable_row_count < 0 && is_state_log_full) {
     co_return make_error(
         ErrorCode::kResourceExhausted,
         "the set has no checksums, and its state log cannot record further discarded blocks; overwrite "
         "or trim the first blocks of `ecvol bad-block list`, and repeat this command");
   }
   // The limit assumes the longest encoding, so the next part examines these rows again. Row 0 would end the command.
-  if (recordable_row_count < 0)
-    co_return DiscardProgress{.discarded_row_count = progress.discarded_row_count,
-                              .next_row = std::max<uint64_t>(first_row, 1)};
+  if (recordable_row_count < 0) progress.next_row = std::max<uint64_t>(resumption_row, 1);
   if (selection && progress.next_row == 0 && has_unverifiable_rows()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "blocks that have lost their checksums still read as errors; bring a member back, or repeat "

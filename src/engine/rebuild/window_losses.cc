@@ -67,7 +67,9 @@ void Window::handle_unknown_blocks(Row& row) {
              depends_on_distrusted_member(row)) {
     ++result_.distrusted_row_count;
   } else if (job_.is_discard || should_repeat_discard(row)) {
-    if (job_.recordable_row_count == nullptr || --*job_.recordable_row_count >= 0) discard_unknown_blocks(row);
+    // The state log has the lost marks of every other row already.
+    if (job_.recordable_row_count == nullptr || !is_intact || --*job_.recordable_row_count >= 0)
+      discard_unknown_blocks(row);
   } else if (is_intact && checksums.can_verify()) {
     // A former disk has returned with wrong bytes, which are no part of the codeword.
     for (const uint32_t position : row.copyable& unknown) {
@@ -107,6 +109,10 @@ void Window::handle_table_row(Row& row) {
         layout_.get_row_offset(row.row));
   } else if (!is_undecodable) {
     table.record_damage();
+  } else if (job_.is_repair && array_.validity.has_mark(job_.targets.front().slot, RowMark::kUnreadable, row.row) &&
+             delay_step(row, LossStep::kLostMarks)) {
+    // If the errors survive a write, each member's repair marks the block of the previous one again.
+    return;
   }
   publish_loss_change(row);
   // A takeover needs a discarded row of the log until the merge has passed it.
