@@ -324,6 +324,7 @@ class SetReader:
             payloads = io.BytesIO(payload)
             for record in header.records:
                 record.width, blocks = header.width, payloads.read(record.block_count * BLOCK_SIZE)
+                record.has_spare_fragment = header.width + self.state.parity_count in fragments
                 records[record.journal, header.term, record.sequence] = record, blocks
         return [self.select_records(journal, state, records) for journal, state in enumerate(self.state.journals)]
 

@@ -185,6 +185,9 @@ def check_crash_state(reader, format_version):
     if format_version >= 3:
         assert reader.state.hash_secret and reader.state.rotates_lanes
         assert [alternate.member for alternate in reader.state.alternates] == [REBUILDING_MEMBER]
+    if format_version >= 4:
+        assert reader.state.checksums.header_masks
+        assert any(header.has_spare_fragment for header in headers)
 
 
 @cache

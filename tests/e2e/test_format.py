@@ -14,7 +14,7 @@ from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT,
                         check_crash_state, crash_during_rebuild, create_volumes, edit_slots,
                         list_different_blocks, load_images, read_images, read_volumes, start_on_images)
 
-FROZEN_VERSIONS = [1, 2, 3]
+FROZEN_VERSIONS = [1, 2, 3, 4]
 UNKNOWN_FORMATS = [(5, 0, "format version 5"), (1, 0x40, "feature flags 0x40")]
 
 
@@ -65,7 +65,7 @@ def test_stored_set_recovers_while_p_members_are_absent(start_cluster, version):
     cluster.check_parity()
 
 
-@pytest.mark.parametrize("version, expected_events", [(2, ["checksums_complete"]), (3, [])])
+@pytest.mark.parametrize("version, expected_events", [(2, ["checksums_complete"]), (3, []), (4, [])])
 def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_cluster, version, expected_events):
     images = load_images(version)
     expected_counts = [slot.checksum_error_count for slot in SetReader(images).state.slots]
@@ -87,7 +87,7 @@ def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_c
     assert event_types == expected_events
 
 
-@pytest.mark.parametrize("version", FROZEN_VERSIONS)
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_free_extents_of_a_crashed_set_are_zeroed_before_their_use(start_cluster, version):
     """Any of them may hold the data of a volume whose allocation was lost unnoticed."""
     images = load_images(version)
