@@ -44,10 +44,11 @@ void ChecksumStore::record_coverage() {
   if (log_) record_ = log_->add_coverage(std::move(record_));
 }
 
-void ChecksumStore::start(bool was_stopped_cleanly) {
+void ChecksumStore::start(bool was_stopped_cleanly, AlternateReader read_alternate) {
   if (!log_ || is_closed_) return;
   is_running_ = true;
-  context_.scope.get_tasks().spawn_on(channels_.front()->get_executor(), run(was_stopped_cleanly));
+  context_.scope.get_tasks().spawn_on(channels_.front()->get_executor(),
+                                      run(was_stopped_cleanly, std::move(read_alternate)));
 }
 
 Task<Status> ChecksumStore::create_table(ChecksumGeometry geometry) {
@@ -55,7 +56,8 @@ Task<Status> ChecksumStore::create_table(ChecksumGeometry geometry) {
   ECVOL_CHECK(record_.is_valid(context_.layout));
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(kNoDeadline));
   open_table();
-  start(/*was_stopped_cleanly=*/true);
+  // The log is empty, so the load reads no disk.
+  start(/*was_stopped_cleanly=*/true, /*read_alternate=*/nullptr);
   co_return Status{};
 }
 
@@ -70,7 +72,7 @@ Task<> ChecksumStore::zero_rows(std::vector<uint64_t> rows, TableWrites& writes)
   return writes.publish_rows(std::move(updates));
 }
 
-Task<> ChecksumStore::run(bool was_stopped_cleanly) {
+Task<> ChecksumStore::run(bool was_stopped_cleanly, AlternateReader read_alternate) {
   const ChecksumRecord first_record = log_->get_record();
   // Rows that a crash left half written hold nothing, but their parity must match their data (P5).
   std::optional<TableWrites> zero_writes(std::in_place, array_);
@@ -78,8 +80,8 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
   TaskGroup log_task;
   log_task.spawn(log_->run());
 
-  const bool is_complete =
-      co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head, log_wait_);
+  const bool is_complete = co_await load_checksum_log(array_, channels_, read_alternate, first_record.log_tail,
+                                                      first_record.log_head, log_wait_);
   if (!context_.scope.is_stopped()) {
     array_.checksums.finish_load(is_complete);
     array_.checksums_loaded.notify_all();

@@ -20,7 +20,7 @@ class ChecksumStore {
   // Has the next checkpoint carry the rows that are uncovered now. Precedes start().
   void record_coverage();
   // Loads the log in the background. The previous controller's lease has ended.
-  void start(bool was_stopped_cleanly);
+  void start(bool was_stopped_cleanly, AlternateReader read_alternate);
   // Gives a set of format version 1 a table in the zeroed `geometry.extents`, with every row uncovered.
   Task<Status> create_table(ChecksumGeometry geometry);
   // Also true for a set without a table.
@@ -34,7 +34,7 @@ class ChecksumStore {
 
  private:
   Task<> store_record(ChecksumRecord record);
-  Task<> run(bool was_stopped_cleanly);
+  Task<> run(bool was_stopped_cleanly, AlternateReader read_alternate);
   Task<> zero_rows(std::vector<uint64_t> rows, TableWrites& writes);
 
   Array& array_;

@@ -7,7 +7,9 @@
 #include <set>
 
 #include "engine/array/row_reader.h"
+#include "engine/checksum_store/log_row_decoder.h"
 #include "engine/checksum_store/table_writes.h"
+#include "engine/metadata/current_block.h"
 
 namespace ecvol {
 namespace {
@@ -36,11 +38,12 @@ bool is_replica(const Block& block) {
 
 class LogLoader {
  public:
-  LogLoader(Array& array, std::vector<Channels*> channels, LogWait& wait)
+  LogLoader(Array& array, std::vector<Channels*> channels, const AlternateReader& read_alternate, LogWait& wait)
       : array_(array),
         layout_(array.context.layout),
         geometry_(array.checksums.get_geometry()),
         channels_(std::move(channels)),
+        read_alternate_(read_alternate),
         wait_(wait) {}
 
   Task<bool> load_rows(uint64_t tail, uint64_t head) {
@@ -121,6 +124,8 @@ class LogLoader {
       for (const uint32_t member : suspect_members - array_.validity.get_invalid_members(row.row))
         array_.validity.add_mark(member, RowMark::kRepairable, row.row);
       row = rows.front();
+      if (!row.is_successful)
+        row.is_successful = co_await try_decode_with_other_disks(array_, channels, read_alternate_, row);
       if (row.is_successful && record_term(sequence, row)) co_return row;
       if (row.is_successful) continue;
       // A stale block that passes for any term spoils every decoding, until the other blocks have given the term.
@@ -182,12 +187,20 @@ class LogLoader {
     co_return true;
   }
 
-  // Whether a block of the row is unreadable, or is on an absent or a replaced disk.
+  // Whether a block of the row is unreadable, or is on an absent disk, a replaced one or a member's other disk.
   bool may_row_return(uint64_t row) const {
     const Validity& validity = array_.validity;
+    const IncomingCopy copy = array_.sessions.incoming_copy;
     uint32_t missed_count = 0;
     bool may_return = false;
     for (const uint32_t member : layout_.get_all_members()) {
+      if ((copy.serial != 0 && copy.member == member &&
+           has_current_block(validity, layout_.get_incoming_slot(), row)) ||
+          (validity.has_mark(member, RowMark::kDirty, row) &&
+           has_current_block(validity, layout_.get_alternate_slot(member), row))) {
+        may_return = true;
+        continue;
+      }
       const bool is_dirty = validity.has_mark(member, RowMark::kDirty, row);
       const bool is_replaced = row >= validity.get_cursor(member);
       missed_count += is_dirty || is_replaced ? 1 : 0;
@@ -305,6 +318,7 @@ class LogLoader {
   const Layout& layout_;
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
+  const AlternateReader& read_alternate_;
   LogWait& wait_;
   // An earlier term has given all entries up.
   const bool is_array_uncovered_ =
@@ -315,9 +329,9 @@ class LogLoader {
 
 }  // namespace
 
-Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head,
-                             LogWait& wait) {
-  LogLoader loader(array, std::move(channels), wait);
+Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, const AlternateReader& read_alternate,
+                             uint64_t tail, uint64_t head, LogWait& wait) {
+  LogLoader loader(array, std::move(channels), read_alternate, wait);
   co_return co_await loader.load_rows(tail, head);
 }
 

@@ -138,7 +138,7 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
     co_await context_.scope.sleep_for(takeover.old_lease_end_time - get_time());
   checksum_store_.open_table();
   ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
-  checksum_store_.start(takeover.newest.checkpoint.is_stopped);
+  checksum_store_.start(takeover.newest.checkpoint.is_stopped, walker_.make_alternate_reader());
   membership_.start_service([this] {
     return budget_.journal_bytes > context_.options.max_journal_bytes / 2 ||
            space_.is_half_full(JournalFloors(lanes_.size()).tenant_admission);

@@ -40,14 +40,16 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
   for (size_t slot = 0; slot < progress_.size(); ++slot) waiting_rows_.emplace_back(context_);
 }
 
+AlternateReader Walker::make_alternate_reader() {
+  return [this, &control = Executor::get_current()](uint32_t member, std::vector<uint64_t> rows) {
+    return run_on(control, read_alternate_blocks(member, std::move(rows)));
+  };
+}
+
 void Walker::start() {
   TaskGroup& tasks = context_.scope.get_tasks();
   Notifier& changed = array_.sessions.changed;
-  for (const std::unique_ptr<WindowWorker>& worker : workers_) {
-    worker->read_alternate = [this, &control = Executor::get_current()](uint32_t member, std::vector<uint64_t> rows) {
-      return run_on(control, read_alternate_blocks(member, std::move(rows)));
-    };
-  }
+  for (const std::unique_ptr<WindowWorker>& worker : workers_) worker->read_alternate = make_alternate_reader();
   for (uint32_t slot = 0; slot < progress_.size(); ++slot) {
     const auto can_start_rebuild = [this, slot] {
       return can_advance_cursor(slot) && !advancing_slots_.contains(slot) && !should_yield_to_rebuild(slot) &&

@@ -32,6 +32,8 @@ class Walker {
   Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
          RowDescriber describe_row, RegionScrub scrub_regions);
   void start();
+  // The result also works before start().
+  AlternateReader make_alternate_reader();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 
   // Calls `visit`, until it returns false, with each data block that reads as an error and has no lost mark: its row

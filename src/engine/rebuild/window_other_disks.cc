@@ -6,18 +6,6 @@
 #include "engine/rebuild/window.h"
 
 namespace ecvol {
-namespace {
-
-// A block that could not be read is null.
-Task<Block> read_block(Channels& channels, uint32_t slot, SessionId session_id, uint64_t offset) {
-  const Block block = Block::allocate();
-  MemberIo io{.offset = offset};
-  io.add_block(block);
-  const Status status = co_await channels.execute(slot, session_id, std::move(io));
-  co_return status.ok() ? block : Block();
-}
-
-}  // namespace
 
 Task<> Window::read_other_disks() {
   const auto is_incomplete = [this](const Row& row) {
@@ -35,11 +23,6 @@ Task<> Window::read_other_disks() {
 
 Task<> Window::read_other_disk(uint32_t member, uint32_t slot) {
   const Validity& validity = array_.validity;
-  const bool is_incoming = slot == layout_.get_incoming_slot();
-  // The session is read before the validity, as in WindowReader.
-  const SessionId session_id = is_incoming ? array_.sessions.get_session_id(slot) : kNoSession;
-  const uint64_t generation = validity.get_generation(slot);
-  if (is_incoming && (session_id == kNoSession || array_.sessions.incoming_copy.load().member != member)) co_return;
   std::vector<Row*> needing_rows;
   std::vector<uint64_t> rows;
   for (Row& row : rows_) {
@@ -54,18 +37,10 @@ Task<> Window::read_other_disk(uint32_t member, uint32_t slot) {
     rows.push_back(row.row);
   }
   if (rows.empty()) co_return;
-  std::vector<Block> blocks;
-  if (is_incoming) {
-    std::vector<Task<Block>> reads;
-    reads.reserve(rows.size());
-    for (const uint64_t row : rows)
-      reads.push_back(read_block(channels_, slot, session_id, layout_.get_row_offset(row)));
-    blocks = co_await run_all(std::move(reads));
-  } else {
-    blocks = co_await read_alternate_(member, rows);
-  }
+  const std::vector<Block> blocks =
+      co_await read_other_disk_blocks(array_, channels_, read_alternate_, member, slot, rows);
   for (size_t index = 0; index < rows.size(); ++index) {
-    if (blocks[index] && has_current_block(validity, slot, rows[index]) && validity.get_generation(slot) == generation)
+    if (blocks[index])
       needing_rows[index]->other_blocks.push_back({layout_.get_position(rows[index], member), blocks[index]});
   }
 }
@@ -111,7 +86,8 @@ Task<> Window::read_stored_candidates() {
     for (Row& row : rows_) {
       const SessionId session_id = array_.sessions.get_session_id(target.member);
       if (!row.verdict || session_id == kNoSession || !needs_stored_candidate(row, target)) continue;
-      row.stored_candidate = co_await read_block(channels_, target.member, session_id, layout_.get_row_offset(row.row));
+      row.stored_candidate =
+          co_await read_slot_block(channels_, target.member, session_id, layout_.get_row_offset(row.row));
     }
   }
 }

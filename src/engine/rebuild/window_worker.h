@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/array/array.h"
+#include "engine/array/other_disks.h"
 #include "engine/rebuild/discard_progress.h"
 
 namespace ecvol {
@@ -25,9 +26,6 @@ enum class LossStep : uint8_t {
   kLostMarks,     // A row without keyed entries gets lost marks, so its reads no longer wait.
   kTableDiscard,  // A row of the checksum log is discarded, and one of the table recomputed (K7).
 };
-
-// Reads `rows` from the alternate disk of `member`, on any executor. A block that could not be read is null.
-using AlternateReader = std::function<Task<std::vector<Block>>(uint32_t member, std::vector<uint64_t> rows)>;
 
 // What the windows of one pass do.
 struct WindowJob {
