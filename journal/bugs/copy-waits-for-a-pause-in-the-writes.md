@@ -18,6 +18,6 @@ of the defaults, 32 clients prevented the switch from 5 ms of latency on. A hold
 **Cost.** In that state, each write waits up to two thirds of `io_timeout`, until the backlog has drained. If the source cannot drain, such holds recur after a pause of four timeouts.
 
 **Still open.** The drain and the switch take about 30 round trips, and a write that is older than three quarters of `io_timeout` fails during the switch. The copy switched with 12 ms of latency and two clients, but not with 32 clients
-or with 15 ms. With the default timeouts that is about 120 ms. Exempting the held writes from their timeout would need holds without a bound, and was not attempted.
+or with 15 ms. With the default timeouts that is about 120 ms. Exempting the held writes from their timeout would need holds without a bound, and was not attempted. Confirming on both disks at once saves six round trips, which does not suffice for 15 ms.
 
 **Tests.** `DiskSwitchTest.CopyBecomesTheMemberWhileEveryRecordNeedsItsSource` and `SwitchHoldTest.CopyBecomesTheMemberUnderOverload`. `SwitchHoldTest.*OutlastARequest` is the expected failure.

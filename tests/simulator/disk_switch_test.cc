@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -95,7 +96,7 @@ TEST_F(InterruptedSwitchTest, AdoptionReturnsToThePreviousDiskWithoutTheNewOne) 
   set_.verify_volumes();
 }
 
-TEST(DiskSwitchTest, SlowDisksDoNotSwitchWhileRequestsWouldWaitForIt) {
+TEST(DiskSwitchTest, SlowDisksSwitchWithoutFailingARequest) {
   TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 500ms));
   VolumeModel& volume = set.create_full_volume();
   for (const uint32_t member : {1, 2}) set.remove_member(member);
@@ -107,11 +108,19 @@ TEST(DiskSwitchTest, SlowDisksDoNotSwitchWhileRequestsWouldWaitForIt) {
     ASSERT_EQ(set.read_blocks(volume, block % 64), Status());
     set.run_for(20ms);
   }
-  const RebuildStatus rebuild = set.get_status().members[0].rebuild.value();
-  ASSERT_EQ(rebuild.checkpoint_bytes, rebuild.total_bytes);
-  for (SimulatedDisk* disk : {&source, &target}) disk->set_delay_function(nullptr);
-  set.run_for(2s);
   EXPECT_TRUE(has_member_disk(set, 0, target));
+}
+
+TEST(DiskSwitchTest, CopyReplacesAVerySlowSourceWhilePOthersAreDead) {
+  TestSet set(4, 2);
+  set.create_full_volume();
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  SimulatedDisk& source = set.get_disk(0);
+  source.set_delay_function([](const OperationInfo&) { return Duration(60ms); });
+  SimulatedDisk& target = set.replace_member(0);
+  set.wait_until([&](const SetStatus&) { return has_member_disk(set, 0, target); });
+  source.power_off();
+  set.verify_volumes();
 }
 
 TEST(DiskSwitchTest, ProgressOfACopyStaysCompleteDuringItsSwitch) {
@@ -152,22 +161,15 @@ TEST(DiskSwitchTest, OnlyALastingOutageSwitchesToAnIncompleteCopy) {
   options.engine.spare_timeout = 60s;
   TestSet set(options);
   VolumeModel& volume = set.create_full_volume();
-  for (const uint32_t member : {1, 2}) set.remove_member(member);
   SimulatedDisk& source = set.get_disk(0);
-  // The latency postpones the switch.
-  source.set_delay_function([](const OperationInfo&) { return Duration(28ms); });
+  // An unreadable row keeps the copy incomplete.
+  const uint64_t disk_block = set.find_home(volume, 0).disk_block;
+  for (const uint32_t member : {0, 3, 4}) set.get_disk(member).add_read_fault(disk_block, 1, {});
   SimulatedDisk& target = set.replace_member(0);
   set.wait_until([](const SetStatus& status) {
     return status.members[0].rebuild->checkpoint_bytes == status.members[0].rebuild->total_bytes;
   });
-  target.power_off();
-  source.set_delay_function(nullptr);
-  for (const uint32_t member : {1, 2}) set.get_disk(member).power_on();
-  for (const uint32_t member : {1, 2}) set.wait_for_member_state(member, MemberState::kInSync);
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
-  set.require_ok(set.write_blocks(volume, 0, 32));
-  set.wait_until_destaged();
-  target.power_on();
   source.power_off();
   set.run_for(200ms);
   for (uint64_t block = 64; block < 256; block += 32) set.require_ok(set.write_blocks(volume, block, 32));
@@ -344,6 +346,43 @@ TEST_F(ReplacedDiskTest, AbsentCopyIsKeptWhileItHasABlockThatItsSourceHasLost) {
   EXPECT_THAT(get_message(set_.call(get_controller().cancel_replacement(0, true))), HasSubstr("damaged rows need"));
 }
 
+TEST_F(ReplacedDiskTest, DeadCopyIsNotKeptForARowThatTheOtherMembersCanDecode) {
+  const auto [block, home] = find_block(0);
+  SimulatedDisk& target = set_.replace_member(0);
+  wait_for_quarter(set_, 0, 2);
+  // The repair of the block does not finish.
+  original_.set_delay_function([this](const OperationInfo& operation) {
+    return operation.is_write() && set_.is_in_volume_area(operation) ? 50ms : 0ms;
+  });
+  original_.get_media().set_media_error(home.disk_block);
+  set_.require_ok(set_.read_blocks(volume_, block));
+  for (SimulatedDisk* disk : {&original_, &target}) disk->power_off();
+  set_.wait_for_member_state(0, MemberState::kAbsent);
+  ASSERT_GT(set_.get_status().members[0].repairable_bytes, 0);
+  set_.require_ok(set_.call(get_controller().add_spare(cluster_.add_disk())));
+  set_.wait_for_state(SetState::kHealthy);
+  set_.verify_volumes();
+}
+
+TEST_F(ReplacedDiskTest, WaitingReplacementContinuesWhileItsMemberIsOffline) {
+  SimulatedDisk& second_original = set_.get_disk(1);
+  set_.remove_member(1);
+  SimulatedDisk& replacement = set_.replace_member(1);
+  wait_for_quarter(set_, 1, 1);
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.replace_member(0);
+  second_original.power_on();
+  set_.wait_until([](const SetStatus& status) {
+    return !status.members[1].incoming_address.empty() && status.members[1].is_reachable;
+  });
+  set_.require_ok(set_.call(get_controller().set_disk_offline(1)));
+  second_original.power_off();
+  set_.start_load();
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  set_.wait_until([&](const SetStatus&) { return has_member_disk(set_, 1, replacement); });
+  set_.verify_set();
+}
+
 TEST_F(ReplacedDiskTest, NoSpareReplacesAMemberWhoseTwoDisksAreBothNeeded) {
   const auto [block, home] = find_block(0);
   const uint64_t next_disk_block = set_.find_home(volume_, block + 1).disk_block;
@@ -379,6 +418,20 @@ TEST_F(ReplacedDiskTest, SecondReplacementKeepsTheFirstInPlaceOfTheDeadOriginal)
   set_.run_for(2s);
   ASSERT_EQ(set_.get_status().members[0].address, cluster_.get_address(first));
   EXPECT_GE(set_.get_status().members[0].rebuild->checkpoint_bytes, checkpoint_bytes);
+}
+
+// journal/bugs/rebuilds-restarted-needlessly.md
+TEST_F(ReplacedDiskTest, OriginalReturnsAfterASecondReplacement) {
+  set_.remove_member(0);
+  set_.replace_member(0);
+  wait_for_quarter(set_, 0, 3);
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.remove_member(0);
+  set_.replace_member(0);
+  original_.power_on();
+  set_.run_for(2s);
+  expect_known_bug("the original is forgotten",
+                   [this] { EXPECT_TRUE(has_member_disk(set_, 0, original_)) << "the original is forgotten"; });
 }
 
 TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {

@@ -6,7 +6,7 @@ namespace ecvol {
 namespace {
 
 // From the end of the source's session to the start of the target's, if both disks have to confirm.
-constexpr int kSwitchRoundTripCount = 16;
+constexpr int kSwitchRoundTripCount = 10;
 
 }  // namespace
 
@@ -36,7 +36,7 @@ void MemberCopier::start_copy(uint32_t member, Uuid disk_uuid, std::string addre
 void MemberCopier::resume_copy() {
   std::vector<AlternateRecord>& alternates = table_.state.alternates;
   const auto alternate = std::ranges::find_if(alternates, [this](const AlternateRecord& entry) {
-    return entry.is_replacement && table_.has_session(entry.member) &&
+    return entry.is_replacement && (table_.has_session(entry.member) || table_.state.slots[entry.member].is_offline) &&
            sessions_.get_pending_writes(entry.member).is_previous_epoch_settled();
   });
   if (alternate == alternates.end()) return;
@@ -85,13 +85,6 @@ uint64_t MemberCopier::count_untrimmed_records() const {
   uint64_t record_count = 0;
   for (size_t index = 0; index < heads.size(); ++index) record_count += heads[index] - states[index].tail;
   return record_count;
-}
-
-// With p members lost, requests wait for the whole switch.
-bool MemberCopier::would_switch_fail_requests() const {
-  return table_.has_session(table_.state.copied_member) && !sessions_.has_excess_loss() &&
-         sessions_.get_connected_members().get_count() == table_.layout.data_count &&
-         kSwitchRoundTripCount * get_copy_latency() > context_.options.io_timeout / 2;
 }
 
 // A record has at least p + 1 fragments. With only that many members, the source drains only without new records.
@@ -153,7 +146,7 @@ void MemberCopier::update_copy(bool may_switch) {
     return;
   }
   if (!may_switch || table_.is_changing() || !table_.has_session(incoming_slot_) || !sessions_.has_quorum() ||
-      !table_.can_switch() || would_switch_fail_requests()) {
+      !table_.can_switch()) {
     return;
   }
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.
@@ -228,8 +221,10 @@ Task<> MemberCopier::complete_switch(SwitchRecord entry, MemberRecord new_record
   co_await context_.scope.wait_until(
       sessions_.changed, [&] { return is_committed() || is_blocked(); }, get_time() + delay);
   while (!context_.scope.is_stopped() && !is_committed()) {
-    Status status = co_await confirm_switch(entry.outgoing_disk, sequence);
-    if (status.ok()) status = co_await confirm_switch(new_record, sequence);
+    std::vector<Task<Status>> confirmations;
+    confirmations.push_back(confirm_switch(entry.outgoing_disk, sequence));
+    confirmations.push_back(confirm_switch(new_record, sequence));
+    const Status status = co_await run_all_checked(std::move(confirmations));
     if (status.ok()) co_return checkpointer_.record_switch_confirmation(entry.member, sequence);
     co_await context_.scope.sleep_for(delay);
   }

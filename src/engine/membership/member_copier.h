@@ -24,7 +24,6 @@ class MemberCopier {
   void resume_copy();
   Duration get_copy_latency() const;
   uint64_t count_untrimmed_records() const;
-  bool would_switch_fail_requests() const;
   void drain_source();
   bool should_switch_in_outage() const;
   void switch_to_copy(bool is_complete, bool has_lost_fragments);

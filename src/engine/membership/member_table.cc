@@ -99,6 +99,8 @@ bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, uint32_t k
   };
   for (const uint32_t marked_member : layout.get_all_members()) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
+      // The member's own damage costs none of the row's k other blocks.
+      if (marked_member == member && mark == RowMark::kRepairable && check_failure_budget(member).ok()) continue;
       for (RowRange range{0, validity.get_cursor(slot)}; validity.count_marks(marked_member, mark) != 0;) {
         const std::vector<uint64_t> rows = validity.list_marks(marked_member, mark, range, kListedMarkCount);
         if (std::ranges::any_of(rows, is_required)) return true;
