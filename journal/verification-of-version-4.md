@@ -8,9 +8,9 @@ These findings are not repaired. Paths are in `tests/simulator`.
 | Test | Weakness | Repair |
 |---|---|---|
 | `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With that layout, 30 of them failed at 097950f. One showed a bug, now fixed, and most rest on assumptions of the test. | Use the defaults. Trace `ChecksumMergeTest.TailAdvances*` and `WindowCostTest.RebuildKeepsItsRate*`. |
-| `AbsenceCheck` | It ignores a full disk's progress for 6 absence timeouts, and the rule says 4. | Add a directed test at 5. |
 
-The mutations `K7-stamps` and `K5-discarded-parity` are undetected, and the whole `scripts/mutate` has not run on this version. The campaign's checker still excuses errors
+The mutation `K7-stamps` is undetected. By reading, `find_lost_write_versions` decides no read any more, because a lost log row uncovers every row; it can probably be deleted.
+The whole `scripts/mutate` has not run on this version. The campaign's checker still excuses errors
 for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that met the media errors.
 
 ## Not run
@@ -29,8 +29,6 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 
 ## Leads
 
-- `MemberCopier`'s `has_more_rows` apparently gave up a running source during a takeover.
-- `disk replace --force` through a second path may drop the stored device node. `--force` holds the membership lock while it watches a disk.
 - The simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows, which 350 runs with other seeds, latencies, caps and delays did not repeat.
 - After the fix for `bad-block list`, the tester's script still missed 64 of 192 failing blocks, probably because of the list's cap of 1,000.
 - `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.
