@@ -7,7 +7,7 @@ These findings are not repaired. Paths are in `tests/simulator`.
 
 | Test | Weakness | Repair |
 |---|---|---|
-| `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With that layout, 30 of them failed at 097950f. One showed a bug, now fixed, and most rest on assumptions of the test. | Use the defaults. Trace `ChecksumMergeTest.TailAdvances*` and `WindowCostTest.RebuildKeepsItsRate*`. |
+| `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With both, about 45 fail. Most place their faults by the old layout, or expect a short log row to be lost. `ChecksumMergeTest.TailAdvances*` misses only its minimum of merges (1,016 of 1,024). `WindowCostTest.RebuildKeepsItsRate*` takes 41 ms for a limit of 39, and `HungReadTest.DoubleRebuild*` 170 ms for 150. | Use the defaults. Trace the last two, and the failed read in `FormerDiskTest.RowsOfBothDisks*`. |
 
 The mutation `K7-stamps` is undetected. By reading, `find_lost_write_versions` decides no read any more, because a lost log row uncovers every row; it can probably be deleted.
 The whole `scripts/mutate` has not run on this version. The campaign's checker still excuses errors
