@@ -1,6 +1,6 @@
 # Open: random runs that fail with more than p faulty members
 
-**Finder.** `ecvol-simulate`, run by a model. No run showed a wrong answer, wrong parity or a crash before its violation, which ends a run before its read-back. The goal of 50,000 seeds without a failure is not met.
+**Finder.** `ecvol-simulate`, run by a model. No run showed a wrong answer, wrong parity or a crash. Up to fe2c86c, a violation ended a run before its read-back. The goal of 50,000 seeds without a failure is not met.
 A change to the engine redraws the runs, so a seed holds only for its build.
 
 | Build | Seeds | Failed |
@@ -10,6 +10,11 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | Just before 48e4736: the merge keeps unreadable table blocks, and the simulated operator discards less | 6,079 | 6 |
 | Just before 1746b52 | 1,617 | 5 |
 | Just before def5098 | 6,536 | 14 |
+| From fe2c86c to just after fbc26fa | 8,840 | 3 |
+| The same builds, with an uncommitted injector that exceeds p more often, in most runs together with interruptions and crashes | 11,628 | 12 |
+| Just before e5ee374 | 6,280 | 0 |
+
+Of the last 15 failures, 12 reached the verification, and had intact data and parity. The other three were faults of the simulated operator.
 
 | Seeds | Violation | What the traces suggest | State |
 |---|---|---|---|
@@ -18,9 +23,14 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | 42001494 | The last start lacks a checksum of the catalog. | The simulator stopped the set before a lost table row was recomputed. | The injector now waits |
 | 43000447 and 15 more of the last two builds | The overwrite of a bad block gets `UNAVAILABLE` although few writes are held. | [An admitted block was counted after its destage](destaged-blocks-stayed-in-the-budget.md). | Fixed |
 | 44004143 | The set waits for the operator after transient media errors. | The checksum log was given up without consent during a takeover. [A directed test shows such a loss](upgraded-set-discards-its-checksum-log.md). | That cause is fixed |
+| 53004076 | A read gets `DATA_LOSS` just after an outage. | [It did not wait for a window](read-failed-after-a-member-returned.md). | Fixed |
+| 53001019, 53003484, 54003037, 56000612 | A first write is late, by up to 4 s. | [It waited for the zeroing of an extent](first-write-waited-for-a-blocked-read.md). | Fixed |
+| 54001223, 54001713, 56000133, 56000872 | A dead disk is not replaced, or an overwrite is too long. | The simulator did not know that a second former disk needs consent, or that a stripe can exceed a request. | The simulator is corrected |
+| 53000979 | A request is late by 0.011 s. | It waited for a damaged row while several disks were interrupted in turn. | Open |
+| 53001919, 53002596, 53003874, 57000011, 57001917 | A request gets `DATA_LOSS` after media errors, while the set is unavailable or recovering. | The monitor expects `UNAVAILABLE` then. Only the uncommitted injector has caused this. | Not traced further |
 | 42005558 | A block is briefly listed as bad after a power loss, with only p members lost. | A replay invalidated the parity of a row whose missing block was in the journal, and a window came before the destage. | Open |
 | 42003361 | A read gets `DATA_LOSS` 0.5 s after transient media errors. | Probably a window met the row before its table block had been read again. | Open |
-| 40002324, 42000495, 44001207, 44003704 | A request outlasts the reply bound, by up to 0.14 s, and in the last seed by 5 s until a discard. | Not traced to a cause. | Open |
+| 40002324, 42000495, 44001207, 44003704 | A request outlasts the reply bound, by up to 0.14 s, and in the last seed by 5 s until a discard. | Not traced to a cause. The last one resembles 53001019. | Open |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
 **Test.** The open kinds have none.
