@@ -2,7 +2,7 @@
 
 ## Weakened tests
 
-Two independent reviewers (models) read the changes to existing tests from d8a6cdf to f6fdd41, and from b6e5fa2 to fb4bbf2. The commits between and after those have had no review.
+Three independent reviewers (models) read the changes to existing tests from d8a6cdf to f6fdd41, and from b6e5fa2 to 7a23405. The commits between and after those have had no review.
 These findings are not repaired. Paths are in `tests/simulator`.
 
 | Test | Weakness | Repair |
@@ -18,16 +18,20 @@ for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that 
 - 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) passed 6,280, and none ran on the last commits.
 - Campaigns with `--media-error-overlap` on an idle machine. [23 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 15 of them passed whole.
 - A whole rebuild of 7.68 TB.
-- A stored set of format version 4, which is not frozen.
 - libvirt itself, and the kernel's NBD client.
 - An independent test of the changes to the catalog and the checksum log from dad62ee on, of the writers after 6ee709d, and of all later fixes.
 
 The failing seeds, the late replies of the campaigns and the limit of three stored candidates have no expected-failure test.
 
-At 8655dab, 92 of the 108 scripts that the independent testers wrote for 3.0.0 passed, and five more after later fixes. They have not been run as a whole since. The scripts for late writes, the unproved record
+At fe2c86c, 98 of the 108 scripts that the independent testers wrote for 3.0.0 passed. Five others stop in their set-up, because they lack format version 4 or expect what the product now refuses.
+An independent tester's adapted copies of them pass, one of them only apart from a hang that was fixed afterwards. One timed out on a busy machine and then passed twice, and one needs libvirt. The scripts for late writes, the unproved record
 and old blocks after `recover` still fail, for the reasons in their files in `bugs`.
 
 ## Leads
 
 - The simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows, which 350 runs with other seeds, latencies, caps and delays did not repeat.
 - `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.
+- In one of about 700 fault episodes of a 4+1 set, a block stayed bad after a refused write, media errors on two members, a stripe write and two crashes. 227 directed rounds and 2,429 simulated runs did not repeat it.
+- One QEMU with TLS hung for 60 s across restarts of the controller, and three reruns did not. On a 28+4 set with p members lost, 539 requests failed once around a pause of the controller.
+- Any failed request makes its volume's queue time count toward the timeout for 5 s, perhaps also one that fails for its own arguments.
+- A moved set whose copy's target is not listed may show a misleading status.
