@@ -21,10 +21,13 @@ A takeover decides a prepared trim by reading those blocks. Committing first was
 
 Holding the partial blocks in the journal until the catalog's decision was rejected: the held tail could deny the catalog its space, and a damaged catalog would hold it without a bound.
 
-**What remains.** A bad partial block counts as given up once its row's codeword is not intact. If it still returns, with old bytes, it shows beside the committed trim. That takes corruption beyond p in that row, at a crash during the trim.
+**A corrupt partial block** counted as given up once its row's codeword was not intact, and could return with old bytes beside the committed trim.
+The trim now also waits while the row has a repair mark. That alone failed when a full state log omitted those marks, so it waits too until a discard has replaced the block's checksum entry.
+A row without entries is judged by its marks alone, which no test covers.
 
 **Cost.** A long trim inside one extent takes two changes of the catalog more, and one with partial blocks a further one, during which reads of its range wait.
 Later writes to a long trim's range wait for all of it. None of this is measured.
 
 **Tests.** `LongTrimTest.*`. `WithWholeExtentsIsAtomic`, `InsideOneExtentIsAtomic` and `WithPartialBlocksIsAtomic` failed before their fixes. `UndecidedTrimTest.WaitsForThePartialBlock`, `IsAtomicWithAFullVolumeTable` and `IsRefusedWhileTheCatalogIsDamaged` did too.
+`FlippedRowTrimTest` and `ZeroedRowTrimTest` read half of a trim without the condition on repair marks, and `OmittedMarkTrimTest` without that on the entry.
 The random runs require every trim to be atomic.

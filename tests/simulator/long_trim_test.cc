@@ -73,8 +73,9 @@ class UndecidedTrimTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr uint64_t kLastBlock = 128;
 
+  explicit UndecidedTrimTest(const ClusterOptions& options = make_cluster_options(4, 2)) : set(options) {}
+
   void SetUp() override {
-    const uint64_t disk_block = set.find_home(volume, kLastBlock).disk_block;
     bool has_partial_block_record = false;
     set.set_delay_function([&](const OperationInfo& operation) -> Duration {
       if (!set.is_data_record_write(operation)) return {};
@@ -90,20 +91,22 @@ class UndecidedTrimTest : public testing::TestWithParam<bool> {
     ASSERT_FALSE(result->has_value());
     set.crash_controller();
     set.set_delay_function(nullptr);
-    for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
-      disk.discard_pending_writes();
-      disk.add_read_fault(disk_block, 1, {});
-    }
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
+    damage_row();
     set.restart_controller();
     set.run_for(3s);
+  }
+  virtual void damage_row() {
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(home.disk_block, 1, {});
   }
   void clear_read_faults() {
     for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
     set.run_for(3s);
   }
 
-  TestSet set{4, 2};
+  TestSet set;
   VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, kLastBlock);
 };
 
 INSTANTIATE_TEST_SUITE_P(IsZeroed, UndecidedTrimTest, testing::Bool());
@@ -125,6 +128,114 @@ TEST_P(UndecidedTrimTest, DiscardOfThePartialBlockEndsTheWait) {
   clear_read_faults();
   set.fill_volume(volume);
   set.verify_set();
+}
+
+// The partial block and both parities have wrong bytes. With `kIsRowZeroed`, the whole row reads as zeros instead,
+// which is a codeword.
+template <bool kIsRowZeroed>
+class CorruptRowTrimTest : public UndecidedTrimTest {
+ protected:
+  using UndecidedTrimTest::UndecidedTrimTest;
+
+  void damage_row() override {
+    const Layout layout = read_superblock(set.get_disk(0))->layout;
+    const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+    for (const uint32_t position : layout.get_all_members()) {
+      const uint32_t member = layout.get_member(row, position);
+      if (!kIsRowZeroed && position < layout.data_count && member != home.member_index) continue;
+      DiskMedia& media = set.get_disk(member).get_media();
+      original_blocks.emplace_back(Home{member, home.disk_block}, media.get_block(home.disk_block));
+      if (kIsRowZeroed) {
+        media.overwrite_block(home.disk_block, Block::get_zero_block());
+      } else {
+        media.flip_bits(home.disk_block);
+      }
+    }
+  }
+  // The tenant fails the run at a mixture.
+  void verify_returning_row() {
+    set.complete_scrub();
+    set.run_for(3s);
+    ASSERT_FALSE(set.read_blocks(volume, kLastBlock).ok());
+    EXPECT_FALSE(set.read_blocks(volume, 0).ok()) << "the trim was decided";
+    for (const auto& [location, block] : original_blocks)
+      set.get_disk(location.member_index).get_media().overwrite_block(location.disk_block, block);
+    set.complete_scrub();
+    set.run_for(20s);
+    EXPECT_EQ(set.read_blocks(volume, kLastBlock - 1, 2), Status());
+    set.verify_set();
+  }
+  void verify_discarded_row() {
+    set.complete_scrub();
+    EXPECT_GE(discard_bad_blocks(set).discarded_row_count, 1);
+    set.run_for(1s);
+    EXPECT_EQ(set.read_blocks(volume, 0, 2), Status());
+  }
+
+  std::vector<std::pair<Home, Block>> original_blocks;
+};
+using FlippedRowTrimTest = CorruptRowTrimTest<false>;
+using ZeroedRowTrimTest = CorruptRowTrimTest<true>;
+
+INSTANTIATE_TEST_SUITE_P(IsZeroed, FlippedRowTrimTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsZeroed, ZeroedRowTrimTest, testing::Bool());
+
+TEST_P(FlippedRowTrimTest, IsAtomicWhenTheRowReturns) {
+  verify_returning_row();
+}
+
+TEST_P(FlippedRowTrimTest, DiscardEndsTheWait) {
+  verify_discarded_row();
+}
+
+TEST_P(ZeroedRowTrimTest, IsAtomicWhenTheRowReturns) {
+  verify_returning_row();
+}
+
+TEST_P(ZeroedRowTrimTest, DiscardEndsTheWait) {
+  verify_discarded_row();
+}
+
+// The same three members are corrupt in so many rows that the state log keeps the lost marks, but no repair marks.
+class OmittedMarkTrimTest : public FlippedRowTrimTest {
+ protected:
+  static constexpr uint64_t kCorruptRowCount = 850;
+
+  OmittedMarkTrimTest() : FlippedRowTrimTest(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.stripe_area_size = 10 * kMiB;
+    options.format.state_log_size = kBlockSize;
+    return options;
+  }
+  void overflow_state_log() {
+    const auto row_blocks = original_blocks;
+    for (const auto& [location, block] : row_blocks) {
+      DiskMedia& media = set.get_disk(location.member_index).get_media();
+      for (uint64_t index = 1; index < kCorruptRowCount; ++index) {
+        const uint64_t disk_block = location.disk_block + 2 * index;
+        original_blocks.emplace_back(Home{location.member_index, disk_block}, media.get_block(disk_block));
+        media.flip_bits(disk_block);
+      }
+    }
+    set.complete_scrub();
+    set.run_for(1s);
+    EXPECT_GT(set.get_scheduler().get_counters()["event.state_log_overflow"], 0);
+    set.restart_controller();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsZeroed, OmittedMarkTrimTest, testing::Values(false));
+
+TEST_P(OmittedMarkTrimTest, IsAtomicWhenTheRowReturns) {
+  overflow_state_log();
+  verify_returning_row();
+}
+
+TEST_P(OmittedMarkTrimTest, DiscardEndsTheWait) {
+  overflow_state_log();
+  verify_discarded_row();
 }
 
 // The volume table has one block, and the settings of two volumes take all the space that they are permitted.

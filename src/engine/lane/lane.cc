@@ -273,12 +273,20 @@ bool Lane::can_verify_blocks() const {
          (array_.checksums.exists() && array_.checksums.get_coverage().uncovered_rows.get_count() == 0);
 }
 
-bool Lane::is_block_given_up(uint64_t address) const {
+Task<bool> Lane::is_block_given_up(uint64_t address) {
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);
   const Validity& validity = array_.validity;
-  return validity.has_mark(member, RowMark::kLost, row) && !validity.has_mark(member, RowMark::kContradicted, row) &&
-         !can_lost_block_return(array_, row, /*changed=*/{});
+  if (!validity.has_mark(member, RowMark::kLost, row) || validity.has_mark(member, RowMark::kContradicted, row) ||
+      can_lost_block_return(array_, row, /*changed=*/{})) {
+    co_return false;
+  }
+  // The state log may have omitted the row's repair marks (M8). The block's entry can confirm it until a discard.
+  const std::array<uint64_t, 1> rows = {row};
+  const std::vector<std::optional<RowChecksums>> results = co_await read_checksums(array_, channels_, rows);
+  const std::optional<RowChecksums>& checksums = results.front();
+  if (!checksums || checksums->is_loading) co_return false;
+  co_return !checksums->can_verify() || checksums->entries[position] == kLostEntry;
 }
 
 Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {

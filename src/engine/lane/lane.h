@@ -58,7 +58,7 @@ class Lane {
   // Whether a block that a read compares with its parity is verified now, even if it has no entry.
   bool can_verify_blocks() const;
   // Whether the block is bad, and its row no longer holds a value for it.
-  bool is_block_given_up(uint64_t address) const;
+  Task<bool> is_block_given_up(uint64_t address);
   // The merge cannot free the checksum log, without which the tails do not move (K7).
   bool is_merge_blocked() const { return !array_.checksums.get_blocking_rows().empty(); }
   // Whether a read or a destage of any lane waits for a row that the members cannot supply.

@@ -211,8 +211,8 @@ Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
       const Result<bool> is_zero =
           co_await are_bytes_zero(offset, length, get_time() + context_.timeouts.commit_allowance);
       if (is_zero.ok() && !*is_zero) co_return false;
-      if (!is_zero.ok() && !lane_.is_block_given_up(extent_map_.get_address(offset / kBlockSize)))
-        unreadable_offset = offset;
+      if (is_zero.ok()) continue;
+      if (!co_await lane_.is_block_given_up(extent_map_.get_address(offset / kBlockSize))) unreadable_offset = offset;
     }
     if (!unreadable_offset) co_return true;
     if (is_ending() || services_.sessions.has_excess_loss() || std::exchange(is_trim_undecided_, true)) continue;
