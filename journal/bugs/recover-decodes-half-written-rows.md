@@ -9,6 +9,11 @@
 **Fix.** The recovery marks the parities of such a row as repairable, unless entries or a spare block check that row. They are computed again if all its data is present, also after a member's return.
 
 **Cost.** Without checksums, a dead member's blocks become bad in every skipped row, also if that row was consistent, which nothing can prove. The tester's script now ends with no wrong block and about 30 bad ones.
-With checksums only the half-written rows lose them. That cannot be fixed, because no k blocks on the disks decode them.
+
+**Open.** With checksums, a half-written row still loses its dead members' blocks, which the journal never wrote. Suppose that p data members are dead, and the crash left new parities beside an old data block.
+The p parities are then equations in p + 1 unknown blocks: those of the dead members, and the new value, which only the lost record held. No recovery can decode them.
+If the record changed several blocks of the row, fewer dead members suffice: the tester saw the loss with three changed blocks and one dead disk of a 4+2 set.
+Only a further copy of each write in the journal would prevent it, and that copy could be lost in the same way.
+`CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` is the expected failure.
 
 **Test.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the fix.

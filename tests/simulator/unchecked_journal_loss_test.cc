@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/discard_bad_blocks.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -10,8 +11,11 @@ class UncheckedJournalLossTest : public testing::Test {
  protected:
   static constexpr uint64_t kOtherBlock = 2;  // In the row of block 0.
 
-  UncheckedJournalLossTest() {
+  explicit UncheckedJournalLossTest(const ClusterOptions& options = remove_checksums(make_cluster_options(4, 2)),
+                                    bool has_two_dead_members = false)
+      : set(options) {
     const Home home = set.find_home(volume, 0);
+    const uint32_t second_member = set.find_home(volume, 2 * kOtherBlock).member_index;
     set.run_for(100ms);
     std::vector<Home> fragments;  // Their headers.
     for (uint32_t member = 0; member < set.get_cluster().get_member_count(); ++member) {
@@ -28,13 +32,14 @@ class UncheckedJournalLossTest : public testing::Test {
     for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
     for (const auto& [member, header_block] : fragments) set.get_disk(member).get_media().flip_bits(header_block + 1);
     set.get_disk(other_member).power_off();
+    if (has_two_dead_members) set.get_disk(second_member).power_off();
     set.start_controller();
     set.wait_until([](const SetStatus& status) { return status.reason.find("ecvol recover") != std::string::npos; });
     set.require_ok(set.call(set.get_controller().accept_journal_loss()));
     set.wait_until(is_serving);
   }
 
-  TestSet set{remove_checksums(make_cluster_options(4, 2))};
+  TestSet set;
   VolumeModel& volume = set.create_full_volume();
   const uint32_t other_member = set.find_home(volume, kOtherBlock).member_index;
 };
@@ -58,6 +63,20 @@ TEST_F(UncheckedJournalLossTest, RowRegainsItsParityWhenTheMemberReturns) {
   set.run_for(3s);
   set.remove_member(other_member);
   EXPECT_EQ(set.read_blocks(volume, kOtherBlock), Status());
+}
+
+// The same row with checksums and p dead members.
+class CheckedJournalLossTest : public UncheckedJournalLossTest {
+ protected:
+  CheckedJournalLossTest() : UncheckedJournalLossTest(make_cluster_options(4, 2), /*has_two_dead_members=*/true) {}
+};
+
+// journal/bugs/recover-decodes-half-written-rows.md
+TEST_F(CheckedJournalLossTest, HalfWrittenRowKeepsTheBlocksOfDeadMembers) {
+  expect_known_bug("the unchanged block is unreadable", [this] {
+    EXPECT_EQ(set.read_blocks(volume, kOtherBlock), Status()) << "the unchanged block is unreadable";
+  });
+  EXPECT_EQ(set.read_blocks(volume, kOtherBlock + 1), Status());  // The same member's block in the next row.
 }
 
 }  // namespace

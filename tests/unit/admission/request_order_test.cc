@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "unit/admission/virtual_time_executor.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol {
 namespace {
@@ -230,6 +231,27 @@ TEST_F(RequestOrderTest, WriteThatIsNotRepeatedDelaysOthersOnlyBrieflyAndNeverFo
   EXPECT_EQ(newer.executed_count, 2U);
   run_request(client, kWrite);
   EXPECT_EQ(client.executed_count, 0U);
+}
+
+// journal/bugs/repeated-write-starves.md
+TEST_F(RequestOrderTest, WriteWaitsAtMostFiveSecondsAfterConsecutiveRefusalsOfAnotherClient) {
+  constexpr size_t kRefusalCount = 7;
+  for (size_t index = 0; index < kRefusalCount; ++index) {
+    TestClient client(order, proxied_client);
+    tasks.spawn(newer.run_request(kWrite));
+    executor.advance_time(10s);  // The reservation expires, so the next one is twice as long.
+    tasks.spawn(client.run_request(kWrite));
+    executor.advance_time(1s);
+    ASSERT_EQ(client.executed_count, 0U);
+  }
+  ASSERT_EQ(newer.executed_count, kRefusalCount);
+  const TestClient idle_client(order, proxied_client);
+  tasks.spawn(newer.run_request(kWrite));
+  executor.advance_time(5s);
+  expect_known_bug("the write still waits",
+                   [this] { EXPECT_EQ(newer.executed_count, kRefusalCount + 1) << "the write still waits"; });
+  executor.advance_time(12s);
+  EXPECT_EQ(newer.executed_count, kRefusalCount + 1);
 }
 
 TEST_F(RequestOrderTest, ReadDoesNotWaitForTheRepetitionOfARefusedWrite) {
