@@ -264,6 +264,22 @@ def test_unfinished_migration_to_its_host_does_not_admit_a_replaced_guest(cluste
     wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the name")
 
 
+@pytest.mark.parametrize("is_resized", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a cancelled migration to a replaced guest's host"))])
+def test_guest_on_a_fenced_host_replaces_its_connection_before_its_first_write(cluster, uri, is_resized):
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    assert write_value(source, 2) == 0
+    wait_for_connection_count(cluster, 1)
+    first_connection = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    if is_resized:
+        cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    second_connection = RawClient(f"{uri}+vm1", source_host=HOSTS[0], proxy_header=PROXY_HEADER)
+    first_connection.disconnect()
+    wait_for_connection_count(cluster, 2)
+    assert write_value(second_connection, 3) == 0
+
+
 @pytest.mark.parametrize("successor_host", HOSTS)
 def test_replaced_guest_that_grows_its_disk_stays_fenced_until_it_exits(cluster, uri, successor_host):
     first_connection = start_guest(f"{uri}+vm1", HOSTS[0])

@@ -27,6 +27,22 @@ class LogWaitTest : public testing::Test {
     EXPECT_THAT(status.reason, testing::HasSubstr("checksum log"));
     EXPECT_THAT(status.reason, testing::HasSubstr("ecvol recover --accept-data-loss"));
   }
+  void crash_with_marked_parity() {
+    set.restart_controller();
+    set.wait_for_state(SetState::kHealthy);
+    get_disk(5).get_media().flip_bits(get_disk_block());
+    // The controller crashes before the repair.
+    get_disk(5).set_delay_function([&](const OperationInfo& operation) {
+      return operation.is_write() && operation.first_block == get_disk_block() ? Duration(50ms) : Duration();
+    });
+    set.require_ok(set.call(set.get_controller().start_scrub(1)));
+    set.wait_until(
+        [&](const SetStatus& status) { return status.members[layout.get_member(row, 5)].checksum_error_count != 0; });
+    set.run_for(30ms);
+    set.crash_controller();
+    set.set_delay_function(nullptr);
+    get_disk(5).discard_pending_writes();
+  }
 
   TestSet set{4, 2};
   VolumeModel& volume = set.create_full_volume();
@@ -55,20 +71,7 @@ TEST_F(LogWaitTest, FlippedBitBesideAbsentMembersLosesNoChecksums) {
 }
 
 TEST_F(LogWaitTest, WrongParityThatTheLoadDoesNotNeedIsRepaired) {
-  set.restart_controller();
-  set.wait_for_state(SetState::kHealthy);
-  get_disk(5).get_media().flip_bits(get_disk_block());
-  // The controller crashes before the repair.
-  get_disk(5).set_delay_function([&](const OperationInfo& operation) {
-    return operation.is_write() && operation.first_block == get_disk_block() ? Duration(50ms) : Duration();
-  });
-  set.require_ok(set.call(set.get_controller().start_scrub(1)));
-  set.wait_until(
-      [&](const SetStatus& status) { return status.members[layout.get_member(row, 5)].checksum_error_count != 0; });
-  set.run_for(30ms);
-  set.crash_controller();
-  set.set_delay_function(nullptr);
-  get_disk(5).discard_pending_writes();
+  crash_with_marked_parity();
   for (const uint32_t position : {0, 1}) get_disk(position).add_read_fault(get_disk_block(), 1, {});
   ASSERT_NO_FATAL_FAILURE(expect_wait());
   set.crash_controller();
@@ -76,6 +79,18 @@ TEST_F(LogWaitTest, WrongParityThatTheLoadDoesNotNeedIsRepaired) {
   set.restart_controller();
   set.run_for(3s);
   set.verify_set();
+}
+
+TEST_F(LogWaitTest, MarkedParityThatIsCorrectAgainPreventsTheWait) {
+  const Block parity = get_disk(5).get_media().get_block(get_disk_block());
+  crash_with_marked_parity();
+  get_disk(5).get_media().overwrite_block(get_disk_block(), parity);
+  for (const uint32_t position : {0, 1}) get_disk(position).power_off();
+  set.restart_controller();
+  set.verify_volumes();
+  for (const uint32_t position : {0, 1}) get_disk(position).power_on();
+  set.verify_set();
+  EXPECT_EQ(count_discards(), 0);
 }
 
 TEST_F(LogWaitTest, ReplacementEndsNoWaitForItsFormerDisk) {

@@ -89,6 +89,7 @@ TEST_F(ChecksumSalvageTest, LostWriteVersionsCostNoBlock) {
   for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
   set.restart_and_accept_checksum_loss();
   rebuild_members();
+  set.complete_scrub();
   // No row has an entry or a spare block, so none is believed without the operator's consent (K11).
   EXPECT_EQ(count_failed_reads(), volume.size / kBlockSize);
   EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kBelieve).discarded_row_count, 0);

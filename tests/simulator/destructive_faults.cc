@@ -58,7 +58,9 @@ Task<> FaultInjector::wait_for_spare(SimulatedDisk& dead_disk, SimulatedDisk& sp
     // No spare may displace a former disk whose blocks permanently damaged rows need (M13).
     const std::vector<MemberStatus>& members = monitor_.get_status().members;
     const auto has_former_disk = [](const MemberStatus& member) { return !member.former_address.empty(); };
-    if (monitor_.is_data_loss_permitted() &&
+    const bool has_damaged_rows =
+        monitor_.get_status().bad_block_count + monitor_.get_status().unreadable_block_count > 0;
+    if (monitor_.is_data_loss_permitted() && has_damaged_rows &&
         (has_former_disk(members[*index]) || std::ranges::count_if(members, has_former_disk) == kMaxAlternateCount)) {
       co_return;
     }
