@@ -67,6 +67,45 @@ TEST(LongTrimTest, UnreadablePartialBlockLeavesTheRangeOld) {
   trim_up_to_an_unreadable_block(/*is_crashing=*/true);
 }
 
+// The old head shows that the prepared trim has not committed, whatever the unreadable tail holds.
+TEST(LongTrimTest, TakeoverDropsAPreparedTrimWithAnOldHeadAndAnUnreadableTail) {
+  constexpr uint64_t kLastBlock = 128;
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t disk_block = set.find_home(volume, kLastBlock).disk_block;
+  bool has_catalog_record = false;
+  bool is_prepared = false;
+  bool has_partial_block_record = false;
+  set.set_delay_function([&](const OperationInfo& operation) -> Duration {
+    // The trim reads the partial blocks between the catalog's record and theirs.
+    is_prepared |= has_catalog_record && !operation.is_write() && operation.first_block == disk_block;
+    if (!set.is_data_record_write(operation)) return {};
+    has_catalog_record = true;
+    has_partial_block_record = is_prepared;
+    return is_prepared ? 1min : 0min;
+  });
+  const auto result =
+      set.start_request(volume, {RequestType::kWriteZeroes, kCellBoundaries[1], kLastBlock * kBlockSize});
+  set.run_for(60ms);
+  ASSERT_TRUE(has_partial_block_record);
+  ASSERT_FALSE(result->has_value());
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+    disk.discard_pending_writes();
+    disk.add_read_fault(disk_block, 1, {});
+  }
+  set.restart_controller();
+  set.run_for(3s);
+  EXPECT_FALSE(set.read_blocks(volume, kLastBlock).ok());
+  EXPECT_EQ(set.read_blocks(volume, 0, 2), Status());
+  EXPECT_EQ(set.write_blocks(volume, 2), Status());
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.trim_undecided"], 0);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  set.run_for(3s);
+  set.verify_set();
+}
+
 // The next controller finds the trim prepared, and the row of its only partial block unreadable. The parameter says
 // whether that block was zeroed, destaged and trimmed from the journal before the crash.
 class UndecidedTrimTest : public testing::TestWithParam<bool> {
