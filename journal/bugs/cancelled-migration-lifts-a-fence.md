@@ -17,3 +17,4 @@ a host on which it once crashed, and a proxy reloads before its first write. The
 So is a destination that replaces its connection before its first write, except to grow its disk.
 
 **Test.** `test_unfinished_migration_to_its_host_does_not_admit_a_replaced_guest` in `tests/e2e/test_writer_fences.py`.
+The expected failure of `test_guest_on_a_fenced_host_replaces_its_connection_before_its_first_write` shows the second cost.
