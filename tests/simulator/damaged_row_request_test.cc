@@ -74,5 +74,31 @@ TEST(DamagedRowRequestTest, WriteThatWaitsForTheCatalogDestageEndsInTime) {
   EXPECT_EQ(set.write_blocks(volume, 0, extent_size / kBlockSize), Status());
 }
 
+// The zeroing of the only free extent exceeds io_timeout, and does not depend on the other volume's row (P7).
+TEST(DamagedRowRequestTest, HeldWriteOfAnotherVolumeFailsNoSlowFirstWrite) {
+  const ClusterOptions options = make_cluster_options(4, 2);
+  const Duration io_timeout = options.engine.io_timeout;
+  TestSet set(options);
+  const uint64_t extent_size = set.get_status().extent_bytes;
+  VolumeModel& damaged_volume = set.create_volume("damaged", extent_size);
+  set.fill_volume(damaged_volume);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(damaged_volume, 0);
+  for (const uint32_t distance : {0, 1, 2})
+    set.get_disk((home.member_index + distance) % 6).add_read_fault(home.disk_block, 1, {});
+  ASSERT_EQ(set.write_blocks(damaged_volume, 0), Status());
+  set.run_for(3s);
+  ASSERT_EQ(set.get_status().undestageable_bytes, kBlockSize);
+
+  set.get_cluster().suspend_reply_bound_until(kNoDeadline);  // All disks are slow.
+  set.set_delay_function([io_timeout](const OperationInfo&) { return io_timeout / 11; });
+  set.start_request(volume, {RequestType::kWriteZeroes, 0, extent_size});
+  set.run_for(5ms);
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_EQ(set.write_blocks(volume, 0), Status());
+  EXPECT_GT(set.get_scheduler().get_time() - start_time, io_timeout);
+  EXPECT_EQ(set.get_status().undestageable_bytes, kBlockSize);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

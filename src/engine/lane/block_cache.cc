@@ -172,6 +172,7 @@ void BlockCache::mark_undestageable(uint64_t row) {
   Row& entry = rows_.at(row);
   if (std::exchange(entry.is_undestageable, true)) return;
   undestageable_rows_.insert(row);
+  if (is_catalog_row(row)) ++budget_.undestageable_catalog_row_count;
   for (const CachedBlock& cached : entry.blocks) transfer_charge(*cached.account, 1);
 }
 
@@ -227,6 +228,7 @@ void BlockCache::return_row(uint64_t row, std::optional<TimePoint> retry_time, T
   entry->second.is_parity_distrusted = false;
   if (std::exchange(entry->second.is_undestageable, false)) {
     undestageable_rows_.erase(row);
+    if (is_catalog_row(row)) --budget_.undestageable_catalog_row_count;
     for (const CachedBlock& block : blocks) transfer_charge(*block.account, -1);
   }
   for (const CachedBlock& block : blocks) {

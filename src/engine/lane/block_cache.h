@@ -27,6 +27,8 @@ struct CacheBudget {
   alignas(64) std::atomic<uint64_t> unsettled_bytes = 0;  // Data that is published and not yet trimmed.
   // Cached blocks of undestageable rows. They are not in dirty_bytes, so they hold up no other write (P7).
   alignas(64) std::atomic<uint64_t> undestageable_bytes = 0;
+  // The zeroing of released extents waits for these rows (V2), and not for the undestageable rows of a volume.
+  std::atomic<uint64_t> undestageable_catalog_row_count = 0;
   // Journals that refuse ordinary records, and whose undetermined rows or undestageable blocks exceed a compaction
   // record.
   std::atomic<uint32_t> blocked_lane_count = 0;
@@ -128,6 +130,9 @@ class BlockCache {
   void release_block(const Row& row, const CachedBlock& block);
   // Moves `block_count` blocks of the account from the dirty budget to undestageable_bytes, or back if it is negative.
   void transfer_charge(DirtyAccount& account, int64_t block_count);
+  bool is_catalog_row(uint64_t row) const {
+    return row < layout_.get_first_volume_extent() * layout_.get_extent_row_count();
+  }
   // The most records, up to `record_count`, that the tail can pass without stopping inside a large request.
   size_t limit_to_whole_requests(size_t record_count) const;
 

@@ -61,9 +61,9 @@ class Lane {
   Task<bool> is_block_given_up(uint64_t address);
   // The merge cannot free the checksum log, without which the tails do not move (K7).
   bool is_merge_blocked() const { return !array_.checksums.get_blocking_rows().empty(); }
-  // Whether a read or a destage of any lane waits for a row that the members cannot supply.
+  // Whether a read of any lane, or the catalog's destage, waits for a row that the members cannot supply.
   bool has_blocked_row() const {
-    return budget_.undestageable_bytes != 0 ||
+    return budget_.undestageable_catalog_row_count != 0 ||
            array_.blocked_read_time.load() >= get_time() - context_.options.absence_timeout;
   }
   // A committed block that no destage has published yet, or null.
