@@ -45,6 +45,7 @@ std::vector<VolumeConnection> ExportedVolume::list_connections() const {
 void ExportedVolume::set_info(VolumeInfo info) {
   const std::lock_guard lock(mutex_);
   info_.former_name_holders = info.former_name_holders;
+  info_.has_unknown_former_holders = info.has_unknown_former_holders;
   info_.size_bytes = info.size_bytes;
   load_record(info.attributes);
   if (info.name != info_.name || info.attributes != info_.attributes) {
@@ -114,6 +115,14 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
         "client {0} may still be using an earlier volume named {1}; open {1}@{2}, or once that client has "
         "ended, use `ecvol volume readmit {1} --client '{3}'`",
         client_name, info_.name, identity_, *former_holder);
+  }
+  // A holder of this volume has passed the check above with the complete list. kAnyNameHolder identifies no client.
+  if (address.identity.empty() && address.name != identity_ && info_.has_unknown_former_holders &&
+      std::ranges::count(list_name_holders(info_.attributes), client_name) == 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the catalog is damaged, so it is unknown whether client {0} has used an earlier volume named "
+                      "{1}; open {1}@{2}",
+                      client_name, info_.name, identity_);
   }
   auto grant = grants_.emplace_back(std::make_shared<AccessGrant>());
   grant->client = client;

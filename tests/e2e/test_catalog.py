@@ -11,6 +11,8 @@ from daemon_support import run_json
 from format_reader import BLOCK_SIZE, read_superblock
 from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
 from raw_client import RawClient
+from stored_set import (connect_volume, get_expected_volumes, list_different_blocks, load_images, read_volumes,
+                        start_on_images)
 
 MAP_BLOCK = 257
 
@@ -136,6 +138,51 @@ def test_damaged_row_of_the_catalog_admits_only_the_stored_holders_of_a_name(sta
         RawClient(f"{uri}+other")
     verify_pattern(f"{uri}+holder", 7)
     verify_pattern(run_json(cluster, "volume", "show", "db")["uri"], 7)
+
+
+def test_lost_header_admits_only_the_stored_holders_of_a_name(start_cluster):
+    cluster = start_cluster(data=2, parity=1)
+    uri = cluster.create_volume("db", "8MiB")
+    former_holder = RawClient(f"{uri}+former")
+    cluster.run_verb("stop", "controller0")
+    former_holder.close()
+    start_controller(cluster)
+    cluster.run_admin("volume", "delete", "db")
+    write_pattern(cluster.create_volume("db", "8MiB"), 7)
+    holder = RawClient(f"{uri}+holder")
+    cluster.run_verb("stop", "controller0")
+    holder.close()
+    for copy in (0, 1):
+        edit_catalog_block(cluster, 0, copy, lambda block: b"\xff" * BLOCK_SIZE)
+        edit_catalog_block(cluster, 0, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
+    start_controller(cluster)
+    assert cluster.get_status()["is_catalog_damaged"]
+    with pytest.raises(ConnectionError):
+        RawClient(f"{uri}+former")
+    verify_pattern(f"{uri}+holder", 7)
+    verify_pattern(run_json(cluster, "volume", "show", "db")["uri"], 7)
+    cluster.run_admin("catalog", "restore", "--accept-data-loss")
+    assert run_json(cluster, "volume", "show", "db")["former_name_holders"] == []
+    verify_pattern(f"{uri}+other", 7)
+
+
+def test_damaged_catalog_of_format_version_1_records_the_holders_of_intact_volumes(start_cluster):
+    cluster = start_on_images(start_cluster, load_images(1))
+    # These p + 1 unused blocks of the volume table are in one row.
+    for copy in (0, 1):
+        for index in (5, 21, 37):
+            edit_catalog_block(cluster, index, copy, lambda block: b"\xff" * BLOCK_SIZE)
+    # The second start loads both converted and unconverted rows.
+    for _ in range(2):
+        cluster.run_verb("restart", "controller0")
+        cluster.wait_for_state("rebuilding")
+        assert cluster.get_status()["is_catalog_damaged"]
+        assert connect_volume(cluster, "first").pread(MIB, 0) == get_expected_volumes()["first"][:MIB]
+    cluster.run_admin("catalog", "restore", "--accept-data-loss")
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("rebuilding")
+    assert not cluster.get_status()["is_catalog_damaged"]
+    assert list_different_blocks(read_volumes(cluster)) == []
 
 
 def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_cluster):

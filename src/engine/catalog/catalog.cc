@@ -175,7 +175,8 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .open_count = *entry.open_count,
           .identity = get_identity(volume),
           .attributes = volume.attributes,
-          .former_name_holders = std::move(former_name_holders)};
+          .former_name_holders = std::move(former_name_holders),
+          .has_unknown_former_holders = totals_.is_damaged && store_.is_header_lost()};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {

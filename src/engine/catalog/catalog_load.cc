@@ -60,6 +60,7 @@ Task<Status> CatalogStore::load_rows(bool reads_every_block, TimePoint deadline)
   extent_map_.assign(divide_rounding_up(layout_.extent_count, kExtentEntriesPerBlock),
                      ExtentMapBlock(kExtentEntriesPerBlock));
   outdated_rows_.clear();
+  unconverted_rows_.clear();
   const uint64_t stripe_block_count = uint64_t{layout_.strip_block_count} * layout_.data_count;
   const uint64_t row_count =
       divide_rounding_up(layout_.get_catalog_block_count(), stripe_block_count) * layout_.strip_block_count;
@@ -98,6 +99,7 @@ void CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
   const ConfirmedBlocks confirmed(context_, first, second, cached_positions);
   std::vector<RowDecodings> copies;
   std::vector<Block> data;
+  bool has_doubt = false;
   for (const uint32_t position : layout_.get_data_positions()) {
     const uint64_t index = layout_.get_address({first.row, position});
     if (index >= layout_.get_catalog_block_count()) {
@@ -121,6 +123,7 @@ void CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
       return decode_catalog_block(index, block, layout_).has_value();
     });
     if (!choice.block || !choice.is_confirmed || is_ambiguous) {
+      has_doubt = true;
       doubt_.index = index;
       doubt_.has_unreachable_member |= !(first.unreachable | second.unreachable).is_empty();
       doubt_.has_pending_member |= !(first.pending | second.pending).is_empty();
@@ -138,6 +141,7 @@ void CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
       outdated_rows_.insert(first.row);
     }
   }
+  if (has_doubt && unconverted_rows_.contains(first.row)) outdated_rows_.insert(first.row);
   if (data.size() != layout_.data_count) return;
   for (const CatalogRow* row : {&first, &second}) compare_row(*row, data, !cached_positions.is_empty());
 }
@@ -173,7 +177,7 @@ bool CatalogStore::decode_block(uint64_t index, const Block& block) {
   if (!generation && has_same_content(block, Block::get_zero_block())) return true;
   written_rows_.insert(layout_.locate_block(index).row);
   if (!generation && header_.have_all_blocks_headers) return false;
-  if (!generation) outdated_rows_.insert(layout_.locate_block(index).row);
+  if (!generation) unconverted_rows_.insert(layout_.locate_block(index).row);
   std::optional<CatalogBlock> content = decode_catalog_block(index, block, layout_);
   if (!content) return false;
   if (index == 0) {
@@ -262,6 +266,7 @@ void CatalogStore::check_extent_map() {
 
 Task<bool> CatalogStore::store_outdated_rows() {
   const bool was_finished = header_.have_all_blocks_headers && !header_.is_being_restored;
+  outdated_rows_.merge(std::exchange(unconverted_rows_, {}));
   while (!outdated_rows_.empty()) {
     if (!co_await store_row(outdated_rows_.extract(outdated_rows_.begin()).value())) co_return false;
   }

@@ -26,6 +26,8 @@ class CatalogStore {
   // Empty unless a block is lost or blocks contradict each other. What is in doubt has then been left out of the table
   // and the map, and only restore_catalog() may store those rows.
   const std::string& get_damage() const { return damage_; }
+  // Whether the load found the header unreadable, or older than other blocks.
+  bool is_header_lost() const { return is_header_lost_; }
   // Rewrites the rows in which the load found a wrong block, or one of format version 1.
   Task<bool> store_outdated_rows();
   // Makes the omissions permanent. Extents whose volume's entry is lost get a new entry.
@@ -114,6 +116,8 @@ class CatalogStore {
   std::set<uint64_t> outdated_rows_;  // Of the first copy.
   std::set<uint64_t> written_rows_;   // The same.
   uint64_t generation_ = 0;           // The highest of any block.
+  // The rows with a block of format version 1. Unlike `outdated_rows_`, they may be stored despite damage.
+  std::set<uint64_t> unconverted_rows_;
   CatalogHeader header_;
   std::vector<VolumeTableBlock> table_;
   std::vector<size_t> remaining_sizes_;       // By table block.

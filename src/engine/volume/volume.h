@@ -26,6 +26,7 @@ struct VolumeInfo {
   VolumeAttributes attributes;
   // The clients that had opened an earlier volume by this name, and may still be running (V6).
   std::vector<std::string> former_name_holders;
+  bool has_unknown_former_holders = false;  // The catalog's header, which lists them, is lost or outdated.
 };
 
 // Changes the `attributes` of its argument or removes `former_name_holders`, or returns the reason to leave them.
