@@ -34,6 +34,15 @@ A second comparison, with the later fixes up to 00650a7, gave the same picture:
 | Write p50 before it, ms | 0.48, 0.49, 0.50 | 0.71, 0.61, 0.59 |
 | Bytes written per tenant byte | 6.6, 6.6, 6.5 | 7.2, 7.4, 7.5 |
 
+A third comparison, with 7a23405, met a busy host, which withheld 4 to 7 cores on average. Neither version carried the load in the first two pairs, so it does not show whether 7a23405 does on a quiet machine.
+Under that overload it had the slower rebuild and the higher p99 in every pair. No block was wrong, and no request failed.
+
+| Measure | 3.0.0 | 7a23405 |
+|---|---|---|
+| Thousand writes/s | 137, 114, 150 | 101, 126, 150 |
+| Rebuild, GB/s | 0.23, 0.13, 0.24 | 0.07, 0.07, 0.12 |
+| Write p99 in the rebuild, s | 6.7, 9.7, 1.4 | 18.8, 15.8, 3.4 |
+
 ## The real size
 
 ```

@@ -19,7 +19,8 @@ for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that 
 - Campaigns with `--media-error-overlap` on an idle machine. [23 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 15 of them passed whole.
 - A whole rebuild of 7.68 TB.
 - libvirt itself, and the kernel's NBD client.
-- An independent test of the changes to the catalog and the checksum log from dad62ee on, of the writers after 6ee709d, and of all later fixes.
+- An independent test of the writers' fixes after a5d6bac, and of the other fixes after 90f2108 except the log's load from other disks.
+- The main job of the last commits on a quiet machine.
 
 The failing seeds, the late replies of the campaigns and the limit of three stored candidates have no expected-failure test.
 
@@ -35,3 +36,4 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - One QEMU with TLS hung for 60 s across restarts of the controller, and three reruns did not. On a 28+4 set with p members lost, 539 requests failed once around a pause of the controller.
 - Any failed request makes its volume's queue time count toward the timeout for 5 s, perhaps also one that fails for its own arguments.
 - A moved set whose copy's target is not listed may show a misleading status.
+- `has_unverifiable_rows` ignores `first_uncomputed_row`, so `bad-block discard VOLUME` may fail falsely. One stale parity in both copies of a version 1 catalog may now require `recover`.

@@ -306,5 +306,22 @@ TEST(FailoverTest, HungSourceDoesNotDelayTheConnectionToItsCopy) {
   }
 }
 
+TEST(FailoverTest, ReadEndsWhileEveryDiskIsSlowerThanTheLease) {
+  expect_known_bug("the read has not ended", [] {
+    TestSet set(4, 2);
+    VolumeModel& volume = set.create_full_volume();
+    const Duration latency = set.get_cluster().get_options().engine.lease_duration;
+    set.get_cluster().suspend_reply_bound_until(kNoDeadline);
+    set.set_delay_function([latency](const OperationInfo&) { return latency; });
+    set.run_for(1s);
+    ASSERT_EQ(set.write_blocks(volume, 0), Status());
+    const auto read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+    set.run_for(100 * latency);
+    EXPECT_TRUE(read->has_value()) << "the read has not ended";
+    set.set_delay_function([](const OperationInfo&) { return Duration(); });
+    set.wait_until([&](const SetStatus&) { return *read == Status(); });
+  });
+}
+
 }  // namespace
 }  // namespace ecvol::simulator
