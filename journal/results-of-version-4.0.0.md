@@ -34,7 +34,7 @@ A second comparison, with the later fixes up to 00650a7, gave the same picture:
 | Write p50 before it, ms | 0.48, 0.49, 0.50 | 0.71, 0.61, 0.59 |
 | Bytes written per tenant byte | 6.6, 6.6, 6.5 | 7.2, 7.4, 7.5 |
 
-A third comparison, with 7a23405, met a busy host, which withheld 4 to 7 cores on average. Neither version carried the load in the first two pairs, so it does not show whether 7a23405 does on a quiet machine.
+A third comparison, with 7a23405, met a busy host, which withheld 4 to 7 cores on average. Neither version carried the load in the first two pairs.
 Under that overload it had the slower rebuild and the higher p99 in every pair. No block was wrong, and no request failed.
 
 | Measure | 3.0.0 | 7a23405 |
@@ -42,6 +42,15 @@ Under that overload it had the slower rebuild and the higher p99 in every pair. 
 | Thousand writes/s | 137, 114, 150 | 101, 126, 150 |
 | Rebuild, GB/s | 0.23, 0.13, 0.24 | 0.07, 0.07, 0.12 |
 | Write p99 in the rebuild, s | 6.7, 9.7, 1.4 | 18.8, 15.8, 3.4 |
+
+A fourth, with ce2d996, had a quiet host again. Every run took the whole load, with no wrong block and no failed request.
+
+| Measure | 3.0.0 | ce2d996 |
+|---|---|---|
+| Rebuild, GB/s | 0.69, 0.86, 0.83 | 0.75, 0.89, 0.92 |
+| Write p99 in the rebuild, ms | 4.5, 3.3, 3.3 | 5.0, 3.3, 2.3 |
+| Write p99 before it, ms | 4.0, 1.1, 1.5 | 2.4, 2.1, 2.0 |
+| Bytes written per tenant byte | 6.2, 6.7, 6.5 | 7.3, 7.3, 7.3 |
 
 ## The real size
 

@@ -20,7 +20,6 @@ for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that 
 - A whole rebuild of 7.68 TB.
 - libvirt itself, and the kernel's NBD client.
 - An independent test of the writers' fixes after a5d6bac, and of the other fixes after 90f2108 except the log's load from other disks.
-- The main job of the last commits on a quiet machine.
 
 The failing seeds, the late replies of the campaigns and the limit of three stored candidates have no expected-failure test.
 
