@@ -7,3 +7,6 @@
 **Fix.** The condition accepts all three words, which are the states with every member in sync. It costs nothing.
 
 **Test.** `tests/e2e/test_scrub_unit.py` runs the unit's own condition, and fails with the earlier unit.
+
+**Recurrence.** Once a set with [pending repairs](healthy-before-the-repair.md) counted as `rebuilding`, the unit skipped it again. The test showed that by chance, under TSan. The condition now accepts a set
+that only repairs blocks, and the test caps the repair so that it always meets that state.
