@@ -11,10 +11,12 @@
 A hung read blames no block while the disk also holds a write, because such a disk holds arbitrary requests.
 A disk's first four retries of hung blocks now come after 1, 2, 4 and 8 absence timeouts, so a wrong inference lasts about as long as its cause. More early retries would use up the commands of a drive with real hung sectors.
 
-**Still open.** A disk that holds three consecutive reads of one block, and answers later requests, gives the same answers as one with a hung sector. The read that met them therefore fails, and so do others until the retry.
+Reads of the bad block still failed at once until that retry, without asking the disk. They now wait for a retry that is due within half of `io_timeout` (A10).
+
+**What no fix can change.** A disk that holds every read of one block for 3.4 s, beside p lost members, is the row's loss number p + 1, and P4 requires an error for the request that met it.
 Nothing is lost, because no window overwrites an unknown block. More attempts would only make the case rarer, and each adds two absence timeouts to the reply for a real hung sector.
 A write that fails with `EIO` on a local drive, or closes the connection, still counts against the outstanding reads.
 
-**Cost.** Up to four more retries for each disk with hung sectors.
+**Cost.** Up to four more retries for each disk with hung sectors. A read of such a sector fails after up to 2.25 s if a retry is near.
 
-**Tests.** `IntactBlockTest.RefusedWriteBlamesNoOutstandingRead`, `IntactBlockTest.DiskThatHoldsWritesToo*` and `IntactBlockTest.BlockIsReadableAfterThreeHeldReads`.
+**Tests.** `IntactBlockTest.RefusedWriteBlamesNoOutstandingRead`, `IntactBlockTest.DiskThatHoldsWritesToo*`, `IntactBlockTest.BlockIsReadableAfterThreeHeldReads` and `IntactBlockTest.ReadOfABadBlockWaitsForTheRetry`.

@@ -1,7 +1,7 @@
 // Requests that depend on a row with more than p losses.
 #include <gtest/gtest.h>
 
-#include "simulator/test_set.h"
+#include "simulator/discard_bad_blocks.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -25,6 +25,65 @@ TEST(DamagedRowRequestTest, ReadSucceedsAsSoonAsTheLastMemberHasReturned) {
   set.get_disk(2).power_on();
   set.wait_for_state(SetState::kDegraded);
   for (uint64_t block = 0; block < 4 * kRowCount; block += 64) EXPECT_EQ(set.read_blocks(volume, block, 64), Status());
+}
+
+// The volume's first block is bad, because its member was replaced while a second member could not read its row.
+class BadBlockRequestTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    get_other_disk(1).add_read_fault(home.disk_block, 1, {});
+    set.remove_member(home.member_index);
+    set.replace_member(home.member_index);
+    set.wait_for_member_state(home.member_index, MemberState::kInSync);
+    ASSERT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kDataLoss);
+  }
+  SimulatedDisk& get_other_disk(uint32_t distance) { return set.get_disk((home.member_index + distance) % 5); }
+  // The media error ends while two further members are unreachable.
+  void start_outage() {
+    get_other_disk(2).power_off();
+    set.wait_for_state(SetState::kDegraded);
+    get_other_disk(3).power_off();
+    set.wait_for_state(SetState::kUnavailable);
+    get_other_disk(1).clear_read_faults();
+  }
+  void end_outage() {
+    for (const uint32_t distance : {2, 3}) get_other_disk(distance).power_on();
+  }
+
+  TestSet set{4, 1};
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+};
+
+// The outage exceeds the time for which a read waits for a window.
+TEST_F(BadBlockRequestTest, ReadWaitsForTheEndOfAShortOutage) {
+  start_outage();
+  const auto read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+  set.run_for(set.get_cluster().get_options().engine.io_timeout * 55 / 100);
+  end_outage();
+  set.run_for(set.get_cluster().get_reply_bound());
+  EXPECT_EQ(*read, Status());
+}
+
+TEST_F(BadBlockRequestTest, LongOutageIsNotReportedAsDataLoss) {
+  start_outage();
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(set.read_blocks(volume, 0).code(), ErrorCode::kUnavailable);
+  end_outage();
+  set.wait_until(is_serving);
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+}
+
+// The successor has acknowledged an overwrite of the block, so the error would be a stale answer (M4).
+TEST_F(BadBlockRequestTest, DeposedControllerReportsNoBadBlock) {
+  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  set.run_for(1s);
+  Node& deposed_node = set.depose_controller();
+  ASSERT_EQ(set.write_blocks(volume, 0), Status());
+  set.select_node(deposed_node);
+  const auto read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+  const auto write = set.start_request(volume, {RequestType::kWrite, 0, kCellBoundaries[1]});
+  set.run_for(set.get_cluster().get_reply_bound());
+  for (const auto& result : {read, write}) EXPECT_EQ(result->value_or(Status()).code(), ErrorCode::kUnavailable);
 }
 
 // The only free extent is zeroed after a blocked read that starts later than the write. The tenant checks the bound.

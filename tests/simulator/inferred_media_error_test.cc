@@ -108,5 +108,19 @@ TEST_F(IntactBlockTest, BlockIsReadableAfterThreeHeldReads) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
+// The absent members' blocks of the row are dirty, so the inferred media error makes the block bad until its retry.
+TEST_F(IntactBlockTest, ReadOfABadBlockWaitsForTheRetry) {
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  uint32_t read_count = 0;
+  disk.set_delay_function([&](const OperationInfo& operation) {
+    return is_read_of_block(operation) && read_count++ < 3 ? 100 * absence_timeout : Duration();
+  });
+  ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count != 0; });
+  ASSERT_EQ(read_count, 3);
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

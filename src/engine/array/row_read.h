@@ -22,8 +22,9 @@ struct RowRead : RowSnapshot {
   BitMask answered;    // Go to a tenant, so a lost mark that appears after the refresh does not waive their check.
   BitMask verified;    // Present data blocks that have passed their check.
   BitMask distrusted;  // Present blocks that may serve a decoding, and not a read-modify-write.
-  VerificationTicket verification;  // For the lost blocks of the first choice.
-  bool needs_every_block = false;   // The fewest blocks have not given a verified result.
+  VerificationTicket verification;                 // For the lost blocks of the first choice.
+  TimePoint next_verification_time = kNoDeadline;  // When a block that its window may not read is due for a retry.
+  bool needs_every_block = false;                  // The fewest blocks have not given a verified result.
 
   bool has_choice(BitMask positions) const {
     return positions.contains_all(first_choice) || (second_choice && positions.contains_all(*second_choice));

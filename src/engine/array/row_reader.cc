@@ -141,11 +141,16 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   Outcome advance_rows(TimePoint now) {
+    // This precedes the sessions, so the first round after an outage has the session that ended it.
+    is_outage_ = array_.sessions.has_excess_loss();
     // The sessions are read before the validity: a disk that is replaced is invalid before its session starts.
     BitMask connected;
+    has_new_session_ = false;
     for (const uint32_t member : layout_.get_all_members()) {
-      session_ids_[member] = array_.sessions.get_session_id(member);
-      if (session_ids_[member] != kNoSession) connected.insert(member);
+      const SessionId previous_id = std::exchange(session_ids_[member], array_.sessions.get_session_id(member));
+      if (session_ids_[member] == kNoSession) continue;
+      connected.insert(member);
+      has_new_session_ |= session_ids_[member] != previous_id;
     }
     std::optional<ReadSources> sources;
     Outcome outcome = Outcome::kComplete;
@@ -209,15 +214,37 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return outcome;
   }
 
-  // Has a window read the suspect blocks of a row with lost ones again. Returns whether to wait for that window,
-  // because media errors may have ended or a member may have returned since the last retry (A10).
+  // The first time after `now` at which a block of `row` with an inferred media error may be read again (S6).
+  TimePoint find_next_retry_time(uint64_t row, TimePoint now) const {
+    TimePoint next_time = kNoDeadline;
+    for (const uint32_t member : array_.sessions.get_connected_members()) {
+      const TimePoint retry_time =
+          array_.sessions.get_activity(member).failed_reads.get_retry_time(layout_.get_row_offset(row));
+      if (retry_time > now) next_time = std::min(next_time, retry_time);
+    }
+    return next_time;
+  }
+
+  // Has a window read the suspect blocks of a row with lost ones again. Returns whether to wait for a window, because
+  // media errors may have ended or a member may have returned since the last retry (A10).
   bool request_verification(RowRead& row, TimePoint now) {
-    if (!row.verification || *row.verification == VerificationState::kSkipped)
+    if (!row.verification || *row.verification == VerificationState::kSkipped || has_new_session_ ||
+        now >= row.next_verification_time) {
       row.verification = array_.verification_queue.add_row(row.row);
-    return (!row.verification || *row.verification != VerificationState::kFinished) &&
-           now < start_time_ + array_.context.timeouts.bad_block_retry_timeout && !array_.sessions.is_failing_fast() &&
-           (array_.validity.is_codeword_intact(row.row) ||
-            !array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable).is_empty());
+      row.next_verification_time = find_next_retry_time(row.row, now);
+    }
+    if (!array_.validity.is_codeword_intact(row.row) &&
+        array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable).is_empty()) {
+      return false;
+    }
+    // In an outage no window has all of the row, so the read waits and expires like any other (P4).
+    if (is_outage_) {
+      outage_time_ = now;
+      return true;
+    }
+    const TimePoint end_time = std::max(start_time_, outage_time_) + array_.context.timeouts.bad_block_retry_timeout;
+    return now < end_time && (!row.verification || *row.verification != VerificationState::kFinished ||
+                              row.next_verification_time < end_time);
   }
 
   // Returns false while the row waits for a window.
@@ -375,9 +402,12 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each member's open run in this round.
   size_t max_merged_count_ = kMaxMergedBlockCount;
   TimePoint start_time_;
+  TimePoint outage_time_ = TimePoint::min();  // When a bad block last waited for the end of an outage.
   uint64_t round_ = 0;
   size_t round_request_count_ = 0;
   bool has_blocked_row_ = false;  // The connected members cannot supply a row of this round.
+  bool has_new_session_ = false;  // Since the previous round.
+  bool is_outage_ = false;
   bool is_finished_ = false;
   Notifier answered_;
 };

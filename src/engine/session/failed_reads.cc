@@ -32,6 +32,13 @@ FailedReads::State FailedReads::get_state(ByteRange range, TimePoint now) const 
   return state;
 }
 
+TimePoint FailedReads::get_retry_time(uint64_t offset) const {
+  if (!may_contain({offset, kBlockSize})) return TimePoint::min();
+  const std::lock_guard lock(mutex_);
+  const auto block = blocks_.find(offset);
+  return block == blocks_.end() || is_recovering_ ? TimePoint::min() : block->second.retry_time;
+}
+
 void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval,
                                  Duration history_duration) {
   Failure failure{.time = now};

@@ -32,6 +32,8 @@ class FailedReads {
   void set_disk(const Uuid& disk_uuid);
   // The highest state of a block in `range`.
   State get_state(ByteRange range, TimePoint now) const;
+  // The time until which the block at `offset` has a media error without being read, or TimePoint::min().
+  TimePoint get_retry_time(uint64_t offset) const;
   // `ranges` were being read when the session ended. Ends count as recent for `history_duration`.
   void record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval,
                       Duration history_duration);

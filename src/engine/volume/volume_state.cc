@@ -59,8 +59,8 @@ Task<Status> VolumeState::confirm_authority(TimePoint deadline) {
   co_return check_range(0, 0, false);
 }
 
-Task<Status> VolumeState::confirm_error(Status error) {
-  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(context_.get_io_deadline()));
+Task<Status> VolumeState::confirm_error(Status error, TimePoint deadline) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(std::min(deadline, context_.get_io_deadline())));
   co_return error;
 }
 
@@ -128,7 +128,9 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
     }
   }
   const auto consume_block = [&](size_t index, const Block& content) { copy_block(blocks[index], content); };
-  co_return co_await lane_.read_blocks(addresses, consume_block, deadline, is_rewritten);
+  Status status = co_await lane_.read_blocks(addresses, consume_block, deadline, is_rewritten);
+  if (absl::IsDataLoss(status)) co_return co_await confirm_error(status, deadline);
+  co_return status;
 }
 
 Task<> VolumeState::wait_for_earlier_reads() {

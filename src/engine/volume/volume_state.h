@@ -104,8 +104,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Status check_range(uint64_t offset, uint64_t length, bool has_payload) const;
   // Waits for the lease, without which another controller may have changed the volume (M4).
   Task<Status> confirm_authority(TimePoint deadline);
-  // Returns `error`, unless it may rest on a size or a mapping that another controller has changed.
-  Task<Status> confirm_error(Status error);
+  // Returns `error`, unless it may rest on a size, a mapping or a bad block that another controller has changed.
+  Task<Status> confirm_error(Status error, TimePoint deadline = kNoDeadline);
   Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline);
   Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, bool is_rewritten = false);
 

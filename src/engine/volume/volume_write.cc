@@ -69,6 +69,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   if (is_zeros && !skips_blocks && mapped_block_count > (is_part_of_trim ? 0 : kMaxUnqueuedZeroBlockCount))
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_zeroing_turn(ticket.emplace(zeroing_queue_, zeroing_round_), deadline));
   Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
+  if (absl::IsDataLoss(writes.status())) co_return co_await confirm_error(writes.status(), deadline);
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
   // A trim is checked before it commits.
