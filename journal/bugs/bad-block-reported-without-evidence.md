@@ -10,6 +10,9 @@ A controller that was cut off also returned `DATA_LOSS` for a block whose overwr
 **Fix (A10, M4).** While more than p members are lost, a read of a bad block that may return waits and expires like any other. Each new session requests another window.
 A read or a partial write reports a bad block only under the lease.
 
+**The same for checksum entries** (seed 42003361). A block was bad because its entry's row of the checksum table was unreadable. A read requested a window only for the block's own row,
+so it failed until the table row's next repair, up to 16 s after the errors had ended. Such a table row is now verified first.
+
 **Cost.** In an outage, the first read of a block that is really bad fails after 3.4 s, and no longer at once.
 
-**Tests.** `BadBlockRequestTest.*`. All three failed without the fix.
+**Tests.** `BadBlockRequestTest.*` and `TableMediaErrorTest.FirstReadOfABadBlock*`. All four failed without the fix.

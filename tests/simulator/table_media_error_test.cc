@@ -78,6 +78,18 @@ TEST_F(TableMediaErrorTest, DegradedReadSucceedsWhenItsEntryReturns) {
   expect_no_loss();
 }
 
+// The read precedes the next repair of the table rows (A10).
+TEST_F(TableMediaErrorTest, FirstReadOfABadBlockSucceedsWhenItsEntryReturns) {
+  set.remove_member(1);
+  make_regions_unreadable();
+  set.replace_member(1);
+  set.run_for(10s);
+  ASSERT_EQ(set.read_blocks(volume, 128).code(), ErrorCode::kDataLoss);
+  clear_read_faults();
+  EXPECT_EQ(set.read_blocks(volume, 128), Status());
+  expect_no_loss();
+}
+
 TEST_F(TableMediaErrorTest, UnconvertedRowsAreRebuiltWhenTheirCrcsReturn) {
   stop_and_store_crc_entries(set);
   // The conversion waits for this member.

@@ -55,6 +55,24 @@ class UndeterminedRows {
     row_count_ = rows_.size();
   }
 
+  // A replay has invalidated a parity of the row, and relies on the cache for `positions`. Their stored content is
+  // *superseded* until the row's next destage. The caller holds the row.
+  void set_superseded_positions(uint64_t row, BitMask positions) {
+    if (positions.is_empty() && superseded_row_count_.load() == 0) return;
+    const std::lock_guard lock(mutex_);
+    if (positions.is_empty()) {
+      superseded_positions_.erase(row);
+    } else {
+      superseded_positions_[row] = positions;
+    }
+    superseded_row_count_ = superseded_positions_.size();
+  }
+  BitMask get_superseded_positions(uint64_t row) const {
+    const std::lock_guard lock(mutex_);
+    const auto entry = superseded_positions_.find(row);
+    return entry != superseded_positions_.end() ? entry->second : BitMask{};
+  }
+
  private:
   struct RowState {
     BitMask unknown_positions;
@@ -64,6 +82,8 @@ class UndeterminedRows {
   mutable std::mutex mutex_;
   std::map<uint64_t, RowState> rows_;
   std::atomic<size_t> row_count_ = 0;
+  std::map<uint64_t, BitMask> superseded_positions_;  // By row.
+  std::atomic<size_t> superseded_row_count_ = 0;
 };
 
 }  // namespace ecvol

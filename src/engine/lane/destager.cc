@@ -196,6 +196,7 @@ Task<std::optional<uint64_t>> Destager::commit_intent(RecordContent intent, bool
 
 void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replayed) {
   for (const RowUpdate& update : batch->updates) {
+    if (!is_replayed && !update.is_rejournaled) array_.undetermined_rows.set_superseded_positions(update.row, {});
     for (const auto& [position, block] : update.blocks) {
       if (block) (position < context_.layout.data_count ? batch->data_bytes : batch->parity_bytes) += kBlockSize;
     }

@@ -172,6 +172,8 @@ bool Destager::try_publish_solved_row(const WitnessedRow& row, RecoveredRow reco
   ECVOL_CHECK(row.intent_sequence < intent_batch.end_sequence, row.intent_sequence, intent_batch.end_sequence);
   const std::shared_ptr<Batch>& batch = intent_batch.solved_batches.emplace_back(std::make_shared<Batch>());
   mark_unsolved_parities(recovered);
+  if (!recovered.unsolved_parities.is_empty())
+    array_.undetermined_rows.set_superseded_positions(row.update.row, cache_.get_positions(row.update.row));
   batch->updates.push_back(std::move(recovered.update));
   publish_batch(batch, /*is_replayed=*/true);
   array_.undetermined_rows.remove_row(row.update.row);

@@ -1,5 +1,6 @@
 // Catch-up and repair: the walk over the dirty and the repairable rows behind a slot's cursor.
 #include <algorithm>
+#include <set>
 
 #include "engine/rebuild/walker.h"
 
@@ -10,6 +11,16 @@ constexpr uint64_t kMaxSearchedExtentCount = 256;
 constexpr size_t kMaxVerifiedRowCount = 32;  // In one window of verify_queued_rows().
 // Windows hold their fences while they wait for an alternate, so one that hangs takes at most a fifth of their time.
 constexpr int kAlternateRetryFactor = 4;
+
+// The row of the checksum table that has the entries of `row`, if they are not cached and it has too few valid blocks.
+std::optional<uint64_t> find_damaged_table_row(Array& array, uint64_t row) {
+  const Layout& layout = array.context.layout;
+  RowChecksums checksums;
+  const std::optional<TableBlockId> id = array.checksums.find_checksums(row, layout.get_all_members(), {}, checksums);
+  if (!id) return std::nullopt;
+  const BitMask valid = array.sessions.get_connected_members() - array.validity.get_invalid_members(id->location.row);
+  return valid.get_count() < layout.data_count ? std::optional(id->location.row) : std::nullopt;
+}
 }  // namespace
 
 uint64_t Walker::count_marked_rows(uint32_t slot) const {
@@ -183,8 +194,7 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
   co_return has_progressed;
 }
 
-// Tenants wait for these windows, so they bypass the pacer, and run one at a time instead.
-Task<bool> Walker::verify_queued_rows() {
+Task<std::vector<uint64_t>> Walker::verify_unfenced_rows(std::vector<uint64_t> rows) {
   const auto handle_window = [this](const WindowPipeline::Window& window) {
     handle_findings(window.result);
     for (const uint64_t row : window.result.restored_rows) {
@@ -192,6 +202,19 @@ Task<bool> Walker::verify_queued_rows() {
     }
     return true;
   };
+  // The wait for another fence would delay all further rows.
+  array_.locks.erase_fenced_rows(rows);
+  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, handle_window);
+  if (!rows.empty()) {
+    auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
+    pipeline.add_window(std::move(fence), rows, false);
+  }
+  co_await pipeline.finish_windows();
+  co_return rows;
+}
+
+// Tenants wait for these windows, so they bypass the pacer, and run one at a time instead.
+Task<bool> Walker::verify_queued_rows() {
   const VerificationQueue::Tickets tickets = array_.verification_queue.take_rows();
   bool has_waiting_reader = false;
   for (auto next = tickets.begin(); next != tickets.end() && !context_.scope.is_stopped();) {
@@ -201,14 +224,20 @@ Task<bool> Walker::verify_queued_rows() {
       has_waiting_reader |= next->second.use_count() > 1;
     }
     std::vector<uint64_t> rows = queued_rows;
-    // The wait for another fence would delay all further rows.
-    array_.locks.erase_fenced_rows(rows);
-    WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, handle_window);
-    if (!rows.empty()) {
-      auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
-      pipeline.add_window(std::move(fence), rows, false);
+    // The entries of these rows may have returned too (A10).
+    std::set<uint64_t> table_rows;
+    for (const uint64_t row : rows) {
+      if (const std::optional<uint64_t> table_row = find_damaged_table_row(array_, row)) table_rows.insert(*table_row);
     }
-    co_await pipeline.finish_windows();
+    if (!table_rows.empty()) {
+      const std::vector<uint64_t> verified_rows =
+          co_await verify_unfenced_rows(std::vector(table_rows.begin(), table_rows.end()));
+      std::erase_if(rows, [&](uint64_t row) {
+        const std::optional<uint64_t> table_row = find_damaged_table_row(array_, row);
+        return table_row && !std::ranges::binary_search(verified_rows, *table_row);
+      });
+    }
+    rows = co_await verify_unfenced_rows(std::move(rows));
     for (const uint64_t row : queued_rows)
       *tickets.at(row) =
           std::ranges::binary_search(rows, row) ? VerificationState::kFinished : VerificationState::kSkipped;

@@ -94,6 +94,8 @@ class Walker {
   Task<RowRange> find_dirty_free_rows(uint32_t slot, uint64_t first_row, uint64_t max_count) const;
   Task<bool> repair_marked_rows(uint32_t slot);
   Task<bool> verify_queued_rows();
+  // Returns those of the ascending `rows` that its window has read.
+  Task<std::vector<uint64_t>> verify_unfenced_rows(std::vector<uint64_t> rows);
   // Verifies the rows with lost blocks that no repair visits, because a disk has returned with all of their blocks.
   Task<bool> verify_lost_rows();
   Task<std::vector<Block>> read_alternate_blocks(uint32_t member, std::vector<uint64_t> rows);

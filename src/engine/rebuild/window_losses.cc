@@ -35,6 +35,11 @@ void Window::handle_unknown_blocks(Row& row) {
     row.has_deferred_marks = row.checksums && array_.validity.is_codeword_intact(row.row);
     return;
   }
+  // The row's next destage replaces the unknown blocks.
+  if (!new_losses.is_empty() && !job_.is_discard &&
+      array_.undetermined_rows.get_superseded_positions(row.row).contains_all(unknown)) {
+    return;
+  }
   const RowChecksums& checksums = row.checksums.value();
   result_.corrupt_row_count += !new_losses.is_empty() && checksums.check != RowCheck::kUnused ? 1 : 0;
   // No tenant overwrites a row of the checksum table, so a lost mark would stay there and exempt it from its check.
