@@ -10,10 +10,15 @@
 
 **Cost.** Without checksums, a dead member's blocks become bad in every skipped row, also if that row was consistent, which nothing can prove. The tester's script now ends with no wrong block and about 30 bad ones.
 
-**Open.** With checksums, a half-written row still loses its dead members' blocks, which the journal never wrote. Suppose that p data members are dead, and the crash left new parities beside an old data block.
-The p parities are then equations in p + 1 unknown blocks: those of the dead members, and the new value, which only the lost record held. No recovery can decode them.
-If the record changed several blocks of the row, fewer dead members suffice: the tester saw the loss with three changed blocks and one dead disk of a 4+2 set.
-Only a further copy of each write in the journal would prevent it, and that copy could be lost in the same way.
-`CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` is the expected failure.
+**Second fix (J16).** With checksums, such a row lost its dead members' blocks, because the recovery ignored what the journal still had of it: the intent's parities, and the
+blocks of other data records. After the load of the checksums, it now tries each parity as old and as new together with those blocks. If the missing blocks then match their entries, it rewrites the parities
+to encode them and the stored data. It writes no data block, so it confirms nothing of the lost record. Replaying the decoded row would have given an unchecked block an entry.
 
-**Test.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the fix.
+**Open: no fix is possible.** Suppose that p data members are dead, and the crash left new parities beside the old block of the lost record.
+The p parities are then equations in p + 1 unknown blocks: those of the dead members, and the new value, which only the lost record held. Each of the 2^32768 new values gives another solution with the same surviving bytes,
+and the entries and witnesses hold only a few hundred bits. Writing the data first exchanges the old value for the new one in that argument. Only a further copy of each write would prevent it, and that copy could be lost in the same way.
+
+**Not built.** The repair does not combine the sectors of a torn parity, or use a member that connects after it. A crash between its parity writes can leave the row as undecodable as it was.
+
+**Tests.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the first fix, and all six `HalfWrittenRowTest.*` fail without the second.
+`CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` is the expected failure.

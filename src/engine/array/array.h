@@ -56,6 +56,8 @@ class Array {
   // read-modify-write carries an error of the old parity into the new one.
   bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published,
                          const uint8_t* stored_block = nullptr);
+  // For a change of the member's block that its incoming disk and its alternate do not get.
+  void invalidate_other_disks(uint64_t row, uint32_t member);
   // The positions among `positions` that have `mark`.
   BitMask get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const;
 
@@ -80,7 +82,6 @@ class Array {
 
   void publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch);
   bool is_being_copied(uint32_t member) const;
-  void invalidate_other_disks(uint64_t row, uint32_t member);
   void clear_incoming_damage(const std::vector<RowUpdate>& updates);
   void start_batch(const BatchPointer& batch, std::vector<LogRecord> records);
   void distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts);

@@ -146,6 +146,9 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   journal_maintenance_.start();
   tasks.spawn(pacer_.run());
   ECVOL_CO_RETURN_IF_ERROR(co_await load_checksums());
+  for (Lane& lane : lanes_) {
+    if (lane.has_half_written_rows()) co_await run_on(lane.get_executor(), lane.repair_half_written_rows());
+  }
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
   if (!array_.checksums.exists() && context_.options.added_checksum_table) tasks.spawn(add_checksum_table());
   is_serving_ = true;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "engine/array/row_reader.h"
+#include "engine/lane/half_written_row.h"
 #include "engine/lane/parity_update.h"
 
 namespace ecvol {
@@ -86,21 +87,29 @@ void Lane::start() {
     cache_.charge_account(recovered_account_, record.writes.size());
     cache_.apply_record(std::move(record), {&account, 1}, get_time());
   }
-  std::map<uint64_t, BitMask> uncertain_positions = std::move(replay_.uncertain_positions);
+  uncertain_positions_ = std::move(replay_.uncertain_positions);
+  journaled_states_ = std::move(replay_.journaled_states);
   destager_.replay_rows(std::move(replay_), std::move(recovered_rows_), recovered_intent_end_);
   cache_.distrust_parities();
-  context_.scope.get_tasks().spawn(has_lost_records_ ? trim_lost_records(std::move(uncertain_positions))
-                                                     : write_queue_.run());
+  context_.scope.get_tasks().spawn(has_lost_records_ ? trim_lost_records() : write_queue_.run());
+  if (journaled_states_.empty()) context_.scope.get_tasks().spawn(destager_.run());
+}
+
+Task<> Lane::repair_half_written_rows() {
+  for (const auto& [row, states] : journaled_states_)
+    co_await repair_half_written_row(array_, channels_, row, uncertain_positions_.at(row), states);
+  journaled_states_.clear();
+  // The destager writes to these rows and trims their records, so it starts only now.
   context_.scope.get_tasks().spawn(destager_.run());
 }
 
 // Until the tails have passed the records, each recovery needs the operator's consent again, so no write precedes that.
-Task<> Lane::trim_lost_records(std::map<uint64_t, BitMask> uncertain_positions) {
+Task<> Lane::trim_lost_records() {
   if (co_await destager_.wait_until_trimmed(kNoDeadline, [](uint64_t) { return false; }) &&
       (co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) {
     has_lost_records_ = false;
     // A block that is still bad returns if it matches its entry.
-    for (const auto& [row, positions] : uncertain_positions) {
+    for (const auto& [row, positions] : uncertain_positions_) {
       if (!array_.get_marked_positions(row, positions, RowMark::kLost).is_empty())
         array_.verification_queue.add_row(row);
     }

@@ -40,6 +40,10 @@ class Lane {
   Task<Status> recover(RecoveredJournal data, RecoveredJournal intents);
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
+  // After start(): whether the destage waits for repair_half_written_rows(). That call follows the load of the
+  // checksums, and precedes all requests and windows. Any thread.
+  bool has_half_written_rows() const { return !journaled_states_.empty(); }
+  Task<> repair_half_written_rows();
   // Whether another recovery would still miss the records that the operator has given up. Any thread.
   bool has_lost_records() const { return has_lost_records_; }
   // Whether a damaged row needs a home write to an absent member (A12). Any thread.
@@ -79,7 +83,7 @@ class Lane {
   }
 
  private:
-  Task<> trim_lost_records(std::map<uint64_t, BitMask> uncertain_positions);
+  Task<> trim_lost_records();
   void handle_commit();
   using CacheMisses = absl::InlinedVector<std::pair<BlockLocation, size_t>, 1>;  // With each block's index.
   // The blocks that the disks transfer for `misses`.
@@ -117,6 +121,8 @@ class Lane {
   std::atomic<bool> has_lost_records_ = false;
   LaneReplay replay_;
   std::vector<std::optional<RecoveredRow>> recovered_rows_;  // For its witnessed rows.
+  std::map<uint64_t, BitMask> uncertain_positions_;          // start() takes these two from `replay_`.
+  std::map<uint64_t, std::vector<RowUpdate>> journaled_states_;
   DirtyAccount recovered_account_;
 };
 

@@ -94,6 +94,18 @@ void add_blocks_of_lost_intents(const Layout& layout, const VersionIndex& versio
         merge_update(update, {row, {{position, *version->block}}, update.witnessed_parities});
       }
     }
+    if (!replay.uncertain_positions.contains(row)) continue;
+    // The lost intent's `data_sequence` is unknown, so each version of each block may have been its newest one.
+    std::map<uint64_t, RowUpdate> writes_by_sequence;
+    for (const uint32_t position : positions) {
+      for (const BlockVersion& version : versions.at(layout.get_address({row, position})))
+        merge_update(writes_by_sequence[version.commit_sequence], {row, {{position, *version.block}}});
+    }
+    RowUpdate state;
+    for (const auto& [sequence, writes] : writes_by_sequence) {
+      merge_update(state, writes);
+      if (sequence >= data_sequence) replay.journaled_states[row].push_back(state);
+    }
   }
 }
 
@@ -112,6 +124,7 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
 
   absl::btree_map<uint64_t, WitnessedRow> rows;
   std::map<uint64_t, uint64_t> data_sequences;  // Of each row's last intent, if another intent is lost.
+  std::map<uint64_t, BitMask> unknown_positions;  // By row: the last intent for these names a lost record.
   for (size_t index = 0; index < intents.records.size(); ++index) {
     if (is_lost(intents, intents.state.tail + index)) continue;
     Result<Intent> intent = decode_intent(std::move(intents.records[index]), layout);
@@ -133,11 +146,14 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
       for (auto& [position, block] : update.blocks) {
         if (position >= layout.data_count) continue;
         merged.changed.insert(position);
+        if (const auto unknown = unknown_positions.find(update.row); unknown != unknown_positions.end())
+          unknown->second.erase(position);
         if (block) continue;
         const BlockVersion* const version =
             find_version(versions, layout.get_address({update.row, position}), intent->data_sequence);
         if (has_lost_record(data, version != nullptr ? version->commit_sequence : 0, intent->data_sequence)) {
           replay.uncertain_positions[update.row].insert(position);
+          unknown_positions[update.row].insert(position);
         } else if (version == nullptr) {
           return make_missing_error();
         }
@@ -154,8 +170,10 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
     add_blocks_of_lost_intents(layout, versions, intents.lost_sequences.back(), data_sequences, rows, replay);
   for (auto& [row, merged] : rows) {
     if (const auto uncertain = replay.uncertain_positions.find(row); uncertain != replay.uncertain_positions.end()) {
+      RowUpdate& state = replay.journaled_states[row].emplace_back(RowUpdate{.row = row});
       for (const PositionBlock& content : merged.update.blocks) {
         if (content.position < layout.data_count) uncertain->second.insert(content.position);
+        if (!unknown_positions[row].contains(content.position)) state.blocks.push_back(content);
       }
     } else if (merged.update.witnessed_parities.is_empty()) {
       replay.updates.push_back(std::move(merged.update));

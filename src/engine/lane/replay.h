@@ -20,6 +20,8 @@ struct LaneReplay {
   std::vector<WitnessedRow> witnessed_rows;
   // The data positions, by row, that a lost record may have changed at home. These rows are not replayed (J16).
   std::map<uint64_t, BitMask> uncertain_positions;
+  // For each of those rows, the surviving blocks of its last intent, and of a lost intent that may have followed.
+  std::map<uint64_t, std::vector<RowUpdate>> journaled_states;
 };
 
 Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data, RecoveredJournal intents);

@@ -1,0 +1,113 @@
+// The surviving records of a half-written row decode its blocks on dead members, although one record is lost (J16).
+#include <gtest/gtest.h>
+
+#include "simulator/journal_region.h"
+
+namespace ecvol::simulator {
+namespace {
+
+class HalfWrittenRowTest : public testing::Test {
+ protected:
+  // The volume's block at the data `position` of the row.
+  uint64_t get_block(uint32_t position) const { return uint64_t{position} * layout.strip_block_count; }
+  uint32_t get_member(uint32_t position) const { return (home.member_index + position) % layout.get_member_count(); }
+
+  // Writes the first `changed_count` data blocks in one record each. One destage follows, whose home writes do not
+  // reach `old_positions`.
+  void crash_during_destage(uint32_t changed_count, const std::vector<uint32_t>& old_positions) {
+    for (const uint32_t position : old_positions) {
+      set.get_disk(get_member(position)).set_delay_function([this](const OperationInfo& operation) {
+        return operation.is_write() && operation.first_block == home.disk_block ? 1min : 0min;
+      });
+    }
+    for (uint32_t position = 0; position < changed_count; ++position)
+      set.require_ok(set.write_blocks(volume, get_block(position)));
+    set.run_for(30ms);
+    set.crash_controller();
+    set.set_delay_function(nullptr);
+    for (const uint32_t position : old_positions) set.get_disk(get_member(position)).discard_pending_writes();
+  }
+
+  void corrupt_first_record(bool is_intent) {
+    const std::vector<JournalState> journals = read_superblock(set.get_disk(0))->checkpoint.journals;
+    for (const uint32_t member : layout.get_all_members()) {
+      for (const StoredFragment& fragment : list_member_fragments(set, member)) {
+        const RecordHeader& record = fragment.header.records.front();
+        if ((record.journal % 2 == 1) == is_intent && record.sequence == journals[record.journal].tail)
+          set.get_disk(member).get_media().flip_bits(fragment.header_block + 1);
+      }
+    }
+  }
+
+  void recover_without(const std::vector<uint32_t>& dead_positions) {
+    for (const uint32_t position : dead_positions) set.get_disk(get_member(position)).power_off();
+    set.start_controller();
+    set.wait_until([](const SetStatus& status) { return status.reason.find("ecvol recover") != std::string::npos; });
+    set.require_ok(set.call(set.get_controller().accept_journal_loss()));
+    set.wait_until(is_serving);
+  }
+
+  // Only the block at position 0 may be lost.
+  void verify_recovery_without(const std::vector<uint32_t>& dead_positions) {
+    recover_without(dead_positions);
+    for (const uint32_t position : {1, 2, 3})
+      ASSERT_EQ(set.read_blocks(volume, get_block(position)), Status()) << "position " << position;
+    set.crash_and_discard_caches();
+    set.restart_controller();
+    for (const uint32_t position : dead_positions) set.replace_member(get_member(position));
+    set.wait_for_state(SetState::kHealthy);
+    set.require_ok(set.write_blocks(volume, get_block(0)));
+    set.wait_until_destaged();
+    set.verify_set();
+  }
+
+  TestSet set{4, 2};
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+};
+
+TEST_F(HalfWrittenRowTest, SurvivingDataRecordDecodesADeadMember) {
+  crash_during_destage(/*changed_count=*/2, /*old_positions=*/{0, 1});
+  corrupt_first_record(/*is_intent=*/false);
+  verify_recovery_without({3});
+}
+
+TEST_F(HalfWrittenRowTest, ParityOfTheIntentDecodesADeadMember) {
+  crash_during_destage(/*changed_count=*/3, /*old_positions=*/{0, 1, 4});
+  corrupt_first_record(/*is_intent=*/false);
+  verify_recovery_without({3});
+}
+
+TEST_F(HalfWrittenRowTest, ParityOfTheIntentReplacesThatOfADeadMember) {
+  crash_during_destage(/*changed_count=*/3, /*old_positions=*/{0, 1, 4});
+  corrupt_first_record(/*is_intent=*/false);
+  verify_recovery_without({3, 5});
+}
+
+TEST_F(HalfWrittenRowTest, DataOfALostIntentDecodesTwoDeadMembers) {
+  crash_during_destage(/*changed_count=*/1, /*old_positions=*/{0});
+  corrupt_first_record(/*is_intent=*/true);
+  verify_recovery_without({2, 3});
+}
+
+TEST_F(HalfWrittenRowTest, DataOfALostIntentDecodesFromAnOldAndANewParity) {
+  crash_during_destage(/*changed_count=*/1, /*old_positions=*/{5});
+  corrupt_first_record(/*is_intent=*/true);
+  verify_recovery_without({2, 3});
+}
+
+TEST_F(HalfWrittenRowTest, ReturningMemberGetsTheRewrittenParity) {
+  crash_during_destage(/*changed_count=*/3, /*old_positions=*/{0, 1, 4});
+  corrupt_first_record(/*is_intent=*/false);
+  recover_without({3, 5});
+  ASSERT_EQ(set.read_blocks(volume, get_block(3)), Status());
+  for (const uint32_t position : {3, 5}) set.get_disk(get_member(position)).power_on();
+  set.wait_for_state(SetState::kHealthy);
+  set.run_for(1s);
+  for (const uint32_t position : {3, 4}) set.remove_member(get_member(position));
+  EXPECT_EQ(set.read_blocks(volume, get_block(3)), Status());
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
