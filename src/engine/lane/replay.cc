@@ -123,7 +123,7 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
   const VersionIndex versions = index_versions(context, replay.data_records, data);
 
   absl::btree_map<uint64_t, WitnessedRow> rows;
-  std::map<uint64_t, uint64_t> data_sequences;  // Of each row's last intent, if another intent is lost.
+  std::map<uint64_t, uint64_t> data_sequences;    // Of each row's last intent, if another intent is lost.
   std::map<uint64_t, BitMask> unknown_positions;  // By row: the last intent for these names a lost record.
   for (size_t index = 0; index < intents.records.size(); ++index) {
     if (is_lost(intents, intents.state.tail + index)) continue;

@@ -20,6 +20,24 @@ Task<int64_t> count_recordable_rows(Array& array) {
   co_return static_cast<int64_t>(builder.count_recordable_rows());
 }
 
+// `is_selected` has the same result for all rows of an extent.
+bool has_selected_unverifiable_row(const Array& array, const Walker::RowPredicate& is_selected) {
+  const Layout& layout = array.context.layout;
+  const ChecksumTable& table = array.checksums;
+  if (!table.exists() || array.sessions.get_lost_members().get_count() < layout.parity_count) return false;
+  const ChecksumTable::Coverage coverage = table.get_coverage();
+  if (!coverage.was_damaged || table.is_belief_accepted(coverage.uncovered_rows.begin)) return false;
+  const auto has_selected_row = [&](RowRange uncovered_rows) {
+    const RowRange rows = coverage.get_damaged_part(uncovered_rows);
+    for (uint64_t row = rows.begin; row < rows.end; row = round_up(row + 1, layout.get_extent_row_count())) {
+      if (is_selected(row)) return true;
+    }
+    return false;
+  };
+  return has_selected_row(coverage.uncovered_rows) ||
+         std::ranges::any_of(coverage.later_uncovered_rows, has_selected_row);
+}
+
 }  // namespace
 
 Task<uint64_t> Walker::release_undetermined_rows(const RowPredicate& is_selected) {
@@ -35,11 +53,7 @@ Task<uint64_t> Walker::release_undetermined_rows(const RowPredicate& is_selected
 }
 
 bool Walker::has_unverifiable_rows() const {
-  const ChecksumTable& table = array_.checksums;
-  if (!table.exists() || array_.sessions.get_lost_members().get_count() < context_.layout.parity_count) return false;
-  const ChecksumTable::Coverage coverage = table.get_coverage();
-  return coverage.was_damaged && coverage.uncovered_rows.get_count() != 0 &&
-         !table.is_belief_accepted(coverage.uncovered_rows.begin);
+  return has_selected_unverifiable_row(array_, [](uint64_t) { return true; });
 }
 
 Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, RowPredicate selection,
@@ -120,7 +134,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   }
   // The limit assumes the longest encoding, so the next part examines these rows again. Row 0 would end the command.
   if (recordable_row_count < 0) progress.next_row = std::max<uint64_t>(resumption_row, 1);
-  if (selection && progress.next_row == 0 && has_unverifiable_rows()) {
+  if (selection && progress.next_row == 0 && has_selected_unverifiable_row(array_, selection)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "blocks that have lost their checksums still read as errors; bring a member back, or repeat "
                          "this command without a volume name to accept them unverified");
