@@ -1,4 +1,4 @@
-// Where the checksum table is on the simulated disks.
+// Where the checksum table is on the simulated disks, and how its log is stored.
 #pragma once
 
 #include "simulator/cluster.h"
@@ -20,6 +20,12 @@ inline Layout compute_cluster_layout(const ClusterOptions& cluster_options) {
   return layout;
 }
 
+// Every row of the checksum log is then stored like a full one, which p + 1 losses make undecodable.
+inline ClusterOptions disable_log_replication(ClusterOptions options) {
+  options.engine.replicates_log_rows = false;
+  return options;
+}
+
 // The disk blocks of the stripe area, without those of a checksum table that the set was formatted with.
 class VolumeArea {
  public:
@@ -30,6 +36,22 @@ class VolumeArea {
     const uint64_t row = block - layout_.get_row_offset(0) / kBlockSize;
     return row < layout_.get_row_count() && !table_.find_table_row(layout_, row);
   }
+  RowRange get_table_rows() const {
+    const ExtentRun run = table_.extents.at(0);
+    return {run.first * layout_.get_extent_row_count(), run.get_end() * layout_.get_extent_row_count()};
+  }
+  // Without the rows of the catalog.
+  RowRange get_volume_rows() const {
+    const RowRange table_rows = get_table_rows();
+    if (table_rows.end != layout_.get_row_count()) return {table_rows.end, layout_.get_row_count()};
+    return {layout_.get_first_volume_extent() * layout_.get_extent_row_count(), table_rows.begin};
+  }
+  // The disk blocks of the table without its log.
+  uint64_t get_first_region_block() const {
+    return layout_.get_row_offset(get_table_rows().begin + table_.log_row_count) / kBlockSize;
+  }
+  uint64_t get_region_block_count() const { return get_table_rows().get_count() - table_.log_row_count; }
+  bool is_region_block(uint64_t block) const { return block - get_first_region_block() < get_region_block_count(); }
 
  private:
   Layout layout_;

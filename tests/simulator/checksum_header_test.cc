@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/checksum_store/table_writes.h"
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -128,9 +129,9 @@ TEST_P(HeaderMigrationTest, RewritesEveryBlockInUseAcrossCrashes) {
   const ChecksumRecord record = set.read_record();
   EXPECT_GE(record.log_tail, earlier_head);
   // The regions that describe the volume have been written.
-  const uint64_t end_region =
-      record.geometry.get_array_row(set.layout, 0) / record.geometry.get_region_span(set.layout);
-  for (uint64_t region = 0; region < end_region; ++region) {
+  const RowRange volume_rows = VolumeArea(set.get_cluster()).get_volume_rows();
+  const uint64_t region_span = record.geometry.get_region_span(set.layout);
+  for (uint64_t region = volume_rows.begin / region_span; region < volume_rows.end / region_span; ++region) {
     WriteVersion version;
     for (const uint32_t copy : {0, 1}) {
       const uint64_t row =
@@ -189,11 +190,10 @@ TEST(MarkedTableRowTest, MergeKeepsTheEntriesOfBlocksWhoseMediaErrorsEnd) {
   MergedSet set(1);
   set.restart_controller();
   const ChecksumGeometry geometry = set.read_record().geometry;
-  const uint64_t first_row = geometry.get_array_row(set.layout, geometry.log_row_count);
-  const uint64_t first_block = set.layout.get_row_offset(first_row) / kBlockSize;
+  const VolumeArea area(set.get_cluster());
   bool has_failed = false;
   set.set_delay_function([&](const OperationInfo& operation) {
-    if (operation.operation == DiskOperation::kRead && operation.first_block >= first_block &&
+    if (operation.operation == DiskOperation::kRead && area.is_region_block(operation.first_block) &&
         operation.block_count == geometry.region_row_count && !std::exchange(has_failed, true)) {
       for (const uint32_t member : {0, 1, 2})
         set.get_disk(member).add_read_fault(operation.first_block, operation.block_count, {.duration = 20ms});

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -44,7 +45,7 @@ class LogWaitTest : public testing::Test {
     get_disk(5).discard_pending_writes();
   }
 
-  TestSet set{4, 2};
+  TestSet set{disable_log_replication(make_cluster_options(4, 2))};
   VolumeModel& volume = set.create_full_volume();
   const Layout layout = read_superblock(set.get_disk(0))->layout;
   uint64_t row = 0;

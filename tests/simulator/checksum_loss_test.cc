@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
@@ -28,9 +29,8 @@ class UncachedTableTest : public testing::Test {
   void corrupt_block(uint32_t member, uint64_t row) {
     set.get_disk(member).get_media().corrupt_block(layout.get_row_offset(row) / kBlockSize);
   }
-  RowRange get_volume_rows() const {
-    return {layout.get_first_volume_extent() * layout.get_extent_row_count(), geometry.get_array_row(layout, 0)};
-  }
+  RowRange get_volume_rows() { return VolumeArea(set.get_cluster()).get_volume_rows(); }
+  RowRange get_table_rows() { return VolumeArea(set.get_cluster()).get_table_rows(); }
 
   TestSet set{make_options()};
   VolumeModel& volume = set.create_full_volume();
@@ -47,8 +47,9 @@ TEST_F(UncachedTableTest, ReplacementIsNotDistrustedForItsPredecessorsErrors) {
   set.wait_for_state(SetState::kHealthy);
   // One row of a region is lost, so that nothing can check the blocks whose entries it holds.
   for (const uint32_t member : {1, 2}) set.remove_member(member);
+  const uint64_t region = get_volume_rows().begin / geometry.get_region_span(layout) + 1;
   for (const uint32_t copy : {0, 1})
-    corrupt_block(3, geometry.get_array_row(layout, geometry.get_copy_table_row(layout, 1, copy)));
+    corrupt_block(3, geometry.get_array_row(layout, geometry.get_copy_table_row(layout, region, copy)));
   // The tenant fails the run at a wrong answer.
   uint64_t failed_count = 0;
   for (uint64_t block = 0; block < volume.size / kBlockSize; ++block)
@@ -79,14 +80,14 @@ TEST_F(UncachedTableTest, PLossesInEveryRowCostNoChecksum) {
 // The tenant fails the run at a wrong answer.
 TEST_F(UncachedTableTest, MergeWaitsForReconnectingMembersBesideACorruptBlock) {
   const uint64_t first_row = geometry.get_array_row(layout, geometry.log_row_count);
+  const VolumeArea area(set.get_cluster());
   std::optional<uint64_t> merged_row;
   // Only a merge reads both rows of a region, because the writes of full rows need no entry.
   set.get_disk(2).set_delay_function([&](const OperationInfo& operation) {
-    const uint64_t first_block = layout.get_row_offset(first_row) / kBlockSize;
     if (merged_row || operation.operation != DiskOperation::kRead || operation.block_count != 2 ||
-        operation.first_block < first_block)
+        !area.is_region_block(operation.first_block))
       return Duration();
-    merged_row = first_row + operation.first_block - first_block;
+    merged_row = first_row + operation.first_block - area.get_first_region_block();
     return Duration(500us);
   });
   for (uint64_t index = 0; !merged_row; ++index) {
@@ -108,7 +109,7 @@ TEST_F(UncachedTableTest, MergeWaitsForReconnectingMembersBesideACorruptBlock) {
 
 TEST_F(UncachedTableTest, RowWithinPLossesGivesNoWrongAnswerAfterTheTableIsLost) {
   set.crash_controller();
-  for (uint64_t row = get_volume_rows().end; row < layout.get_row_count(); ++row) {
+  for (uint64_t row = get_table_rows().begin; row < get_table_rows().end; ++row) {
     for (const uint32_t member : layout.get_all_members()) corrupt_block(member, row);
   }
   set.get_disk(0).power_off();
@@ -176,12 +177,12 @@ TEST_F(OfflineCheckTest, DecodesTheTableAroundCorruptMembersAndNamesThem) {
 
 TEST_F(OfflineCheckTest, CountsTheRowsOfALostTableAsUnverified) {
   stop_controller();
-  for (uint64_t row = get_volume_rows().end; row < layout.get_row_count(); ++row) {
+  for (uint64_t row = get_table_rows().begin; row < get_table_rows().end; ++row) {
     for (const uint32_t member : {0, 1, 2}) corrupt_block(member, row);
   }
   const CheckReport report = check_stopped_set();
-  EXPECT_EQ(report.unverified_row_count, get_volume_rows().end);
-  EXPECT_EQ(report.first_mismatched_rows.at(0), get_volume_rows().end);
+  EXPECT_EQ(report.unverified_row_count, layout.get_row_count() - get_table_rows().get_count());
+  EXPECT_EQ(report.first_mismatched_rows.at(0), get_table_rows().begin);
 }
 
 TEST_F(OfflineCheckTest, AcceptsBlocksThatAreListedAsBad) {
@@ -213,7 +214,7 @@ class DamageOverflowTest : public testing::Test {
   TestSet set{make_options()};
   VolumeModel& volume = set.create_full_volume();
   const Layout layout = read_superblock(set.get_disk(0))->layout;
-  const RowRange rows{layout.get_first_volume_extent() * layout.get_extent_row_count(), 16 * kMiB / kBlockSize};
+  const RowRange rows = VolumeArea(set.get_cluster()).get_volume_rows();
 };
 
 TEST_F(DamageOverflowTest, CorruptBlocksWithinPLossesCostNoBlock) {

@@ -2,6 +2,7 @@
 // it has many steps in each section, and most regions are merged at each visit.
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -48,8 +49,9 @@ TEST_F(ChecksumMergeTest, TailAdvancesInSmallStepsAndNoWriteWaitsDuringARebuild)
   EXPECT_EQ(get_counter("checksum_log_waits"), 0);
   // A pass that began whenever the log is half full would merge each region at least twice in a lap.
   const uint64_t merged_count = get_counter("merged_regions") - first_merged_count;
-  EXPECT_GT(merged_count, geometry.get_region_count(layout));
-  EXPECT_LE(merged_count, kLapCount * geometry.get_region_count(layout));
+  const uint64_t volume_region_count = volume.size / kBlockSize / layout.data_count / geometry.get_region_span(layout);
+  EXPECT_GE(merged_count, (kLapCount + 1) * volume_region_count);
+  EXPECT_LT(merged_count, 2 * kLapCount * volume_region_count);
   set.restart_controller();
   set.verify_set();
 }
@@ -69,12 +71,11 @@ TEST_F(ChecksumMergeTest, CrashesBetweenSectionsKeepEveryEntry) {
 }
 
 TEST_F(ChecksumMergeTest, RebuildYieldsWhileTheLogIsNearlyFull) {
-  const uint64_t first_region_block =
-      layout.get_row_offset(geometry.get_array_row(layout, geometry.log_row_count)) / kBlockSize;
+  const VolumeArea area(set.get_cluster());
   const auto delay_merges = [&](const OperationInfo& operation) {
     if (operation.operation != DiskOperation::kRead) return Duration();
     if (operation.traffic_class == TrafficClass::kBulk) return Duration(20ms);
-    return operation.first_block >= first_region_block ? Duration(1s) : Duration();
+    return area.is_region_block(operation.first_block) ? Duration(1s) : Duration();
   };
 
   set.set_delay_function(delay_merges);

@@ -1,6 +1,7 @@
 // A loss in the checksum table costs only the entries that it holds (K7).
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
@@ -17,7 +18,7 @@ class ChecksumSalvageTest : public testing::Test {
     options.engine.checksum_cache_size = 0;
     return options;
   }
-  ChecksumSalvageTest() {
+  explicit ChecksumSalvageTest(ClusterOptions options = make_options()) : set(options) {
     // Afterwards the log holds only the regions' write versions and the entry of one block.
     for (const uint64_t head = read_record().log_head; read_record().log_tail < head;) {
       set.require_ok(set.write_blocks(volume, 0));
@@ -32,7 +33,9 @@ class ChecksumSalvageTest : public testing::Test {
     set.get_disk(member).get_media().flip_bits(layout.get_row_offset(row) / kBlockSize);
   }
   void damage_distant_regions(uint32_t member) {
-    for (const uint64_t region : {1, 6}) {
+    const uint64_t first_region =
+        VolumeArea(set.get_cluster()).get_volume_rows().begin / geometry.get_region_span(layout);
+    for (const uint64_t region : {first_region + 1, first_region + 6}) {
       for (const uint32_t copy : {0, 1}) flip_bit(member, geometry.get_copy_table_row(layout, region, copy) + 3);
     }
   }
@@ -49,7 +52,7 @@ class ChecksumSalvageTest : public testing::Test {
     return count;
   }
 
-  TestSet set{make_options()};
+  TestSet set;
   VolumeModel& volume = set.create_full_volume();
   const Layout layout = read_superblock(set.get_disk(0))->layout;
   const ChecksumGeometry geometry = read_record().geometry;
@@ -81,7 +84,12 @@ TEST_F(ChecksumSalvageTest, RowsBetweenLostTableRowsKeepTheirEntries) {
   set.verify_set();
 }
 
-TEST_F(ChecksumSalvageTest, LostWriteVersionsCostNoBlock) {
+class LostLogSalvageTest : public ChecksumSalvageTest {
+ protected:
+  LostLogSalvageTest() : ChecksumSalvageTest(disable_log_replication(make_options())) {}
+};
+
+TEST_F(LostLogSalvageTest, LostWriteVersionsCostNoBlock) {
   set.crash_controller();
   const ChecksumRecord record = read_record();
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)

@@ -15,7 +15,6 @@ constexpr uint32_t kMemberCount = 6;
 ClusterOptions make_table_options(uint64_t cache_size, uint64_t seed = 1) {
   ClusterOptions options = make_cluster_options(4, 2, seed);
   options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 2};
-  options.format.is_checksum_table_last = false;
   options.engine.checksum_cache_size = cache_size;
   return options;
 }
@@ -67,6 +66,7 @@ TEST(ChecksumCacheTest, TakesEachBlockAtItsFirstMissWhileMemoryIsReserved) {
 // The parameter is the size of the cache.
 class ChecksumTest : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit ChecksumTest(ClusterOptions options = make_table_options(GetParam())) : set(options) {}
   DiskMedia& get_media(uint32_t distance = 0) { return set.get_disk(get_index(distance)).get_media(); }
   uint32_t get_index(uint32_t distance) const { return (home.member_index + distance) % kMemberCount; }
   uint64_t get_disk_block(uint64_t row) { return superblock.layout.get_row_offset(row) / kBlockSize; }
@@ -85,7 +85,7 @@ class ChecksumTest : public testing::TestWithParam<uint64_t> {
     set.verify_set();
   }
 
-  TestSet set{make_table_options(GetParam())};
+  TestSet set;
   VolumeModel& volume = set.create_full_volume();
   const Home home = set.find_home(volume, kDamagedBlock);
   const Superblock superblock = *read_superblock(set.get_disk(0));
@@ -281,7 +281,13 @@ TEST_P(ChecksumTest, DestroyedTableOrLogLeavesTheDataReadableAndIsRecomputed) {
   expect_no_loss();
 }
 
-TEST_P(ChecksumTest, CorruptLogBlockBesideTwoDeadDisksLosesNoData) {
+class FullLogRowTest : public ChecksumTest {
+ protected:
+  FullLogRowTest() : ChecksumTest(disable_log_replication(make_table_options(GetParam()))) {}
+};
+INSTANTIATE_TEST_SUITE_P(Cache, FullLogRowTest, testing::Values(0, kGiB));
+
+TEST_P(FullLogRowTest, CorruptLogBlockBesideTwoDeadDisksLosesNoData) {
   set.crash_controller();
   const uint64_t table_row =
       (read_superblock(set.get_disk(0))->checkpoint.checksums.log_head - 1) % geometry.log_row_count;
@@ -442,7 +448,7 @@ TEST(LargeDamageTest, LossOfAnySizeIsRecordedAndTheRebuildEnds) {
   options.format.state_log_size = 16 * kKiB;
   TestSet set(options);
   VolumeModel& volume = set.create_full_volume();
-  const uint64_t first_block = set.get_cluster().get_layout().stripe_area_offset / kBlockSize;
+  const uint64_t first_block = set.find_home(volume, 0).disk_block;
   for (uint64_t row = 100; row < 900; ++row) set.get_disk(0).get_media().corrupt_block(first_block + row);
   set.remove_member(1);
   set.replace_member(1);

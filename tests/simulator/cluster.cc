@@ -20,8 +20,7 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .segment_count = 96,
                      .state_log_size = 64 * kKiB,
                      .max_request_size = 256 * kKiB,
-                     .max_volume_count = 16,
-                     .is_checksum_table_last = true},
+                     .max_volume_count = 16},
           .engine = {.io_timeout = 450ms,
                      .absence_timeout = 100ms,
                      .reconnect_grace = 5ms,
@@ -29,8 +28,7 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .lease_duration = 75ms,
                      .checkpoint_interval = 5ms,
                      .destage_delay = 5ms,
-                     .rebuild_window_size = 32 * kKiB,
-                     .replicates_log_rows = false}};
+                     .rebuild_window_size = 32 * kKiB}};
 }
 
 Cluster::Cluster(ClusterOptions options)

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -28,10 +29,12 @@ class FormerDiskTest : public testing::TestWithParam<uint64_t> {
     return set_.get_status().members[member].rebuild.value().checkpoint_bytes;
   }
 
+  // Waits until a quarter of the volume is rebuilt.
   void wait_for_progress(uint32_t member) {
+    const RowRange rows = VolumeArea(cluster_).get_volume_rows();
     set_.wait_until([&](const SetStatus& status) {
       const auto& rebuild = status.members[member].rebuild;
-      return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes / 4;
+      return rebuild && rebuild->checkpoint_bytes > (rows.begin + rows.get_count() / 4) * kBlockSize;
     });
   }
 

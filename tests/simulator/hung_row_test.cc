@@ -13,10 +13,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HungRowTest, testing::Range<uint64_t>(1, 5));
 TEST_P(HungRowTest, EachReadGetsItsErrorInTime) {
   TestSet set(10, 2, GetParam());
   VolumeModel& volume = set.create_full_volume();
-  const uint64_t first_block = set.find_home(volume, 0).disk_block;
+  const Home home = set.find_home(volume, 0);
   const uint64_t block_count = volume.size / kBlockSize;
-  for (const uint32_t member : {0, 1, 2})
-    set.get_disk(member).add_read_fault(first_block, block_count / 10, {.kind = ReadFault::Kind::kTimeout});
+  // The stride of the reads reaches only some of the members.
+  for (const uint32_t distance : {8, 9, 10}) {
+    set.get_disk((home.member_index + distance) % 12)
+        .add_read_fault(home.disk_block, block_count / 10, {.kind = ReadFault::Kind::kTimeout});
+  }
   std::vector<std::shared_ptr<std::optional<Status>>> results;
   for (uint64_t index = 0; index < 32; ++index) {
     results.push_back(
@@ -26,7 +29,7 @@ TEST_P(HungRowTest, EachReadGetsItsErrorInTime) {
   set.run_for(set.get_cluster().get_reply_bound());
   EXPECT_TRUE(std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }));
   EXPECT_TRUE(std::ranges::any_of(results, [](const auto& result) { return !result->value_or(Status()).ok(); }));
-  for (const uint32_t member : {0, 1, 2}) set.get_disk(member).clear_read_faults();
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
   set.run_for(5s);
 }
 

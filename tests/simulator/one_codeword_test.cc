@@ -267,7 +267,6 @@ TEST(UnusedTableRowTest, AbsentMemberKeepsNoPlaceholderOfARowWhoseBlocksReturn) 
   for (const uint32_t member : {3, 4, 5}) {
     for (const Duration fault_duration : {8ms, 24ms}) {
       ClusterOptions options = make_cluster_options(4, 2);
-      options.format.is_checksum_table_last = false;
       TestSet set(options);
       add_log_read_faults(set, /*is_cleared_by_write=*/true);
       set.require_ok(set.call(set.get_controller().start_scrub(1)));

@@ -13,7 +13,6 @@ class OtherDiskLogTest : public testing::TestWithParam<uint32_t> {
 
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(4, 2, 1);
-    options.format.is_checksum_table_last = false;
     // Like the full rows of a busy set, which need k blocks.
     options.engine.replicates_log_rows = false;
     return limit_rebuild_rate(options, 4s);

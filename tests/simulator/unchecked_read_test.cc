@@ -1,6 +1,7 @@
 // Reads of rows whose checksum entries are unknown (K2). The tenant fails the run at a wrong answer.
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -33,10 +34,9 @@ class UncheckedReadTest : public testing::Test {
 
 TEST_F(UncheckedReadTest, ExactlyKBlocksWithoutEntriesGiveNoAnswer) {
   for (const uint32_t position : {4, 5}) set.remove_member(get_member(position));
-  const uint64_t first_block = get_disk_block(geometry.get_array_row(layout, geometry.log_row_count));
+  const VolumeArea area(set.get_cluster());
   for (const uint32_t position : layout.get_data_positions()) {
-    set.get_disk(get_member(position))
-        .add_read_fault(first_block, get_disk_block(layout.get_row_count()) - first_block, {});
+    set.get_disk(get_member(position)).add_read_fault(area.get_first_region_block(), area.get_region_block_count(), {});
   }
   set.get_disk(get_member(0)).get_media().corrupt_block(get_disk_block(first_row));
   EXPECT_TRUE(absl::IsUnavailable(set.read_blocks(volume, 0)));

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/checksum/row_verifier.h"
+#include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 
@@ -231,7 +232,8 @@ class UnreadableTableTest : public UnreadableBlockTest {
     options.engine.spare_timeout = spare_timeout;
     return options;
   }
-  explicit UnreadableTableTest(Duration spare_timeout = 6s) : UnreadableBlockTest(make_options(spare_timeout)) {
+  explicit UnreadableTableTest(ClusterOptions options = make_options(/*spare_timeout=*/6s))
+      : UnreadableBlockTest(options) {
     while (set.get_status().counters.at("merged_regions") < 2 * geometry.get_region_count(layout))
       set.fill_volume(volume);
     set.wait_until_destaged();
@@ -239,9 +241,8 @@ class UnreadableTableTest : public UnreadableBlockTest {
 
   uint64_t count_events(const std::string& name) { return set.get_scheduler().get_counters()["event." + name]; }
   void add_table_faults() {
-    const uint64_t table_row = geometry.get_array_row(layout, 0);
     for (const uint32_t member : layout.get_all_members())
-      set.get_disk(member).add_read_fault(get_disk_block(table_row), layout.get_row_count() - table_row, {});
+      set.get_disk(member).add_read_fault(get_disk_block(table_rows.begin), table_rows.get_count(), {});
   }
   void restart_without_entries() {
     set.run_for(50ms);
@@ -252,6 +253,8 @@ class UnreadableTableTest : public UnreadableBlockTest {
   }
 
   const ChecksumGeometry geometry = read_superblock(set.get_disk(0))->checkpoint.checksums.geometry;
+  const VolumeArea area{set.get_cluster()};
+  const RowRange table_rows = area.get_table_rows();
 };
 
 TEST_F(UnreadableTableTest, SurvivorsThatFailEveryReadDuringARebuildCostNoBlock) {
@@ -266,7 +269,7 @@ TEST_F(UnreadableTableTest, SurvivorsThatFailEveryReadDuringARebuildCostNoBlock)
 TEST_F(UnreadableTableTest, BadBlocksReturnAlthoughTheirEntriesAreLostMeanwhile) {
   for (const uint32_t member : {0, 1, 2}) add_read_faults(member);
   EXPECT_EQ(count_failed_reads(), 2 * kRowCount);
-  for (uint64_t row = geometry.get_array_row(layout, 0); row < layout.get_row_count(); ++row) {
+  for (uint64_t row = table_rows.begin; row < table_rows.end; ++row) {
     for (const uint32_t member : layout.get_all_members())
       set.get_disk(member).get_media().corrupt_block(get_disk_block(row));
   }
@@ -383,12 +386,11 @@ TEST_F(UnreadableTableTest, DestageWithPlaceholdersWaitsUntilTheLostMarksAreDura
 }
 
 TEST_F(UnreadableTableTest, PlaceholderInAnUnusedRowIsNoChecksumError) {
-  const uint64_t first_block = get_disk_block(geometry.get_array_row(layout, geometry.log_row_count));
   for (const uint32_t member : {0, 1, 2, 3})
-    set.get_disk(member).add_read_fault(first_block, get_disk_block(layout.get_row_count()) - first_block, {});
+    set.get_disk(member).add_read_fault(area.get_first_region_block(), area.get_region_block_count(), {});
   bool has_placeholder = false;
   set.set_delay_function([&](const OperationInfo& operation) {
-    has_placeholder |= operation.operation == DiskOperation::kWrite && operation.first_block >= first_block;
+    has_placeholder |= operation.operation == DiskOperation::kWrite && area.is_region_block(operation.first_block);
     return Duration();
   });
   set.require_ok(set.call(set.get_controller().start_scrub(1)));
@@ -402,18 +404,17 @@ TEST_F(UnreadableTableTest, PlaceholderInAnUnusedRowIsNoChecksumError) {
 // The parameter is the first of three members with media errors.
 class DiscardedTableRowTest : public UnreadableTableTest, public testing::WithParamInterface<uint32_t> {
  protected:
-  DiscardedTableRowTest() : UnreadableTableTest(/*spare_timeout=*/300ms) {}
+  DiscardedTableRowTest() : UnreadableTableTest(disable_log_replication(make_options(/*spare_timeout=*/300ms))) {}
 };
 INSTANTIATE_TEST_SUITE_P(Members, DiscardedTableRowTest, testing::Range<uint32_t>(0, 4));
 
 // The next term loses the log, and adopts the write versions of the copies whose rows have got placeholders.
 TEST_P(DiscardedTableRowTest, LaterTermDistrustsNoMember) {
   const uint64_t log_block = get_disk_block(geometry.get_array_row(layout, 0));
-  const uint64_t region_block = log_block + geometry.log_row_count;
-  const uint64_t block_count = get_disk_block(layout.get_row_count()) - region_block;
   for (const uint32_t distance : {0, 1, 2})
     set.get_disk(GetParam() + distance)
-        .add_read_fault(region_block, block_count, {.is_cleared_by_write = GetParam() % 2 == 1});
+        .add_read_fault(area.get_first_region_block(), area.get_region_block_count(),
+                        {.is_cleared_by_write = GetParam() % 2 == 1});
   for (int count = 0; count < 2; ++count) {
     set.require_ok(set.call(set.get_controller().start_scrub(1)));
     set.run_for(200ms);
@@ -457,7 +458,7 @@ TEST_P(DiscardedTableRowTest, LaterTermDistrustsNoMember) {
 // Member 0 has returned wrong bytes in several rows.
 class DistrustTest : public UnreadableTableTest {
  protected:
-  DistrustTest() : UnreadableTableTest(/*spare_timeout=*/300ms) {
+  DistrustTest() : UnreadableTableTest(make_options(/*spare_timeout=*/300ms)) {
     for (uint64_t row = first_row; row < first_row + kRowCount; ++row)
       set.get_disk(0).get_media().corrupt_block(get_disk_block(row));
   }
@@ -511,8 +512,10 @@ TEST_F(DistrustTest, ReturnedBlocksConfirmThoseOfADistrustedMember) {
   set.require_ok(set.write_blocks(volume, 0, kRowCount * layout.data_count));
   set.wait_until_destaged();
   add_table_faults();
-  for (const uint32_t member : {1, 2})
-    set.get_disk(member).add_read_fault(get_disk_block(0), geometry.get_array_row(layout, 0), {});
+  for (const uint32_t member : {1, 2}) {
+    for (const RowRange rows : {RowRange{0, table_rows.begin}, area.get_volume_rows()})
+      set.get_disk(member).add_read_fault(get_disk_block(rows.begin), rows.get_count(), {});
+  }
   set.require_ok(set.call(set.get_controller().start_scrub(1)));
   set.run_for(300ms);
   for (const uint32_t member : {1, 2}) set.get_disk(member).clear_read_faults();
@@ -540,7 +543,7 @@ INSTANTIATE_TEST_SUITE_P(Replacements, ReplacedDistrustedMemberTest,
                          testing::Values(Replacement::kCopy, Replacement::kRebuild, Replacement::kRebuildWithRestart));
 
 TEST_P(ReplacedDistrustedMemberTest, DiscardBelievesNoneOfItsBytes) {
-  TestSet set(4, 2);
+  TestSet set(disable_log_replication(make_cluster_options(4, 2)));
   VolumeModel& volume = set.create_full_volume();
   set.crash_controller();
   const Layout layout = read_superblock(set.get_disk(0))->layout;
