@@ -1,6 +1,7 @@
 // A loss in the checksum table costs only the entries that it holds (K7).
 #include <gtest/gtest.h>
 
+#include "engine/checksum/checksum_block.h"
 #include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
@@ -104,6 +105,38 @@ TEST_F(LostLogSalvageTest, LostWriteVersionsCostNoBlock) {
   EXPECT_EQ(count_failed_reads(), 0);
   set.complete_scrub();
   set.verify_set();
+}
+
+TEST_F(LostLogSalvageTest, MergeAfterTheLossOfAWriteVersionKeepsTheNewerCopy) {
+  const auto read_write_versions = [&](uint64_t region) {
+    std::array<WriteVersion, 2> write_versions;
+    for (const uint32_t copy : {0, 1}) {
+      const uint64_t row = geometry.get_array_row(layout, geometry.get_copy_table_row(layout, region, copy));
+      DiskMedia& media = set.get_disk(layout.get_member(row, 0)).get_media();
+      write_versions[copy] = read_write_version(get_content(media.get_block(layout.get_row_offset(row) / kBlockSize)));
+    }
+    std::ranges::sort(write_versions);
+    return write_versions;
+  };
+  const uint64_t region = geometry.get_region_count(layout) - 2;
+  // Each round merges the region, so that both copies become the newer one.
+  for (int round = 0; round < 2; ++round) {
+    set.crash_controller();
+    const WriteVersion newer_version = read_write_versions(region)[1];
+    ASSERT_FALSE(newer_version.is_empty());
+    const ChecksumRecord record = read_record();
+    for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence) {
+      for (const uint32_t member : {0, 1, 2}) flip_bit(member, sequence % geometry.log_row_count);
+    }
+    set.restart_controller();
+    set.start_load();
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return read_write_versions(region)[1] > newer_version; }, 10s));
+    EXPECT_EQ(read_write_versions(region)[0], newer_version) << "round=" << round;
+    set.stop_load();
+    set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+    set.run_for(500ms);
+  }
+  set.verify_volumes();
 }
 
 }  // namespace

@@ -76,6 +76,19 @@ TEST_F(DisplacementTest, CopyWhoseSourceDiesIsNotDisplacedByASpare) {
   verify_member(2, target);
 }
 
+TEST_F(DisplacementTest, CopyWhoseTargetReconnectsAtTheTimeoutOfItsSourceIsNotDisplacedByASpare) {
+  add_spare();
+  SimulatedDisk& source = set_.get_disk(2);
+  SimulatedDisk& target = set_.replace_member(2);
+  set_.run_for(500ms);
+  source.power_off();
+  set_.run_for(options_.spare_timeout * 5 / 6);
+  target.power_off();
+  set_.run_for(options_.spare_timeout / 2);
+  target.power_on();
+  verify_member(2, target);
+}
+
 TEST_F(DisplacementTest, SpareReplacesAMemberWhoseSourceAndTargetHaveDied) {
   const SimulatedDisk& spare = add_spare();
   SimulatedDisk& source = set_.get_disk(2);

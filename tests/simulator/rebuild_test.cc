@@ -422,5 +422,44 @@ TEST(RebuildTest, OldDiskConfirmsASwitchThatWasBuiltDuringALongStall) {
   set.verify_set();
 }
 
+// Otherwise the window reads the old block, and the destage omits the new one because the row is beyond the cursor.
+TEST(RebuildTest, WindowWaitsForTheDestageThatHoldsItsRow) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.remove_member(home.member_index);
+  set.replace_member(home.member_index);
+  set.wait_until_destaged();
+  bool is_destage_reading = false;
+  set.set_delay_function([&](const OperationInfo& operation) {
+    if (home.disk_block - operation.first_block >= operation.block_count) return 0ms;
+    if (operation.traffic_class == TrafficClass::kBulk) return operation.is_write() ? 80ms : 0ms;
+    is_destage_reading |= !operation.is_write();
+    return operation.is_write() ? 0ms : 40ms;
+  });
+  set.require_ok(set.write_blocks(volume, 0));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_destage_reading; }, 1s));
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.wait_for_state(SetState::kHealthy);
+  set.set_delay_function(nullptr);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().members[home.member_index].checksum_error_count, 0);
+  set.verify_set();
+}
+
+TEST(RebuildTest, TermOutlastsTheEndOfACatchUp) {
+  TestSet set(4, 2);
+  set.create_full_volume();
+  const uint64_t term = set.get_status().term;
+  set.start_load();
+  set.remove_member(0);
+  set.get_disk(0).power_on();
+  set.wait_for_state(SetState::kHealthy);
+  set.run_for(100ms);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  EXPECT_EQ(set.get_status().term, term);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -107,6 +107,28 @@ TEST_F(SlowJournalTest, OutageThatHasEndedFailsNoWrite) {
   set_.verify_set();
 }
 
+TEST_F(SlowJournalTest, OutageWithAQuorumEndsOverdueWrites) {
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.run_for(io_timeout_);
+  EXPECT_FALSE(std::ranges::all_of(results_, is_finished));
+  for (const uint32_t index : {1, 2}) set_.get_disk(index).power_off();
+  set_.wait_for_state(SetState::kUnavailable);
+  set_.run_for(2ms);
+  EXPECT_TRUE(std::ranges::all_of(results_, is_finished));
+  set_.set_delay_function(nullptr);
+}
+
+TEST_F(SlowJournalTest, OutageBetweenTwoExpiryChecksEndsOverdueWrites) {
+  set_.run_for(io_timeout_);
+  EXPECT_FALSE(std::ranges::all_of(results_, is_finished));
+  for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).reset_connections();
+  set_.run_for(record_delay_);
+  EXPECT_TRUE(std::ranges::all_of(results_, is_finished));
+  set_.set_delay_function(nullptr);
+}
+
 TEST_F(SlowJournalTest, OutageEndsOverdueWritesAsSoonAsItIsNoticed) {
   set_.run_for(io_timeout_);
   EXPECT_FALSE(std::ranges::all_of(results_, is_finished));

@@ -42,5 +42,28 @@ TEST_F(VolatileWriteTest, BlockThatAScrubAcceptsAfterAReconnectIsDurable) {
   set.verify_set();
 }
 
+TEST_F(VolatileWriteTest, UnflushedHomeWriteOfALostSessionIsRepeated) {
+  SimulatedDisk& disk = set.get_disk(home.member_index);
+  bool is_written = false;
+  set.get_cluster().add_observer([&](SimulatedDisk& source, const OperationInfo& operation) {
+    is_written |= &source == &disk && operation.is_write() && operation.first_block == home.disk_block;
+  });
+  disk.set_delay_function([&](const OperationInfo& operation) {
+    return is_written && operation.operation == DiskOperation::kFlush ? 50ms : 0ms;
+  });
+  set.require_ok(set.write_blocks(volume, kDamagedBlock));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_written; }, 1s));
+  // The controller receives the write's reply meanwhile.
+  set.run_for(1ms);
+  disk.set_delay_function(nullptr);
+  disk.get_media().discard_volatile_writes();
+  disk.reset_connections();
+  set.wait_until_destaged();
+  EXPECT_EQ(set.find_home(volume, kDamagedBlock).disk_block, home.disk_block);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().members[home.member_index].checksum_error_count, 0);
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -81,7 +81,7 @@ class LogLoader {
       if (!row.is_successful || !record_term(sequence, row))
         row = co_await repeat_read(channels, sequence, suspect_members[sequence - begin]);
       if (array_.context.scope.is_stopped()) co_return false;
-      // The other rows still give hints.
+      // The other rows still give the write versions of regions.
       if (!row.is_successful) {
         discard_row(row.row);
         continue;
@@ -211,7 +211,7 @@ class LogLoader {
     return may_return && missed_count <= layout_.parity_count;
   }
 
-  // Gives each region without a write version that of its newer copy, whose entries then serve as hints (K7).
+  // Gives each region without a write version that of its newer copy, so that a merge writes the other one.
   Task<> find_lost_write_versions() {
     const uint64_t region_count = geometry_.get_region_count(layout_);
     for (uint64_t region = 0; region < region_count && !array_.context.scope.is_stopped();) {
