@@ -116,6 +116,11 @@ INSTANTIATE_TEST_SUITE_P(IsAdopted, HeaderMigrationTest, testing::Bool());
 
 TEST_P(HeaderMigrationTest, RewritesEveryBlockInUseAcrossCrashes) {
   MergedSet set(1);
+  // Afterwards only one region has changes, which would cause its merge anyway.
+  set.restart_controller();
+  for (const uint64_t head = set.read_record().log_head; set.read_record().log_tail < head; set.run_for(5ms))
+    set.require_ok(set.write_blocks(set.volume, 0));
+  set.stop_set();
   set.store_masks(GetParam() ? std::vector<HeaderMask>{{1, 77}} : std::vector<HeaderMask>{});
   const uint64_t earlier_head = set.read_record().log_head;
   int crash_count = 0;

@@ -1,6 +1,7 @@
 // Rows of the checksum log that have more than p losses.
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
 #include "unit/base/known_bug.h"
@@ -22,7 +23,7 @@ void flip_bit(TestSet& set, const Layout& layout, uint32_t member, uint64_t row)
 }
 
 TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
-  TestSet set(4, 2);
+  TestSet set(disable_log_replication(make_cluster_options(4, 2)));
   set.create_full_volume();
   set.run_for(200ms);
   set.crash_controller();
@@ -43,7 +44,7 @@ TEST(LogDamageTest, FlippedBitBesideTwoDeadDisksLosesNoBlockOfAVolume) {
 }
 
 TEST(LogDamageTest, BlocksThatNothingVerifiesAreListedBeforeARebuild) {
-  TestSet set(4, 2);
+  TestSet set(disable_log_replication(make_cluster_options(4, 2)));
   VolumeModel& volume = set.create_full_volume();
   set.run_for(200ms);
   set.crash_controller();
@@ -118,7 +119,7 @@ TEST(LogDamageTest, ReplicatedRowNeedsTwoMembers) {
 }
 
 TEST(LogDamageTest, DistrustMakesNoLossFinal) {
-  TestSet set(4, 2);
+  TestSet set(disable_log_replication(make_cluster_options(4, 2)));
   VolumeModel& volume = set.create_full_volume();
   // Each write gets a log row of its own.
   for (uint64_t block = 0; block < 4; ++block) {
@@ -154,7 +155,7 @@ TEST(LogDamageTest, DistrustMakesNoLossFinal) {
 }
 
 TEST(LogDamageTest, DistrustOutlastsTheRecomputationAndARestart) {
-  TestSet set(4, 2);
+  TestSet set(disable_log_replication(make_cluster_options(4, 2)));
   VolumeModel& volume = set.create_full_volume();
   set.crash_controller();
   const Layout layout = read_superblock(set.get_disk(0))->layout;
@@ -178,7 +179,7 @@ TEST(LogDamageTest, DistrustOutlastsTheRecomputationAndARestart) {
 
 // The window first counts the second dead disk as unreachable, and then finds that its replacement lacks the row.
 TEST(LogDamageTest, ShortMediaErrorsDuringATakeoverLoseNoChecksums) {
-  TestSet set(4, 2);
+  TestSet set(disable_log_replication(make_cluster_options(4, 2)));
   set.create_full_volume();
   set.run_for(200ms);
   set.crash_controller();
@@ -197,7 +198,7 @@ TEST(LogDamageTest, ShortMediaErrorsDuringATakeoverLoseNoChecksums) {
 }
 
 TEST(LogDamageTest, RowsThatNeverHadEntriesNeedNoSpareBlockAfterTheLossOfALogRow) {
-  TestSet set(remove_checksums(make_cluster_options(4, 2)));
+  TestSet set(disable_log_replication(remove_checksums(make_cluster_options(4, 2))));
   for (const uint32_t member : {4, 5}) set.remove_member(member);
   set.get_cluster().upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
   set.restart_controller();
@@ -221,7 +222,7 @@ TEST(LogDamageTest, RowsThatNeverHadEntriesNeedNoSpareBlockAfterTheLossOfALogRow
 }
 
 TEST(LogDamageTest, MediaErrorsDuringATakeoverDoNotDiscardTheLogOfAnUpgradedSet) {
-  TestSet set(remove_checksums(make_cluster_options(4, 2)));
+  TestSet set(disable_log_replication(remove_checksums(make_cluster_options(4, 2))));
   // The computation waits for this member.
   set.remove_member(5);
   set.get_cluster().upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
@@ -286,7 +287,7 @@ void wait_for_recomputation(TestSet& set) {
 }
 
 TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoLostRow) {
-  const ClusterOptions options = make_long_pass_options();
+  const ClusterOptions options = disable_log_replication(make_long_pass_options());
   TestSet set(options);
   VolumeModel& volume = set.create_volume("volume", kBlockSize);
   set.fill_volume(volume);
@@ -314,9 +315,11 @@ TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoWriteVersionOfALostRe
   set.run_for(2s);
   const Superblock superblock = *read_superblock(set.get_disk(0));
   const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
+  const uint64_t region =
+      VolumeArea(set.get_cluster()).get_volume_rows().begin / geometry.get_region_span(superblock.layout) + 2;
   for (const uint32_t copy : {0, 1}) {
     const uint64_t row =
-        geometry.get_array_row(superblock.layout, geometry.get_copy_table_row(superblock.layout, 2, copy));
+        geometry.get_array_row(superblock.layout, geometry.get_copy_table_row(superblock.layout, region, copy));
     for (const uint32_t position : {0, 1, 2})
       flip_bit(set, superblock.layout, superblock.layout.get_member(row, position), row);
   }

@@ -448,15 +448,30 @@ TEST(RebuildTest, WindowWaitsForTheDestageThatHoldsItsRow) {
   set.verify_set();
 }
 
+TEST(RebuildTest, TermOutlastsARebuildBesideAStandby) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 10s));
+  set.create_full_volume();
+  set.get_cluster().start_controller();
+  const uint64_t term = set.get_status().term;
+  set.start_load(1, 50ms);
+  set.remove_member(0);
+  set.replace_member(0);
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  EXPECT_EQ(set.get_status().term, term);
+}
+
 TEST(RebuildTest, TermOutlastsTheEndOfACatchUp) {
   TestSet set(4, 2);
   set.create_full_volume();
   const uint64_t term = set.get_status().term;
   set.start_load();
   set.remove_member(0);
+  set.run_for(100ms);
   set.get_disk(0).power_on();
   set.wait_for_state(SetState::kHealthy);
   set.run_for(100ms);
+  ASSERT_EQ(set.get_scheduler().get_counters()["event.member_in_sync"], 1);
   EXPECT_EQ(set.stop_load().error_count, 0);
   EXPECT_EQ(set.get_status().term, term);
 }
