@@ -13,11 +13,12 @@
 | Hold new requests until the source has drained | Chosen. Intents, the catalog and requests that have started go on. |
 
 The first version held writes for a fifth of `io_timeout`, once in two timeouts. The backlog grew again between the holds, and 2 of a tester's 146 copies did not switch. In the simulator, whose timeouts are a tenth
-of the defaults, 32 clients prevented the switch from 5 ms of latency on. A hold now lasts as long as a request can wait for it and for the switch. Holds follow each other while they shrink the backlog, and the waiting writes start between them.
+of the defaults, 32 clients prevented the switch from 5 ms of latency on. The second version held them for as long as a request could wait for the drain and the switch, which take about 30 round trips. It failed from 15 ms on.
+No request [expires for the switch](switch-fails-old-requests.md) any more, so a hold now lasts for up to 40 round trips of the slowest disk. Holds follow each other while they shrink the backlog, and the waiting writes start between them.
 
-**Cost.** In that state, each write waits up to two thirds of `io_timeout`, until the backlog has drained. If the source cannot drain, such holds recur after a pause of four timeouts.
+A sweep of latencies found the same wait on a 4+2 set with one slow member besides the p dead ones. Slow members therefore do not count among the p + 1 others that spare a set the hold.
 
-**Still open.** The drain and the switch take about 30 round trips, and a write that is older than three quarters of `io_timeout` fails during the switch. The copy switched with 12 ms of latency and two clients, but not with 32 clients
-or with 15 ms. With the default timeouts that is about 120 ms. Exempting the held writes from their timeout would need holds without a bound, and was not attempted. Confirming on both disks at once saves six round trips, which does not suffice for 15 ms.
+**Cost.** In that state, each write waits up to two thirds of `io_timeout`, until the backlog has drained. Above 75 ms of latency it waits longer: the longest simulated request took 45 round trips.
+If the source cannot drain, such holds recur after a pause of four timeouts.
 
-**Tests.** `DiskSwitchTest.CopyBecomesTheMemberWhileEveryRecordNeedsItsSource` and `SwitchHoldTest.CopyBecomesTheMemberUnderOverload`. `SwitchHoldTest.*OutlastARequest` is the expected failure.
+**Tests.** `DiskSwitchTest.CopyBecomesTheMemberWhileEveryRecordNeedsItsSource`, `SwitchHoldTest.CopyBecomesTheMember*` and `*SlowSwitchTest.SlowOtherMember*`.

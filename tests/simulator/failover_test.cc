@@ -306,21 +306,49 @@ TEST(FailoverTest, HungSourceDoesNotDelayTheConnectionToItsCopy) {
   }
 }
 
+// Each lease has expired before it is confirmed.
+void delay_every_disk(TestSet& set, Duration latency) {
+  set.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  set.set_delay_function([latency, host = set.get_node().host](const OperationInfo& operation) {
+    return operation.host == host ? latency : Duration();
+  });
+  set.run_for(1s);
+}
+
 TEST(FailoverTest, ReadEndsWhileEveryDiskIsSlowerThanTheLease) {
-  expect_known_bug("the read has not ended", [] {
+  for (const Duration excess : {0ms, 20ms}) {
     TestSet set(4, 2);
     VolumeModel& volume = set.create_full_volume();
-    const Duration latency = set.get_cluster().get_options().engine.lease_duration;
-    set.get_cluster().suspend_reply_bound_until(kNoDeadline);
-    set.set_delay_function([latency](const OperationInfo&) { return latency; });
-    set.run_for(1s);
+    const Duration latency = set.get_cluster().get_options().engine.lease_duration + excess;
+    delay_every_disk(set, latency);
     ASSERT_EQ(set.write_blocks(volume, 0), Status());
-    const auto read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
-    set.run_for(100 * latency);
-    EXPECT_TRUE(read->has_value()) << "the read has not ended";
-    set.set_delay_function([](const OperationInfo&) { return Duration(); });
-    set.wait_until([&](const SetStatus&) { return *read == Status(); });
-  });
+    const auto cached_read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+    const auto disk_read = set.start_request(volume, {RequestType::kRead, 100 * kBlockSize, kBlockSize});
+    set.run_for(4 * latency);
+    ASSERT_EQ(*cached_read, Status());
+    ASSERT_EQ(*disk_read, Status());
+    EXPECT_EQ(set.call(set.get_controller().list_volumes()).status(), Status());
+  }
+}
+
+TEST(FailoverTest, LateConfirmationOfAnEarlierLeaseAnswersNoRead) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_volume("unmapped", 256 * kKiB);
+  delay_every_disk(set, set.get_cluster().get_options().engine.lease_duration);
+  // The checkpoints in flight succeed, and the controller gets their answers after the takeover.
+  Node& old_node = set.get_node();
+  set.get_cluster().set_controller_paused(old_node, true);
+  set.run_for(200ms);
+  set.start_controller();
+  set.wait_until(is_serving);
+  set.require_ok(set.write_blocks(volume, 0));
+  set.select_node(old_node);
+  const auto read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+  set.run_for(1ms);
+  set.get_cluster().set_controller_paused(old_node, false);
+  set.run_for(2s);
+  ASSERT_TRUE(read->has_value());
+  EXPECT_NE(*read, Status());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -19,10 +20,12 @@ class StandbyTest : public testing::TestWithParam<uint64_t> {
     set_.replace_member(member);
   }
 
-  void verify_standby_stays_passive() {
+  void verify_standby_stays_passive() { verify_node_stays_passive(standby_); }
+
+  void verify_node_stays_passive(const Node& node) {
     bool has_written = false;
     set_.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
-      has_written |= operation.host == standby_.host && operation.is_write();
+      has_written |= operation.host == node.host && operation.is_write();
     });
     const uint64_t term = set_.get_status().term;
     set_.start_load(1, 50ms);
@@ -49,6 +52,34 @@ TEST_P(StandbyTest, LeavesAControllerWithTwoDeadDisksAndASlowOneAlone) {
 TEST_P(StandbyTest, LeavesAControllerWithThreeSlowDisksAlone) {
   for (const uint32_t member : {0, 1, 2}) slow_down(member);
   verify_standby_stays_passive();
+}
+
+TEST_P(StandbyTest, LeavesAControllerWithOnlySlowDisksAlone) {
+  set_.run_for(200ms);
+  for (uint32_t member = 0; member < 6; ++member) slow_down(member);
+  verify_standby_stays_passive();
+}
+
+// The standby's reads are fast, so only its failed takeovers show that the controller runs.
+TEST_P(StandbyTest, StopsPreemptingAControllerWhoseWritesOutlastTheLease) {
+  set_.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  set_.set_delay_function(
+      [](const OperationInfo& operation) { return operation.is_write() ? Duration(85ms) : Duration(); });
+  set_.run_for(10s);
+  Node* other_node = &standby_;
+  if (!set_.get_status().is_active) {
+    other_node = &set_.get_node();
+    set_.select_node(standby_);
+  }
+  ASSERT_TRUE(is_serving(set_.get_status()));
+  ASSERT_NO_FATAL_FAILURE(verify_node_stays_passive(*other_node));
+
+  set_.set_delay_function([](const OperationInfo&) { return Duration(); });
+  set_.run_for(1s);
+  set_.crash_controller();
+  set_.select_node(*other_node);
+  set_.run_for(2 * set_.get_cluster().get_options().engine.lease_duration);
+  EXPECT_TRUE(is_serving(set_.get_status()));
 }
 
 TEST_P(StandbyTest, LeavesAControllerAloneThatIsCutOffFromAnotherDiskDuringARebuild) {
@@ -80,6 +111,18 @@ TEST_P(StandbyTest, TwoStandbysTakeOverWithTwoDeadDisksAndASlowOne) {
   };
   for (int step = 0; step < 100 && !is_served(); ++step) set_.run_for(50ms);
   EXPECT_TRUE(is_served());
+}
+
+TEST(SlowWriteStandbyTest, NeverPreemptsTheController) {
+  expect_known_bug("the standby has ended sessions", [] {
+    TestSet set(4, 2);
+    set.get_cluster().start_controller();
+    set.run_for(200ms);
+    set.set_delay_function(
+        [](const OperationInfo& operation) { return operation.is_write() ? Duration(85ms) : Duration(); });
+    set.run_for(1s);
+    EXPECT_EQ(set.get_status().counters.at("disconnects"), 0) << "the standby has ended sessions";
+  });
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -24,9 +23,59 @@ TEST(SwitchHoldTest, CopyBecomesTheMemberUnderOverload) {
   for (const Duration latency : {5ms, 8ms}) verify_switch_with_latency(latency, /*client_count=*/32);
 }
 
-// journal/bugs/copy-waits-for-a-pause-in-the-writes.md
 TEST(SwitchHoldTest, CopyBecomesTheMemberIfTheDrainAndTheSwitchOutlastARequest) {
-  expect_known_bug("the copy has not switched", [] { verify_switch_with_latency(15ms, /*client_count=*/2); });
+  verify_switch_with_latency(15ms, /*client_count=*/2);
+}
+
+// The parameter is the data count. Member 0 is being copied, and members 1 and 2 are dead.
+class SlowSwitchTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  SlowSwitchTest() {
+    for (const uint32_t member : {1, 2}) set_.remove_member(member);
+    target_address_ = set_.get_cluster().get_address(set_.replace_member(0));
+    set_.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  }
+
+  static void delay_disk(SimulatedDisk& disk) {
+    disk.set_delay_function([](const OperationInfo&) { return Duration(70ms); });
+  }
+
+  void verify_switch_under_load() {
+    set_.start_load(/*client_count=*/8);
+    for (int step = 0; step < 300 && set_.get_status().members[0].address != target_address_; ++step)
+      set_.run_for(100ms);
+    EXPECT_EQ(set_.get_status().members[0].address, target_address_);
+    EXPECT_EQ(set_.stop_load().error_count, 0);
+    set_.verify_volumes();
+  }
+
+  TestSet set_{GetParam(), 2};
+  VolumeModel& volume_ = set_.create_full_volume();
+  SimulatedDisk& source_ = set_.get_disk(0);
+  std::string target_address_;
+};
+
+INSTANTIATE_TEST_SUITE_P(DataCounts, SlowSwitchTest, testing::Values(3, 4));
+
+TEST_P(SlowSwitchTest, SlowSourceFailsNoRequest) {
+  delay_disk(source_);
+  verify_switch_under_load();
+}
+
+TEST_P(SlowSwitchTest, SlowOtherMemberDoesNotPreventTheSwitch) {
+  delay_disk(set_.get_disk(3));
+  verify_switch_under_load();
+}
+
+TEST_P(SlowSwitchTest, RequestFailsInTimeIfTheTargetHangsInTheSwitch) {
+  delay_disk(source_);
+  const uint64_t copy_count = set_.get_status().counters.at("completed_copies");
+  set_.wait_until([&](const SetStatus& status) { return status.counters.at("completed_copies") > copy_count; });
+  set_.get_disk(0).set_paused(true);
+  const auto write = set_.start_request(volume_, {RequestType::kWrite, 0, kBlockSize});
+  set_.run_for(set_.get_cluster().get_options().engine.io_timeout);
+  ASSERT_TRUE(write->has_value());
+  EXPECT_NE(*write, Status());
 }
 
 // Some requests are older than three quarters of the I/O timeout.

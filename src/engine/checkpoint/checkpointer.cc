@@ -58,8 +58,10 @@ Task<Status> Checkpointer::commit_checkpoint(TimePoint deadline, Urgency urgency
   co_return context_.make_wait_error(fmt::format("a checkpoint on {} members", context_.layout.data_count));
 }
 
+// No successor serves before the end of a lease (M4), also of one that slow disks confirm only after that end.
 Task<Status> Checkpointer::wait_for_lease(TimePoint deadline) {
-  const auto is_finished = [&] { return has_lease() || context_.scope.is_stopped(); };
+  const BootTime start_time = get_boot_time();
+  const auto is_finished = [&] { return start_time < lease_end_time_.load() || context_.scope.is_stopped(); };
   const auto is_blocked = [this] {
     return sessions_.get_connected_members().get_count() <= context_.layout.parity_count;
   };

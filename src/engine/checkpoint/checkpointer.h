@@ -40,6 +40,7 @@ class Checkpointer {
   // Makes everything done before this call durable (M1).
   Task<Status> commit_checkpoint(TimePoint deadline, Urgency urgency = Urgency::kNow);
   bool has_lease() const { return get_boot_time() < lease_end_time_.load(); }
+  // Waits for a lease that ends after the start of this call. It may have expired when the call returns.
   Task<Status> wait_for_lease(TimePoint deadline);
 
   // The control thread.

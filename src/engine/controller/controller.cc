@@ -165,6 +165,7 @@ class Controller::Implementation {
       active->get_context().scope.get_tasks().spawn(report_duplicate(active, duplicate, disk_uuid));
     }
     const bool has_displaced_controller = takeover.has_displaced_controller;
+    standby_options_.preemption_count = takeover.preemption_count + 1;
     has_served_ = false;
     co_await active->run(std::move(takeover));
     // Two controllers that cannot serve would otherwise displace each other before either has finished its recovery.

@@ -5,8 +5,8 @@
 namespace ecvol {
 namespace {
 
-// From the end of the source's session to the start of the target's, if both disks have to confirm.
-constexpr int kSwitchRoundTripCount = 10;
+// From the admission of a write to the commit of the checkpoint that trims its record, with a margin.
+constexpr int kDrainRoundTripCount = 40;
 
 }  // namespace
 
@@ -75,8 +75,11 @@ BitMask MemberCopier::get_retiring_members() const {
   return is_at_end ? BitMask::make_single(table_.state.copied_member) : BitMask{};
 }
 
-Duration MemberCopier::get_copy_latency() const {
-  return std::max(table_.slots[table_.state.copied_member].latency.mean, table_.slots[incoming_slot_].latency.mean);
+Duration MemberCopier::get_max_latency() const {
+  Duration latency = table_.slots[incoming_slot_].latency.mean;
+  for (const uint32_t member : sessions_.get_connected_members())
+    latency = std::max(latency, table_.slots[member].latency.mean);
+  return std::min(latency, context_.options.absence_timeout);
 }
 
 uint64_t MemberCopier::count_untrimmed_records() const {
@@ -87,11 +90,15 @@ uint64_t MemberCopier::count_untrimmed_records() const {
   return record_count;
 }
 
-// A record has at least p + 1 fragments. With only that many members, the source drains only without new records.
+// A record has at least p + 1 fragments. Unless that many other members answer in time, the source drains only without
+// new records.
 void MemberCopier::drain_source() {
   checkpointer_.request_checkpoint(Urgency::kNextInterval);
-  if (sessions_.get_connected_members().get_count() > table_.layout.parity_count + 1 ||
-      !table_.has_session(table_.state.copied_member) || get_time() < next_hold_time_) {
+  const uint32_t source = table_.state.copied_member;
+  const BitMask other_members =
+      sessions_.get_connected_members() - sessions_.slow_members.load() - BitMask::make_single(source);
+  if (other_members.get_count() > table_.layout.parity_count || !table_.has_session(source) ||
+      get_time() < next_hold_time_) {
     return;
   }
   // Holds follow each other while they shrink the backlog, which would grow again during a longer interval.
@@ -101,9 +108,10 @@ void MemberCopier::drain_source() {
     next_hold_time_ = get_time() + context_.timeouts.switch_hold_interval;
     return;
   }
-  // A held write also waits for the switch, and must not expire meanwhile. It starts before the next hold.
-  const Duration latency = get_copy_latency();
-  const TimePoint end_time = get_time() + context_.timeouts.switch_hold_duration - kSwitchRoundTripCount * latency;
+  // A held write starts before the next hold.
+  const Duration latency = get_max_latency();
+  const TimePoint end_time =
+      get_time() + std::max(context_.timeouts.switch_hold_duration, kDrainRoundTripCount * latency);
   table_.journals.hold_writes(end_time);
   next_hold_time_ = end_time + 2 * latency + context_.options.checkpoint_interval;
 }
@@ -122,6 +130,10 @@ bool MemberCopier::should_switch_in_outage() const {
 void MemberCopier::update_copy(bool may_switch) {
   outage_start_time_ =
       may_switch && sessions_.has_excess_loss() ? std::min(outage_start_time_, get_time()) : kNoDeadline;
+  for (const uint32_t member : table_.layout.get_all_members()) {
+    if (!table_.has_session(member) && !table_.get_member(member).is_in_state(ConnectionState::kSwitching))
+      sessions_.record_switch_failure(member);
+  }
   if (!table_.has_copy() && may_switch && !table_.is_changing()) resume_copy();
   if (!table_.has_copy()) return;
   const uint32_t member = table_.state.copied_member;
@@ -204,6 +216,17 @@ void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   if (record.is_out_of_sync) slot.member.record_out_of_sync(sequence);
   cancel_copy();
   start_confirmation(sequence);
+  context_.scope.get_tasks().spawn(watch_target(member, table_.state.slots[member].address, sequence));
+}
+
+// The target has no session while a slow source confirms, so nothing else would reveal its failure in time (P4).
+Task<> MemberCopier::watch_target(uint32_t member, std::string address, uint64_t sequence) {
+  while (co_await context_.scope.sleep_for(context_.options.absence_timeout)) {
+    if (checkpointer_.is_committed(sequence)) co_return;
+    const DiskProbe probe = co_await probe_disk(table_, address);
+    if (!probe.superblock.ok() && !checkpointer_.is_committed(sequence))
+      co_return sessions_.record_switch_failure(member);
+  }
 }
 
 void MemberCopier::start_confirmation(uint64_t sequence) {
@@ -222,12 +245,18 @@ Task<> MemberCopier::complete_switch(SwitchRecord entry, MemberRecord new_record
       sessions_.changed, [&] { return is_committed() || is_blocked(); }, get_time() + delay);
   while (!context_.scope.is_stopped() && !is_committed()) {
     std::vector<Task<Status>> confirmations;
-    confirmations.push_back(confirm_switch(entry.outgoing_disk, sequence));
-    confirmations.push_back(confirm_switch(new_record, sequence));
+    confirmations.push_back(attempt_confirmation(entry.member, entry.outgoing_disk, sequence));
+    confirmations.push_back(attempt_confirmation(entry.member, new_record, sequence));
     const Status status = co_await run_all_checked(std::move(confirmations));
     if (status.ok()) co_return checkpointer_.record_switch_confirmation(entry.member, sequence);
     co_await context_.scope.sleep_for(delay);
   }
+}
+
+Task<Status> MemberCopier::attempt_confirmation(uint32_t member, const MemberRecord& record, uint64_t sequence) {
+  const Status status = co_await confirm_switch(record, sequence);
+  if (!status.ok() && !checkpointer_.is_committed(sequence)) sessions_.record_switch_failure(member);
+  co_return status;
 }
 
 Task<Status> MemberCopier::confirm_switch(const MemberRecord& record, uint64_t sequence) {

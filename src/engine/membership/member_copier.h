@@ -22,12 +22,14 @@ class MemberCopier {
 
  private:
   void resume_copy();
-  Duration get_copy_latency() const;
+  Duration get_max_latency() const;
   uint64_t count_untrimmed_records() const;
   void drain_source();
   bool should_switch_in_outage() const;
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
+  Task<> watch_target(uint32_t member, std::string address, uint64_t sequence);
   Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence);
+  Task<Status> attempt_confirmation(uint32_t member, const MemberRecord& record, uint64_t sequence);
   Task<Status> confirm_switch(const MemberRecord& record, uint64_t sequence);
 
   MemberTable& table_;

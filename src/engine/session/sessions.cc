@@ -25,7 +25,13 @@ void Sessions::record_switch(uint32_t member) {
   const BitMask lost = get_lost_members();
   if (lost.contains(member) || lost.get_count() != context_.layout.parity_count) return;
   switching_member_ = member;
-  switch_deadline_ = get_time() + context_.timeouts.commit_allowance;
+  switch_start_time_ = get_time();
+  switch_deadline_ = switch_start_time_ + context_.timeouts.switch_timeout;
+}
+
+void Sessions::record_switch_failure(uint32_t member) {
+  if (member == switching_member_)
+    switch_deadline_ = std::min(switch_deadline_.load(), switch_start_time_ + context_.timeouts.commit_allowance);
 }
 
 bool Sessions::is_waiting_for_switch(TimePoint now) const {

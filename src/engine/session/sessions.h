@@ -110,6 +110,8 @@ class Sessions {
   void record_quorum_loss() { quorum_loss_time_ = get_time(); }
   // The controller is about to end the member's session, in order to switch to its copy.
   void record_switch(uint32_t member);
+  // A disk of the member has failed an attempt, so its switch, if it has one, may not end by itself.
+  void record_switch_failure(uint32_t member);
   // Notifier::wait_until() for a request.
   template <typename Predicate, typename BlockedPredicate>
   Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline,
@@ -179,6 +181,7 @@ class Sessions {
   std::atomic<TimePoint> excess_read_failure_time_ = TimePoint::min();
   std::atomic<TimePoint> outage_start_time_ = kNoDeadline;
   std::atomic<uint32_t> switching_member_ = 0;
+  TimePoint switch_start_time_;  // Belongs to the control thread.
   std::atomic<TimePoint> switch_deadline_ = TimePoint::min();
   SessionId last_session_id_ = kNoSession;
 };

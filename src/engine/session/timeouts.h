@@ -27,6 +27,7 @@ struct Timeouts {
         lag_check_interval(options.absence_timeout / 20),
         disk_wait_sample_interval(options.absence_timeout / 40),
         switch_confirmation_delay(options.lease_duration / 4),
+        switch_timeout(4 * options.io_timeout),
         switch_hold_duration(2 * options.io_timeout / 3),
         switch_hold_interval(4 * options.io_timeout),
         copy_target_timeout(std::max(options.spare_timeout, options.absence_timeout)),
@@ -83,9 +84,10 @@ struct Timeouts {
   Duration disk_wait_sample_interval;  // A disk that answers within this time causes no wait.
 
   Duration switch_confirmation_delay;  // Until the source of a copy is asked to confirm the switch.
-  Duration switch_hold_duration;       // Writes wait at most this long for the source of a copy to drain and switch.
-  Duration switch_hold_interval;       // After a hold that has not shrunk the backlog.
-  Duration copy_target_timeout;        // The target needs time to connect, however short the spare timeout is.
+  Duration switch_timeout;             // Requests wait this long for a switch whose disks keep answering.
+  Duration switch_hold_duration;  // Writes wait this long for the source of a copy to drain, if its disks are fast.
+  Duration switch_hold_interval;  // After a hold that has not shrunk the backlog.
+  Duration copy_target_timeout;   // The target needs time to connect, however short the spare timeout is.
 
   Duration spare_poll_interval;
   Duration spare_retry_delay;     // After a spare has failed a probe or a claim.

@@ -32,7 +32,8 @@ Task<> DiskObserver::poll_disk(std::string address) {
     while (status.ok() && !scope_.is_stopped()) {
       const TimePoint start_time = get_time();
       Result<Superblock> superblock = co_await disk->read_superblock();
-      observation.is_slow = get_time() - start_time > timeouts_.slow_probe_duration;
+      observation.read_duration = get_time() - start_time;
+      observation.is_slow = observation.read_duration > timeouts_.slow_probe_duration;
       status = superblock.status();
       if (!status.ok()) break;
       const std::optional<Superblock>& previous = observation.superblock;

@@ -16,6 +16,7 @@ struct Observation {
 
   bool is_probed = false;  // A read has succeeded or failed.
   bool is_slow = false;
+  Duration read_duration{};
   std::optional<Superblock> superblock;
   bool may_hide_newer_superblock = false;
   std::string serial_number;

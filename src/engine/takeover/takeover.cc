@@ -7,6 +7,8 @@ namespace {
 
 // Copying a disk of a running set changes the copy's superblock at most once for each of its slots.
 constexpr uint32_t kMinAliasChangeCount = 5;
+// After this many heartbeats that are less than a lease apart, earlier preemptions no longer delay a takeover.
+constexpr uint32_t kBackoffResetChangeCount = 16;
 
 bool holds_same_disk(const Observation& first, const Observation& second) {
   return first.superblock && second.superblock && first.superblock->set_uuid == second.superblock->set_uuid &&
@@ -283,7 +285,13 @@ Standby::Activity Standby::assess_activity(const DiskScan& scan) {
       // The read that is in flight may be the first slow one.
       if (observation.is_slow || get_time() - observation.read_time > timeouts_.stale_probe_duration)
         activity.slow.insert(*member);
-      if (is_stopped || observation.get_silence() >= lease_duration) activity.silent.insert(*member);
+      // The controller of a slow disk may be writing the state log and then the superblock.
+      const Duration write_allowance =
+          observation.is_slow ? 2 * std::min(observation.read_duration, options_.absence_timeout) : Duration{};
+      if (is_stopped || observation.get_silence() >= lease_duration + write_allowance + get_preemption_backoff())
+        activity.silent.insert(*member);
+      activity.is_steady |=
+          observation.steady_change_count >= kBackoffResetChangeCount && observation.get_silence() < recent_duration;
     } else if (observation.has_changed() && observation.get_silence() < recent_duration) {
       activity.live.insert(*member);
     } else if (observation.read_time - observation.first_read_time < recent_duration) {
@@ -292,6 +300,13 @@ Standby::Activity Standby::assess_activity(const DiskScan& scan) {
   }
   activity.live = activity.live | activity.reachable;
   return activity;
+}
+
+// A controller whose writes outlast a lease looks silent, and takes its disks back from each takeover. One preemption
+// is usual among several standbys.
+Duration Standby::get_preemption_backoff() const {
+  const int64_t repeat_count = std::clamp<int64_t>(standby_options_.preemption_count - 1, 0, 1000);
+  return std::min(repeat_count * repeat_count * options_.lease_duration, 4 * options_.absence_timeout);
 }
 
 // The standby never judges for itself whether a running controller can serve: its view of the disks is older, and its
@@ -354,6 +369,7 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
   const Superblock& newest = *scan.assembly.newest;
   const Activity activity = assess_activity(scan);
   const uint64_t term = newest.checkpoint.id.term;
+  if (activity.is_steady) standby_options_.preemption_count = 0;
   if (blocked_id_ != newest.checkpoint.id) {
     blocked_id_.reset();
     blocking_error_ = {};
@@ -398,8 +414,10 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
   status_handler_(nullptr, {},
                   absl::IsPermissionDenied(result.status()) ? Condition::kWaiting : Condition::kTakeoverFailed,
                   "takeover failed: " + get_message(result.status()));
+  if (absl::IsPermissionDenied(result.status())) ++standby_options_.preemption_count;
   // The random delay separates standbys that preempted each other.
-  co_await scope_.sleep_for(Duration(Executor::get_current().get_random() % options_.lease_duration.count()));
+  co_await scope_.sleep_for(get_preemption_backoff() +
+                            Duration(Executor::get_current().get_random() % options_.lease_duration.count()));
   co_return std::nullopt;
 }
 
@@ -465,6 +483,7 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   TakeoverResult result{.observed_members = activity.reachable,
                         .slow_members = activity.slow,
                         .has_displaced_controller = activity.is_controller_running,
+                        .preemption_count = standby_options_.preemption_count,
                         .addresses = {trusted_addresses_.begin(), trusted_addresses_.end()},
                         .duplicates = scan.assembly.duplicates};
   const CheckpointId scanned_id = scan.assembly.newest->checkpoint.id;

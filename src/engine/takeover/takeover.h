@@ -21,6 +21,7 @@ struct TakeoverResult {
   BitMask observed_members;  // Were reachable and current a moment ago, so recovery waits for their sessions.
   BitMask slow_members;      // Those of them that recovery waits for only if it fails without them.
   bool has_displaced_controller = false;  // The previous controller was running, and reported that it cannot serve.
+  int64_t preemption_count = 0;           // As in StandbyOptions.
   TimePoint old_lease_end_time;
   std::vector<std::string> addresses;  // Every address that may hold a member.
   std::vector<DuplicateDisk> duplicates;
@@ -34,6 +35,8 @@ struct StandbyOptions {
   // Multiplies the lease duration for which this standby must have been able to serve, before it takes over from a
   // running controller that is not.
   uint32_t displacement_factor = 1;
+  // The takeovers and terms of this process that another controller has ended since the heartbeats were last steady.
+  int64_t preemption_count = 0;
 };
 
 class Standby {
@@ -74,9 +77,10 @@ class Standby {
   // What the members' superblocks show of other controllers.
   struct Activity {
     BitMask reachable;
-    BitMask live;    // Also those that look like an older copy because they were read before the others.
-    BitMask slow;    // To read.
-    BitMask silent;  // Not written for a lease duration, or stopped cleanly.
+    BitMask live;            // Also those that look like an older copy because they were read before the others.
+    BitMask slow;            // To read.
+    bool is_steady = false;  // A member has long been written more often than once in a lease.
+    BitMask silent;          // Not written for a lease duration, or stopped cleanly.
     bool is_controller_running = false;
     bool has_heartbeat = false;  // Of a controller that can serve or is taking over.
     bool is_settled = true;      // Every disk was observed for long enough to tell whether it is written.
@@ -99,6 +103,7 @@ class Standby {
   // Returns whether the disks lack a checkpoint that this controller has seen committed.
   bool check_for_older_copy(const DiskScan& scan);
   Activity assess_activity(const DiskScan& scan);
+  Duration get_preemption_backoff() const;
   bool should_take_over(const Superblock& newest, const Activity& activity);
   void report_missing_members(const DiskScan& scan, const Activity& activity);
   // Returns a suffix for a reason, which is empty if none of `addresses` has failed. An unknown format comes first.
