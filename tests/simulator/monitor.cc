@@ -251,9 +251,16 @@ void Monitor::update_outage_time() {
       [](const SimulatedDisk&, const DiskState& state) { return state.fault_count > (state.is_slow ? 1U : 0U); });
   if (slow_count > 0 && lost_count > status_.parity_count && unreachable_count <= status_.parity_count)
     cluster_.suspend_reply_bound_until(scheduler_.get_time());
-  if (controller_fault_count_ > 0 || (has_disk_fault && lost_count > status_.parity_count)) {
+  const bool has_excess_loss = has_disk_fault && lost_count > status_.parity_count;
+  if (controller_fault_count_ > 0 || has_excess_loss)
     outage_end_time_ = scheduler_.get_time() + cluster_.get_reply_bound();
-  }
+  if (has_excess_loss || std::ranges::any_of(cluster_.get_running_nodes(), &Node::is_cut_off))
+    disk_outage_end_time_ = scheduler_.get_time() + cluster_.get_options().engine.absence_timeout;
+}
+
+bool Monitor::were_disks_unavailable_since(TimePoint start_time) {
+  update_outage_time();
+  return were_rows_unreadable_since(start_time) || disk_outage_end_time_ >= start_time;
 }
 
 bool Monitor::was_outage_since(TimePoint start_time) {

@@ -41,6 +41,9 @@ class Monitor {
   // that left more than p members faulty or behind, or within the reply bound after either. The injected faults decide.
   // The status can only shorten an outage, by showing that a member has caught up.
   bool was_outage_since(TimePoint start_time);
+  // The same for the faults that let a running controller fail a request (P7): more than p members are lost or cut off
+  // from it, or rows are unreadable. A crash, a pause and a takeover are not among them.
+  bool were_disks_unavailable_since(TimePoint start_time);
   // Fails the run unless injected faults have disturbed the disk for a total of the spare timeout since it was last in
   // sync. Sessions that a controller loses by itself are no reason to give a disk up.
   void check_replaced_disk(const MemberRecord& record, const std::string& action);
@@ -105,7 +108,8 @@ class Monitor {
   std::map<std::string, Disturbance> disturbances_;  // Of every disk, also one that the status has not shown yet.
   std::string traced_status_;
   uint32_t controller_fault_count_ = 0;
-  TimePoint outage_end_time_;  // Includes the time in which service must resume.
+  TimePoint disk_outage_end_time_;  // Includes the time to reconnect.
+  TimePoint outage_end_time_;       // Includes the time in which service must resume.
   TimePoint unreadable_rows_end_time_;
   TimePoint bad_block_deadline_;
   TimePoint poll_time_;

@@ -103,7 +103,7 @@ Task<> Workload::send_request(Node& node, VolumeModel& volume, Request request) 
 }
 
 void Workload::check_error(const Node& node, const Status& status, TimePoint start_time) {
-  if (is_undecided(status) && monitor_.was_outage_since(start_time)) return;
+  if (is_undecided(status) && (node.is_crashed || monitor_.were_disks_unavailable_since(start_time))) return;
   if (status.code() == ErrorCode::kDataLoss && monitor_.were_rows_unreadable_since(start_time)) return;
   if (monitor_.is_data_loss_permitted() && (is_undecided(status) || status.code() == ErrorCode::kDataLoss)) return;
   if (status.code() == ErrorCode::kAborted && &node != monitor_.get_active_node()) return;
