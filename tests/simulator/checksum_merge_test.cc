@@ -61,6 +61,7 @@ TEST_F(ChecksumMergeTest, CrashesBetweenSectionsKeepEveryEntry) {
   while (read_record().log_tail < 2 * geometry.log_row_count) {
     set.start_load(2, 2ms);
     set.run_for(random.draw_duration(100ms, 1s));
+    ASSERT_EQ(set.get_status().bad_block_count, 0);
     set.crash_and_discard_caches();
     set.stop_load();
     set.restart_controller();

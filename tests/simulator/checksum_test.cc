@@ -304,6 +304,10 @@ TEST_P(FullLogRowTest, CorruptLogBlockBesideTwoDeadDisksLosesNoData) {
   wait_for_checksums(set);
   EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
   EXPECT_FALSE(set.read_blocks(volume, 0).ok());
+  // A destage would encode placeholders for the other blocks of the row.
+  set.require_ok(set.write_blocks(volume, kDamagedBlock));
+  set.run_for(1s);
+  EXPECT_EQ(set.get_status().undestageable_bytes, kBlockSize);
   discard_bad_blocks(set);
   expect_no_loss();
 }

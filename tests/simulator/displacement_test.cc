@@ -287,7 +287,7 @@ class FailingDiskTest : public DisplacementTest {
     set_.run_for(options_.absence_timeout);
     set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
     // In an outage the controller reconnects at once, so the absences are short.
-    for (int count = 0; count < 3; ++count) flap_disks({&target});
+    for (int count = 0; count < 10; ++count) flap_disks({&target});
     for (SimulatedDisk* disk : absent_disks) disk->power_on();
     verify_member(2, target);
   }

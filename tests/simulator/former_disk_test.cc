@@ -200,7 +200,8 @@ TEST_P(FormerDiskTest, ResumedCopyGetsTheWritesThatWereQueuedForTheOriginal) {
   original_.set_delay_function([&](const OperationInfo& operation) {
     return operation.is_write() && set_.is_in_stripe_area(operation) ? Duration(30ms) : 0ns;
   });
-  for (uint64_t block = 0; block < 96; block += 8) {
+  // More writes would fill half of the journal, and the original would be evicted with its queue.
+  for (uint64_t block = 0; block < 48; block += 8) {
     set_.require_ok(set_.write_blocks(volume_, block, 8));
     set_.run_for(3ms);
   }

@@ -78,6 +78,7 @@ TEST_F(HeldWriteTest, WriteKeepsTheAbsentParitiesThatADeadSectorNeeds) {
   set.run_for(100ms);
   ASSERT_EQ(write_block(2), Status());
   set.run_for(1s);
+  EXPECT_EQ(set.get_status().undestageable_bytes, kBlockSize);
   for (const uint32_t position : {4, 5}) get_disk(position).power_on();
   expect_no_loss();
 }

@@ -90,6 +90,26 @@ class JournalSpaceTest : public testing::TestWithParam<uint64_t> {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, JournalSpaceTest, testing::Values(1, 2, 3));
 
+// Admission needs space on any k members, so only the placement protects the fullest one.
+TEST(UnevenJournalTest, TenantsLeaveTheFloorOfTheFullestMemberFree) {
+  ClusterOptions options = make_options(1);
+  options.format.data_count = 6;
+  options.format.parity_count = 1;
+  TestSet set(options);
+  VolumeModel& volume = create_unloaded_volume(set, "volume", kMiB);
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_in_volume_area(operation) ? 900ms : 0ms; });
+  for (uint64_t count = 0; count < 3000; ++count) {
+    // The members of a narrow record change every 8 ms, and these three of their seven groups share one member.
+    if (set.get_scheduler().get_time().time_since_epoch() / 8ms * 3 % 7 < 3)
+      set.start_request(volume, {RequestType::kWrite, count % 32 * kStripeBlockCount * kBlockSize, kBlockSize});
+    set.run_for(200us);
+  }
+  EXPECT_GT(get_counter(set, "journal_space_waits"), 0);
+  cut_power(set);
+  expect_free_floor(set);
+}
+
 TEST_P(JournalSpaceTest, TenantsLeaveTheFloorFreeWhileNothingIsTrimmed) {
   set_.set_delay_function(
       [this](const OperationInfo& operation) { return set_.is_in_volume_area(operation) ? 900ms : 0ms; });

@@ -212,23 +212,26 @@ TEST(JournalTest, DecodedReadThatSpansADestageUsesOneVersionOfTheRow) {
 }
 
 TEST(JournalTest, CopyOfDiskWithTheCurrentCheckpointMissesNoTrimmedWrite) {
-  TestSet set(2, 1);
-  VolumeModel& volume = set.create_full_volume();
-  SimulatedDisk& disk = set.get_disk(set.find_home(volume, 0).member_index);
-  // The other members commit checkpoints while this one flushes home writes and confirms none.
-  disk.set_delay_function([](const OperationInfo& operation) {
-    return operation.is_write() && is_superblock_offset(operation.first_block * kBlockSize) ? Duration(80ms)
-                                                                                            : Duration();
-  });
-  set.run_for(20ms);
-  const DiskImage image = disk.get_media().copy_image();
-  ASSERT_TRUE(set.write_blocks(volume, 0).ok());
-  set.run_for(40ms);
-  set.crash_controller();
-  disk.set_delay_function(nullptr);
-  disk.restore_image(image);
-  set.restart_controller();
-  set.verify_set();
+  // Checksums would reveal the missing write.
+  for (const ClusterOptions& options : {make_cluster_options(2, 1), remove_checksums(make_cluster_options(2, 1))}) {
+    TestSet set(options);
+    VolumeModel& volume = set.create_full_volume();
+    SimulatedDisk& disk = set.get_disk(set.find_home(volume, 0).member_index);
+    // The other members commit checkpoints while this one flushes home writes and confirms none.
+    disk.set_delay_function([](const OperationInfo& operation) {
+      return operation.is_write() && is_superblock_offset(operation.first_block * kBlockSize) ? Duration(80ms)
+                                                                                              : Duration();
+    });
+    set.run_for(20ms);
+    const DiskImage image = disk.get_media().copy_image();
+    ASSERT_TRUE(set.write_blocks(volume, 0).ok());
+    set.run_for(40ms);
+    set.crash_controller();
+    disk.set_delay_function(nullptr);
+    disk.restore_image(image);
+    set.restart_controller();
+    set.verify_set();
+  }
 }
 
 TEST(JournalTest, RecoveredRecordIsRedundantBeforeItIsRead) {
@@ -327,13 +330,34 @@ TEST(JournalTest, SegmentWithAnOutstandingWriteIsNotReused) {
   set.verify_set();
 }
 
+// The tenant fails the run if the block reads as old and then as new.
+TEST(JournalTest, ReadWaitsForAFailedWriteThatMayStillCommit) {
+  TestSet set(2, 1);
+  VolumeModel& volume = set.create_full_volume();
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 60ms : 0ms; });
+  const auto result = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+  set.run_for(5ms);
+  for (const uint32_t member : {0, 1}) set.get_disk(member).power_off();
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return result->has_value(); }, 1s));
+  ASSERT_NE(*result, Status());
+  for (const uint32_t member : {0, 1}) set.get_disk(member).power_on();
+  set.wait_until(is_serving);
+  for (int count = 0; count < 20; ++count) {
+    set.require_ok(set.read_blocks(volume, 0));
+    set.run_for(10ms);
+  }
+  set.set_delay_function(nullptr);
+  set.verify_set();
+}
+
 TEST(JournalTest, FirstWriteToAnExtentWaitsForItsMapping) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     TestSet set(postpone_destage(make_cluster_options(2, 1, seed)));
     VolumeModel& volume = set.create_volume("volume", kBlockSize);
     uint32_t fragment_count = 0;
     set.set_delay_function([&](const OperationInfo& operation) {
-      return set.is_data_record_write(operation) && ++fragment_count <= 2 ? Duration(30ms) : Duration();
+      return set.is_data_record_write(operation) && ++fragment_count <= 3 ? Duration(30ms) : Duration();
     });
     ASSERT_TRUE(set.write_blocks(volume, 0).ok());
     set.crash_controller();

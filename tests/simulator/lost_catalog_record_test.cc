@@ -55,7 +55,15 @@ TEST_F(LostCatalogRecordTest, AllocationIsProvedBeforeItsExtentIsWritten) {
   set.set_delay_function([=](const OperationInfo& operation) {
     return operation.is_write() && operation.first_block * kBlockSize < journal_offset ? 20ms : 0ms;
   });
+  const auto read_complete_sequence = [&] {
+    uint64_t sequence = 0;
+    for (SimulatedDisk& disk : set.get_cluster().get_disks())
+      sequence = std::max(sequence, read_superblock(disk)->checkpoint.journals[0].complete_sequence);
+    return sequence;
+  };
+  const uint64_t previous_sequence = read_complete_sequence();
   ASSERT_EQ(set.write_blocks(volume, 0), Status());
+  EXPECT_GT(read_complete_sequence(), previous_sequence);
   set.crash_controller();
   for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
   set.set_delay_function(nullptr);

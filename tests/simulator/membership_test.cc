@@ -330,6 +330,7 @@ TEST(MembershipTest, ShortOutageAfterUnnoticedDeathLosesNoRow) {
   set.start_load();
   set.run_for(400ms);
   set.stop_load();
+  EXPECT_EQ(set.get_status().members[1].dirty_bytes, 0);
   set.get_disk(1).power_on();
   ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
   set.run_for(1s);

@@ -448,6 +448,28 @@ TEST(RebuildTest, WindowWaitsForTheDestageThatHoldsItsRow) {
   set.verify_set();
 }
 
+TEST(RebuildTest, CatchUpKeepsTheMarkOfARowThatWaitsForAnAbsentMember) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.stripe_area_size = 8 * kMiB;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t disk_block = set.find_home(volume, 0).disk_block;
+  set.remove_member(0);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.remove_member(1);
+  // The windows have grown to several rows by then.
+  set.get_disk(2).add_read_fault(disk_block + 2001, 1, {});
+  set.get_disk(0).power_on();
+  set.run_for(1s);
+  EXPECT_EQ(set.get_status().members[0].dirty_bytes, kBlockSize);
+  set.get_disk(1).power_on();
+  set.wait_for_state(SetState::kHealthy);
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().members[0].checksum_error_count, 0);
+  set.verify_set();
+}
+
 TEST(RebuildTest, TermOutlastsARebuildBesideAStandby) {
   TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 10s));
   set.create_full_volume();

@@ -66,7 +66,7 @@ TEST_F(UncheckedReadTest, ReadWaitsForTheLogThatRevealsAStaleRow) {
 
 // Without an entry, only the parity shows that the block of zeros is a lost write (V5).
 TEST(UncheckedScanTest, LostWriteKeepsItsExtentAllocated) {
-  for (const uint32_t absent_count : {0, 2}) {
+  for (const std::vector<uint32_t>& absent_distances : {std::vector<uint32_t>{}, {1, 2}, {4, 5}}) {
     TestSet set(remove_checksums(make_cluster_options(4, 2)));
     const Layout layout = read_superblock(set.get_disk(0))->layout;
     VolumeModel& volume = set.create_volume("volume", layout.get_extent_size());
@@ -74,13 +74,13 @@ TEST(UncheckedScanTest, LostWriteKeepsItsExtentAllocated) {
     set.wait_until_destaged();
     const Home home = set.find_home(volume, 0);
     set.get_disk(home.member_index).get_media().overwrite_block(home.disk_block, {});
-    for (uint32_t distance = 1; distance <= absent_count; ++distance)
+    for (const uint32_t distance : absent_distances)
       set.remove_member((home.member_index + distance) % layout.get_member_count());
     set.require_ok(set.get_scheduler().run_task(
         set.get_tenant().send_request(set.get_node(), volume, {RequestType::kWriteZeroes, kBlockSize, kBlockSize})));
     set.run_for(2s);
     EXPECT_EQ(set.call(set.get_controller().get_volume_info(volume.name))->allocated_bytes, volume.size)
-        << "absent_count=" << absent_count;
+        << "absent_distances=" << testing::PrintToString(absent_distances);
   }
 }
 
