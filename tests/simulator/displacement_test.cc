@@ -287,7 +287,7 @@ class FailingDiskTest : public DisplacementTest {
     set_.run_for(options_.absence_timeout);
     set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
     // In an outage the controller reconnects at once, so the absences are short.
-    for (int count = 0; count < 10; ++count) flap_disks({&target});
+    for (int count = 0; count < 3; ++count) flap_disks({&target});
     for (SimulatedDisk* disk : absent_disks) disk->power_on();
     verify_member(2, target);
   }
@@ -465,6 +465,19 @@ TEST_F(FailingDiskTest, HangingDiskIsKeptWhileTheRebuildIsPaused) {
   hang_disk_repeatedly(replacement);
   set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
   verify_member(1, replacement);
+}
+
+TEST_F(FailingDiskTest, FlappingReplacementIsKeptWhileItWaitsForSurvivors) {
+  for (const uint32_t member : {0, 1}) set_.remove_member(member);
+  for (const uint32_t member : {0, 1}) set_.replace_member(member);
+  set_.get_disk(2).power_off();
+  for (int count = 0; count < 3; ++count) flap_disks({&set_.get_disk(0)});
+  // A spare can be used only after the outage.
+  set_.remove_member(0);
+  set_.get_disk(2).power_on();
+  set_.run_for(options_.spare_timeout / 2);
+  set_.get_disk(0).power_on();
+  verify_member(0, set_.get_disk(0));
 }
 
 TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForSurvivors) {

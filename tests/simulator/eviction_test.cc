@@ -84,6 +84,12 @@ TEST_P(SeededEvictionTest, BacklogAtTheSlowestOfSimilarDisksEvictsNoMember) {
   EXPECT_EQ(get_eviction_count(), 0);
 }
 
+TEST_P(SeededEvictionTest, DiskThatIsLessThanFourTimesSlowerIsKept) {
+  for (uint32_t member = 0; member < 6; ++member) limit_home_write_rate(member, member == 2 ? 180us : 60us);
+  EXPECT_GT(trim_volume(), 2 * absence_timeout_);
+  EXPECT_EQ(get_eviction_count(), 0);
+}
+
 TEST_F(EvictionTest, FarSlowerDiskIsEvicted) {
   for (uint32_t member = 0; member < 6; ++member) limit_home_write_rate(member, member == 2 ? 600us : 60us);
   trim_volume();
