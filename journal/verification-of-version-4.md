@@ -3,15 +3,15 @@
 ## Weakened tests
 
 Three independent reviewers (models) read the changes to existing tests from d8a6cdf to f6fdd41, and from b6e5fa2 to 7a23405. The commits between and after those have had no review.
-These findings are not repaired. Paths are in `tests/simulator`.
 
-| Test | Weakness | Repair |
-|---|---|---|
-| `make_cluster_options` | Directed tests use neither replicated log rows nor the default layout of the table. With both, about 45 fail. Most place their faults by the old layout, or expect a short log row to be lost. `ChecksumMergeTest.TailAdvances*` misses only its minimum of merges (1,016 of 1,024). `WindowCostTest.RebuildKeepsItsRate*` takes 41 ms for a limit of 39, and `HungReadTest.DoubleRebuild*` 170 ms for 150. | Use the defaults. Trace the last two, and the failed read in `FormerDiskTest.RowsOfBothDisks*`. |
+[The run of the mutations](tests-that-could-not-fail.md) left four undetected, so `scripts/mutate` fails. Another guard seems to duplicate each:
 
-The mutation `K7-stamps` is undetected. By reading, `find_lost_write_versions` decides no read any more, because a lost log row uncovers every row; it can probably be deleted.
-The whole `scripts/mutate` has not run on this version. The campaign's checker still excuses errors
-for 10 s after an excess loss and bad blocks for 20 s, and repeats a scrub that met the media errors.
+| Mutation | Other guard |
+|---|---|
+| `A4-copy` | Only a discard invalidates the tested row, and it waits for the outstanding write. |
+| `K2-loading` | No volume opens before the checksum log is loaded. |
+| `S6-hung-row` | The reader has already asked the other members when a sector counts as hung. |
+| `V2-undestageable` | The zeroing also waits until the catalog's journal is trimmed. |
 
 ## Not run
 

@@ -11,4 +11,4 @@
 
 **Not covered.** `bad-block list` omits these blocks until a rebuild has marked them.
 
-**Test.** `HealthTest.UnverifiableRowsCountAsFailingRequests` and `*ChecksumTest.CorruptLogBlockBeside*`.
+**Test.** `HealthTest.UnverifiableRowsCountAsFailingRequests` and `*FullLogRowTest.CorruptLogBlockBeside*`.

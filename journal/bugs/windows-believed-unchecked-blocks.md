@@ -12,4 +12,4 @@ with their entries. `bad-block discard` believes them, except those that rest on
 
 **Cost.** If checksums are lost beside p lost members, the affected rows are unreadable until the operator acts. After the loss of a log row, that is every row.
 
-**Tests.** `LogDamageTest.DistrustMakesNoLossFinal`, `ChecksumTest.CorruptLogBlockBesideTwoDeadDisksLosesNoData` and `DistrustTest.*`.
+**Tests.** `LogDamageTest.DistrustMakesNoLossFinal`, `FullLogRowTest.CorruptLogBlockBesideTwoDeadDisksLosesNoData` and `DistrustTest.*`.
