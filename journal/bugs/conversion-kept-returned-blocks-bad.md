@@ -1,13 +1,15 @@
-# Transient media errors during the conversion lost intact blocks
+# The first computation of the checksums kept returned blocks bad
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent tester (a model) of drives and upgrades.
 
-**Symptom.** Three members of an upgraded 3+2 set of release 2.0.0 had media errors for 8 s in a stripe that was not converted yet. Its blocks stayed bad until the conversion reached them, and for ever in the rows that had a block of zeros.
+**Symptom.** A set of 1.0.0 was upgraded, and p members were rebuilt while a survivor had a media error. If the error ended after the conversion, p + 1 blocks of the row stayed bad until `bad-block discard`.
 
-**Cause.** No window checked a lost block of an unconverted row against its CRC. The returned blocks therefore counted as refuted, and the conversion replaced their CRCs by the lost entry. Only the parity was left, which counts no refuted zero block.
+**Cause.** The conversion passed the row after a timer, and gave its unknown blocks the entry of a lost block. Such a row needs a spare block or a consent, whereas a row that has never had entries is believed with k blocks.
 
-**Fix.** An intact unconverted row is verified again as a whole when its unreadable blocks return, unless a valid block is lost, which shows that it had several candidates. A returned block that matches its CRC is not refuted, and keeps that CRC while others are unreadable.
+**Fix.** The conversion waits at a row without entries whose unreadable blocks would return without a spare block.
 
-**Cost.** None.
+**Rejected.** Believing k blocks of any intact row with such entries. A row of version 2 gets the same entries if a CRC has refuted its decoded block, and nothing records the difference.
 
-**Tests.** Both `UnreadableConversionTest` cases. Without the fix, three blocks stay bad in each.
+**Cost.** If the sector never returns, the later rows have only their parity as a check until `bad-block discard`. Health reports the bad blocks meanwhile.
+
+**Test.** `*UncheckedConversionTest.*`.

@@ -79,6 +79,9 @@ Task<bool> Walker::compute_checksums() {
   if (!co_await context_.scope.wait_until(queue.changed, [&] { return *unlogged_count == 0; })) co_return false;
   if (get_next_rows(table, table.get_coverage()).get_count() == 0)
     context_.emit_event(EventSeverity::kInfo, "checksums_complete", "every block has a checksum");
+  // A row can wait for its unreadable blocks until the operator discards them.
+  if (computed_end == pending.begin && needs_every_member(coverage) && validity_.count_bad_blocks() != 0)
+    co_await context_.scope.sleep_for(context_.options.absence_timeout);
   co_return computed_end != pending.begin;
 }
 

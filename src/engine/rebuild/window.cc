@@ -164,6 +164,17 @@ void Window::mark_invalid(uint64_t row, BitMask positions, RowMark mark) {
   }
 }
 
+bool Window::needs_unchecked_blocks(const Row& row) const {
+  if (row.checksums.value().check != RowCheck::kNone || row.verdict.value().known == layout_.get_data_positions() ||
+      !array_.validity.is_codeword_intact(row.row)) {
+    return false;
+  }
+  const BitMask usable = row.evidence.available - row.evidence.doubtful;
+  const BitMask awaited =
+      array_.get_marked_positions(row.row, layout_.get_all_members() - usable, RowMark::kUnreadable);
+  return !awaited.is_empty() && (usable | awaited).get_count() <= layout_.data_count;
+}
+
 void Window::set_entries() {
   ChecksumTable& table = array_.checksums;
   const RowRange uncovered = table.get_coverage().uncovered_rows;
@@ -184,7 +195,7 @@ void Window::set_entries() {
                             (row.unread.is_empty() || row.checksums->check == RowCheck::kNone || has_consent(row) ||
                              (!row.checksums->can_verify() && row.evidence.available.get_count() > layout_.data_count));
     const BitMask lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
-    if (!is_checked || (row.verdict->known | lost) != layout_.get_data_positions()) {
+    if (!is_checked || (row.verdict->known | lost) != layout_.get_data_positions() || needs_unchecked_blocks(row)) {
       result_.are_entries_complete = false;
       continue;
     }

@@ -105,6 +105,9 @@ class Window {
   void validate_returned_blocks(const Row& row, BitMask positions);
   void report_corruption(const Row& row, BitMask positions);
   void mark_invalid(uint64_t row, BitMask positions, RowMark mark);
+  // Whether a row that has never had entries would have no spare block when its unreadable blocks return. With
+  // kLostEntry it would then need the operator's consent (A7).
+  bool needs_unchecked_blocks(const Row& row) const;
   // Gives the uncovered and the unconverted rows their entries.
   void set_entries();
   // Returns null if the target's block must not be written.
