@@ -18,6 +18,8 @@ that promise when it reconnected to the disk, and stepped down.
 | Ignore a promise while k sessions exist | Unsafe: the sessions of a controller that is cut off look alive. |
 | Prove that the takeover failed | Built in e5bc44e, removed in 003fed7. M4 is a fixed invariant, and the gain was one failover in about 50,000 fault-heavy runs. |
 
+The proof was [restored later](bugs/failed-takeover-costs-a-failover.md), and the monitor's excuse deleted.
+
 The removed proof: a takeover makes all its reservations before its first promise. After reading a promise, the controller builds a new
 checkpoint. A member that confirms it is reserved by the controller, later than by the takeover, so it rejects the takeover's writes.
 It holds no promise of the takeover either, because its session began with the same check. With k such members, the takeover has at

@@ -1,12 +1,19 @@
-# A failed takeover costs a later failover (open)
+# A failed takeover cost a later failover
 
 **Found by** the simulator's random runs.
 
-**Symptom.** A standby crashes after it has promised a higher term on fewer than k disks. The active controller keeps serving until it reaches one of them.
-It then steps down, which aborts requests and closes all connections, although no other controller runs.
+**Symptom.** A standby crashed after it had promised a higher term on fewer than k disks. The active controller kept serving until it reached one of them.
+It then stepped down, which aborted requests and closed all connections, although no other controller ran.
 
-**Cause.** A promise of a higher term ends the current one (M4), whether or not its takeover succeeded.
+**Cause.** A promise of a higher term ended the current one (M4), whether or not its takeover had succeeded.
 
-**Failed attempt.** A fix was removed again; see [needless failovers](../needless-failovers.md).
+**Fix.** The proof in [needless failovers](../needless-failovers.md) is restored, and the monitor's excuse is deleted. A checkpoint that is built after the promise was read, and commits on k members,
+shows that the takeover has failed. The verdict belongs to one disk, term and nonce. A promise that first appears after the reservation fails that attempt, and the next probe examines it.
 
-**Test.** `FailoverTest.PromiseOfAFailedTakeoverDeposesNoController`, an expected failure. `FailoverTest.PromiseOfAFailedTakeoverCostsOneFailover` limits the cost to one failover.
+**Rejected.** p + 1 confirmations also leave the takeover fewer than k disks. But one disk that was rolled back unnoticed would then falsify the proof for any k.
+
+**What remains.** With p other members unreachable, the controller still steps down. With k = p + 1 the takeover may indeed have its other promises on them.
+
+**Cost.** A deposed controller that reads only promises stops a quarter of a lease later, or up to two absence timeouts later while its sessions look alive. It answers no read without a lease meanwhile.
+
+**Tests.** `FailoverTest.PromiseOfAFailedTakeoverDeposesNoController` and `FailoverTest.ControllerThatResumes*`. `FailoverTest.OnePromiseOf*` and `FailoverTest.PromiseEndsTheTerm*` guard the safety.

@@ -3,7 +3,6 @@
 
 #include "simulator/monitor.h"
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -57,50 +56,55 @@ void monitor_action(TestSet& set, Duration duration, const std::function<void()>
   set.run_for(duration);
   monitor.stop();
   set.get_scheduler().run_task(tasks.join());
-  set.get_cluster().remove_last_observer();
 }
 
-TEST(FailoverTest, PromiseOfAFailedTakeoverCostsOneFailover) {
+TEST(FailoverTest, PromiseOfAFailedTakeoverDeposesNoController) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const uint32_t promise_count = 1 + seed % 2;
     TestSet set(3, 2, seed);
     set.create_full_volume();
     leave_promises(set, promise_count);
-    const uint64_t promised_term = get_promised_term(set, 0);
+    const uint64_t term = set.get_status().term;
     set.start_load();
     monitor_action(set, 1s, [&] {
       for (uint32_t index = 0; index < promise_count; ++index)
         set.get_disk(index).set_link_state(set.get_node().host, LinkState::kOpen);
     });
-    EXPECT_GT(set.get_status().term, promised_term);
-    EXPECT_EQ(set.get_status().counters.at("depositions"), 1);
-    EXPECT_EQ(set.get_scheduler().get_counters()["monitor.promise_failovers"], 1);
+    EXPECT_EQ(set.get_status().term, term);
+    EXPECT_EQ(set.get_status().counters.at("depositions"), 0);
+    EXPECT_EQ(set.stop_load().error_count, 0);
     set.verify_set();
   }
 }
 
-TEST(FailoverTest, PromiseOfAFailedTakeoverDeposesNoController) {
-  expect_known_bug("the promise of the crashed standby deposed the controller", [] {
+TEST(FailoverTest, ControllerThatResumesAfterAFailedTakeoverKeepsItsTerm) {
+  for (const uint32_t promise_count : {1, 2}) {
     TestSet set(3, 2);
-    ASSERT_NO_FATAL_FAILURE(leave_promises(set, /*promise_count=*/1));
-    ASSERT_EQ(set.get_status().counters.at("depositions"), 0);
-    set.get_disk(0).set_link_state(set.get_node().host, LinkState::kOpen);
-    set.wait_for_state(SetState::kHealthy);
-    EXPECT_EQ(set.get_status().counters.at("depositions"), 0)
-        << "the promise of the crashed standby deposed the controller";
-  });
+    VolumeModel& volume = set.create_full_volume();
+    interrupt_takeover(set, promise_count);
+    set.get_cluster().set_controller_paused(set.get_node(), false);
+    set.run_for(1s);
+    EXPECT_EQ(set.get_status().counters.at("depositions"), 0);
+    set.fill_volume(volume);
+    set.restart_controller();
+    set.verify_set();
+  }
 }
 
-TEST(FailoverDeathTest, MonitorRequiresServiceAfterThePromiseOfAFailedTakeover) {
+// The takeover may have its other promises on the two unreachable members.
+TEST(FailoverTest, PromiseEndsTheTermIfFewerThanKMembersCanRefuteIt) {
   TestSet set(3, 2);
+  set.create_full_volume();
   leave_promises(set, /*promise_count=*/1);
-  const auto block_next_takeover = [&] {
-    set.get_disk(0).set_link_state(set.get_node().host, LinkState::kOpen);
-    set.wait_until([](const SetStatus& status) { return !status.is_active; });
-    for (const uint32_t index : {0, 1, 2}) set.get_disk(index).power_off();
-  };
-  EXPECT_DEATH(monitor_action(set, 1s, block_next_takeover), "no controller serves");
+  const uint64_t promised_term = get_promised_term(set, 0);
+  for (const uint32_t index : {1, 2}) set.get_disk(index).power_off();
+  set.get_disk(0).set_link_state(set.get_node().host, LinkState::kOpen);
+  set.run_for(set.get_cluster().get_reply_bound());
+  EXPECT_TRUE(is_serving(set.get_status()));
+  EXPECT_GT(set.get_status().term, promised_term);
+  EXPECT_EQ(set.get_status().counters.at("depositions"), 1);
+  set.verify_volumes();
 }
 
 TEST(FailoverDeathTest, MonitorDoesNotExcuseThePromisesOfASuccessfulTakeover) {

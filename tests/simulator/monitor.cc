@@ -12,12 +12,7 @@ constexpr Duration kSettleTime = 40ms;
 }  // namespace
 
 Monitor::Monitor(Cluster& cluster)
-    : cluster_(cluster), scheduler_(cluster.get_scheduler()), status_(cluster.get_layout().set) {
-  cluster.add_observer([this](SimulatedDisk& disk, const OperationInfo& operation) {
-    if (operation.operation == DiskOperation::kRead && operation.first_block == 0)
-      record_superblock_read(disk, operation.host);
-  });
-}
+    : cluster_(cluster), scheduler_(cluster.get_scheduler()), status_(cluster.get_layout().set) {}
 
 Task<> Monitor::run() {
   is_stopped_ = false;
@@ -49,54 +44,15 @@ void Monitor::poll_status() {
   poll_time_ = get_time();
   const bool is_status_current = active_node_ != nullptr && is_serving(status_);
   if (is_status_current) check_status();
-  check_resumption(is_status_current);
   update_disk_states(is_status_current && controller_fault_count_ == 0);
-}
-
-// A takeover has failed for good if k members are reserved by the active controller and have promised no higher term.
-void Monitor::record_superblock_read(SimulatedDisk& disk, HostId host) {
-  if (active_node_ == nullptr || active_node_->host != host || std::ranges::count(get_set_disks(), &disk) == 0) return;
-  const Result<Superblock> superblock = read_superblock(disk);
-  if (!superblock.ok() || superblock->promised_term <= status_.term || superblock->checkpoint.id.term > status_.term)
-    return;
-  const uint32_t held_count = count_members([&](SimulatedDisk& member_disk, const DiskState&) {
-    const Result<Superblock> own = read_superblock(member_disk);
-    return member_disk.is_reserved_by(host) && own.ok() && own->promised_term <= status_.term;
-  });
-  if (held_count >= status_.data_count) failed_promise_read_ = {status_.term, scheduler_.get_time()};
 }
 
 // `node` was the active controller of `term` at the previous poll, and no longer is.
 void Monitor::check_failover_cause(const Node& node, uint64_t term) {
   if (was_outage_since(get_time()) || is_data_loss_permitted_) return;
-  // A search acts on a superblock when its other probes have ended, each after a connection and a read.
-  const Duration max_reaction_time = 2 * cluster_.get_options().engine.absence_timeout;
-  if (failed_promise_read_.term != term || failed_promise_read_.time + max_reaction_time < poll_time_) {
-    if (was_outage_since(poll_time_)) return;
-    scheduler_.report_violation(
-        "P4: term {} of host {} has ended without a controller fault, more than p lost members or the promise of a "
-        "failed takeover",
-        term, node.host);
-  }
-  ++scheduler_.get_counters()["monitor.promise_failovers"];
-  resumption_deadline_ = poll_time_ + cluster_.get_reply_bound();
-  outage_end_time_ = std::max(outage_end_time_, resumption_deadline_);
-  for (auto& [name, state] : disk_states_) {
-    state.is_in_failover = state.may_be_behind = true;
-    state.in_sync_time = kNoDeadline;
-  }
-}
-
-// Only injected faults release the set from the deadline.
-void Monitor::check_resumption(bool is_serving_now) {
-  if (resumption_deadline_ == kNoDeadline) return;
-  const uint32_t lost_count = count_members([](const SimulatedDisk&, const DiskState& state) { return state.is_lost; });
-  if (is_serving_now || lost_count > status_.parity_count || is_data_loss_permitted_) {
-    resumption_deadline_ = kNoDeadline;
-  } else if (get_time() > resumption_deadline_) {
-    scheduler_.report_violation("P4: no controller serves {} s after the promise of a failed takeover ended a term",
-                                to_seconds(cluster_.get_reply_bound()));
-  }
+  if (was_outage_since(poll_time_)) return;
+  scheduler_.report_violation("P4: term {} of host {} has ended without a controller fault or more than p lost members",
+                              term, node.host);
 }
 
 void Monitor::check_status() {
@@ -137,8 +93,7 @@ void Monitor::update_disk_states(bool is_status_current) {
       disturbances_[cluster_.get_disk(member.address).get_name()].duration = {};
       // The scrub that ends a silent fault has repaired the superblocks.
       state.has_superblock_fault = false;
-      state.is_lost = state.may_be_behind = state.is_reported_lost = state.is_in_failover = state.has_lost_content =
-          false;
+      state.is_lost = state.may_be_behind = state.is_reported_lost = state.has_lost_content = false;
     }
   }
 }
@@ -208,8 +163,7 @@ uint32_t Monitor::count_members(const std::function<bool(SimulatedDisk&, const D
 
 uint32_t Monitor::count_lost_members(const std::vector<SimulatedDisk*>& additional_disks) const {
   return count_members([&](const SimulatedDisk& disk, const DiskState& state) {
-    return state.is_lost || state.is_reported_lost || state.is_in_failover ||
-           std::ranges::count(additional_disks, &disk) > 0;
+    return state.is_lost || state.is_reported_lost || std::ranges::count(additional_disks, &disk) > 0;
   });
 }
 

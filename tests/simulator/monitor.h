@@ -77,7 +77,6 @@ class Monitor {
     bool is_lost = true;            // Because of an injected fault of the disk or of a controller.
     bool may_be_behind = true;      // Because of an injected fault that kept it from a live controller.
     bool is_reported_lost = false;  // According to the controller's status.
-    bool is_in_failover = false;    // Since a failover that M4 required, in which it may be recorded as absent.
     bool has_lost_content = false;
     bool has_superblock_fault = false;
     bool is_slow = false;
@@ -85,13 +84,7 @@ class Monitor {
     TimePoint in_sync_time = kNoDeadline;
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.
   };
-  struct PromiseRead {
-    uint64_t term = 0;  // Of the controller that read the promise.
-    TimePoint time;
-  };
 
-  void record_superblock_read(SimulatedDisk& disk, HostId host);
-  void check_resumption(bool is_serving_now);
   void update_disk_states(bool is_status_current);
   void check_failover_cause(const Node& node, uint64_t term);
   void check_status();
@@ -114,8 +107,6 @@ class Monitor {
   TimePoint bad_block_deadline_;
   TimePoint poll_time_;
   TimePoint disturbance_update_time_;
-  PromiseRead failed_promise_read_;  // The last read of a promise that a failed takeover has left.
-  TimePoint resumption_deadline_ = kNoDeadline;
 
   bool are_bad_blocks_expected_ = false;
   bool is_data_loss_permitted_ = false;

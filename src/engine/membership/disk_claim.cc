@@ -62,6 +62,7 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
   const Result<Superblock> superblock = co_await disk.read_superblock();
   if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
   if (superblock.ok()) {
+    co_await table.examine_promise(*superblock);
     ECVOL_CO_RETURN_IF_ERROR(table.check_term(*superblock));
     // A reservation covers one device node, so the spare's writes would continue through another one (L4).
     for (const auto& [address, disk_uuid] : table.reserved_spares) {

@@ -28,6 +28,7 @@ Task<DiskProbe> probe_disk(MemberTable& table, std::string address) {
     if (const Status status = table.check_lineage(*superblock, {address, identity.serial_number}); !status.ok())
       superblock = status;
   }
+  if (superblock.ok()) co_await table.examine_promise(*superblock);
   co_return DiskProbe{address, std::move(superblock), std::move(identity)};
 }
 

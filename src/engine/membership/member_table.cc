@@ -67,8 +67,40 @@ bool MemberTable::is_current_disk(const MemberRecord& record, const Superblock& 
          superblock.checkpoint.id >= record.confirmed;
 }
 
+bool MemberTable::has_higher_promise(const Superblock& superblock) const {
+  return superblock.promised_term > context.term && is_of_this_set(superblock);
+}
+
+// A takeover makes all its reservations before its first promise. A member that confirms a checkpoint built after that
+// promise has been reserved by this controller since, and rejects the takeover's writes. It has no promise of the
+// takeover either, or its session would have needed this proof first. With k such members, the takeover has failed
+// (M5).
+Task<> MemberTable::examine_promise(const Superblock& superblock) {
+  if (!has_higher_promise(superblock) || superblock.checkpoint.id.term > context.term) co_return;
+  const uint64_t sequence = checkpointer.request_checkpoint(Urgency::kNow);
+  const TimePoint start_time = get_time();
+  const Timeouts& timeouts = context.timeouts;
+  while (!checkpointer.is_committed(sequence)) {
+    // The takeover's reservations have ended the other sessions too.
+    const Duration timeout =
+        sessions.has_quorum() ? timeouts.first_checkpoint_timeout : timeouts.takeover_reconnect_timeout;
+    if (get_time() - start_time >= timeout) break;
+    if (!co_await context.scope.sleep_for(timeouts.min_reconnect_delay)) break;
+  }
+  examined_promises_[superblock.disk_uuid] = {superblock.promised_term, superblock.promise_nonce,
+                                              checkpointer.is_committed(sequence)};
+}
+
 Status MemberTable::check_term(const Superblock& superblock) {
-  if (superblock.promised_term > context.term && is_of_this_set(superblock)) context.scope.stop();
+  if (has_higher_promise(superblock)) {
+    const ExaminedPromise& promise = examined_promises_[superblock.disk_uuid];
+    const bool has_successor = superblock.checkpoint.id.term > context.term;
+    if (!has_successor && (promise.term != superblock.promised_term || promise.nonce != superblock.promise_nonce)) {
+      return make_error(ErrorCode::kUnavailable, "a disk has just promised term {} to another controller",
+                        superblock.promised_term);
+    }
+    if (has_successor || !promise.has_takeover_failed) context.scope.stop();
+  }
   return context.scope.is_stopped() ? context.make_wait_error("a disk's superblock") : Status{};
 }
 

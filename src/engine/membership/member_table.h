@@ -65,7 +65,10 @@ class MemberTable {
   std::optional<uint32_t> find_slot(const Superblock& superblock) const;
   // Whether `superblock` is of the disk of `record`, and not older than what that disk has confirmed (M2).
   bool is_current_disk(const MemberRecord& record, const Superblock& superblock) const;
-  // Stops the controller if `superblock` has a higher term, even one that a failed takeover has left (M4).
+  // If `superblock`, which was just read, promises a higher term, tries to prove that its takeover has failed.
+  Task<> examine_promise(const Superblock& superblock);
+  // Stops the controller if `superblock` has a higher term without that proof (M4). A promise that was not examined yet
+  // only fails the call.
   Status check_term(const Superblock& superblock);
   // Fails if the set could not do without `member`.
   Status check_failure_budget(uint32_t member) const;
@@ -124,9 +127,17 @@ class MemberTable {
   std::map<std::string, Uuid> reserved_spares;  // The disk that is being written at each such address.
 
  private:
+  struct ExaminedPromise {
+    uint64_t term = 0;
+    uint64_t nonce = 0;
+    bool has_takeover_failed = false;
+  };
+
+  bool has_higher_promise(const Superblock& superblock) const;
   void publish_out_of_sync_members();
   bool should_retain_disk(uint32_t member, uint32_t slot) const;
 
+  std::map<Uuid, ExaminedPromise> examined_promises_;  // The last one of each disk.
   uint64_t switch_end_sequence_ = 0;
   bool is_changing_ = false;
 };
