@@ -66,6 +66,8 @@ class PeerTransport {
   // False if the input so far ends within a request, as it does while the sender has a backlog. With `may_buffer`, the
   // input is moved to memory, so that the backlog can flow.
   virtual bool is_input_complete(bool may_buffer) = 0;
+  // The cookie of the last request other than NBD_CMD_DISC, or zero.
+  virtual uint64_t get_last_cookie() const { return 0; }
   // See OrderedConnection::confirm_claim().
   virtual Task<bool> confirm_claim() { co_return true; }
 };

@@ -148,6 +148,7 @@ void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
   grant->is_open = true;
   if (closed_claimant_ && closed_claimant_->client_name == grant->client_name) {
     grant->may_have_predecessor = closed_claimant_->may_have_predecessor;
+    grant->volume_size = closed_claimant_->volume_size;
     grant->has_lifted_fence = std::exchange(closed_claimant_->has_lifted_fence, false);
     closed_claimant_.reset();
   }
@@ -162,13 +163,24 @@ void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
   add_grant_candidate(*grant);
 }
 
+void ExportedVolume::expect_reconnection(const std::shared_ptr<AccessGrant>& grant) {
+  const std::lock_guard lock(mutex_);
+  if (!grant->is_earlier_process) closed_claimant_ = grant;
+}
+
 void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
                                   std::shared_ptr<Volume> handle) {
   const std::lock_guard lock(mutex_);
   if (std::erase(grants_, grant) == 0) return;
   grant->is_open = false;
   if (!grant->held_name.empty()) release_name(grant, cause, std::move(handle));
-  if (cause) handle_connection_end(*grant, *cause);
+  if (cause) {
+    handle_connection_end(*grant, *cause);
+  } else if (grant->has_added_candidate && !is_started_guest(grant->client_name) &&
+             std::ranges::count(grants_, grant->client_name, &AccessGrant::client_name) == 0) {
+    remove_candidate(grant->client_name);
+    apply_record();
+  }
 }
 
 }  // namespace ecvol

@@ -36,12 +36,13 @@ struct AccessGrant {
   bool has_label = false;
   bool has_one_connection = false;  // The client has a label, or is behind a declared proxy (C3).
   NbdExportProperties properties;
-  uint64_t volume_size = 0;  // At the handshake.
+  uint64_t volume_size = 0;  // At the handshake, or at that of the connection that it continues.
   Executor* executor = nullptr;
   std::atomic<bool> is_revoked = false;  // The connection must be closed.
   std::atomic<bool> may_write = false;   // Otherwise a write needs acquire_write_access().
   // Used on `executor`.
   PeerTransport* transport = nullptr;  // Null unless the connection is open.
+  uint32_t node_id = 0;  // compute_node_id() of its first write, or of its last request once it is closed.
   bool is_admission_cancelled = false;
   bool needs_probe = false;                  // Its next write needs acquire_write_access(), even with `may_write`.
   bool needs_record = false;                 // The replies to its writes wait for record_writer().
@@ -61,6 +62,7 @@ struct AccessGrant {
   bool is_readmitted = false;         // It outlasted a fence, so its write may be a dead process's, and closes it.
   bool has_closed_writer = false;     // The server has closed the writer's connection while this one was open.
   bool is_reconnection = false;       // It followed such a close, so it is the writer's, and no new process's.
+  bool has_added_candidate = false;   // Its name was no candidate before its handshake.
   bool has_logged_refusal = false;
 };
 
@@ -105,8 +107,10 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   Task<Status> handle_guest_start(std::shared_ptr<AccessGrant> grant);
   Task<Status> record_candidate(std::shared_ptr<AccessGrant> grant);
   Task<Status> hold_name(std::shared_ptr<AccessGrant> grant, std::string name, std::shared_ptr<Volume> handle);
-  // These three run on the grant's executor.
+  // These four run on the grant's executor.
   void open_grant(const std::shared_ptr<AccessGrant>& grant);
+  // The server closes the connection at a write. The next one of its name is taken for the same process's.
+  void expect_reconnection(const std::shared_ptr<AccessGrant>& grant);
   // Fails with kPermissionDenied if the client is fenced, or another one keeps the volume.
   Task<Status> acquire_write_access(std::shared_ptr<AccessGrant> grant);
   // Returns when the grant's client is stored as the writer. Its first writes run before that.
@@ -150,6 +154,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // Call it on `executor`. Duration::max() if the client has no connection.
   Duration query_client_silence(const std::string& client_name, const Executor& executor) const;
   Status check_fence(AccessGrant& grant);
+  Status check_node(AccessGrant& grant);
   bool is_unidentified_guest(const std::string& name) const;
   void follow_address_change(const AccessGrant& grant);
   void claim_volume(AccessGrant& grant);
@@ -163,6 +168,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void release_writer();
   void add_grant_candidate(const AccessGrant& grant);
   void add_candidate(const std::string& client_name, bool is_guest);
+  void set_candidate_idle(const std::string& client_name, bool may_be_idle);
+  bool may_be_destination(const std::string& client_name) const;
   void keep_guest_identified(const std::string& client_name);
   void remove_candidate(const std::string& client_name);
   bool is_started_guest(const std::string& client_name) const;
@@ -208,8 +215,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   std::set<std::string> evicted_clients_;  // Since the record was last stored.
   std::string ended_writer_;               // A writer whose last connection it closed itself, or timed out.
   TimePoint writer_close_time_;
-  // The last connection that was closed at its claim. The next one of its name is taken for the same process's.
-  std::shared_ptr<AccessGrant> closed_claimant_;
+  std::shared_ptr<AccessGrant> closed_claimant_;  // The last argument of expect_reconnection().
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;
   std::vector<WriterCandidate> candidates_;           // Oldest first.

@@ -24,20 +24,18 @@ bool ExportedVolume::is_set_unavailable() const {
 void ExportedVolume::apply_record() {
   std::vector<WriterCandidate>& candidates = record_.candidates;
   candidates.clear();
+  record_.candidate_hashes.clear();
   for (const WriterCandidate& candidate : candidates_) {
     // It may be a known guest at its host's address for this controller, which must stay usable after a failover.
     const auto is_same_guest = [&](const WriterCandidate& earlier) {
       return earlier.is_guest && have_same_label(earlier.client_name, candidate.client_name);
     };
     if (!candidate.is_guest &&
-        (record_.has_guest_label(candidate.client_name) || std::ranges::any_of(candidates, is_same_guest))) {
+        (get_client_label(candidate.client_name).starts_with(kTemporaryLabelPrefix) ||
+         record_.has_guest_label(candidate.client_name) || std::ranges::any_of(candidates, is_same_guest))) {
       continue;
     }
-    if (std::cmp_equal(std::ranges::count(candidates, candidate.is_guest, &WriterCandidate::is_guest),
-                       WriterRecord::kMaxCandidateCount)) {
-      candidates.erase(std::ranges::find(candidates, candidate.is_guest, &WriterCandidate::is_guest));
-    }
-    candidates.push_back(candidate);
+    record_.append_candidate(candidate);
   }
   update_write_access();
   start_storing();
@@ -60,8 +58,13 @@ void ExportedVolume::load_record(const VolumeAttributes& attributes) {
 
 // Discards the changes that are not stored. The clients that wait for them have to connect again.
 void ExportedVolume::reset_record(WriterRecord record) {
-  if (record.candidates != record_.candidates) candidates_ = record.candidates;
+  const bool has_same_candidates =
+      record.candidates == record_.candidates && record.candidate_hashes == record_.candidate_hashes;
   record_ = stored_record_ = submitted_record_ = std::move(record);
+  if (!has_same_candidates) {
+    candidates_ = record_.candidates;
+    record_.fence_unlisted_candidates();
+  }
   store_error_ = {};
   evicted_clients_.clear();
   ended_writer_.clear();
@@ -146,9 +149,12 @@ Task<Status> ExportedVolume::wait_for_record(std::function<bool()> is_stored, Ac
 
 Task<Status> ExportedVolume::record_writer(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
+  const auto has_writer = [&](const WriterRecord& record) {
+    return record.writer == name && record.writer_node_id == record_.writer_node_id;
+  };
   // A client that was replaced meanwhile has written before its successor, which does not rely on this record.
   const auto is_stored = [&] {
-    return (stored_record_.writer == name && submitted_record_.writer == name) || record_.is_fenced(name);
+    return (has_writer(stored_record_) && has_writer(submitted_record_)) || record_.is_fenced(name);
   };
   {
     const std::lock_guard lock(mutex_);
@@ -159,12 +165,13 @@ Task<Status> ExportedVolume::record_writer(std::shared_ptr<AccessGrant> grant) {
   co_return Status();
 }
 
-// A client with the same label that writes after a change of controller has to fence this one. A set that cannot commit
-// may still answer reads, so its clients do not wait.
+// A client with the same label that writes after a change of controller has to fence this one. So in an outage, in
+// which the set may still answer reads, a client that needs a new entry is refused.
 Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
   {
     const std::lock_guard lock(mutex_);
+    grant->has_added_candidate = std::ranges::count(candidates_, name, &WriterCandidate::client_name) == 0;
     add_grant_candidate(*grant);
     const auto has_former_size = [&](const AccessGrant& other) { return other.volume_size != grant->volume_size; };
     if (grant->has_label && !grant->properties.is_read_only && !grant->may_write &&
@@ -177,9 +184,17 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
     return (!record_.has_candidate(name) || record.has_candidate(name)) &&
            (record_.growing_client != name || record.growing_client == name);
   };
-  const Status status = co_await wait_for_record(
-      [&] { return (has_entries(stored_record_) && has_entries(submitted_record_)) || is_set_unavailable(); });
-  co_return absl::IsAborted(status) ? status : Status();
+  bool is_refused = false;
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_record([&] {
+    if (has_entries(stored_record_) && has_entries(submitted_record_)) return true;
+    is_refused = is_set_unavailable();
+    return is_refused;
+  }));
+  if (!is_refused) co_return Status();
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "cannot record client {} while the set is unavailable; to read, use the URI of `ecvol volume show {}`", name,
+      get_name());
 }
 
 // A set that cannot commit may still answer reads. In an outage it admits only the holders that are stored already,

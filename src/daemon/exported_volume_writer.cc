@@ -51,6 +51,7 @@ Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> g
 
 Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
+  grant->node_id = compute_node_id(grant->transport->get_last_cookie());
   co_await lift_fence_of_ended_process(grant);
   co_await detect_predecessor(grant);
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_guests_to_leave(grant));
@@ -63,6 +64,7 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
       if (grant->may_write) co_return Status();
       if (grant->is_writer) break;
       ECVOL_CO_RETURN_IF_ERROR(check_fence(*grant));
+      ECVOL_CO_RETURN_IF_ERROR(check_node(*grant));
       if (grant->is_readmitted) co_return absl::AbortedError("a readmitted client writes on a new connection");
       // Behind a proxy on its own host, that is more likely than a successor without start notifications.
       const auto may_have_moved = [&] {
@@ -81,8 +83,7 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
     if (is_successor) {
       is_claim_confirmed = co_await grant->transport->confirm_claim();
       if (is_claim_confirmed) continue;
-      const std::lock_guard lock(mutex_);
-      if (!grant->is_earlier_process) closed_claimant_ = grant;
+      expect_reconnection(grant);
       co_return absl::AbortedError("the write may be a late one of a client that has ended");
     } else {
       ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_writer_to_leave(grant, awaited_writer));
@@ -157,6 +158,19 @@ Status ExportedVolume::check_fence(AccessGrant& grant) {
                     name, *fenced_name, info_.name);
 }
 
+// A replaced process is recognized by its node, even if its name has passed to a later one.
+Status ExportedVolume::check_node(AccessGrant& grant) {
+  // Without address space randomization, a new process can have the id of an earlier one.
+  if (grant.has_start && !grant.is_earlier_process && std::erase(record_.replaced_node_ids, grant.node_id) != 0)
+    apply_record();
+  if (std::ranges::count(record_.replaced_node_ids, grant.node_id) == 0) return {};
+  grant.is_readmitted = true;  // It passes this check only after a readmission.
+  return make_error(ErrorCode::kPermissionDenied,
+                    "client {} is a QEMU process that a later writer has replaced; end it, or if its caches are not "
+                    "outdated, use `ecvol volume readmit {}`",
+                    grant.client_name, info_.name);
+}
+
 // A host may reach each controller from another address. So a name that has a guest's label, and has sent no start
 // notification, may belong to a process that is known by another name.
 bool ExportedVolume::is_unidentified_guest(const std::string& name) const {
@@ -191,6 +205,7 @@ void ExportedVolume::claim_volume(AccessGrant& grant) {
   const std::string& name = grant.client_name;
   const std::string former_writer = std::exchange(record_.writer, name);
   if (is_started_guest(name) || record_.has_guest_label(name)) record_.set_guest(name);
+  record_.set_writer_node(record_.has_guest_label(name) ? grant.node_id : 0);
   std::vector<std::string> earlier_names;
   if (const auto own_candidate = std::ranges::find(candidates_, name, &WriterCandidate::client_name);
       own_candidate != candidates_.end()) {
@@ -337,43 +352,55 @@ void ExportedVolume::fence_name_of_duplicate(const AccessGrant& duplicate) {
 void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCause cause) {
   const std::string& name = grant.client_name;
   if (grant.properties.is_read_only) return;
-  // The client is about to reconnect the other one, as after the online grow of a busy guest.
+  const bool is_outdated =
+      grant.is_earlier_process || std::ranges::count(record_.replaced_node_ids, grant.node_id) != 0;
+  const bool is_growing = name == record_.growing_client;
   if (cause == NbdCloseCause::kDisconnectCommand) {
-    const bool is_growing = name == record_.growing_client;
+    std::erase(record_.replaced_node_ids, grant.node_id);
+    if (record_.writer_node_id == grant.node_id) record_.writer_node_id = 0;
+    // The client is about to reconnect the other one, as after the online grow of a busy guest.
     if ((grant.has_replaced_writer || (is_growing && !has_open_grant(name))) && !grant.is_superseded)
       cause = NbdCloseCause::kServer;
     if (is_growing) record_.growing_client.clear();
-    apply_record();
   }
+  // A proxy closes the connection both when it reloads and when a migration is cancelled.
+  if (cause != NbdCloseCause::kServer && !is_outdated && !has_open_grant(name) &&
+      (cause != NbdCloseCause::kProxyClose || may_be_destination(name))) {
+    set_candidate_idle(name, false);
+  }
+  // A connection that has not written may belong to another process with the writer's name.
+  const bool has_other_process =
+      record_.is_fenced(name) || (is_started_guest(name) && (!grant.has_start || grant.may_have_predecessor));
+  const bool is_last = grant.has_label ? !has_open_grant(name, std::not_fn(is_superseded)) && !is_outdated
+                                       : !has_open_grant(name, &AccessGrant::is_writer);
+  const bool is_of_writer = grant.is_writer || (name == record_.writer && grant.has_label && is_last &&
+                                                !grant.is_superseded && !has_other_process);
   if (name == record_.writer) writer_close_time_ = get_time();
-  if (grant.is_writer)
+  if (is_of_writer)
     ended_writer_ = cause == NbdCloseCause::kClientClose || cause == NbdCloseCause::kTimeout ? name : "";
-  if (grant.is_writer && ended_writer_ == name &&
+  if (is_of_writer && ended_writer_ == name &&
       !has_open_grant(name, [](const AccessGrant& other) { return other.has_label || other.is_writer; })) {
     record_.may_writer_be_idle = false;
-    apply_record();
   }
-  if (cause == NbdCloseCause::kClientClose && !is_started_guest(name) && !has_open_grant(name)) {
-    remove_candidate(name);
-    apply_record();
-  }
+  if (cause == NbdCloseCause::kClientClose && !is_started_guest(name) && !has_open_grant(name)) remove_candidate(name);
+  apply_record();
   for (const std::shared_ptr<AccessGrant>& other : grants_) {
     if (!grant.is_writer || !other->is_open || other->client_name != name) continue;
     if (cause == NbdCloseCause::kServer) other->has_closed_writer = true;
+    if (cause != NbdCloseCause::kDisconnectCommand) continue;
     // The writer has grown its disk, so this connection is not that of a duplicate.
-    if (cause == NbdCloseCause::kDisconnectCommand && other->volume_size != grant.volume_size) other->has_start = true;
+    if (other->volume_size != grant.volume_size) other->has_start = true;
+    // The source of a migration on one host has exited.
+    if (grant.is_earlier_process && !is_growing) other->may_have_predecessor &= grant.may_have_predecessor;
   }
   if (cause != NbdCloseCause::kDisconnectCommand || grant.is_revoked) return;
   const bool was_writer = name == record_.writer;
   if (grant.is_superseded) {
     supersede_other_connections(grant);
     if (!has_open_grant(name, is_superseded)) record_.remove_fence(name);
-  } else if (grant.has_label ? !has_open_grant(name, std::not_fn(is_superseded)) && !grant.is_earlier_process
-                             : !has_open_grant(name, &AccessGrant::is_writer)) {
-    // A connection that has not written may belong to another process with the writer's name.
-    const bool has_other_process = record_.is_fenced(name) || is_started_guest(name);
+  } else if (is_last) {
     if (name == record_.writer || !grant.may_have_predecessor) remove_candidate(name);
-    if (name == record_.writer && (grant.is_writer || (grant.has_label && !has_other_process))) release_writer();
+    if (is_of_writer) release_writer();
   }
   // The guest has left its host, on which its predecessor may still run.
   if (grant.may_have_predecessor && (grant.is_superseded || was_writer) && name != record_.writer &&
@@ -452,7 +479,23 @@ void ExportedVolume::add_grant_candidate(const AccessGrant& grant) {
   if (!grant.has_label || grant.properties.is_read_only || grant.may_write) return;
   if (name == record_.writer || record_.is_fenced(name)) return;
   add_candidate(name, /*is_guest=*/false);
+  set_candidate_idle(name, true);
   apply_record();
+}
+
+void ExportedVolume::set_candidate_idle(const std::string& client_name, bool may_be_idle) {
+  for (WriterCandidate& candidate : candidates_) {
+    if (candidate.is_guest && candidate.client_name == client_name) candidate.may_be_idle = may_be_idle;
+  }
+}
+
+// Whether the writer or an earlier guest has the client's label.
+bool ExportedVolume::may_be_destination(const std::string& client_name) const {
+  const auto first_guest = std::ranges::find_if(candidates_, [&](const WriterCandidate& candidate) {
+    return candidate.is_guest && have_same_label(candidate.client_name, client_name);
+  });
+  return have_same_label(record_.writer, client_name) ||
+         (first_guest != candidates_.end() && first_guest->client_name != client_name);
 }
 
 // A client that reconnects keeps its index, and a new process gets the last one.
@@ -495,18 +538,23 @@ bool ExportedVolume::is_started_guest(const std::string& client_name) const {
 }
 
 // A new QEMU process has the grant's name. It has just opened its disk, and the former process has ended unless it has
-// a connection. A guest starts even if the set cannot commit.
+// a connection. The start fails if the set cannot commit, because the next controller would not know that process.
 Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
   {
     const std::lock_guard lock(mutex_);
-    if (grant->properties.is_read_only || grant->may_write || !grant->has_label) co_return Status();
+    if (grant->properties.is_read_only || !grant->has_label) co_return Status();
+    const auto source = std::ranges::find_if(grants_, [&](const std::shared_ptr<AccessGrant>& other) {
+      return other->is_writer && other->client_name != name && have_same_label(other->client_name, name);
+    });
     bool has_found_disk = false;
     for (const std::shared_ptr<AccessGrant>& other : std::views::reverse(grants_)) {
       if (!other->is_open || other->client_name != name) continue;
       if (other->has_start || other->is_writer || other->is_superseded || other->is_reconnection ||
           std::exchange(has_found_disk, true))
         other->is_earlier_process = true;
+      // The source may have left a grow to its destination. An outdated process then differs from that by its node.
+      if (source != grants_.end() && record_.writer_node_id != 0) other->volume_size = (*source)->volume_size;
       other->has_start = true;
       other->may_have_predecessor = name == record_.writer || is_started_guest(name) || record_.is_fenced(name);
     }
@@ -517,10 +565,10 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     }
     if (name == record_.growing_client) record_.growing_client.clear();
     add_candidate(name, /*is_guest=*/true);
+    set_candidate_idle(name, !grant->may_write);
     apply_record();
   }
-  const Status status = co_await wait_for_record([this] { return is_record_stored(); });
-  co_return absl::IsAborted(status) ? status : Status();
+  co_return co_await wait_for_record([this] { return is_record_stored(); });
 }
 
 Task<bool> ExportedVolume::detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity) {
@@ -535,8 +583,8 @@ Task<bool> ExportedVolume::detect_live_client(TimePoint start_time, std::functio
   }
 }
 
-// A connected guest has the volume before its first write, unless the client has the label of the writer, of the last
-// guest that wrote, or of a guest that started earlier.
+// A guest that is connected or may be idle has the volume before its first write, unless the client has the label of
+// the writer, of the last guest that wrote, or of a guest that started earlier.
 Task<Status> ExportedVolume::wait_for_guests_to_leave(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
   const TimePoint start_time = grant->contention_time.value_or(get_time());
@@ -553,7 +601,8 @@ Task<Status> ExportedVolume::wait_for_guests_to_leave(std::shared_ptr<AccessGran
       });
       if (have_same_label(candidate.client_name, name) || (is_later && !record_.has_guest_label(candidate.client_name)))
         continue;
-      const Duration silence = query_client_silence(candidate.client_name, *grant->executor);
+      Duration silence = query_client_silence(candidate.client_name, *grant->executor);
+      if (silence == Duration::max() && candidate.may_be_idle) silence = {};
       if (silence >= activity.silence) continue;
       activity = {silence, true};
       guest_name = candidate.client_name;
@@ -565,7 +614,7 @@ Task<Status> ExportedVolume::wait_for_guests_to_leave(std::shared_ptr<AccessGran
   if (!is_alive) co_return Status();
   grant->contention_time = start_time;
   co_return make_error(ErrorCode::kPermissionDenied,
-                       "the guest {0} is running; stop it, use `ecvol volume evict {1} --client {0}`, or make the "
+                       "the guest {0} may be running; stop it, use `ecvol volume evict {1} --client {0}`, or make the "
                        "volume --shared",
                        guest_name, get_name());
 }
@@ -624,6 +673,7 @@ Task<Result<std::string>> ExportedVolume::evict_client(std::string client_name) 
       keep_guest_identified(client_name);
     }
     fence_client(client_name, /*is_provisional=*/false);
+    set_candidate_idle(client_name, false);
     evicted_clients_.insert(client_name);
     // The end of a revoked connection releases no fence.
     for (const std::shared_ptr<AccessGrant>& grant : grants_) {

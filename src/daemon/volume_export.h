@@ -31,6 +31,7 @@ class VolumeExport final : public NbdExport {
   void cancel_admission() override;
   bool has_write_access() const override { return grant_->may_write && !grant_->needs_probe; }
   Task<Status> acquire_write_access() override;
+  void handle_write_conflict() override { exported_volume_->expect_reconnection(grant_); }
 
   void set_arrival_time(TimePoint time) override {
     queue_duration_ = request_path_.admission->get_queue_duration(time);

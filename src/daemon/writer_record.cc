@@ -19,12 +19,16 @@ constexpr char kGuestHostAttribute[] = "guest_host";
 constexpr char kMayBeIdleAttribute[] = "may_be_idle";
 constexpr char kGrowingClientAttribute[] = "growing_client";
 constexpr char kStartedGuestsAttribute[] = "started_guests";
+constexpr char kCandidateHashesAttribute[] = "candidate_hashes";
+// WriterRecord::replaced_node_ids, followed by writer_node_id.
+constexpr char kNodesAttribute[] = "nodes";
 constexpr char kFencedAttribute[] = "fenced_clients";
 constexpr char kFenceHashesAttribute[] = "fence_hashes";
 constexpr char kPermanentFenceHashesAttribute[] = "permanent_fence_hashes";
 constexpr std::string_view kProvisionalSuffix = "\tprovisional";
 // Marks a candidate that has sent no start notification.
 constexpr char kOpenedSuffix[] = "\to";
+constexpr char kMayBeIdleSuffix[] = "\ti";
 
 uint32_t hash_client_name(const std::string& client_name) {
   return compute_crc32c({reinterpret_cast<const uint8_t*>(client_name.data()), client_name.size()});
@@ -83,6 +87,13 @@ bool have_same_label(const std::string& first_name, const std::string& second_na
   return !get_client_label(first_name).empty() && get_client_label(first_name) == get_client_label(second_name);
 }
 
+uint32_t compute_node_id(uint64_t cookie) {
+  // Other clients count their requests, and the kernel's does so in the upper half of the cookie.
+  if (cookie < uint64_t{1} << 44) return 0;
+  const uint64_t address = cookie / 16;
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(&address), sizeof(address)});
+}
+
 WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) {
   WriterRecord record;
   if (const auto entry = attributes.find(kWriterAttribute); entry != attributes.end()) record.writer = entry->second;
@@ -97,8 +108,17 @@ WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) 
   if (const auto entry = attributes.find(kStartedGuestsAttribute); entry != attributes.end()) {
     for (absl::string_view line : absl::StrSplit(entry->second, '\n')) {
       const bool is_guest = !absl::ConsumeSuffix(&line, kOpenedSuffix);
-      record.candidates.push_back({normalize_client_name(std::string(line)), is_guest});
+      const bool may_be_idle = absl::ConsumeSuffix(&line, kMayBeIdleSuffix);
+      record.candidates.push_back({normalize_client_name(std::string(line)), is_guest, may_be_idle});
     }
+  }
+  if (const auto entry = attributes.find(kCandidateHashesAttribute); entry != attributes.end())
+    record.candidate_hashes = decode_hashes(entry->second);
+  if (const auto entry = attributes.find(kNodesAttribute); entry != attributes.end())
+    record.replaced_node_ids = decode_hashes(entry->second);
+  if (!record.replaced_node_ids.empty()) {
+    record.writer_node_id = record.replaced_node_ids.back();
+    record.replaced_node_ids.pop_back();
   }
   if (const auto entry = attributes.find(kFenceHashesAttribute); entry != attributes.end())
     record.fence_hashes = decode_hashes(entry->second);
@@ -125,9 +145,14 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kMayBeIdleAttribute, may_writer_be_idle ? "1" : "");
   store_attribute(attributes, kGrowingClientAttribute, growing_client);
   const auto append_candidate = [](std::string* text, const WriterCandidate& candidate) {
-    *text += candidate.client_name + (candidate.is_guest ? "" : kOpenedSuffix);
+    *text += candidate.client_name + (candidate.may_be_idle ? kMayBeIdleSuffix : "") +
+             (candidate.is_guest ? "" : kOpenedSuffix);
   };
   store_attribute(attributes, kStartedGuestsAttribute, absl::StrJoin(candidates, "\n", append_candidate));
+  store_attribute(attributes, kCandidateHashesAttribute, encode_hashes(candidate_hashes));
+  std::vector<uint32_t> node_ids = replaced_node_ids;
+  if (writer_node_id != 0 || !node_ids.empty()) node_ids.push_back(writer_node_id);
+  store_attribute(attributes, kNodesAttribute, encode_hashes(node_ids));
   store_attribute(attributes, kFenceHashesAttribute, encode_hashes(fence_hashes));
   store_attribute(attributes, kPermanentFenceHashesAttribute, encode_hashes(permanent_fence_hashes));
   std::vector<std::string> lines = fenced_clients;
@@ -159,7 +184,11 @@ void WriterRecord::fence_client(const std::string& client_name, bool is_provisio
     return;
   const std::string oldest_name = *std::ranges::find_if(fenced_clients, has_same_kind);
   remove_fence(oldest_name);
-  (is_provisional ? fence_hashes : permanent_fence_hashes).push_back(hash_client_name(oldest_name));
+  add_fence_hash(hash_client_name(oldest_name), is_provisional);
+}
+
+void WriterRecord::add_fence_hash(uint32_t hash, bool is_provisional) {
+  (is_provisional ? fence_hashes : permanent_fence_hashes).push_back(hash);
   if (fence_hashes.size() + permanent_fence_hashes.size() <= kMaxFenceHashCount) return;
   std::vector<uint32_t>& hashes = fence_hashes.empty() ? permanent_fence_hashes : fence_hashes;
   hashes.erase(hashes.begin());
@@ -171,6 +200,31 @@ void WriterRecord::remove_fence(const std::string& client_name) {
   std::erase(fenced_clients, client_name);
   std::erase(fence_hashes, hash_client_name(client_name));
   std::erase(permanent_fence_hashes, hash_client_name(client_name));
+}
+
+void WriterRecord::append_candidate(const WriterCandidate& candidate) {
+  if (std::cmp_equal(std::ranges::count(candidates, candidate.is_guest, &WriterCandidate::is_guest),
+                     kMaxCandidateCount)) {
+    const auto oldest = std::ranges::find(candidates, candidate.is_guest, &WriterCandidate::is_guest);
+    candidate_hashes.push_back(hash_client_name(oldest->client_name));
+    candidates.erase(oldest);
+  }
+  candidates.push_back(candidate);
+}
+
+void WriterRecord::fence_unlisted_candidates() {
+  std::erase(candidate_hashes, hash_client_name(writer));
+  for (const std::string& name : fenced_clients) std::erase(candidate_hashes, hash_client_name(name));
+  for (const uint32_t hash : std::exchange(candidate_hashes, {})) {
+    if (std::ranges::count(permanent_fence_hashes, hash) == 0) add_fence_hash(hash, /*is_provisional=*/true);
+  }
+}
+
+void WriterRecord::set_writer_node(uint32_t node_id) {
+  const uint32_t previous_id = std::exchange(writer_node_id, node_id);
+  if (previous_id == 0 || previous_id == node_id) return;
+  if (replaced_node_ids.size() >= kMaxReplacedNodeCount) replaced_node_ids.erase(replaced_node_ids.begin());
+  replaced_node_ids.push_back(previous_id);
 }
 
 }  // namespace ecvol

@@ -19,13 +19,17 @@ std::string normalize_client_name(std::string client_name);
 std::string get_client_label(const std::string& client_name);
 // Whether two results of format_client_name() have one label, as the source and the destination of a migration do.
 bool have_same_label(const std::string& first_name, const std::string& second_name);
+// The cookie of QEMU 7.2 is the address of its block node XOR an index below 16. Address space randomization makes that
+// differ between processes, and a reconnection keeps it. Returns a hash of it, or zero if `cookie` is no address.
+uint32_t compute_node_id(uint64_t cookie);
 
 // A client with a label that has opened the volume, and has neither written nor closed it.
 struct WriterCandidate {
   bool operator==(const WriterCandidate&) const = default;
 
   std::string client_name;
-  bool is_guest = false;  // It has sent a start notification.
+  bool is_guest = false;     // It has sent a start notification.
+  bool may_be_idle = false;  // It is a guest that keeps the volume without a connection.
 };
 
 struct WriterRecord {
@@ -38,6 +42,7 @@ struct WriterRecord {
   static constexpr char kAnyClient[] = "*";
   // Of the guests, and of the other candidates.
   static constexpr size_t kMaxCandidateCount = 3;
+  static constexpr size_t kMaxReplacedNodeCount = 5;
 
   static WriterRecord parse_attributes(const VolumeAttributes& attributes);
   void store(VolumeAttributes& attributes) const;
@@ -58,6 +63,12 @@ struct WriterRecord {
   // A fence that exists never becomes provisional.
   void fence_client(const std::string& client_name, bool is_provisional);
   void remove_fence(const std::string& client_name);
+  // Beyond kMaxCandidateCount, the oldest candidate of that kind moves to `candidate_hashes`.
+  void append_candidate(const WriterCandidate& candidate);
+  // For a controller that does not know the names in `candidate_hashes`, and so cannot tell who replaces them.
+  void fence_unlisted_candidates();
+  // The previous one becomes a replaced node.
+  void set_writer_node(uint32_t node_id);
 
   std::string writer;               // Of a single-writer volume. May be empty.
   std::string guest_label;          // Of the last writer that had sent a start notification.
@@ -67,6 +78,11 @@ struct WriterRecord {
   std::string growing_client;
   // In the order of their start notifications, or else of their first handshakes.
   std::vector<WriterCandidate> candidates;
+  std::vector<uint32_t> candidate_hashes;  // The CRC-32C of the names of older candidates.
+  // compute_node_id() of the last writer if that is a guest, and of the earlier ones, oldest first. NBD_CMD_DISC
+  // removes a node.
+  uint32_t writer_node_id = 0;
+  std::vector<uint32_t> replaced_node_ids;
   // They cannot begin to write. The writer is among them while a second process has its name.
   std::vector<std::string> fenced_clients;
   // Those of them that were replaced, and have not tried to write since. A start notification ends the fence.
@@ -74,6 +90,9 @@ struct WriterRecord {
   // The CRC-32C of the names of further provisional fences, oldest first.
   std::vector<uint32_t> fence_hashes;
   std::vector<uint32_t> permanent_fence_hashes;  // The same for the other fences.
+
+ private:
+  void add_fence_hash(uint32_t hash, bool is_provisional);
 };
 
 }  // namespace ecvol

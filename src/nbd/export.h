@@ -95,6 +95,8 @@ class NbdExport {
   // A write starts only if has_write_access() has returned true, with no suspension since.
   virtual bool has_write_access() const { return true; }
   virtual Task<Status> acquire_write_access() { co_return Status(); }
+  // The server is about to close the client's current connection, so that it repeats a write on a new one (C6).
+  virtual void handle_write_conflict() {}
 
   // Precedes the call that starts a request, with no suspension in between. The client sent it no earlier than `time`.
   virtual void set_arrival_time(TimePoint /*time*/) {}

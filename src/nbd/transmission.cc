@@ -237,6 +237,7 @@ void Transmission::receive_header() {
     close_cause_ = NbdCloseCause::kDisconnectCommand;
     stop_receiving();
   } else {
+    last_cookie_ = header_.cookie;
     incoming_request_ = std::make_unique<Request>(header_, session_, !channel_.is_encrypted());
     incoming_request_->arrival_time = input_stall_time_.value_or(get_time());
     read_ahead_length_ = choose_read_ahead_length(incoming_request_->get_payload_length(), sizeof(header_));
@@ -416,6 +417,7 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
           "connections that write the same blocks must reconnect by themselves, or reach a --shared volume directly",
           session_.client.peer_address);
     }
+    if (!order_->is_replaced() && !is_abandoned_) session_.export_handle->handle_write_conflict();
     is_abandoned_ = true;
   }
   get_direction(request).is_start_pending = false;

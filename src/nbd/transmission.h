@@ -79,6 +79,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool send_probe() override;
   Duration query_silence() const override { return is_closed_ ? Duration::max() : channel_.query_silence(); }
   bool is_input_complete(bool may_buffer) override;
+  uint64_t get_last_cookie() const override { return last_cookie_; }
   Task<bool> confirm_claim() override { return order_->confirm_claim(get_time() + options_.transfer_timeout); }
   void finish_turn();
   void stop_receiving();
@@ -138,6 +139,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   std::optional<OrderedConnection> order_;
 
   RequestHeader header_;
+  uint64_t last_cookie_ = 0;
   std::unique_ptr<Request> incoming_request_;  // Its header is complete, and it has not started.
   uint64_t payload_byte_count_ = 0;            // Received in total.
   size_t received_length_ = 0;                 // Of the header or of the payload.

@@ -7,8 +7,8 @@ from urllib.parse import urlsplit
 READ, WRITE, DISCONNECT, TRIM = 0, 1, 2, 4
 
 
-def encode_request(command: int, offset: int, length: int) -> bytes:
-    return struct.pack(">IHHQQI", 0x25609513, 0, command, 0, offset, length)
+def encode_request(command: int, offset: int, length: int, cookie: int = 0) -> bytes:
+    return struct.pack(">IHHQQI", 0x25609513, 0, command, cookie, offset, length)
 
 
 class RawClient:

@@ -2,7 +2,7 @@
 
 The model knows processes, which the controller cannot see. A process may write unless its host is evicted, or one that
 started later has written. A program with another label may write only after the last writer has exited properly,
-and while no process that may write is connected.
+and while no process that may write is connected. One that has lost its connection before its first write may refuse it.
 """
 
 import errno
@@ -44,6 +44,8 @@ class VolumeModel:
         self.processes, self.evicted_hosts, self.steps = {}, set(), []
         # The hosts on which a process has ended without NBD_CMD_DISC or was evicted, with their latest serial.
         self.unseen_serials = {}
+        # The hosts on which a process has lost its connection before its first write, without a sign of its end.
+        self.idle_hosts = set()
         self.readmission_serial = -1  # The latest one at the last readmission, whose host counts as running the guest.
         self.last_serial = self.last_written_serial = self.value = 0
         self.writer = None  # The last process to write, or its successor, until it exits properly or is evicted.
@@ -65,15 +67,18 @@ class VolumeModel:
         if not process.connection:
             process.connection, process.is_overtaken = self.open_connection(process.host_number), False
             process.was_outdated_at_handshake = self.is_outdated(process)
+            self.idle_hosts.discard(process.host_number)
         return process.connection
 
     def wait_for_closes(self):
         expected_count = sum(process.connection is not None for process in self.processes.values())
         wait_until(lambda: len(self.show_volume()["connections"]) == expected_count, "the end of the connections")
 
-    def lose_connection(self, process):
+    def lose_connection(self, process, is_failover=False):
         if process.connection:
             process.connection.close()
+            if process is not self.writer and (is_failover or (self.is_proxied and not self.writer)):
+                self.idle_hosts.add(process.host_number)
         process.connection = None
 
     def is_outdated(self, process):
@@ -199,7 +204,7 @@ class VolumeModel:
         if any(process.connection for process in self.list_eligible_processes()):
             assert error == errno.EPERM
         # A writer that has ended without a connection may still hold the volume.
-        elif not self.writer or self.writer in self.processes.values():
+        elif (not self.writer and not self.idle_hosts) or self.writer in self.processes.values():
             assert error == (errno.EPERM if self.writer else 0)
         if error == 0:
             self.writer = None
@@ -231,7 +236,7 @@ class VolumeModel:
     def handle_failover(self):
         self.steps.append("failover")
         for process in self.processes.values():
-            self.lose_connection(process)
+            self.lose_connection(process, is_failover=True)
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

@@ -1,0 +1,179 @@
+"""How the controller tells apart the processes of one guest, and what it keeps of one that has not written."""
+
+import errno
+from contextlib import ExitStack
+
+import pytest
+
+from harness import run_program
+from raw_client import WRITE, RawClient, encode_request
+from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
+from test_writer_fences import PROXY_HEADER, StorageDaemon, start_proxied_guest, wait_for_connection_count
+
+
+@pytest.fixture
+def uri(cluster):
+    return cluster.create_volume("db", "4MiB")
+
+
+@pytest.fixture
+def start_qemu(cluster, uri):
+    with ExitStack() as stack:
+        yield lambda: StorageDaemon(cluster, stack, cluster.uri.rpartition(":")[2])
+
+
+def write_from_node(client, node_index):
+    """Writes block 0 with a cookie like that of QEMU 7.2. Returns the error number."""
+    client.socket.sendall(encode_request(WRITE, 0, 4096, cookie=(0x55 << 40) + node_index * 4096) + bytes(4096))
+    return client.receive_error()
+
+
+def reconnect_guest(uri, host="127.0.0.1"):
+    return RawClient(f"{uri}+vm1", source_host=host, proxy_header=PROXY_HEADER)
+
+
+def test_outdated_qemu_is_refused_after_both_processes_have_lost_their_connections(cluster, start_qemu):
+    first = start_qemu()
+    assert write_value(first.disk, 1) == 0
+    restart_controller(cluster)
+    second = start_qemu()
+    assert write_value(second.disk, 2) == 0
+    cluster.run_verb("kill", "controller0")
+    restart_controller(cluster)
+    assert write_value(first.disk, 3) == errno.EPERM
+    first.shut_down()
+    wait_for_connection_count(cluster, 0)
+    assert show_volume(cluster)["writer"] == "127.0.0.1+vm1"
+    assert second.disk.read_range(0, 4096) == b"\2" * 4096
+    assert write_value(second.disk, 4) == 0
+
+
+def test_killed_destination_does_not_admit_a_replaced_node(cluster, uri):
+    assert write_from_node(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    assert write_from_node(source, 2) == 0
+    wait_for_connection_count(cluster, 1)
+    start_proxied_guest(f"{uri}+vm1").close()
+    wait_for_connection_count(cluster, 1)
+    assert [write_from_node(reconnect_guest(uri), 1), write_from_node(source, 2)] == [errno.EPERM, 0]
+
+
+@pytest.mark.parametrize("cause", ["readmission", "start"])
+def test_id_of_a_replaced_node_writes_again(cluster, uri, cause):
+    for node_index in (1, 2):
+        assert write_from_node(start_proxied_guest(f"{uri}+vm1"), node_index) == 0
+        wait_for_connection_count(cluster, 0)
+    assert write_from_node(reconnect_guest(uri), 1) == errno.EPERM
+    wait_for_connection_count(cluster, 0)
+    if cause == "readmission":
+        cluster.run_admin("volume", "readmit", "db")
+    assert write_from_node(start_proxied_guest(f"{uri}+vm1") if cause == "start" else reconnect_guest(uri), 1) == 0
+
+
+def test_duplicate_stays_refused_when_the_source_exits_before_the_first_write_of_its_destination(cluster, uri):
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    assert write_value(source, 2) == 0
+    wait_for_connection_count(cluster, 1)
+    destination = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(source, 3) == 0
+    source.disconnect()
+    wait_for_connection_count(cluster, 1)
+    with pytest.raises(ConnectionError):  # The write might be a late one.
+        write_value(destination, 4)
+    destination = reconnect_guest(uri)
+    assert write_value(destination, 4) == 0
+    assert write_value(reconnect_guest(uri), 5) == errno.EPERM
+
+
+@pytest.mark.parametrize("resize_time", ["before", "during"])
+def test_destination_grows_its_disk_after_a_cancelled_migration(cluster, uri, resize_time):
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    assert write_from_node(source, 1) == 0
+    start_proxied_guest(f"{uri}+vm1").close()
+    wait_for_connection_count(cluster, 1)
+    if resize_time == "before":
+        cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    old_node = start_proxied_guest(f"{uri}+vm1")
+    if resize_time == "during":
+        cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    assert write_from_node(source, 1) == 0
+    with pytest.raises(ConnectionError):  # The write might be a late one.
+        write_from_node(old_node, 2)
+    old_node = reconnect_guest(uri)
+    assert write_from_node(old_node, 2) == 0
+    new_node = reconnect_guest(uri)
+    with pytest.raises(ConnectionError):  # A newer connection has its name.
+        write_from_node(old_node, 2)
+    assert write_from_node(new_node, 3) == 0
+
+
+def test_close_of_a_reader_with_the_label_of_an_ended_writer_frees_the_volume(cluster, uri):
+    assert write_value(RawClient(f"{uri}+job1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    RawClient(f"{uri}+job1").read_range(0, 4096)
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 2) == 0
+
+
+def test_destination_on_the_host_of_its_source_releases_the_volume_without_a_write(cluster, uri):
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    for guest, connection_count in ((source, 1), (start_guest(f"{uri}+vm1", HOSTS[0]), 0)):
+        guest.disconnect()
+        wait_for_connection_count(cluster, connection_count)
+    assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [])
+
+
+def test_start_notification_counts_while_the_volume_is_shared(cluster, uri):
+    for host in HOSTS:
+        assert write_value(start_guest(f"{uri}+vm1", host), 1) == 0
+    cluster.run_admin("volume", "set", "db", "--shared")
+    guest = start_guest(f"{uri}+vm1", "127.0.0.4")
+    cluster.run_admin("volume", "set", "db", "--single-writer")
+    assert write_value(guest, 2) == 0
+
+
+@pytest.mark.parametrize("cause", ["restart", "proxy"])
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_volume(cluster, uri, cause, is_evicted):
+    guest = start_proxied_guest(f"{uri}+vm1")
+    restart_controller(cluster) if cause == "restart" else guest.close()
+    wait_for_connection_count(cluster, 0)
+    program = RawClient(f"{uri}+other")
+    assert write_value(program, 1) == errno.EPERM
+    if is_evicted:
+        cluster.run_admin("volume", "evict", "db", "--client", "127.0.0.1+vm1")
+    assert write_value(program if is_evicted else reconnect_guest(uri), 2) == 0
+
+
+def test_cancelled_migration_behind_a_proxy_does_not_keep_the_volume(cluster, uri):
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    start_proxied_guest(f"{uri}+vm1", HOSTS[1]).close()
+    wait_for_connection_count(cluster, 1)
+    source.disconnect()
+    assert write_value(RawClient(f"{uri}+other"), 2) == 0
+
+
+def test_guest_that_precedes_ten_other_clients_stays_replaced_after_a_restart(cluster, uri):
+    clients = [RawClient(f"{uri}+vm{index}", source_host=HOSTS[0]) for index in range(11)]
+    restart_controller(cluster)
+    clients[0].close()
+    errors = [write_value(RawClient(f"{uri}+vm0", source_host=host), 1) for host in reversed(HOSTS)]
+    assert errors == [0, errno.EPERM]
+    cluster.run_admin("volume", "readmit", "db", "--client", f"{HOSTS[0]}+vm0")
+    assert write_value(RawClient(f"{uri}+vm0", source_host=HOSTS[0]), 2) == 0
+
+
+def test_outage_refuses_a_client_that_the_next_controller_would_not_know(cluster, uri):
+    printed_uri = show_volume(cluster)["uri"]
+    identity_uri = printed_uri.partition("+")[0]
+    stored_client = RawClient(f"{identity_uri}+vm1")
+    for disk in cluster.disks[:4]:
+        cluster.run_verb("kill", disk["name"])
+    cluster.wait_for_state("unavailable")
+    result = run_program("qemu-img", "info", "-f", "raw", f"{identity_uri}+vm2", expected_status=1)
+    assert "cannot record client 127.0.0.1+vm2" in result.stderr
+    for client in (RawClient(printed_uri), RawClient(f"{identity_uri}+vm1"), stored_client):
+        client.close()
