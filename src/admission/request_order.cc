@@ -18,6 +18,8 @@ constexpr Duration kFirstReservationDuration = 250ms;
 constexpr Duration kRepeatedReservationDuration = 2s;
 // The reservation for a repeated write doubles up to this time while the write arrives too late.
 constexpr Duration kMaxRetryDuration = 16s;
+// Beyond this time, it lasts only while its connection has an unstarted write, which may be the repeated one.
+constexpr Duration kMaxIdleRetryDuration = 2s;
 // A client that has neither reconnected nor repeated a refused write for this long has given it up.
 constexpr Duration kRetryTimeout = 20s;
 // The kernel reports no event for an acknowledgement. Thousands of connections may poll at once.
@@ -81,6 +83,8 @@ void OrderedConnection::begin_retry() {
   retry_ = node.mapped();
   RequestOrder::Reservation& reservation = retry_->reservation;
   reservation.expiry_time = get_time() + retry_->duration;
+  reservation.holder = &transport_;
+  reservation.idle_expiry_time = get_time() + kMaxIdleRetryDuration;
   std::vector<RequestOrder::Reservation>& reservations = order_->reservations_;
   reservations.insert(std::ranges::lower_bound(reservations, reservation.id, {}, &RequestOrder::Reservation::id),
                       reservation);
@@ -157,15 +161,18 @@ OrderedConnection::Confirmation OrderedConnection::get_needed_confirmation(Reque
   return confirmation;
 }
 
-std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange range, uint64_t own_id) const {
+std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange range, uint64_t own_id) {
   // The repeated write may be queued behind any other request of this connection.
   if (retry_ && get_time() < retry_->reservation.expiry_time) own_id = std::min(own_id, retry_->reservation.id);
-  for (const RequestOrder::Reservation& reservation : order_->reservations_) {
+  for (RequestOrder::Reservation& reservation : order_->reservations_) {
     if (reservation.id >= own_id) break;
     if (!range.is_write && !reservation.holds_reads) continue;
-    if (reservation.range.overlaps(range.begin, range.end) && get_time() < reservation.expiry_time) {
-      return reservation.expiry_time;
-    }
+    const TimePoint now = get_time();
+    if (!reservation.range.overlaps(range.begin, range.end) || now >= reservation.expiry_time) continue;
+    if (reservation.holder == nullptr) return reservation.expiry_time;
+    if (now < reservation.idle_expiry_time || reservation.holder->has_unstarted_write())
+      return std::min(reservation.expiry_time, std::max(reservation.idle_expiry_time, now + kMaxPollInterval));
+    reservation.expiry_time = now;
   }
   return std::nullopt;
 }

@@ -66,6 +66,8 @@ class PeerTransport {
   // False if the input so far ends within a request, as it does while the sender has a backlog. With `may_buffer`, the
   // input is moved to memory, so that the backlog can flow.
   virtual bool is_input_complete(bool may_buffer) = 0;
+  // Whether a write is being received, or waits for its start.
+  virtual bool has_unstarted_write() const { return false; }
   // The cookie of the last request other than NBD_CMD_DISC, or zero.
   virtual uint64_t get_last_cookie() const { return 0; }
   // See OrderedConnection::confirm_claim().
@@ -130,6 +132,9 @@ class RequestOrder {
     uint64_t id = 0;
     TimePoint expiry_time;
     bool holds_reads = false;  // Only during the confirmation. A read causes no refusal, and starves no write.
+    // Of a retry. From `idle_expiry_time` on, it ends as soon as `holder` is found to have no unstarted write.
+    const PeerTransport* holder = nullptr;
+    TimePoint idle_expiry_time{};
   };
   // A write that C6 has refused. The client's next connection holds `reservation` from its handshake until it repeats
   // the write, or for `duration`, so that no other write makes C6 refuse it again.
@@ -223,8 +228,8 @@ class OrderedConnection {
   bool has_unconfirmed_successor() const;
   Confirmation get_needed_confirmation(RequestRange range) const;
   bool is_confirmed(RequestRange range);
-  // Ignores the reservations from `own_id` on.
-  std::optional<TimePoint> find_reservation_expiry(RequestRange range, uint64_t own_id) const;
+  // The earliest time at which an overlapping reservation can expire. Ignores the reservations from `own_id` on.
+  std::optional<TimePoint> find_reservation_expiry(RequestRange range, uint64_t own_id);
   void release_reservation(uint64_t reservation_id);
   void begin_retry();
   void end_retry();

@@ -1,5 +1,8 @@
 #include "nbd/payload_buffer.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -53,6 +56,12 @@ BufferCache& get_cache(size_t allocation_size) {
   return allocation_size < kMinLargeSize ? small_cache : large_cache;
 }
 
+void discard_whole_pages(uint8_t* data, size_t length) {
+  static const size_t page_size = sysconf(_SC_PAGESIZE);
+  const size_t padding = -reinterpret_cast<uintptr_t>(data) % page_size;
+  if (length >= padding + page_size) madvise(data + padding, (length - padding) / page_size * page_size, MADV_DONTNEED);
+}
+
 }  // namespace
 
 PayloadBuffer::PayloadBuffer(size_t size) : size_(size) {
@@ -65,6 +74,12 @@ PayloadBuffer::~PayloadBuffer() {
   if (allocation_.data() == nullptr) return;
   BufferCache& cache = get_cache(allocation_.size());
   cache.put_buffer(std::move(allocation_));
+}
+
+void PayloadBuffer::discard_pages(size_t offset) const {
+  ECVOL_CHECK(offset <= size_);
+  discard_whole_pages(allocation_.data(), offset);
+  discard_whole_pages(allocation_.data() + size_, allocation_.size() - size_);
 }
 
 size_t PayloadBuffer::get_allocation_size(size_t size) {

@@ -23,6 +23,8 @@ class PayloadBuffer {
   // The memory that a buffer of `size` bytes occupies.
   static size_t get_allocation_size(size_t size);
   MutableBytes get_bytes() const { return {allocation_.data(), size_}; }
+  // Returns the pages before `offset` and after the last byte to the kernel. Their content is lost.
+  void discard_pages(size_t offset) const;
   explicit operator bool() const { return allocation_.data() != nullptr; }
 
  private:

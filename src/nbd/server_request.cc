@@ -220,4 +220,10 @@ void ServerRequest::append_reply(OutputQueue& output, size_t prefix_length) {
   }
 }
 
+bool ServerRequest::discard_sent_data(size_t unsent_length) {
+  if (header_.get_command() != Command::kRead || unsent_length > buffer_.size()) return false;
+  allocation_.discard_pages(buffer_.size() - unsent_length);
+  return true;
+}
+
 }  // namespace ecvol::nbd

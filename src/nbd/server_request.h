@@ -37,6 +37,9 @@ class ServerRequest {
   static Bytes get_reply_prefix(const Session& session);
   // The request must live until the queue has sent the reply. `prefix_length` bytes of the prefix are already sent.
   void append_reply(OutputQueue& output, size_t prefix_length);
+  // Frees the memory of a read, except for the last `unsent_length` bytes of its reply. Returns false for other
+  // requests.
+  bool discard_sent_data(size_t unsent_length);
 
  private:
   bool modifies_export() const;

@@ -15,6 +15,9 @@ constexpr size_t kRequestTurnCost = 512;
 constexpr Duration kDrainReplyTimeout = 250ms;
 // Clients that write the same blocks may reconnect a hundred times a second.
 constexpr Duration kConflictLogInterval = 1s;
+// A reply that takes longer frees its memory in steps of this size. That costs page faults at the buffer's next use.
+constexpr Duration kSlowReplyTime = 250ms;
+constexpr uint64_t kMinReleasedBytes = 128 * kKiB;
 
 // The connections that write to an export have a share of memory beside that of its readers, which may be slow.
 constexpr char kWriterShareSuffix[] = "\nwriters";
@@ -377,6 +380,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
 void Transmission::append_reply(std::unique_ptr<Request> request) {
   request->append_reply(output_, std::exchange(probe_length_, 0));
   request->output_end_position = output_.get_end_position();
+  if (request->shared_bytes > 0) request->reply_time = get_time();
   replying_requests_.push_back(std::move(request));
 }
 
@@ -454,7 +458,19 @@ void Transmission::send_replies() {
          replying_requests_.front()->output_end_position <= output_.get_sent_position()) {
     release_request(take_front(replying_requests_));
   }
+  if (!replying_requests_.empty()) release_sent_memory(*replying_requests_.front());
   append_read_replies();
+}
+
+void Transmission::release_sent_memory(Request& request) {
+  const uint64_t unsent_length = request.output_end_position - output_.get_sent_position();
+  if (unsent_length + kMinReleasedBytes > request.shared_bytes || get_time() < request.reply_time + kSlowReplyTime ||
+      !request.discard_sent_data(unsent_length)) {
+    return;
+  }
+  const uint64_t byte_count = std::exchange(request.shared_bytes, unsent_length) - unsent_length;
+  reads_.shared_bytes -= byte_count;
+  context_.memory_budget.release(reads_.memory_waiter.export_name, byte_count);
 }
 
 void Transmission::release_memory(Request& request) {

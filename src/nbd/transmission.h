@@ -46,6 +46,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
     uint64_t shared_bytes = 0;
     uint64_t output_end_position = 0;
     TimePoint arrival_time;
+    TimePoint reply_time;  // Set only if it still has `shared_bytes`.
     OrderedRequest order;
   };
 
@@ -79,6 +80,9 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool send_probe() override;
   Duration query_silence() const override { return is_closed_ ? Duration::max() : channel_.query_silence(); }
   bool is_input_complete(bool may_buffer) override;
+  bool has_unstarted_write() const override {
+    return writes_.is_start_pending || (incoming_request_ != nullptr && !incoming_request_->is_read());
+  }
   uint64_t get_last_cookie() const override { return last_cookie_; }
   Task<bool> confirm_claim() override { return order_->confirm_claim(get_time() + options_.transfer_timeout); }
   void finish_turn();
@@ -114,6 +118,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void append_reply(std::unique_ptr<Request> request);
   void append_read_replies();
   void send_replies();
+  void release_sent_memory(Request& request);
   void release_memory(Request& request);
   void release_requests(RequestQueue& requests);
   void release_request(std::unique_ptr<Request> request);

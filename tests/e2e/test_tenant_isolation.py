@@ -59,19 +59,23 @@ def test_slow_reader_does_not_hold_up_the_writer(start_cluster, work_directory):
     assert reader.receive_bytes(32 * MIB - received_length) == bytes(32 * MIB - received_length)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reply holds its memory until it has been sent")
 def test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume(start_cluster, work_directory):
     cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
                                        "nbd.max_total_bytes = '32MiB'\nnbd.stall_timeout = '10m'")
     reader, other = (RawClient(cluster.create_volume(name, "32MiB")) for name in ("db", "other"))
+    data = os.urandom(32 * MIB)
+    RawClient(f"{cluster.uri}/db").write_range(0, data)
     reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * 1024)
     reader.socket.sendall(encode_request(READ, 0, 32 * MIB))
     assert reader.receive_error() == 0
     other.socket.sendall(encode_request(READ, 0, 4 * MIB))
-    received_length = 0
+    received_data = bytearray()
     while not select.select([other.socket], [], [], 0.05)[0]:
-        received_length += len(reader.receive_bytes(64 * 1024))
-        assert received_length < 8 * MIB
+        received_data += reader.receive_bytes(64 * 1024)
+        assert len(received_data) < 8 * MIB
+    assert other.receive_error() == 0
+    is_intact = received_data + reader.receive_bytes(len(data) - len(received_data)) == data
+    assert is_intact
 
 
 def test_blocked_log_does_not_hold_up_a_volume(cluster, work_directory):

@@ -80,18 +80,15 @@ def test_writer_keeps_its_volume_until_its_last_connection_ends(cluster, uri):
     wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
 
 
-def test_busy_guest_keeps_its_volume_while_it_grows_its_disk(cluster, uri):
+def start_online_grow(cluster, uri):
+    """Returns the guest's connections from before and after the resize."""
     old_node = start_guest(f"{uri}+vm1", HOSTS[0])
     assert write_value(old_node, 1) == 0
     cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
-    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
-    with pytest.raises(ConnectionError):  # A newer connection has its name.
-        write_value(old_node, 2)
-    old_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
-    assert write_value(old_node, 2) == 0
-    with pytest.raises(ConnectionError):
-        write_value(new_node, 3)
-    wait_for_connection_count(cluster, 1)
+    return old_node, RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+
+
+def check_that_only_new_node_releases_volume(cluster, uri, old_node):
     old_node.disconnect()
     wait_for_connection_count(cluster, 0)
     assert write_value(RawClient(f"{uri}+other"), 4) == errno.EPERM
@@ -101,21 +98,25 @@ def test_busy_guest_keeps_its_volume_while_it_grows_its_disk(cluster, uri):
     wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
 
 
-def test_guest_keeps_its_volume_through_a_restart_while_it_grows_its_disk(cluster, uri):
-    old_node = start_guest(f"{uri}+vm1", HOSTS[0])
-    assert write_value(old_node, 1) == 0
-    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
-    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
-    restart_controller(cluster)
+def test_busy_guest_keeps_its_volume_while_it_grows_its_disk(cluster, uri):
+    old_node, new_node = start_online_grow(cluster, uri)
+    with pytest.raises(ConnectionError):  # A newer connection has its name.
+        write_value(old_node, 2)
     old_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
     assert write_value(old_node, 2) == 0
-    old_node.disconnect()
-    wait_for_connection_count(cluster, 0)
-    assert write_value(RawClient(f"{uri}+other"), 3) == errno.EPERM
-    new_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
-    assert write_value(new_node, 4) == 0
-    new_node.disconnect()
-    wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
+    with pytest.raises(ConnectionError):
+        write_value(new_node, 3)
+    wait_for_connection_count(cluster, 1)
+    check_that_only_new_node_releases_volume(cluster, uri, old_node)
+
+
+def test_guest_keeps_its_volume_through_a_restart_while_it_grows_its_disk(cluster, uri):
+    old_node, new_node = start_online_grow(cluster, uri)
+    restart_controller(cluster)
+    new_node.close()
+    old_node = RawClient(f"{uri}+vm1", source_host=HOSTS[0])
+    assert write_value(old_node, 2) == 0
+    check_that_only_new_node_releases_volume(cluster, uri, old_node)
 
 
 def test_guest_that_started_first_is_refused_before_its_first_write(cluster, uri):

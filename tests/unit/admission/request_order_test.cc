@@ -6,7 +6,6 @@
 
 #include "base/task_group.h"
 #include "unit/admission/virtual_time_executor.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol {
 namespace {
@@ -23,6 +22,7 @@ class TestClient final : public PeerTransport {
   uint64_t get_sent_position() const override { return sent_count_; }
   uint64_t query_acknowledged_position() override { return std::min(sent_count_, max_acknowledged_count_); }
   bool is_input_complete(bool /*may_buffer*/) override { return !has_backlog; }
+  bool has_unstarted_write() const override { return has_backlog; }
   Duration query_silence() const override { return silence; }
   bool send_probe() override {
     if (probe_count == kProbeCapacity) return false;
@@ -248,10 +248,21 @@ TEST_F(RequestOrderTest, WriteWaitsAtMostFiveSecondsAfterConsecutiveRefusalsOfAn
   const TestClient idle_client(order, proxied_client);
   tasks.spawn(newer.run_request(kWrite));
   executor.advance_time(5s);
-  expect_known_bug("the write still waits",
-                   [this] { EXPECT_EQ(newer.executed_count, kRefusalCount + 1) << "the write still waits"; });
-  executor.advance_time(12s);
   EXPECT_EQ(newer.executed_count, kRefusalCount + 1);
+}
+
+TEST_F(RequestOrderTest, ContinuousWritesDoNotStarveAWriteWhoseTransferTakesTenSeconds) {
+  size_t executed_count = 0;
+  for (int attempt = 0; attempt < 8 && executed_count == 0; ++attempt) {
+    TestClient client(order, proxied_client);
+    client.has_backlog = true;
+    tasks.spawn(newer.run_request(kWrite));
+    executor.advance_time(10s);
+    tasks.spawn(client.run_request(kWrite));
+    executor.advance_time(1s);
+    executed_count = client.executed_count;
+  }
+  EXPECT_EQ(executed_count, 1U);
 }
 
 TEST_F(RequestOrderTest, ReadDoesNotWaitForTheRepetitionOfARefusedWrite) {
