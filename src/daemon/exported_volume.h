@@ -57,6 +57,7 @@ struct AccessGrant {
   bool may_have_predecessor = false;  // At that time, an earlier process of its name had not exited properly.
   bool has_lifted_fence = false;      // That notification ended such a process's fence, and the name has not written.
   bool is_earlier_process = false;    // A start notification has followed another connection of its name.
+  bool was_only_process = false;      // Until that notification, `may_have_predecessor` was false.
   bool is_superseded = false;         // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
   bool has_replaced_writer = false;   // An older connection of its name has begun to write, so C3 closes that one.
   bool is_readmitted = false;         // It outlasted a fence, so its write may be a dead process's, and closes it.
@@ -182,6 +183,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
                                   std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update);
   bool is_set_unavailable() const;
+  Status make_outage_error(const std::string& client_name) const;
   // These require the mutex.
   void apply_record();
   void start_storing();

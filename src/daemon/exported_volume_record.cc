@@ -185,16 +185,20 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
            (record_.growing_client != name || record.growing_client == name);
   };
   bool is_refused = false;
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_record([&] {
+  const Status status = co_await wait_for_record([&] {
     if (has_entries(stored_record_) && has_entries(submitted_record_)) return true;
     is_refused = is_set_unavailable();
     return is_refused;
-  }));
-  if (!is_refused) co_return Status();
-  co_return make_error(
+  });
+  if (is_refused) co_return make_outage_error(name);
+  co_return absl::IsAborted(status) ? status : Status();
+}
+
+Status ExportedVolume::make_outage_error(const std::string& client_name) const {
+  return make_error(
       ErrorCode::kFailedPrecondition,
-      "cannot record client {} while the set is unavailable; to read, use the URI of `ecvol volume show {}`", name,
-      get_name());
+      "cannot record client {} while the set is unavailable; to read, use the URI of `ecvol volume show {}`",
+      client_name, get_name());
 }
 
 // A set that cannot commit may still answer reads. In an outage it admits only the holders that are stored already,

@@ -391,7 +391,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
     // The writer has grown its disk, so this connection is not that of a duplicate.
     if (other->volume_size != grant.volume_size) other->has_start = true;
     // The source of a migration on one host has exited.
-    if (grant.is_earlier_process && !is_growing) other->may_have_predecessor &= grant.may_have_predecessor;
+    if (grant.is_earlier_process && grant.was_only_process && !is_growing) other->may_have_predecessor = false;
   }
   if (cause != NbdCloseCause::kDisconnectCommand || grant.is_revoked) return;
   const bool was_writer = name == record_.writer;
@@ -538,7 +538,7 @@ bool ExportedVolume::is_started_guest(const std::string& client_name) const {
 }
 
 // A new QEMU process has the grant's name. It has just opened its disk, and the former process has ended unless it has
-// a connection. The start fails if the set cannot commit, because the next controller would not know that process.
+// a connection. The start fails in an outage, because the next controller would not know that process.
 Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
   {
@@ -556,6 +556,7 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
       // The source may have left a grow to its destination. An outdated process then differs from that by its node.
       if (source != grants_.end() && record_.writer_node_id != 0) other->volume_size = (*source)->volume_size;
       other->has_start = true;
+      other->was_only_process = !other->may_have_predecessor;
       other->may_have_predecessor = name == record_.writer || is_started_guest(name) || record_.is_fenced(name);
     }
     if (record_.has_provisional_fence(name) && !has_open_grant(name, &AccessGrant::is_earlier_process)) {
@@ -568,7 +569,9 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     set_candidate_idle(name, !grant->may_write);
     apply_record();
   }
-  co_return co_await wait_for_record([this] { return is_record_stored(); });
+  const Status status = co_await wait_for_record([this] { return is_record_stored(); });
+  if (absl::IsUnavailable(status) && is_set_unavailable()) co_return make_outage_error(name);
+  co_return absl::IsAborted(status) ? status : Status();
 }
 
 Task<bool> ExportedVolume::detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity) {
@@ -721,6 +724,7 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
       record_.provisional_clients.clear();
       record_.permanent_fence_hashes.clear();
     }
+    if (client_name.empty() || record_.is_fenced(client_name)) record_.replaced_node_ids.clear();
     if (is_selected(WriterRecord::kAnyClient)) record_.fence_hashes.clear();
     record_.remove_fence(client_name);
     apply_record();

@@ -891,8 +891,8 @@ def test_readmission_of_a_fenced_client_keeps_it_as_a_holder(cluster, uri):
 class StorageDaemon:
     """A QEMU process with the printed settings. `disk` sends its requests."""
 
-    def __init__(self, cluster, stack, port):
-        settings = run_json(cluster, "volume", "show", "db", "--label", "vm1", "--address", f"127.0.0.1:{port}")
+    def __init__(self, cluster, stack, port, host="127.0.0.1"):
+        settings = run_json(cluster, "volume", "show", "db", "--label", "vm1", "--address", f"{host}:{port}")
         words = shlex.split(settings["qemu_arguments"].replace("\\\n", " "))
         disk_port = find_free_port()
         self.process = stack.enter_context(subprocess.Popen([

@@ -2,9 +2,11 @@
 
 import errno
 from contextlib import ExitStack
+from urllib.parse import urlsplit
 
 import pytest
 
+from daemon_support import list_event_types, run_json
 from harness import run_program
 from raw_client import WRITE, RawClient, encode_request
 from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
@@ -18,8 +20,9 @@ def uri(cluster):
 
 @pytest.fixture
 def start_qemu(cluster, uri):
+    address = urlsplit(uri)
     with ExitStack() as stack:
-        yield lambda: StorageDaemon(cluster, stack, cluster.uri.rpartition(":")[2])
+        yield lambda: StorageDaemon(cluster, stack, address.port, address.hostname)
 
 
 def write_from_node(client, node_index):
@@ -68,6 +71,21 @@ def test_id_of_a_replaced_node_writes_again(cluster, uri, cause):
     if cause == "readmission":
         cluster.run_admin("volume", "readmit", "db")
     assert write_from_node(start_proxied_guest(f"{uri}+vm1") if cause == "start" else reconnect_guest(uri), 1) == 0
+
+
+def test_node_ids_leave_space_for_migrations_in_a_full_set(start_cluster):
+    cluster = start_cluster("--format-argument=--max-volume-count=32", data=2, parity=1)
+    for index in range(32):
+        cluster.create_volume(f"{index:02}".ljust(64, "n"), "4KiB")
+    uris = [f"{cluster.uri}/{volume['name']}@{volume['identity']}+{'l' * 36}"
+            for volume in run_json(cluster, "volume", "list")]
+    guests = [start_guest(uri, "127.10.20.101") for uri in uris]
+    assert [write_from_node(guest, 1) for guest in guests] == [0] * 32
+    for index, uri in enumerate(uris):
+        source, guests[index] = guests[index], start_guest(uri, "127.10.20.102")
+        assert write_from_node(guests[index], 2) == 0
+        source.disconnect()
+    assert "writer_not_stored" not in list_event_types(cluster)
 
 
 def test_duplicate_stays_refused_when_the_source_exits_before_the_first_write_of_its_destination(cluster, uri):
@@ -173,7 +191,8 @@ def test_outage_refuses_a_client_that_the_next_controller_would_not_know(cluster
     for disk in cluster.disks[:4]:
         cluster.run_verb("kill", disk["name"])
     cluster.wait_for_state("unavailable")
-    result = run_program("qemu-img", "info", "-f", "raw", f"{identity_uri}+vm2", expected_status=1)
-    assert "cannot record client 127.0.0.1+vm2" in result.stderr
+    for suffix in ("+vm2", "+vm1+start"):
+        result = run_program("qemu-img", "info", "-f", "raw", identity_uri + suffix, expected_status=1)
+        assert "cannot record client 127.0.0.1+vm" in result.stderr
     for client in (RawClient(printed_uri), RawClient(f"{identity_uri}+vm1"), stored_client):
         client.close()
