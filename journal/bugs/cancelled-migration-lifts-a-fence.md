@@ -9,7 +9,7 @@
 **Fix.** Until the name's first write, the destination's connection stands for the fence. Its `NBD_CMD_DISC` restores the fence. While it answers probes, a write on another connection of the name is refused,
 as for [a duplicate](duplicate-guest-overwrites-its-successor.md).
 
-**What remains.** If the destination ends without `NBD_CMD_DISC`, the replaced guest can write. An independent tester (a model) showed that QEMU 7.2 ends so after `migrate_cancel`, so this is the usual cancellation.
+**What remains.** If the destination ends without `NBD_CMD_DISC`, the replaced guest can write, unless [its cookies](outdated-qemu-has-the-name-of-its-successor.md) identify it. An independent tester (a model) showed that QEMU 7.2 ends so after `migrate_cancel`, so this is the usual cancellation.
 "Start notification, end of the connection, connect, write" is also what the only guest sends if it returns to
 a host on which it once crashed, and a proxy reloads before its first write. The source goes on writing in both. One must be refused and the other served. The expected failure is the case `killed` of the test.
 

@@ -33,7 +33,7 @@ The tester's first script then found no overwrite in 25 rounds. A further tester
 - The fix for the grow also superseded the current guest's new connection when the duplicate exited. The writer's own `NBD_CMD_DISC` now identifies that connection
   (`test_exit_of_a_duplicate_admits_the_guest_that_has_grown_its_disk`). A busy guest that is grown beside its duplicate still needs `volume readmit`.
 
-**What remains.** If the second process has lost its connection too, no fix is possible. "Start, write, close by the proxy, start, write, close by the proxy, connect, write" is also what a guest
+**What remains.** If the second process has lost its connection too, only [its cookies](outdated-qemu-has-the-name-of-its-successor.md) can identify the first. Without those, no fix is possible. "Start, write, close by the proxy, start, write, close by the proxy, connect, write" is also what a guest
 sends that crashed, was started again and saw a reload of HAProxy. QEMU's export name is fixed in the guest's definition, so it cannot carry a value for each process.
 The expected failure is `test_duplicate_is_refused_while_neither_guest_has_a_connection`. A write that already waits for a rate limit when the first process reconnects loses the connection without a probe.
 A first process that has sent no start notification and has not written is not noticed either.

@@ -12,6 +12,9 @@ which has no reconnect delay, and to none of the settings for QEMU or libvirt. A
 An independent tester (a model) found that fio, which closes its socket without `NBD_CMD_DISC`, then kept the volume after a later restart. So the rule needs the attribute `may_be_idle`, which a claim sets and
 an observed close removes. Writers that release 3.0.0 recorded lack it (`test_close_of_a_program_outlasts_a_restart`).
 
+**Why the rest has no fix.** Release 3.0.0 stored the same record for an idle guest and for a fio job that ended long ago, so honoring it would refuse clients after a plain upgrade.
+A `tmp-` label is the client's own statement that it does not reconnect. Programs of one host without labels send the same handshakes as the connections of one program, such as `nbdcopy`, which must all write.
+
 **Rejected.** Without the prefix, every interrupted `qemu-img` on the printed URI would need an eviction.
 
 **Cost.** If any other program ends by a restart, or is killed behind HAProxy, a client with another name needs `volume evict`.

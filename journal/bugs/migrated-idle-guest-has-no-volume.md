@@ -10,9 +10,13 @@
 
 **Without a succession.** Nothing is passed to a destination whose host may run an earlier process, or that follows a killed destination, as an independent tester (a model) showed.
 Skipping that one needs a fence, which could refuse a live destination. A guest that had just been started had no volume either. Now every connected guest that has sent a start notification refuses
-the first write of another label, without becoming the writer. It fences nobody and stores nothing, so it cannot keep the volume after its end.
+the first write of another label, without becoming the writer. It fences nobody.
 
-**What remains.** A guest that has not written and has lost its connection refuses nobody. "Start notification, end of the connection, silence" is also what the destination of every failed migration
-sends. Honoring it would refuse `qemu-img` after the real guest's proper exit, on a volume that no process uses.
+**Without a connection.** Such a guest refused nobody after a restart of the controller or the proxy. Its stored entry now says that it may be idle, until the controller sees its end.
+So a QEMU that fails or is killed behind HAProxy before its first write keeps the volume from other labels until `volume evict`, as a writer does.
+The test is `test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_volume` in `tests/e2e/test_writer_processes.py`.
+
+**What remains.** A close by a proxy counts as the end of a guest whose label the writer or an earlier guest has, until it reconnects. "Start notification, close, silence" is also what the destination of every cancelled migration
+sends. Honoring it would refuse `qemu-img` after the real guest's proper exit, on a volume that no process uses. A direct guest that is reset or times out counts as ended, as a writer does.
 
 **Tests.** `test_destination_has_the_volume_*`, `test_connected_guest_has_the_volume_before_its_first_write` and `test_guest_that_has_ended_without_a_write_refuses_nobody` in `tests/e2e/test_writer_fences.py`.

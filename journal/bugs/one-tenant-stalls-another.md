@@ -12,9 +12,11 @@
 
 **Rejected.** Closing a connection that transfers slowly would fail requests on a saturated link. A share for each client would let one tenant take the total with several labels.
 
-**What remains.** Slow readers still delay each other's large reads of one volume. If slow clients of many volumes hold all memory, other requests of over 2 MiB wait until a transfer ends, which takes at most `transfer_timeout`.
-An independent tester (a model) saw 55 s for a write of 4 MiB beside 14 volumes with two readers of 200 kB/s each. With bounded memory, a fix has to close those readers, or read their replies in parts,
-and a simple reply cannot report an error of a later part. Neither was built. The expected failure is `test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume`.
+**Slow readers of many volumes** held all memory until a transfer ended. An independent tester (a model) saw 55 s for a write of 4 MiB beside 14 volumes with two readers of 200 kB/s each.
+A reply that takes over 250 ms now frees its pages as they are sent, and the export that holds the least gets them. So a request waits only until all readers together have received its size.
+The test, `test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume`, had been an expected failure for the wrong reason: its configuration had an unknown key.
+
+**What remains.** Slow readers still delay each other's large reads of one volume. A payload that arrives slowly needs all its memory until it is complete, because a write is atomic.
 
 **Cost.** A volume can hold twice `max_bytes_per_export`. The speed is not measured.
 

@@ -13,10 +13,7 @@ The timer decides only who waits, because C6 still judges the write. Each thread
 
 **Reads** waited for the reservation too, for 4.1 s in a fault campaign whose client repeats no write. Only writes cause a refusal, so reads now wait only during a confirmation.
 
-**Open.** After seven consecutive refusals the reservation lasts 16 s. If the client reconnects and never repeats its write, other clients' writes to the range wait that long, and then succeed.
-`RequestOrderTest.WriteWaitsAtMostFiveSecondsAfterConsecutiveRefusalsOfAnotherClient` is the expected failure. Two changes were considered and not built:
+**An unused reservation** lasted up to 16 s after seven consecutive refusals, and other clients' writes to the range waited that long. From 2 s on, it now ends as soon as its connection
+has no write that is being received or waits for its start. Such a write may be the repeated one or precede it. A fixed limit below 5 s was rejected, because it would starve every write whose transfer takes longer, such as 32 MiB at 50 Mbit/s.
 
-- A limit below 5 s would starve every write whose transfer takes longer, such as 32 MiB at 50 Mbit/s.
-- Ending the reservation when its connection is idle would help only if the client sends nothing else, because the repeated write may be queued behind any request.
-
-**Tests.** `RequestOrderTest.ReadDoesNotWaitForTheRepetitionOfARefusedWrite`, `RequestOrderTest.ContinuousWritesDoNotStarveAWriteThatIsRepeatedOnANewConnection` and `RequestOrderTest.WriteThatIsNotRepeated*` in `tests/unit/admission`.
+**Tests.** `RequestOrderTest.ReadDoesNotWaitForTheRepetitionOfARefusedWrite`, `RequestOrderTest.ContinuousWritesDoNotStarve*`, `RequestOrderTest.WriteWaitsAtMostFiveSeconds*` and `RequestOrderTest.WriteThatIsNotRepeated*` in `tests/unit/admission`.

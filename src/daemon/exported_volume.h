@@ -183,7 +183,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
                                   std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update);
   bool is_set_unavailable() const;
-  Status make_outage_error(const std::string& client_name) const;
+  static Status make_outage_error(const std::string& client_name);
   // These require the mutex.
   void apply_record();
   void start_storing();

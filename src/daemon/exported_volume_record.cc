@@ -194,11 +194,10 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
   co_return absl::IsAborted(status) ? status : Status();
 }
 
-Status ExportedVolume::make_outage_error(const std::string& client_name) const {
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "cannot record client {} while the set is unavailable; to read, use the URI of `ecvol volume show {}`",
-      client_name, get_name());
+Status ExportedVolume::make_outage_error(const std::string& client_name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "cannot record client {} while the set is unavailable; to read, use the URI of `ecvol volume show`",
+                    client_name);
 }
 
 // A set that cannot commit may still answer reads. In an outage it admits only the holders that are stored already,

@@ -544,6 +544,7 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
   {
     const std::lock_guard lock(mutex_);
     if (grant->properties.is_read_only || !grant->has_label) co_return Status();
+    if (!grant->may_write && is_set_unavailable()) co_return make_outage_error(name);
     const auto source = std::ranges::find_if(grants_, [&](const std::shared_ptr<AccessGrant>& other) {
       return other->is_writer && other->client_name != name && have_same_label(other->client_name, name);
     });
@@ -568,6 +569,7 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     add_candidate(name, /*is_guest=*/true);
     set_candidate_idle(name, !grant->may_write);
     apply_record();
+    if (grant->may_write) co_return Status();  // The entry matters only once the volume is no longer shared.
   }
   const Status status = co_await wait_for_record([this] { return is_record_stored(); });
   if (absl::IsUnavailable(status) && is_set_unavailable()) co_return make_outage_error(name);

@@ -60,8 +60,7 @@ def test_slow_reader_does_not_hold_up_the_writer(start_cluster, work_directory):
 
 
 def test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume(start_cluster, work_directory):
-    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
-                                       "nbd.max_total_bytes = '32MiB'\nnbd.stall_timeout = '10m'")
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml", "nbd.max_total_bytes = '32MiB'")
     reader, other = (RawClient(cluster.create_volume(name, "32MiB")) for name in ("db", "other"))
     data = os.urandom(32 * MIB)
     RawClient(f"{cluster.uri}/db").write_range(0, data)

@@ -31,6 +31,11 @@ def write_from_node(client, node_index):
     return client.receive_error()
 
 
+def check_write_access(client):
+    if error := write_value(client, 2):
+        raise OSError(error, "the write failed")
+
+
 def reconnect_guest(uri, host="127.0.0.1"):
     return RawClient(f"{uri}+vm1", source_host=host, proxy_header=PROXY_HEADER)
 
@@ -196,3 +201,28 @@ def test_outage_refuses_a_client_that_the_next_controller_would_not_know(cluster
         assert "cannot record client 127.0.0.1+vm" in result.stderr
     for client in (RawClient(printed_uri), RawClient(f"{identity_uri}+vm1"), stored_client):
         client.close()
+
+
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="it looks like an idle guest after a proxy's reload")
+def test_close_behind_a_proxy_frees_the_volume(cluster, uri):
+    assert write_value(RawClient(f"{uri}+job1", proxy_header=PROXY_HEADER), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    check_write_access(RawClient(f"{uri}+other"))
+
+
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="it looks like the write of a live, replaced guest")
+def test_guest_returns_to_the_host_of_a_late_write(cluster, uri):
+    killed_guest, successor = (start_proxied_guest(f"{uri}+vm1", host) for host in HOSTS)
+    assert [write_value(guest, 1) for guest in (successor, killed_guest)] == [0, errno.EPERM]
+    killed_guest.close()
+    wait_for_connection_count(cluster, 1)
+    check_write_access(start_proxied_guest(f"{uri}+vm1", HOSTS[0]))
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a rename makes connected clients former holders")
+def test_proper_disconnect_after_a_rename_frees_the_name(cluster):
+    program = RawClient(cluster.create_volume("staging", "4MiB"))
+    cluster.run_admin("volume", "rename", "staging", "db")
+    program.disconnect()
+    wait_for_connection_count(cluster, 0)
+    RawClient(cluster.create_volume("staging", "4MiB")).close()
