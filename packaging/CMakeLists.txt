@@ -17,7 +17,8 @@ endforeach()
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ecvol.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ecvol-local.1.gz)
 ecvol_install_output(${CMAKE_INSTALL_DATADIR}/bash-completion/completions ecvol $<TARGET_FILE:ecvol> completion bash)
 
-install(FILES ecvold.toml haproxy.cfg 60-ecvol-client.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
+install(FILES ecvold.toml haproxy.cfg 60-ecvol-client.conf 61-ecvol-retransmission.conf
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol/prometheus)
 install(DIRECTORY grafana DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
 install(DIRECTORY DESTINATION /etc/ecvol)

@@ -16,11 +16,14 @@ like a write to the whole volume. A direct client acknowledges a probe first, wh
 so the destination of a busy guest always reconnects once. Without a reconnect delay, that write fails. An independent tester (a model) found that the new connection had lost the knowledge of a predecessor on its host.
 It now inherits that (`test_duplicate_stays_refused_when_a_busy_successor_migrates_to_its_host`).
 
+**An undeclared proxy.** A client with a start notification and [QEMU's cookies](outdated-qemu-has-the-name-of-its-successor.md) has the printed settings, and so a reconnect delay. It now reconnects on every route, as behind a declared proxy
+(`test_late_first_write_of_a_qemu_*` and `test_qemu_repeats_its_first_write_*` in `tests/e2e/test_writer_processes.py`).
+
 **What remains.**
 
 | Case | Why |
 |---|---|
 | Behind a declared proxy, the late write fences a source that has not written since the destination's handshake. Nothing is overwritten. | The server receives the same bytes if the write arrives just before the destination is killed, and the source is outdated then. |
-| Behind an undeclared proxy, the write still overwrites the newer one (an expected failure). | It has the same bytes and acknowledgements as the first write of a direct destination, which may be unable to reconnect. |
+| Behind an undeclared proxy, any other client's write still overwrites the newer one (an expected failure). | It has the same bytes and acknowledgements as the first write of a direct destination, which may be unable to reconnect. |
 
 **Tests.** `test_late_first_write_of_a_killed_destination_*` and `test_first_write_of_an_unreachable_direct_destination_fences_nobody` in `tests/e2e/test_writer_fences.py`. The model in `test_writer_model.py` now expects that reconnection behind a proxy.

@@ -1,6 +1,6 @@
 # A guest that wrote during a power loss resumes long after the controller's return
 
-**Open.** It loses no data.
+**Open** before Linux 6.15. It loses no data.
 
 **Found by** an independent tester (a model) of the clients and connectors.
 
@@ -9,8 +9,10 @@ HAProxy. The guide promised about 5 s, which holds only for a guest without such
 
 **Cause**, from reading. Linux sends no keepalive while data is unacknowledged. Only a retransmission gets the reset, and their interval doubles up to 120 s.
 
-**Options, none of them built.** HAProxy's `tcp-ut` also ends a connection whose window stays closed, which is how admission delays a client, so it would
-disconnect rate-limited guests. `net.ipv4.tcp_rto_max_ms` needs Linux 6.15, and Debian 12 has 6.1. A restarted controller could reset the
+**Fix.** `61-ecvol-retransmission.conf` limits the interval to 5 s with `net.ipv4.tcp_rto_max_ms`. Debian 12's Linux 6.1 lacks that key.
+
+**Options for older kernels, none of them built.** HAProxy's `tcp-ut` also ends a connection whose window stays closed, which is how admission delays a client, so it would
+disconnect rate-limited guests. A low `tcp_retries2` would end every connection of the host after a short outage. A restarted controller could reset the
 connections that it had, but it would have to store their addresses, and QEMU's own interval between attempts grows to 16 s.
 
-**Test.** `test_unacknowledged_request_is_retransmitted_within_5_seconds` in `tests/e2e/test_power_loss.py` is an expected failure.
+**Test.** `test_unacknowledged_request_is_retransmitted_within_5_seconds` in `tests/e2e/test_power_loss.py` passes with that file, and is an expected failure without it.

@@ -180,11 +180,13 @@ std::optional<TimePoint> OrderedConnection::find_reservation_expiry(RequestRange
 bool OrderedConnection::needs_new_connection(RequestRange range) const {
   if (!range.is_write) return false;
   if (is_replaced()) return true;
-  if (range == kClaimRange) return client_.is_proxied && order_->foreign_writes_.get_last(id_) > handshake_sequence_;
+  if (range == kClaimRange && !can_reconnect_) return false;
+  // A direct client's claim is itself in `foreign_writes_`, so `write_history_` decides for it.
+  if (range == kClaimRange && client_.is_proxied) return order_->foreign_writes_.get_last(id_) > handshake_sequence_;
   if (!order_->is_single_writer_ && !client_.is_proxied) return false;
   return order_->write_history_.has_write(range.begin, range.end, [&](const WriteHistory::Origin& origin) {
     return origin.connection_id != id_ && origin.epoch >= id_ &&
-           (client_.is_proxied || label_hash_ == 0 || origin.label_hash != label_hash_);
+           (can_reconnect_ || label_hash_ == 0 || origin.label_hash != label_hash_);
   });
 }
 

@@ -14,6 +14,7 @@
 //       write never starts if it overlaps one that another connection started after its own connection's handshake.
 //       On a shared volume this applies only behind a declared proxy. On any other, a direct client is exempt for the
 //       writes of clients with its label: the destination of a migration may not reconnect, and C1 confirms it.
+//       allow_reconnection() ends that exemption.
 // A claim, by which a client replaces a writer with its label, is ordered like a write to the whole volume.
 #pragma once
 
@@ -70,7 +71,8 @@ class PeerTransport {
   virtual bool has_unstarted_write() const { return false; }
   // The cookie of the last request other than NBD_CMD_DISC, or zero.
   virtual uint64_t get_last_cookie() const { return 0; }
-  // See OrderedConnection::confirm_claim().
+  // See these two functions of OrderedConnection.
+  virtual void allow_reconnection() {}
   virtual Task<bool> confirm_claim() { co_return true; }
 };
 
@@ -190,6 +192,8 @@ class OrderedConnection {
   // The same for a claim. It returns true once the client is known to have been alive after every write of another
   // connection, and for a direct client also after this call began.
   Task<bool> confirm_claim(TimePoint deadline);
+  // The client is known to repeat a write on a new connection, so C6 has no exemption for it.
+  void allow_reconnection() { can_reconnect_ = true; }
   // Also applies to later calls.
   void cancel_wait();
 
@@ -256,6 +260,7 @@ class OrderedConnection {
   std::optional<RequestOrder::WriteRetry> retry_;
   uint64_t suspect_sequence_ = 0;  // The connection is suspect until it is confirmed up to this request.
   TimePoint next_silence_check_time_;
+  bool can_reconnect_ = client_.is_proxied;
   bool has_read_ = false;
   bool is_confirming_ = false;
   bool is_cancelled_ = false;

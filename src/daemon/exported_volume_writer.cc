@@ -66,6 +66,8 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
       ECVOL_CO_RETURN_IF_ERROR(check_fence(*grant));
       ECVOL_CO_RETURN_IF_ERROR(check_node(*grant));
       if (grant->is_readmitted) co_return absl::AbortedError("a readmitted client writes on a new connection");
+      // It is a QEMU with the printed settings, which include a reconnect delay.
+      if (grant->node_id != 0 && is_started_guest(name)) grant->transport->allow_reconnection();
       // Behind a proxy on its own host, that is more likely than a successor without start notifications.
       const auto may_have_moved = [&] {
         return grant->client.is_proxied && grant->client.proxied_host.empty() && is_unidentified_guest(name);

@@ -84,6 +84,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
     return writes_.is_start_pending || (incoming_request_ != nullptr && !incoming_request_->is_read());
   }
   uint64_t get_last_cookie() const override { return last_cookie_; }
+  void allow_reconnection() override { order_->allow_reconnection(); }
   Task<bool> confirm_claim() override { return order_->confirm_claim(get_time() + options_.transfer_timeout); }
   void finish_turn();
   void stop_receiving();

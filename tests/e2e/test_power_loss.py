@@ -2,6 +2,7 @@
 
 import re
 from contextlib import ExitStack
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -52,12 +53,16 @@ def test_qemu_resumes_after_the_server_has_lost_an_acknowledged_request(namespac
         assert client.is_successful("read -P 2 0 4k")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TCP's retransmission interval grows to 120 s")
-def test_unacknowledged_request_is_retransmitted_within_5_seconds(namespace_cluster, work_directory):
+@pytest.mark.parametrize("file_name", [
+    pytest.param("60-ecvol-client.conf", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="before Linux 6.15, the retransmission interval grows to 120 s")),
+    pytest.param("61-ecvol-retransmission.conf", marks=pytest.mark.skipif(
+        not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists(), reason="the kernel lacks tcp_rto_max_ms"))])
+def test_unacknowledged_request_is_retransmitted_within_5_seconds(namespace_cluster, work_directory, file_name):
     """Only a retransmission makes a server that has restarted reset the connection."""
     cluster = namespace_cluster
     cluster.create_volume("db", "8MiB")
-    cluster.run_in_namespace("sysctl", f"--load={REPOSITORY}/packaging/60-ecvol-client.conf")
+    cluster.run_in_namespace("sysctl", f"--load={REPOSITORY}/packaging/{file_name}")
     client = QemuClient(get_block_device(run_json(cluster, "volume", "show", "db")), work_directory / "qemu.txt",
                         cluster.prefix)
     port = urlsplit(cluster.uri).port

@@ -9,7 +9,8 @@ import pytest
 from daemon_support import list_event_types, run_json
 from harness import run_program
 from raw_client import WRITE, RawClient, encode_request
-from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
+from relay import Relay
+from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
 from test_writer_fences import PROXY_HEADER, StorageDaemon, start_proxied_guest, wait_for_connection_count
 
 
@@ -25,9 +26,13 @@ def start_qemu(cluster, uri):
         yield lambda: StorageDaemon(cluster, stack, address.port, address.hostname)
 
 
-def write_from_node(client, node_index):
-    """Writes block 0 with a cookie like that of QEMU 7.2. Returns the error number."""
+def send_write_from_node(client, node_index):
+    """Writes zeros to block 0 with a cookie like that of QEMU 7.2."""
     client.socket.sendall(encode_request(WRITE, 0, 4096, cookie=(0x55 << 40) + node_index * 4096) + bytes(4096))
+
+
+def write_from_node(client, node_index):
+    send_write_from_node(client, node_index)
     return client.receive_error()
 
 
@@ -76,6 +81,27 @@ def test_id_of_a_replaced_node_writes_again(cluster, uri, cause):
     if cause == "readmission":
         cluster.run_admin("volume", "readmit", "db")
     assert write_from_node(start_proxied_guest(f"{uri}+vm1") if cause == "start" else reconnect_guest(uri), 1) == 0
+
+
+def test_late_first_write_of_a_qemu_behind_an_undeclared_proxy_overwrites_nothing(cluster, uri):
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    with Relay(cluster.uri, source_host=HOSTS[1]) as relay:
+        destination = RawClient(f"nbd://{relay.address}/db+vm1")
+        send_start_notification(f"{uri}+vm1", HOSTS[1])
+        session = relay.hold_last_session()
+        send_write_from_node(destination, 1)
+        destination.close()
+        assert write_value(source, 2) == 0
+        session.deliver_requests()
+    assert source.read_range(0, 4096) == b"\2" * 4096
+    assert write_value(source, 3) == 0
+
+
+def test_qemu_repeats_its_first_write_after_a_direct_migration(cluster, uri, start_qemu):
+    source = start_guest(f"{uri}+vm1", HOSTS[0])
+    destination = start_qemu()
+    assert [write_value(client, 1) for client in (source, destination.disk, source)] == [0, 0, errno.EPERM]
 
 
 def test_node_ids_leave_space_for_migrations_in_a_full_set(start_cluster):
