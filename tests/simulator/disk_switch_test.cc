@@ -340,8 +340,8 @@ TEST_F(ReplacedDiskTest, AbsentCopyIsKeptWhileItHasABlockThatItsSourceHasLost) {
   target.power_off();
   for (SimulatedDisk* disk : {&original_, &set_.get_disk(1), &set_.get_disk(2)})
     disk->get_media().set_media_error(home.disk_block);
-  // The rate-limited scrub would reach the row only after the copy's timeout.
-  set_.start_request(volume_, {RequestType::kRead, block * kBlockSize, kBlockSize});
+  // A rate-limited scrub would reach the row only after the copy's timeout.
+  set_.require_ok(get_controller().set_pacer_options({}));
   set_.complete_scrub();
   set_.run_for(2 * cluster_.get_options().engine.spare_timeout + 1s);
   EXPECT_EQ(set_.get_status().members[0].incoming_address, cluster_.get_address(target));

@@ -221,7 +221,9 @@ SimulatedDisk& crash_with_one_copy_of_a_record(TestSet& set) {
   set.require_ok(set.write_blocks(volume, 0));
   set.get_cluster().remove_last_observer();
   set.crash_controller();
-  holders.at(0)->restore_image(images[holders.at(0)]);
+  for (SimulatedDisk* holder : holders) {
+    if (holder != holders.at(1)) holder->restore_image(images[holder]);
+  }
   return *holders.at(1);
 }
 
