@@ -39,8 +39,9 @@ struct MemberRecord {
   bool is_out_of_sync = false;  // Absent, catching up or rebuilding: one of the p of M3.
   bool is_rebuilding = false;   // Out of sync since the cursor was reset.
   bool is_offline = false;      // By the operator's request.
-  bool has_lost_fragments =
-      false;  // The disk was replaced, and the tails have not passed the old one's fragments (J7).
+  // The disk was replaced, and the tails have not passed the old one's fragments (J7). In the incoming slot: this disk
+  // holds all of those that the copied member has lost.
+  bool has_lost_fragments = false;
   // Both count from the time at which the disk was claimed.
   uint64_t media_error_count = 0;
   uint64_t checksum_error_count = 0;

@@ -96,12 +96,28 @@ Task<> JournalRecovery::wait_for_scans(Findings& findings) {
   findings.is_timed_out = true;
 }
 
+// In an outage the tails cannot pass the fragments that a member has left on its replacement (M13).
+Task<> JournalRecovery::scan_incoming_disk(Findings& findings) {
+  const uint32_t slot = context_.layout.get_incoming_slot();
+  const uint32_t member = sessions_.incoming_copy.load().member;
+  if (!findings.members_with_lost_fragments.contains(slot) || !findings.members_with_lost_fragments.contains(member) ||
+      findings.incoming_session.id == kNoSession) {
+    co_return;
+  }
+  Result<std::unique_ptr<SegmentScan>> scan =
+      co_await run_on(get_channels(slot).get_executor(), scan_member(slot, findings.incoming_session, findings));
+  if (!scan.ok()) co_return;
+  findings.incoming_scan = *std::move(scan);
+  findings.copied_member = member;
+}
+
 Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMask members_with_lost_fragments) {
   const Layout& layout = context_.layout;
   Findings findings(context_, space_.get_states());
   findings.scans.resize(layout.get_member_count());
   findings.members_with_lost_fragments = members_with_lost_fragments;
   for (const uint32_t member : layout.get_all_members()) findings.sessions.push_back(sessions_.get_session(member));
+  findings.incoming_session = sessions_.get_session(layout.get_incoming_slot());
   if (!is_clean_stop_) {
     TaskGroup scans;
     for (const uint32_t member : layout.get_all_members()) scans.spawn(record_scan(member, findings));
@@ -110,13 +126,14 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
       sessions_.end_session(member, findings.sessions[member].id, "too slow to read its journal");
     }
     co_await scans.join();
+    if (findings.complete_members.get_count() < layout.data_count) co_await scan_incoming_disk(findings);
   }
   const Result<std::vector<FoundRecords::Prefix>> prefixes = select_records(findings);
   if (!prefixes.ok()) co_return prefixes.status();
   report_corruptions(findings, *prefixes);
 
   std::vector<RecoveredJournal> journals;
-  std::vector<LiveSegments> live_segments(layout.get_member_count());
+  std::vector<LiveSegments> live_segments(layout.get_slot_count());
   for (const FoundRecords::Prefix& prefix : *prefixes) {
     journals.push_back(findings.records.take_records(prefix, live_segments));
     co_await yield_execution();
@@ -134,7 +151,9 @@ Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const F
   const Layout& layout = context_.layout;
   std::vector<uint32_t> incomplete_members;
   for (const uint32_t member : layout.get_all_members()) {
-    if (!findings.scans[member] || findings.members_with_lost_fragments.contains(member) ||
+    const bool has_other_fragments = findings.incoming_scan && findings.copied_member == member &&
+                                     !findings.incoming_scan->may_hide_record(prefix.journal, prefix.get_end());
+    if (!findings.scans[member] || (findings.members_with_lost_fragments.contains(member) && !has_other_fragments) ||
         findings.scans[member]->may_hide_record(prefix.journal, prefix.get_end())) {
       incomplete_members.push_back(member);
     }

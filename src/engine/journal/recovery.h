@@ -43,6 +43,9 @@ class JournalRecovery {
     BitMask finished_members;
     std::vector<std::unique_ptr<SegmentScan>> scans;  // By member. Null unless the scan succeeded.
     BitMask complete_members;                         // Showed every fragment that they were sent.
+    Session incoming_session;
+    std::unique_ptr<SegmentScan> incoming_scan;  // Has the fragments that `copied_member` has lost. May be null.
+    uint32_t copied_member = 0;
     Notifier progressed;
     FoundRecords records;
   };
@@ -53,6 +56,7 @@ class JournalRecovery {
   // Returns whether the disk whose session was lost has another one, and stores it in `findings`.
   Task<bool> wait_for_next_session(uint32_t member, Findings& findings);
   Task<> wait_for_scans(Findings& findings);
+  Task<> scan_incoming_disk(Findings& findings);
   // A pause of this process shows nothing about a disk, so it does not count toward `timeout`.
   TimePoint get_deadline(TimePoint start_time, Duration timeout) const {
     return start_time + timeout + sessions_.pause_detector.get_paused_duration(start_time, get_time());

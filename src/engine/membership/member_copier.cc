@@ -44,7 +44,9 @@ void MemberCopier::resume_copy() {
   MemberRecord& record = table_.state.slots.emplace_back(alternate->disk);
   alternates.erase(alternate);
   record.is_rebuilding = true;
-  record.is_out_of_sync = record.is_offline = record.has_lost_fragments = false;
+  record.is_out_of_sync = record.is_offline = false;
+  // If this disk lacked no fragment as the member, it has all that the member lacks now (J7).
+  record.has_lost_fragments = !record.has_lost_fragments;
   sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
   sessions_.get_pending_writes(member).start_epoch();
   validity_.exchange_disks(table_.layout.get_alternate_slot(member), incoming_slot_);

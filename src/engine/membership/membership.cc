@@ -290,8 +290,8 @@ BitMask Membership::get_undecided_members() const {
 
 BitMask Membership::get_members_with_lost_fragments() const {
   BitMask members;
-  for (const uint32_t member : layout_.get_all_members()) {
-    if (table_.state.slots[member].has_lost_fragments) members.insert(member);
+  for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
+    if (table_.state.slots[slot].has_lost_fragments) members.insert(slot);
   }
   return members;
 }

@@ -42,6 +42,7 @@ class Membership {
   BitMask get_lost_members() const { return sessions_.get_lost_members(); }
   // Members that are neither connected nor known to be unreachable.
   BitMask get_undecided_members() const;
+  // Also contains the incoming slot if its disk holds all the fragments that the copied member has lost.
   BitMask get_members_with_lost_fragments() const;
   void set_recovery_blocked(bool is_blocked);
   // The caller requests a checkpoint for its changes.

@@ -1,0 +1,81 @@
+// A takeover finds the journal fragments that a member has left on its replacement (J7, M13).
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+class OtherDiskJournalTest : public testing::Test {
+ protected:
+  void set_rebuild_paused(bool is_paused) {
+    set.require_ok(set.call(set.get_controller().set_rebuild_paused(is_paused)));
+  }
+
+  // Members 1 and 2 die before the destage of acknowledged writes, and the former disk of member 0 returns.
+  void SetUp() override {
+    SimulatedDisk& original = set.get_disk(0);
+    set.remove_member(0);
+    replacement = &set.replace_member(0);
+    set.wait_until([](const SetStatus& status) {
+      const auto& rebuild = status.members[0].rebuild;
+      return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes * 3 / 4;
+    });
+    set_rebuild_paused(true);
+    set.require_ok(set.write_blocks(volume, 0, 8));
+    set.wait_until_destaged();
+    for (uint64_t block = 8; block < 16; ++block) set.require_ok(set.write_blocks(volume, block));
+    for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
+    original.power_on();
+    set.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
+    set.run_for(200ms);
+    set.crash_controller();
+  }
+  void expect_waiting_takeover() {
+    set.start_controller();
+    set.run_for(1s);
+    EXPECT_TRUE(set.get_status().reason.find("may have a committed record") != std::string::npos)
+        << describe_status(set.get_status());
+  }
+  void verify_takeover() {
+    set.wait_until([](const SetStatus& status) { return status.is_active; });
+    set_rebuild_paused(false);
+    set.wait_until(is_serving);
+    set.verify_volumes();
+    for (const uint32_t member : {1, 2}) set.get_disk(member).power_on();
+    set.wait_until([](const SetStatus& status) { return status.members[0].incoming_address.empty(); });
+    set.verify_set();
+  }
+
+  TestSet set{limit_rebuild_rate(make_cluster_options(4, 2), 4s)};
+  VolumeModel& volume = set.create_full_volume();
+  SimulatedDisk* replacement = nullptr;
+};
+
+TEST_F(OtherDiskJournalTest, ReplacementSuppliesTheFragments) {
+  set.start_controller();
+  verify_takeover();
+}
+
+TEST_F(OtherDiskJournalTest, ReplacementSuppliesThemToASecondTakeover) {
+  set.start_controller();
+  set.run_for(1s);
+  set.crash_controller();
+  set.start_controller();
+  verify_takeover();
+}
+
+TEST_F(OtherDiskJournalTest, TakeoverWaitsForAnAbsentReplacement) {
+  replacement->power_off();
+  expect_waiting_takeover();
+  replacement->power_on();
+  verify_takeover();
+}
+
+TEST_F(OtherDiskJournalTest, BlankReplacementProvesNothing) {
+  replacement->get_media().restore_image({});
+  expect_waiting_takeover();
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
