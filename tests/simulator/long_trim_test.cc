@@ -106,13 +106,19 @@ TEST(LongTrimTest, TakeoverDropsAPreparedTrimWithAnOldHeadAndAnUnreadableTail) {
   set.verify_set();
 }
 
+ClusterOptions make_options_without_trim_entries() {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.engine.stores_trim_entries = false;
+  return options;
+}
+
 // The next controller finds the trim prepared, and the row of its only partial block unreadable. The parameter says
 // whether that block was zeroed, destaged and trimmed from the journal before the crash.
 class UndecidedTrimTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr uint64_t kLastBlock = 128;
 
-  explicit UndecidedTrimTest(const ClusterOptions& options = make_cluster_options(4, 2)) : set(options) {}
+  explicit UndecidedTrimTest(const ClusterOptions& options = make_options_without_trim_entries()) : set(options) {}
 
   void SetUp() override {
     bool has_partial_block_record = false;
@@ -166,6 +172,39 @@ TEST_P(UndecidedTrimTest, DiscardOfThePartialBlockEndsTheWait) {
   EXPECT_EQ(set.read_blocks(volume, 0, 2), Status());
   clear_read_faults();
   set.fill_volume(volume);
+  set.verify_set();
+}
+
+// The write exceeds three quarters of io_timeout, and does not depend on the trim (P7).
+TEST_P(UndecidedTrimTest, FailsNoSlowWriteOutsideItsRange) {
+  const uint64_t last_block = volume.size / kBlockSize - 1;
+  const Duration delay = set.get_cluster().get_options().engine.io_timeout / 8;
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? delay : Duration(); });
+  // Each partial write waits for the commit of the previous one.
+  std::vector<std::shared_ptr<std::optional<Status>>> results(8);
+  for (auto& result : results)
+    result = set.start_request(volume, {RequestType::kWrite, last_block * kBlockSize, kCellBoundaries[1]});
+  set.run_for(1s);
+  for (const auto& result : results) EXPECT_EQ(*result, Status());
+  set.set_delay_function(nullptr);
+}
+
+class CheckedTrimTest : public UndecidedTrimTest {
+ protected:
+  CheckedTrimTest() : UndecidedTrimTest(make_cluster_options(4, 2)) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(IsZeroed, CheckedTrimTest, testing::Bool());
+
+// The tenant fails the run if the returned block contradicts the first read.
+TEST_P(CheckedTrimTest, ChecksumEntryDecidesIt) {
+  EXPECT_FALSE(set.read_blocks(volume, kLastBlock).ok());
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+  EXPECT_EQ(set.write_blocks(volume, 1), Status());
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.trim_undecided"], 0);
+  set.restart_controller();
+  clear_read_faults();
   set.verify_set();
 }
 
@@ -243,7 +282,7 @@ class OmittedMarkTrimTest : public FlippedRowTrimTest {
   OmittedMarkTrimTest() : FlippedRowTrimTest(make_options()) {}
 
   static ClusterOptions make_options() {
-    ClusterOptions options = make_cluster_options(4, 2);
+    ClusterOptions options = make_options_without_trim_entries();
     options.stripe_area_size = 10 * kMiB;
     options.format.state_log_size = kBlockSize;
     return options;

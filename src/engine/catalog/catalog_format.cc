@@ -67,6 +67,7 @@ StoredEntry to_stored(const VolumeEntry& entry) {
     stored.attributes.push_back({kTrimAttribute, fmt::format("{} {}", trim.blocks.begin, trim.blocks.end)});
     if (trim.has_partial_blocks())
       stored.attributes.back().value += fmt::format(" {} {}", trim.head_size, trim.tail_size);
+    if (trim.old_entries) stored.attributes.back().value += fmt::format(" {}", *trim.old_entries);
   }
   if (entry.nonce != 0) stored.attributes.push_back({kNonceAttribute, std::to_string(entry.nonce)});
   return stored;
@@ -75,9 +76,13 @@ StoredEntry to_stored(const VolumeEntry& entry) {
 bool extract_trim(VolumeEntry& entry) {
   const auto attribute = entry.attributes.extract(kTrimAttribute);
   if (attribute.empty()) return true;
-  const std::vector<std::string> numbers = absl::StrSplit(attribute.mapped(), ' ');
+  std::vector<std::string> numbers = absl::StrSplit(attribute.mapped(), ' ');
   StoredTrim& trim = entry.trim;
   const std::array fields = {&trim.blocks.begin, &trim.blocks.end, &trim.head_size, &trim.tail_size};
+  if (numbers.size() == fields.size() + 1) {
+    if (!absl::SimpleAtoi(numbers.back(), &trim.old_entries.emplace())) return false;
+    numbers.pop_back();
+  }
   if (numbers.size() != 2 && numbers.size() != fields.size()) return false;
   for (size_t index = 0; index < numbers.size(); ++index) {
     if (!absl::SimpleAtoi(numbers[index], fields[index])) return false;

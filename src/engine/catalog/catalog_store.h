@@ -66,7 +66,8 @@ class CatalogStore {
   std::vector<uint64_t> list_undecodable_rows() const;
 
  private:
-  // The last bytes of each table block are for a trim, whose attribute has two numbers of 20 digits and two of 4.
+  // The last bytes of each table block are for a trim, whose attribute has two numbers of 16 digits, two of 4 and one
+  // of 10.
   static constexpr size_t kTrimReserveSize = 64;
 
   // The blocks that a load could not decide.

@@ -298,6 +298,18 @@ Task<bool> Lane::is_block_given_up(uint64_t address) {
   co_return !checksums->can_verify() || checksums->entries[position] == kLostEntry;
 }
 
+Task<std::optional<uint32_t>> Lane::find_block_entry(uint64_t address) {
+  if (const Block* const block = cache_.find_block(address))
+    co_return compute_entry(context_.hash, address, block->data());
+  const auto [row, position] = context_.layout.locate_block(address);
+  const std::array<uint64_t, 1> rows = {row};
+  const std::vector<std::optional<RowChecksums>> results = co_await read_checksums(array_, channels_, rows);
+  const std::optional<RowChecksums>& checksums = results.front();
+  if (!checksums || !checksums->can_verify() || checksums->is_unconverted || checksums->entries[position] == kLostEntry)
+    co_return std::nullopt;
+  co_return checksums->entries[position];
+}
+
 Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);

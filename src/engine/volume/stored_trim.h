@@ -1,6 +1,8 @@
 // A volume's trim in progress, as the catalog stores it (V8).
 #pragma once
 
+#include <optional>
+
 #include "engine/format/layout.h"
 
 namespace ecvol {
@@ -18,6 +20,8 @@ struct StoredTrim {
   VolumeBlockRange blocks{};  // The whole ones.
   uint64_t head_size = 0;     // The bytes before them, fewer than a block.
   uint64_t tail_size = 0;     // The bytes after them.
+  // The XOR of the checksum entries that the partial blocks had before the trim.
+  std::optional<uint32_t> old_entries{};
 };
 
 }  // namespace ecvol

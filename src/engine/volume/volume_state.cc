@@ -70,7 +70,7 @@ Task<Status> VolumeState::wait_for_failed_writes(VolumeBlockRange blocks, TimePo
     return std::ranges::none_of(
         entries_, [&](const WriteEntry& entry) { return entry.is_failed && entry.blocks.overlaps(blocks); });
   };
-  if (co_await wait_for_writes(changed_, is_resolved, deadline)) co_return Status{};
+  if (co_await wait_for_writes(changed_, is_resolved, deadline, blocks)) co_return Status{};
   co_return context_.make_wait_error("the outcome of a failed write to the same range");
 }
 

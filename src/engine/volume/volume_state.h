@@ -114,9 +114,13 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint deadline);
   // Whether a request that waits for a commit, for space or for another such request is blocked (P4).
   bool are_writes_blocked() const;
+  // An undecided trim blocks the request if it overlaps `blocks`.
   template <typename Predicate>
-  Task<bool> wait_for_writes(Notifier& notifier, Predicate predicate, TimePoint deadline) {
-    return services_.sessions.wait_for_request(notifier, predicate, deadline, [this] { return are_writes_blocked(); });
+  Task<bool> wait_for_writes(Notifier& notifier, Predicate predicate, TimePoint deadline,
+                             VolumeBlockRange blocks = {}) {
+    return services_.sessions.wait_for_request(notifier, predicate, deadline, [this, blocks] {
+      return are_writes_blocked() || (is_trim_undecided_ && prepared_blocks_.overlaps(blocks));
+    });
   }
   Task<Status> map_extents(VolumeBlockRange blocks, TimePoint deadline);
   Task<> allocate_extent(uint32_t volume_extent);
@@ -144,6 +148,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> trim_range(StoredTrim range, TimePoint deadline);
   // Whether the bytes, which lie in one block, are zero.
   Task<Result<bool>> are_bytes_zero(uint64_t offset, uint64_t length, TimePoint deadline);
+  // Both return the XOR of the checksum entries of the partial blocks. Only the first reads those blocks.
+  Task<Result<uint32_t>> compute_partial_block_entries(StoredTrim trim, TimePoint deadline);
+  Task<std::optional<uint32_t>> find_partial_block_entries(StoredTrim trim);
   Task<bool> store_new_trim(const Trim& trim);
   Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<Trim> trim);
   // Both return whether the prepared trim has committed: the first in its own term, and the second in a later one.

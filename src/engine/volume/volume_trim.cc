@@ -7,6 +7,13 @@ namespace ecvol {
 namespace {
 constexpr Duration kBudgetPollInterval = 1ms;
 constexpr Duration kTrimRetryDelay = 10ms;
+
+std::vector<uint64_t> list_partial_blocks(const StoredTrim& trim) {
+  std::vector<uint64_t> blocks;
+  if (trim.head_size != 0) blocks.push_back(trim.blocks.begin - 1);
+  if (trim.tail_size != 0) blocks.push_back(trim.blocks.end);
+  return blocks;
+}
 }  // namespace
 
 Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) {
@@ -93,11 +100,13 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
   }
   if (!services_.is_map_complete || extent_map_.count_mapped_blocks(committed_blocks) == 0)
     co_return co_await journal_trim(range, entry, deadline);
-  // After a crash, a prepared trim would wait for an unreadable partial block.
-  ECVOL_CO_RETURN_IF_ERROR((co_await are_bytes_zero(range.get_offset(), range.head_size, deadline)).status());
-  ECVOL_CO_RETURN_IF_ERROR(
-      (co_await are_bytes_zero(range.blocks.end * kBlockSize, range.tail_size, deadline)).status());
-  if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline))
+  if (range.has_partial_blocks()) {
+    const Result<uint32_t> old_entries = co_await compute_partial_block_entries(range, deadline);
+    if (!old_entries.ok()) co_return old_entries.status();
+    if (context_.options.stores_trim_entries) range.old_entries = *old_entries;
+  }
+  // The catalog stores one trim for each volume, so an undecided one blocks this one at any offset.
+  if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline, {0, UINT64_MAX}))
     co_return context_.make_wait_error("an earlier trim");
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
@@ -143,6 +152,30 @@ Task<Result<bool>> VolumeState::are_bytes_zero(uint64_t offset, uint64_t length,
   std::vector<uint8_t> bytes(length);
   ECVOL_CO_RETURN_IF_ERROR(co_await read_part(offset, bytes, deadline, /*is_rewritten=*/true));
   co_return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
+Task<Result<uint32_t>> VolumeState::compute_partial_block_entries(StoredTrim trim, TimePoint deadline) {
+  uint32_t entries = 0;
+  const Block content = Block::allocate();
+  for (const uint64_t block : list_partial_blocks(trim)) {
+    ECVOL_CO_RETURN_IF_ERROR(
+        co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, /*is_rewritten=*/true));
+    // The entry of a zero block is 0.
+    if (extent_map_.is_mapped(block))
+      entries ^= compute_entry(context_.hash, extent_map_.get_address(block), content.data());
+  }
+  co_return entries;
+}
+
+Task<std::optional<uint32_t>> VolumeState::find_partial_block_entries(StoredTrim trim) {
+  uint32_t entries = 0;
+  for (const uint64_t block : list_partial_blocks(trim)) {
+    if (!extent_map_.is_mapped(block)) continue;
+    const std::optional<uint32_t> entry = co_await lane_.find_block_entry(extent_map_.get_address(block));
+    if (!entry) co_return std::nullopt;
+    entries ^= *entry;
+  }
+  co_return entries;
 }
 
 // In a full volume table, a long trim waits for the trims of other volumes to leave the reserved space.
@@ -198,8 +231,8 @@ Task<bool> VolumeState::commit_partial_blocks(WriteEntries::iterator entry, Trim
   co_return true;
 }
 
-// An unreadable block may return zeroed or old. So the trim waits for it, unless the other block is old or the operator
-// has given it up.
+// An unreadable block may return zeroed or old. So the trim waits for it, unless the other block is old, the checksum
+// entries show whether the blocks have changed, or the operator has given it up.
 Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
   const absl::Cleanup decision = [this] { is_trim_undecided_ = false; };
   const std::array parts = {std::pair(trim.get_offset(), trim.head_size),
@@ -215,6 +248,10 @@ Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
       if (!co_await lane_.is_block_given_up(extent_map_.get_address(offset / kBlockSize))) unreadable_offset = offset;
     }
     if (!unreadable_offset) co_return true;
+    if (trim.old_entries) {
+      const std::optional<uint32_t> entries = co_await find_partial_block_entries(trim);
+      if (entries) co_return entries != trim.old_entries;
+    }
     if (is_ending() || services_.sessions.has_excess_loss() || std::exchange(is_trim_undecided_, true)) continue;
     context_.emit_event(EventSeverity::kWarning, "trim_undecided",
                         "the outcome of an interrupted trim of volume_id={} depends on the unreadable block at offset "

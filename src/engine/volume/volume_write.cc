@@ -110,7 +110,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 bool VolumeState::are_writes_blocked() const {
   return services_.sessions.has_excess_loss() || services_.sessions.has_excess_read_failures() ||
          services_.sessions.tail_holding_member_count != 0 || lane_.get_write_queue().is_blocked_by_damage() ||
-         lane_.is_merge_blocked() || is_trim_undecided_;
+         lane_.is_merge_blocked();
 }
 
 // The lane keeps the order of queued writes. A write that reads the old data also needs the earlier ones committed.
@@ -121,7 +121,7 @@ Task<Status> VolumeState::wait_for_earlier_writes(WriteEntries::iterator entry, 
       return (reads_old_data || !earlier.is_queued) && earlier.blocks.overlaps(entry->blocks);
     });
   };
-  if (co_await wait_for_writes(changed_, is_next, deadline)) co_return Status{};
+  if (co_await wait_for_writes(changed_, is_next, deadline, entry->blocks)) co_return Status{};
   co_return context_.make_wait_error("an earlier write to the same block");
 }
 
