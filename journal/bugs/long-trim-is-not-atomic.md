@@ -25,9 +25,14 @@ Holding the partial blocks in the journal until the catalog's decision was rejec
 The trim now also waits while the row has a repair mark. That alone failed when a full state log omitted those marks, so it waits too until a discard has replaced the block's checksum entry.
 A row without entries is judged by its marks alone, which no test covers.
 
+**One unreadable block failed the whole range**, and every slow write of the volume. A prepared trim now stores the XOR of its partial blocks' old checksum entries.
+A takeover compares that with the current entries, and needs neither block. The trim still waits if an entry is unknown too, because nothing then records the outcome.
+It blocks only requests to its range and further trims that need the catalog.
+
 **Cost.** A long trim inside one extent takes two changes of the catalog more, and one with partial blocks a further one, during which reads of its range wait.
 Later writes to a long trim's range wait for all of it. None of this is measured.
 
 **Tests.** `LongTrimTest.*`. `WithWholeExtentsIsAtomic`, `InsideOneExtentIsAtomic` and `WithPartialBlocksIsAtomic` failed before their fixes. `UndecidedTrimTest.WaitsForThePartialBlock`, `IsAtomicWithAFullVolumeTable` and `IsRefusedWhileTheCatalogIsDamaged` did too.
 `FlippedRowTrimTest` and `ZeroedRowTrimTest` read half of a trim without the condition on repair marks, and `OmittedMarkTrimTest` without that on the entry.
+`CheckedTrimTest` reads the range that `UndecidedTrimTest`, without the entries, cannot. `FailsNoSlowWriteOutsideItsRange` failed before its fix.
 The random runs require every trim to be atomic.

@@ -133,6 +133,32 @@ TEST(DamagedRowRequestTest, WriteThatWaitsForTheCatalogDestageEndsInTime) {
   EXPECT_EQ(set.write_blocks(volume, 0, extent_size / kBlockSize), Status());
 }
 
+// The write's first row is damaged and the lane holds no further block. The repeated reads of its second row are slow.
+TEST(DamagedRowRequestTest, RefusedWriteExpiresDuringASlowRead) {
+  constexpr uint64_t kDamagedStripeCount = 30;
+  constexpr uint64_t kStripeBlockCount = 8;
+  TestSet set(4, 2);
+  const EngineOptions& options = set.get_cluster().get_options().engine;
+  VolumeModel& volume = set.create_full_volume();
+  for (uint64_t stripe = 0; stripe < kDamagedStripeCount; ++stripe) {
+    const uint64_t disk_block = set.find_home(volume, stripe * kStripeBlockCount).disk_block;
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(disk_block, 1, {});
+  }
+  for (uint64_t stripe = 1; set.write_blocks(volume, stripe * kStripeBlockCount).ok(); ++stripe) {
+    ASSERT_LT(stripe, kDamagedStripeCount);
+    set.run_for(50ms);
+  }
+  const auto write = set.start_request(volume, {RequestType::kWrite, 0, 2 * kBlockSize});
+  const Duration delay = options.absence_timeout * 9 / 10;
+  set.run_for(options.io_timeout * 3 / 4 - delay * 2 / 3);
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_in_volume_area(operation) ? delay : Duration(); });
+  set.run_for(delay * 5 / 6);
+  EXPECT_EQ(write->value_or(Status()).code(), ErrorCode::kUnavailable);
+  set.set_delay_function(nullptr);
+  set.run_for(options.io_timeout);
+}
+
 // The zeroing of the only free extent exceeds io_timeout, and does not depend on the other volume's row (P7).
 TEST(DamagedRowRequestTest, HeldWriteOfAnotherVolumeFailsNoSlowFirstWrite) {
   const ClusterOptions options = make_cluster_options(4, 2);

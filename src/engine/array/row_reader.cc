@@ -38,7 +38,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       const bool is_blocked =
           options_.waits_for_members ? has_blocked_row_ || is_delayed_by_failures(now) : now >= options_.deadline;
       if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !waits_for_members) ||
-          array_.sessions.try_expire_request(options_.deadline, now, is_blocked)) {
+          array_.sessions.try_expire_request(options_.deadline, now, is_blocked || options_.is_blocked)) {
         break;
       }
       if (waits_for_members && has_blocked_row_) array_.blocked_read_time = now;

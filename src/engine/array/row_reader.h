@@ -13,6 +13,7 @@ struct RowReadOptions {
   bool waits_for_members = false;
   bool skips_lost_blocks = false;
   bool skips_damaged_rows = false;  // Does not wait for those.
+  bool is_blocked = false;  // The request waits for a damaged row already, so slow members do not delay its expiry.
 };
 
 // All run on the executor of `channels`.
