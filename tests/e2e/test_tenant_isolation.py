@@ -6,6 +6,7 @@ import select
 import socket
 import subprocess
 import threading
+import time
 from contextlib import suppress
 
 import pytest
@@ -67,12 +68,10 @@ def test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume(start
     reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * 1024)
     reader.socket.sendall(encode_request(READ, 0, 32 * MIB))
     assert reader.receive_error() == 0
-    other.socket.sendall(encode_request(READ, 0, 4 * MIB))
-    received_data = bytearray()
-    while not select.select([other.socket], [], [], 0.05)[0]:
-        received_data += reader.receive_bytes(64 * 1024)
-        assert len(received_data) < 8 * MIB
-    assert other.receive_error() == 0
+    time.sleep(0.3)  # The reply is now older than kSlowReplyTime.
+    received_data = reader.receive_bytes(7 * MIB)
+    # If this read had to wait for memory, the stall timeout would close the reader.
+    assert other.read_range(0, 4 * MIB) == bytes(4 * MIB)
     is_intact = received_data + reader.receive_bytes(len(data) - len(received_data)) == data
     assert is_intact
 

@@ -178,6 +178,7 @@ class VolumeModel:
         self.evicted_hosts.add(process.host_number)
         self.unseen_serials[process.host_number] = process.serial
         self.lose_connection(process)
+        self.idle_hosts.discard(process.host_number)
         if self.writer and self.writer.host_number == process.host_number:
             self.writer = None
 
@@ -207,6 +208,7 @@ class VolumeModel:
         elif (not self.writer and not self.idle_hosts) or self.writer in self.processes.values():
             assert error == (errno.EPERM if self.writer else 0)
         if error == 0:
+            self.idle_hosts.clear()
             self.writer = None
             for process in self.processes.values():
                 process.is_overtaken = True

@@ -202,6 +202,7 @@ def test_cancelled_migration_behind_a_proxy_does_not_keep_the_volume(cluster, ur
     start_proxied_guest(f"{uri}+vm1", HOSTS[1]).close()
     wait_for_connection_count(cluster, 1)
     source.disconnect()
+    wait_for_connection_count(cluster, 0)
     assert write_value(RawClient(f"{uri}+other"), 2) == 0
 
 
