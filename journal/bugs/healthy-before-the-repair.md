@@ -16,4 +16,5 @@ while one has more repair marks than rows that its last repair found undecodable
 
 **Tests.** `PendingRepairTest.*`, `UnreadableBlockTest.RetriesOfUndecodableRowsKeepTheState`, `HealthTest.PendingRepairIsAWarning` and `RebuildWaitTest.WaitsForPendingRepairs`.
 
-**Open.** A standby's count ignores the repairs, because the marks are in the state log, and a standby reads only superblocks.
+**A standby** still ignored the repairs, because the marks are in the state log, and it reads only superblocks. It now reports the lower bound 0 while the checkpoint says that the log has any damage mark.
+`CheckpointStatusTest.Standby*` failed before.

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -24,21 +23,17 @@ Duration measure_write_latency_in_rebuild(TestSet& set, VolumeModel& volume, Hom
   return max_latency;
 }
 
-// journal/bugs/hung-sector-delays-writes-in-a-double-rebuild.md
 TEST(HungSectorTest, DoubleRebuildDelaysWritesForOneAbsenceTimeout) {
-  expect_known_bug("the write was late", [] {
-    for (uint64_t seed = 1; seed <= 30 && !testing::Test::HasFailure(); ++seed) {
-      constexpr uint64_t kBlock = 193;
-      ClusterOptions options = make_cluster_options(4, 2, seed);
-      TestSet set(options);
-      VolumeModel& volume = set.create_full_volume();
-      const Home home = set.find_home(volume, kBlock);
-      for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
-      EXPECT_LT(measure_write_latency_in_rebuild(set, volume, home, kBlock + 16),
-                3 * options.engine.absence_timeout / 2)
-          << "the write was late";
-    }
-  });
+  for (uint64_t seed = 1; seed <= 30 && !testing::Test::HasFailure(); ++seed) {
+    constexpr uint64_t kBlock = 193;
+    ClusterOptions options = make_cluster_options(4, 2, seed);
+    TestSet set(options);
+    VolumeModel& volume = set.create_full_volume();
+    const Home home = set.find_home(volume, kBlock);
+    for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
+    EXPECT_LT(measure_write_latency_in_rebuild(set, volume, home, kBlock + 16), 3 * options.engine.absence_timeout / 2)
+        << "the write was late";
+  }
 }
 
 class HungReadTest : public testing::TestWithParam<uint64_t> {

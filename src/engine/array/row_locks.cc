@@ -38,8 +38,10 @@ void RowLocks::erase_fenced_rows(std::vector<uint64_t>& sorted_rows) {
 RowLocks::BatchLock::BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows) : locks_(locks) {
   ECVOL_CHECK(std::ranges::is_sorted(sorted_rows), sorted_rows.size());
   const std::lock_guard lock(locks_.mutex_);
-  for (const FenceEntry& fence : locks_.fences_) {
+  for (FenceEntry& fence : locks_.fences_) {
+    const size_t row_count = sorted_rows.size();
     if (!fence.admits_destages) erase_rows(fence, sorted_rows);
+    fence.has_delayed_destage |= sorted_rows.size() != row_count;
   }
   entry_ = locks_.batches_.insert(locks_.batches_.end(), {.rows = sorted_rows});
 }
@@ -106,6 +108,11 @@ bool RowLocks::Fence::is_behind_fence() const {
   const std::lock_guard lock(locks_.mutex_);
   return std::any_of(locks_.fences_.begin(), entry_,
                      [this](const FenceEntry& fence) { return fence.overlaps(*entry_); });
+}
+
+bool RowLocks::Fence::has_delayed_destage() const {
+  const std::lock_guard lock(locks_.mutex_);
+  return entry_->has_delayed_destage;
 }
 
 void RowLocks::Fence::admit_destages() {

@@ -22,6 +22,7 @@ class RowLocks {
     RowRange range;
     std::vector<uint64_t> rows;  // Empty if all of `range` is fenced.
     bool admits_destages = false;
+    bool has_delayed_destage = false;
     uint32_t blocker_count = 0;
     Notifier unblocked;
   };
@@ -63,6 +64,7 @@ class RowLocks {
     // Calls `action` if only fences that admit destages block this one. None of them becomes exclusive during the call.
     bool try_run_admitted(const std::function<void()>& action);
     bool is_behind_fence() const;
+    bool has_delayed_destage() const;
     // Lets destages change the rows during a long wait. Later fences still wait.
     void admit_destages();
     // Follows admit_destages(), and returns when the fence is exclusive.

@@ -227,8 +227,11 @@ class Controller::Implementation {
                           std::string reason) {
     {
       const std::lock_guard lock(mutex_);
-      if (newest != nullptr)
+      if (newest != nullptr) {
         standby_status_ = describe_checkpoint(newest->set_uuid, newest->layout, newest->checkpoint, reachable);
+        // Only the state log names the damaged members, and a standby does not read it.
+        if (newest->checkpoint.has_bad_blocks) standby_status_.tolerated_failure_count = 0;
+      }
       standby_status_.outage_cause = get_outage_cause(condition);
       standby_status_.state =
           standby_status_.outage_cause == OutageCause::kNone ? SetState::kStandby : SetState::kUnavailable;

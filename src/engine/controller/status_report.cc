@@ -39,7 +39,8 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
   if (checkpoint.slots.size() > layout.get_incoming_slot() && checkpoint.copied_member == index) {
     member.incoming_address = checkpoint.slots.back().address;
     member.incoming_disk_uuid = checkpoint.slots.back().disk_uuid.to_string();
-    set_rebuild(checkpoint.slots.back());
+    // A set that has moved forgets the address of a target that is not listed.
+    if (!member.incoming_address.empty()) set_rebuild(checkpoint.slots.back());
     if (!member.is_reachable && reachable_slots.contains(layout.get_incoming_slot()))
       member.state = MemberState::kRebuilding;
   }
@@ -54,7 +55,7 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
   if (alternate != nullptr && alternate->is_replacement) {
     member.incoming_address = alternate->disk.address;
     member.incoming_disk_uuid = alternate->disk.disk_uuid.to_string();
-    set_rebuild(alternate->disk);
+    if (!member.incoming_address.empty()) set_rebuild(alternate->disk);
   } else if (alternate != nullptr) {
     member.former_address = alternate->disk.address;
   }

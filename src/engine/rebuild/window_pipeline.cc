@@ -26,7 +26,7 @@ Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
   if (windows_.size() >= kMaxFencedWindowCount) array_.checkpointer.request_checkpoint(Urgency::kNow);
   co_await completed_.wait_until([this] { return windows_.size() < kMaxFencedWindowCount; });
   const auto is_cancelled = [this] {
-    return is_ended_ || std::ranges::any_of(job_.targets, [this](const WindowTarget& target) {
+    return is_ended_ || is_stalled_ || std::ranges::any_of(job_.targets, [this](const WindowTarget& target) {
              return array_.sessions.get_session_id(target.slot) != target.session_id;
            });
   };
@@ -54,7 +54,8 @@ Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, std::op
   Task<WindowResult> task = window.rows.empty() ? worker.zero_range(*window.fence, job_.targets)
                                                 : worker.process_rows(*window.fence, window.rows, job_);
   window.result = co_await run_on(worker.get_executor(), std::move(task));
-  window.duration = get_time() - start_time;
+  window.end_time = get_time();
+  window.duration = window.end_time - start_time;
   --worker.window_count;
   if (permit) pacer_.finish_window(*permit, window.result.decoded_row_count != 0);
   const bool has_written =
@@ -85,9 +86,28 @@ Task<> WindowPipeline::complete_window(std::list<Window>::iterator entry) {
   completed_.notify_all();
 }
 
+// The fences of the windows behind a stalled one would hold up the destage of their rows. The next pass repeats them.
+void WindowPipeline::abandon_waiting_windows() {
+  if (job_.targets.empty() || windows_.empty() || windows_.front().is_processed) return;
+  const auto delays_destage = [this](const Window& window) {
+    return window.is_processed && get_time() - window.end_time >= array_.context.options.absence_timeout / 4 &&
+           window.fence->has_delayed_destage();
+  };
+  // The wait for a repair's fence ends with one window.
+  is_stalled_ =
+      is_stalled_ || (!windows_.front().fence->is_behind_fence() && std::ranges::any_of(windows_, delays_destage));
+  for (Window& window : windows_) {
+    if (!is_stalled_ || !window.is_processed) continue;
+    window.result.is_successful = false;
+    window.fence->release();
+  }
+}
+
 Task<> WindowPipeline::complete_windows() {
   while (true) {
-    co_await progressed_.wait_until([this] { return windows_.empty() ? is_closed_ : windows_.front().is_processed; });
+    const auto is_ready = [this] { return windows_.empty() ? is_closed_ : windows_.front().is_processed; };
+    while (!co_await progressed_.wait_until(is_ready, get_time() + array_.context.timeouts.redundant_read_timeout))
+      abandon_waiting_windows();
     if (windows_.empty()) co_return;
     co_await complete_window(windows_.begin());
   }

@@ -19,6 +19,7 @@ class WindowPipeline {
     bool is_last = false;
     WindowResult result;
     Duration duration{};
+    TimePoint end_time;
     uint64_t settle_sequence = 0;  // Zero if nothing was written.
     bool is_processed = false;
   };
@@ -42,6 +43,7 @@ class WindowPipeline {
   void release_permit();
   Task<> process_window(std::list<Window>::iterator entry, std::optional<Pacer::Permit> permit);
   Task<> complete_window(std::list<Window>::iterator entry);
+  void abandon_waiting_windows();
   Task<> complete_windows();
 
   Array& array_;
@@ -52,6 +54,7 @@ class WindowPipeline {
   std::optional<Pacer::Permit> permit_;  // From wait_for_turn() to add_window().
   std::list<Window> windows_;
   bool is_ended_ = false;
+  bool is_stalled_ = false;  // No further window starts.
   bool is_closed_ = false;
   Notifier progressed_;
   Notifier completed_;
