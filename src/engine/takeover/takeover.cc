@@ -514,14 +514,17 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   result.old_lease_end_time = get_time();
   Checkpoint& checkpoint = result.newest.checkpoint;
   const std::vector<ReservedDisks::Disk>& disks = result.reservations->get_disks();
+  // With only k members, the one disk that knows the old lease may have lost its last heartbeats (P6).
+  const bool has_spare_member = loaded->assembly.disk_by_member.size() > result.newest.layout.data_count;
   for (const ReservedDisks::Disk& disk : disks) {
     if (!disk.reserved) continue;
     const Superblock& superblock = disk.reserved->superblock;
     result.term = std::max(result.term, superblock.promised_term + 1);
     // The old lease rests on a checkpoint that one of these disks confirmed, before it was last seen to change.
     if (!superblock.checkpoint.is_stopped) {
+      const TimePoint change_time = has_spare_member ? disk.change_time : get_time();
       result.old_lease_end_time =
-          std::max(result.old_lease_end_time, disk.change_time + Duration(superblock.checkpoint.lease_nanoseconds));
+          std::max(result.old_lease_end_time, change_time + Duration(superblock.checkpoint.lease_nanoseconds));
     }
   }
   for (const auto& [member, index] : loaded->assembly.disk_by_member)
