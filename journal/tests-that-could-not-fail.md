@@ -12,7 +12,7 @@ With the product's defaults, 44 tests failed. None showed a new bug.
 | Those that lose a log row with p + 1 faults | A replicated row survives that. | `disable_log_replication`, which stores every row like a full one |
 | `FormerDiskTest.RowsOfBothDisks*` | A quarter of the array was mostly the table, so the replacements lacked two written rows. Those had p + 1 losses, and the error was right. | It rebuilds a quarter of the volume. |
 | `ChecksumMergeTest.TailAdvances*` | Its bounds counted the table's own regions, which never change. | One to two merges of each region of the volume in a lap: 763 to 1,523, in place of 1,025 to 3,072 |
-| `HungReadTest.DoubleRebuild*` | An [open bug](bugs/hung-sector-delays-writes-in-a-double-rebuild.md) | Its latency bound keeps the old layout, beside an expected failure with the default one. |
+| `HungReadTest.DoubleRebuild*` | A [known bug](bugs/hung-sector-delays-writes-in-a-double-rebuild.md) | None: the bug is fixed. |
 
 `WindowCostTest.RebuildKeepsItsRate*` passes unchanged, and with 39 of 40 seeds.
 

@@ -38,32 +38,20 @@ TEST(HungSectorTest, DoubleRebuildDelaysWritesForOneAbsenceTimeout) {
 
 class HungReadTest : public testing::TestWithParam<uint64_t> {
  protected:
-  explicit HungReadTest(ClusterOptions options = make_cluster_options(4, 2, GetParam())) : set(options) {
+  HungReadTest() {
     for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
   }
   uint64_t get_disconnect_count() { return set.get_status().members[home.member_index].disconnect_count; }
 
   static constexpr uint64_t kBlock = 201;
-  TestSet set;
+  TestSet set{4, 2, GetParam()};
   VolumeModel& volume = set.create_full_volume();
   const Home home = set.find_home(volume, kBlock);
   SimulatedDisk& disk = set.get_disk(home.member_index);
   const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
 };
 
-// The default layout misses the latency bound, which is the expected failure above.
-class TableLastHungReadTest : public HungReadTest {
- protected:
-  static ClusterOptions make_options() {
-    ClusterOptions options = make_cluster_options(4, 2, GetParam());
-    options.format.is_checksum_table_last = true;
-    return options;
-  }
-  TableLastHungReadTest() : HungReadTest(make_options()) {}
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, TableLastHungReadTest, testing::Values(1, 2, 3, 4));
-
-TEST_P(TableLastHungReadTest, DoubleRebuildKeepsTheSessionAndServesOtherRows) {
+TEST_P(HungReadTest, DoubleRebuildKeepsTheSessionAndServesOtherRows) {
   EXPECT_LT(measure_write_latency_in_rebuild(set, volume, home, kBlock + 16), 3 * absence_timeout / 2);
   set.wait_for_state(SetState::kHealthy);
   EXPECT_EQ(get_disconnect_count(), 0);
