@@ -154,7 +154,7 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, bool
   co_return permit;
 }
 
-void Pacer::finish_window(const Permit& permit, bool has_transferred) {
+void Pacer::finish_window(const Permit& permit, bool has_transferred, Duration commit_duration) {
   ECVOL_CHECK(window_count_ != 0 && in_flight_bytes_ >= permit.byte_count);
   --window_count_;
   zero_window_count_ -= permit.byte_count == 0 ? 1 : 0;
@@ -167,7 +167,7 @@ void Pacer::finish_window(const Permit& permit, bool has_transferred) {
   if (permit.start_time < sample_start_time_ || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
   interval_.has_round_trip |= permit.start_time >= interval_.start_time;
   ++interval_.sample_count;
-  interval_.duration_sum += get_time() - permit.start_time;
+  interval_.duration_sum += get_time() - permit.start_time - commit_duration;
 }
 
 void Pacer::set_in_flight_limit(double byte_count) {

@@ -70,8 +70,9 @@ class Pacer {
   // Returns nothing, and uses no turn, if the scope stops or `is_cancelled` holds. Callers are served in order, so that
   // no rebuild, catch-up or scrub starves another.
   Task<std::optional<Permit>> start_window(uint64_t byte_count, bool is_scrub, std::function<bool()> is_cancelled);
-  // The duration of a window that did not transfer its bytes is no measure of the queues.
-  void finish_window(const Permit& permit, bool has_transferred);
+  // The duration of a window that did not transfer its bytes is no measure of the queues, and neither is
+  // `commit_duration`.
+  void finish_window(const Permit& permit, bool has_transferred, Duration commit_duration = {});
   // A window has found undecodable rows decodable again. Tenants then wait for the repairs, and not behind them.
   void record_restored_rows() { restoration_time_ = get_time(); }
   WindowWorker& select_worker(std::span<const std::unique_ptr<WindowWorker>> workers) {

@@ -44,11 +44,13 @@ Task<WindowResult> Window::process_rows(BitMask failed_members) {
     }
     writes.push_back(write_durably(channels_, job_.targets[index], std::move(io)));
   }
+  const TimePoint commit_start_time = get_time();
   if (!co_await log_discarded_entries()) co_return result_;
   if (!co_await log_restored_entries()) co_return result_;
   // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
   if (needs_checkpoint_ && !(co_await array_.checkpointer.commit_checkpoint(array_.context.get_io_deadline())).ok())
     co_return result_;
+  result_.commit_duration = get_time() - commit_start_time;
   for (const Row& row : rows_) {
     if (row.has_deferred_marks) apply_deferred_marks(row);
   }

@@ -57,7 +57,9 @@ Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, std::op
   window.end_time = get_time();
   window.duration = window.end_time - start_time;
   --worker.window_count;
-  if (permit) pacer_.finish_window(*permit, window.result.decoded_row_count != 0);
+  if (permit)
+    pacer_.finish_window(*permit, window.result.decoded_row_count + window.result.discarded_row_count != 0,
+                         window.result.commit_duration);
   const bool has_written =
       window.rows.empty() || !std::ranges::all_of(window.result.written_rows, &std::vector<uint64_t>::empty);
   if (has_written && window.result.is_successful) {

@@ -59,6 +59,7 @@ struct WindowResult {
   uint64_t discarded_row_count = 0;
   uint64_t blocked_row_count = 0;     // Rows that wait for an unreachable member.
   uint64_t distrusted_row_count = 0;  // Rows whose discard waits for the operator's choice.
+  Duration commit_duration{};         // The wait for the checksum log and for a checkpoint, before the writes.
 };
 
 // Makes the ranges of `io` durable on the target. Returns whether that has succeeded.
