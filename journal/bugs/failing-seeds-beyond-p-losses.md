@@ -13,8 +13,10 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | From fe2c86c to just after fbc26fa | 8,840 | 3 |
 | The same builds, with an uncommitted injector that exceeds p more often, in most runs together with interruptions and crashes | 11,628 | 12 |
 | Just before e5ee374 | 6,280 | 0 |
+| 3aed74f | 8,593 | 1 |
+| 3aed74f, with that injector | 3,000 | 2 |
 
-Of the last 15 failures, 12 reached the verification, and had intact data and parity. The other three were faults of the simulated operator.
+Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had intact data and parity. The other three were faults of the simulated operator.
 
 | Seeds | Violation | What the traces suggest | State |
 |---|---|---|---|
@@ -26,11 +28,15 @@ Of the last 15 failures, 12 reached the verification, and had intact data and pa
 | 53004076 | A read gets `DATA_LOSS` just after an outage. | [It did not wait for a window](read-failed-after-a-member-returned.md). | Fixed |
 | 53001019, 53003484, 54003037, 56000612 | A first write is late, by up to 4 s. | [It waited for the zeroing of an extent](first-write-waited-for-a-blocked-read.md). | Fixed |
 | 54001223, 54001713, 56000133, 56000872 | A dead disk is not replaced, or an overwrite is too long. | The simulator did not know that a second former disk needs consent, or that a stripe can exceed a request. | The simulator is corrected |
-| 53000979 | A request is late by 0.011 s. | It waited for a damaged row while several disks were interrupted in turn. | Open |
-| 53001919, 53002596, 53003874, 57000011, 57001917 | A request gets `DATA_LOSS` after media errors, while the set is unavailable or recovering. | The monitor expects `UNAVAILABLE` then. Only the uncommitted injector has caused this. | Not traced further |
-| 42005558 | A block is briefly listed as bad after a power loss, with only p members lost. | A replay invalidated the parity of a row whose missing block was in the journal, and a window came before the destage. | Open |
-| 42003361 | A read gets `DATA_LOSS` 0.5 s after transient media errors. | Probably a window met the row before its table block had been read again. | Open |
-| 40002324, 42000495, 44001207, 44003704 | A request outlasts the reply bound, by up to 0.14 s, and in the last seed by 5 s until a discard. | Not traced to a cause. The last one resembles 53001019. | Open |
+| 53000979 | A request is late by 0.011 s. | [It waited behind a refused write](refused-write-expired-late.md). | Fixed |
+| 57000011, 57001917, and by their messages 53001919, 53003874, 120002268, 120002448 | A request gets `DATA_LOSS` after media errors, while the set is unavailable. | [The read did not wait for the outage's end](bad-block-reported-without-evidence.md). | Fixed |
+| 53002596 | The same during a takeover. | Perhaps the deposed controller of the same file. | Not reproduced, because its build is unknown |
+| 42005558 | A block is briefly listed as bad after a power loss. | [Its newer content was in the journal](superseded-block-reported-as-lost.md). | Fixed |
+| 42003361 | A read gets `DATA_LOSS` 0.5 s after transient media errors. | [Its table row had not been read again](bad-block-reported-without-evidence.md). | Fixed |
+| 40002324, 44001207, 44003704 | A request outlasts the reply bound, in the last seed by 5 s. | The checksums were lost, and no extent was freed meanwhile, as in 53001019. | That cause is fixed |
+| 42000495 | A write succeeds 0.13 s late. | Slow media errors held the destage while the backlog was high. | The build preceded 0005407, which fails such a write |
+| 60000507 | The catalog stays damaged. | [A replay cleared its rows' intact marks](replay-made-a-loss-final.md). | Fixed |
+| 61000779, after a841d85 | A read gets `UNAVAILABLE` from a deposed controller. | That controller was paused during an outage. It failed its waiting requests and then new ones, in the millisecond after it resumed. | Open |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
 **Test.** The open kinds have none.

@@ -90,6 +90,42 @@ TEST_F(TableMediaErrorTest, FirstReadOfABadBlockSucceedsWhenItsEntryReturns) {
   expect_no_loss();
 }
 
+// The catch-up cannot verify the row's unchanged block, and a crash follows before the row's intent is trimmed (A7).
+TEST_F(TableMediaErrorTest, ReplayMakesNoLossFinal) {
+  uint64_t written_block = 128;
+  // Member 1 has the row's parity.
+  const auto is_on_member_1 = [&](uint64_t block) { return set.find_home(volume, block).member_index == 1; };
+  while (is_on_member_1(written_block) || is_on_member_1(written_block ^ layout.strip_block_count)) ++written_block;
+  const uint64_t unchanged_block = written_block ^ layout.strip_block_count;
+  const uint64_t disk_block = set.find_home(volume, unchanged_block).disk_block;
+  set.wait_until_destaged();
+  set.remove_member(1);
+  set.run_for(100ms);  // Then the intent omits the parity.
+  set.set_delay_function([&](const OperationInfo& operation) {
+    return operation.is_write() && operation.first_block == disk_block ? 1min : 0min;
+  });
+  set.get_disk(1).set_delay_function(nullptr);
+  set.require_ok(set.write_blocks(volume, written_block));
+  set.run_for(30ms);
+  for (uint64_t row = geometry.log_row_count; row < geometry.get_copy_table_row(layout, 0, 2); ++row) {
+    for (SimulatedDisk& disk : set.get_cluster().get_disks())
+      disk.add_read_fault(layout.get_row_offset(geometry.get_array_row(layout, row)) / kBlockSize, 1, {});
+  }
+  set.get_disk(1).power_on();
+  set.wait_for_member_state(1, MemberState::kInSync);
+  set.run_for(20ms);
+  ASSERT_NE(set.get_status().destage_backlog_bytes, 0);
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
+  set.restart_controller();
+  set.run_for(1s);
+  // The operator accepts the k blocks of an intact row unverified.
+  discard_bad_blocks(set);
+  set.run_for(1s);
+  EXPECT_EQ(set.read_blocks(volume, unchanged_block), Status());
+}
+
 TEST_F(TableMediaErrorTest, UnconvertedRowsAreRebuiltWhenTheirCrcsReturn) {
   stop_and_store_crc_entries(set);
   // The conversion waits for this member.

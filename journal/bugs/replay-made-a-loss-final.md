@@ -1,0 +1,17 @@
+# A replay made the loss of an intact block final
+
+**Finder.** `ecvol-simulate`, run by a model (seed 60000507 at 3aed74f).
+
+**Symptom.** A row of the checksum table had more than p losses while a member caught up, and the controller was restarted. The catalog's header then counted as lost for good, although no disk had a fault in its rows.
+In a volume, `bad-block discard` gave such a block up instead of accepting it.
+
+**Cause.** Without entries and a spare block, a window gave the block a lost mark, and recorded its row as intact. The row still had an untrimmed intent.
+Every replay clears the intact mark, because an intent may encode placeholders. Nothing could confirm the block after that.
+
+**Fix (A7).** A window adds no first lost mark to a row that is in the overlay and has neither keyed entries nor a spare block. The row waits, and gets its marks after the intent is trimmed.
+
+**Rejected.** Keeping the intact mark in a replay: the intents of 3.0.0, and those after an uncommitted discard, can encode unverified bytes, which their parity would then confirm.
+
+**Cost.** Such a block is listed as bad one repair pass later.
+
+**Test.** `TableMediaErrorTest.ReplayMakesNoLossFinal`, which failed without the fix.
