@@ -13,10 +13,21 @@ It now omits what a read finds again without a checksum: the repair mark of an u
 being redundant, it is logged again. Media errors therefore widen nothing.
 
 Without checksums, only its lost mark tells a placeholder from data, so the marks of discarded blocks were still widened to blocks that the operator had not given up.
-On a set without a checksum table, the discard now encodes a snapshot first, gives up only as many rows as certainly fit beside it, and repeats that. Once half of the space is used, it fails and asks for an overwrite or a trim, which also ends a held write.
+While any row lacks checksums, the discard now encodes a snapshot first, gives up only as many rows as certainly fit beside it, and repeats that. Once half of the space is used, it fails and asks for an overwrite or a trim, which also ends a held write.
+That limit first omitted the sets whose checksums were being computed. There a discard also restores rows, so with a full log it goes on to those, and fails only if it has restored none.
 
-**Still open.** Wrong blocks that nothing locates get lost marks without any consent, and a discard has no limit while the checksums are being computed. If these marks exceed the log, they are widened, and the blocks around them read as errors after a restart.
-Omitting them would give wrong answers, and the log is finite. A placeholder cannot identify itself, because the remaining blocks of the row determine some of them.
+**Open: no complete fix is possible.** Blocks that contradict their parity get marks without any consent. If these exceed the log, they are widened, and the blocks around them read as errors after a restart.
+By calculation, that takes about ten million scattered blocks on disks of 7.68 TB.
+
+When the member of such a block is replaced, the new disk gets the decoded value, which may be the wrong one. The row then has the same bytes as an intact row with that value, and only its mark says that a read must fail.
+Any subset of the rows can be in that state, so an exact record needs a bit for each row: 234 MB on such disks, for a log of 64 MiB. A set without a checksum table has no other space. A shorter record
+omits marks, which gives wrong answers, or adds some, which gives errors.
+
+| Partial fix, not built | Drawback |
+|---|---|
+| Omitting the marks, or setting none once the log is full | A read reveals the contradiction only while the block's member is present. Without it, the read returns the decoded value. |
+| Logging the groups as intact, so that a window verifies them by parity | The same, because k + 1 blocks agree without that member. |
+| Clearing the marks of a row whose n blocks all agree | It believes the decoded value after a replacement. Leaving that block unwritten would need a repair mark, which overflows in the same way. |
 
 **Cost.** The snapshot of an overflowing log encodes its marks twice, and visits each extent that has a lost block. Not measured. `bad-block list` is incomplete until the scrub has ended.
 

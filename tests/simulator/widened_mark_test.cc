@@ -106,6 +106,36 @@ TEST(WidenedMarkTest, DiscardEndsAlthoughMediaErrorsSurviveItsWrites) {
   EXPECT_GE(total.discarded_row_count, kRowCount);
 }
 
+TEST(WidenedMarkTest, DiscardWidensNoMarkWhileTheChecksumsAreComputed) {
+  ClusterOptions options = remove_checksums(make_cluster_options(4, 2));
+  options.stripe_area_size = 16 * kMiB;
+  options.format.state_log_size = kBlockSize;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", 32 * kMiB);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  const uint64_t first_block = set.find_home(volume, 0).disk_block;
+  // The computation waits for this member, and the discard does not, because it has no row.
+  set.remove_member(5);
+  set.replace_member(5).power_off();
+  set.get_cluster().upgrade_controllers({});
+  set.restart_controller();
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComputing; });
+  for (uint64_t row = 0; row < volume.size / kBlockSize / 4; row += 2) {
+    for (const uint32_t member : {0, 1, 2, 3, 4}) set.get_disk(member).add_read_fault(first_block + row, 1, {});
+    set.start_request(volume, {RequestType::kRead, 4 * row * kBlockSize, kBlockSize});
+    set.run_for(1ms);
+  }
+  set.run_for(5s);
+  EXPECT_EQ(run_discard(set).code(), ErrorCode::kResourceExhausted);
+  EXPECT_GT(set.get_scheduler().get_counters()["event.bad_blocks_discarded"], 0);
+  set.crash_controller();
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  set.restart_controller();
+  for (uint64_t block = 1; block < 512; block += 2)
+    ASSERT_EQ(set.read_blocks(volume, block), Status()) << "block " << block;
+}
+
 // journal/bugs/state-log-overflow-made-losses-final.md
 TEST(WidenedMarkTest, BlocksBetweenCorruptOnesAreReadableAfterARestart) {
   expect_known_bug("DATA_LOSS: the block at array address", [] { lose_blocks_across_an_overflow(Variant::kCorrupt); });

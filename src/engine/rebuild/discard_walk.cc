@@ -11,7 +11,7 @@ namespace {
 // Without a checksum, only its lost mark tells a placeholder from data. A full state log would widen those marks to
 // intact blocks, which the operator has not given up (M8).
 Task<int64_t> count_recordable_rows(Array& array) {
-  if (array.checksums.exists()) co_return INT64_MAX;
+  if (array.checksums.exists() && array.checksums.get_coverage().uncovered_rows.get_count() == 0) co_return INT64_MAX;
   const Layout& layout = array.context.layout;
   SnapshotBuilder builder(layout, array.validity, get_max_snapshot_length(get_state_log_capacity(layout)),
                           /*has_checksums=*/false, [](uint32_t, RowMark) {});
@@ -78,6 +78,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   }
   std::atomic<int64_t> recordable_row_count = co_await count_recordable_rows(array_);
   const bool is_state_log_full = recordable_row_count == 0;
+  const uint64_t first_bad_block_count = validity_.count_bad_blocks();
   uint64_t resumption_row = UINT64_MAX;  // No earlier row is left out for the state log.
   WindowJob job{.is_repair = true,
                 .is_discard = true,
@@ -116,7 +117,8 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     } else {
       is_successful = false;
     }
-    if (progress.next_row == 0 || recordable_row_count < 0 || get_time() >= deadline) break;
+    // With a full state log, the walk goes on to the rows that the consent restores, which frees space in that log.
+    if (progress.next_row == 0 || (recordable_row_count < 0 && !is_state_log_full) || get_time() >= deadline) break;
   }
   co_await pipeline.finish_windows();
   if (progress.discarded_row_count != 0) {
@@ -126,10 +128,10 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   }
   if (!is_successful) co_return context_.make_wait_error("the members that store the discarded rows");
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
-  if (recordable_row_count < 0 && is_state_log_full) {
+  if (recordable_row_count < 0 && is_state_log_full && validity_.count_bad_blocks() >= first_bad_block_count) {
     co_return make_error(
         ErrorCode::kResourceExhausted,
-        "the set has no checksums, and its state log cannot record further discarded blocks; overwrite "
+        "some rows have no checksums, and the state log cannot record further discarded blocks; overwrite "
         "or trim the first blocks of `ecvol bad-block list`, and repeat this command");
   }
   // The limit assumes the longest encoding, so the next part examines these rows again. Row 0 would end the command.
