@@ -34,4 +34,3 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - In one of about 700 fault episodes of a 4+1 set, a block stayed bad after a refused write, media errors on two members, a stripe write and two crashes. 227 directed rounds and 2,429 simulated runs did not repeat it.
 - One QEMU with TLS hung for 60 s across restarts of the controller, and three reruns did not. On a 28+4 set with p members lost, 539 requests failed once around a pause of the controller.
 - Any failed request makes its volume's queue time count toward the timeout for 5 s, perhaps also one that fails for its own arguments.
-- `has_unverifiable_rows` ignores `first_uncomputed_row`, so `bad-block discard VOLUME` may fail falsely. One stale parity in both copies of a version 1 catalog may now require `recover`.
