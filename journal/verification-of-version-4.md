@@ -15,7 +15,7 @@ Three independent reviewers (models) read the changes to existing tests from d8a
 
 ## Not run
 
-- 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) passed 6,280, and none ran on the last commits.
+- 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) at 3aed74f passed 8,592 of 8,593, and that failure is fixed.
 - Campaigns with `--media-error-overlap` on an idle machine. [23 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 15 of them passed whole.
 - A whole rebuild of 7.68 TB.
 - libvirt itself, and the kernel's NBD client.

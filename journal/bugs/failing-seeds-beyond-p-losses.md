@@ -1,4 +1,4 @@
-# Open: random runs that fail with more than p faulty members
+#Open : random runs that fail with more than p faulty members
 
 **Finder.** `ecvol-simulate`, run by a model. No run showed a wrong answer, wrong parity or a crash. Up to fe2c86c, a violation ended a run before its read-back. The goal of 50,000 seeds without a failure is not met.
 A change to the engine redraws the runs, so a seed holds only for its build.
@@ -39,4 +39,4 @@ Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had
 | 61000779, after a841d85 | A read gets `UNAVAILABLE` from a deposed controller. | That controller was paused during an outage. It failed its waiting requests and then new ones, in the millisecond after it resumed. | Open |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
-**Test.** The open kinds have none.
+**Test.** `PausedOutageTest.*` is an expected failure for the open kind.

@@ -235,7 +235,8 @@ class CorruptRowTrimTest : public UndecidedTrimTest {
     set.complete_scrub();
     set.run_for(3s);
     ASSERT_FALSE(set.read_blocks(volume, kLastBlock).ok());
-    EXPECT_FALSE(set.read_blocks(volume, 0).ok()) << "the trim was decided";
+    EXPECT_EQ(set.read_blocks(volume, 0).ok(), set.get_cluster().get_options().engine.stores_trim_entries)
+        << "only the stored entries decide the trim";
     for (const auto& [location, block] : original_blocks)
       set.get_disk(location.member_index).get_media().overwrite_block(location.disk_block, block);
     set.complete_scrub();
@@ -272,6 +273,25 @@ TEST_P(ZeroedRowTrimTest, IsAtomicWhenTheRowReturns) {
 
 TEST_P(ZeroedRowTrimTest, DiscardEndsTheWait) {
   verify_discarded_row();
+}
+
+template <bool kIsRowZeroed>
+class CheckedCorruptRowTrimTest : public CorruptRowTrimTest<kIsRowZeroed> {
+ protected:
+  CheckedCorruptRowTrimTest() : CorruptRowTrimTest<kIsRowZeroed>(make_cluster_options(4, 2)) {}
+};
+using CheckedFlippedRowTrimTest = CheckedCorruptRowTrimTest<false>;
+using CheckedZeroedRowTrimTest = CheckedCorruptRowTrimTest<true>;
+
+INSTANTIATE_TEST_SUITE_P(IsZeroed, CheckedFlippedRowTrimTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsZeroed, CheckedZeroedRowTrimTest, testing::Bool());
+
+TEST_P(CheckedFlippedRowTrimTest, IsAtomicWhenTheRowReturns) {
+  verify_returning_row();
+}
+
+TEST_P(CheckedZeroedRowTrimTest, IsAtomicWhenTheRowReturns) {
+  verify_returning_row();
 }
 
 // The same three members are corrupt in so many rows that the state log keeps the lost marks, but no repair marks.

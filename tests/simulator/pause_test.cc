@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -46,6 +47,23 @@ TEST_P(PauseTest, FailsNoRequestAndDisconnectsNoDisk) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, PauseTest, testing::Combine(testing::Bool(), testing::Values(0U, 2U)));
+
+TEST(PausedOutageTest, ReadSucceedsIfTheOutageHasEndedDuringThePause) {
+  expect_known_bug("the ended outage failed the read", [] {
+    TestSet set(2, 1);
+    VolumeModel& volume = set.create_full_volume();
+    for (const uint32_t member : {0, 1}) set.get_disk(member).power_off();
+    set.run_for(200ms);
+    ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+    set.get_cluster().set_controller_paused(set.get_node(), true);
+    for (const uint32_t member : {0, 1}) set.get_disk(member).power_on();
+    set.run_for(1s);
+    const auto read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+    set.get_cluster().set_controller_paused(set.get_node(), false);
+    set.run_for(1s);
+    EXPECT_EQ(*read, Status()) << "the ended outage failed the read";
+  });
+}
 
 TEST(StarvedThreadTest, FailsNoRequest) {
   constexpr uint64_t kLength = 128 * kKiB;
