@@ -9,7 +9,7 @@
 | One fio job writes and another reads, with one label. Neither sends `NBD_CMD_DISC`. | Only the close of a connection that had written counted as the writer's. | A close counts whenever `NBD_CMD_DISC` would. | `test_close_of_a_reader_*` |
 | A guest migrates on its host, and exits without another write. | The destination still expected a predecessor. | The source's exit ends that. | `test_destination_on_the_host_of_its_source_*` |
 | A migration is cancelled and repeated, with a resize before its end. The destination grows its disk. | Both of its connections had the new size, so the second looked like a duplicate's. | A destination takes the size of its source's connection, if that has a [node id](outdated-qemu-has-the-name-of-its-successor.md). A connection that follows a close by C6 keeps the size. | `test_destination_grows_its_disk_*` |
-| A guest starts while its volume is shared, beside an old fence. | The start notification was ignored. | It is stored in the background. | `test_start_notification_counts_*` |
+| A guest starts while its volume is shared, beside an old fence. | The start notification was ignored. | It is stored in the background. An independent tester (a model) found that a restart then fenced all but three guests, so a shared volume keeps no unlisted candidates. | `test_start_notification_counts_*`, `test_restart_fences_no_guest_*` |
 | A guest starts in an outage, and the controller restarts. | The notification was accepted without being stored. | [The start fails](replaced-client-is-forgotten.md). | `test_outage_refuses_*` |
 
 **Open.** In all but the last case, the controller receives the same bytes from a process that must be honored or refused.

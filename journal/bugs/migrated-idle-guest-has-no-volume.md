@@ -13,7 +13,8 @@ Skipping that one needs a fence, which could refuse a live destination. A guest 
 the first write of another label, without becoming the writer. It fences nobody.
 
 **Without a connection.** Such a guest refused nobody after a restart of the controller or the proxy. Its stored entry now says that it may be idle, until the controller sees its end.
-So a QEMU that fails or is killed behind HAProxy before its first write keeps the volume from other labels until `volume evict`, as a writer does.
+So a QEMU that fails or is killed behind HAProxy between its first read and its first write keeps the volume from other labels until `volume evict`, as a writer does.
+An independent tester (a model) found that a start which failed before any request did so too. Such a process has cached nothing, so its close now counts as its end (`test_failed_start_*`).
 The test is `test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_volume` in `tests/e2e/test_writer_processes.py`.
 
 **What remains.** A close by a proxy counts as the end of a guest whose label the writer or an earlier guest has, until it reconnects. "Start notification, close, silence" is also what the destination of every cancelled migration

@@ -7,9 +7,10 @@
 **Cause.** Their handshakes are equal, and the controller used nothing else.
 
 **Fix.** Their requests differ. QEMU 7.2 computes a cookie as the address of its block node XOR an index below 16 (`INDEX_TO_HANDLE` in its NBD client). The address survives a reconnection, and is
-randomized for each process. The volume's attribute `nodes` holds a hash of it for the guest that wrote last, and for the five before it. A write with one of those five is refused.
+randomized for each process. The volume's attribute `nodes` holds 32 bits of it for the guest that wrote last, and for the five before it. A write with one of those five is refused.
 `NBD_CMD_DISC` removes a node, and a readmission removes all replaced ones. A node never gives a right to write, so all other rules apply as before.
 A connection that a start notification has followed is exempt, because a host without address space randomization repeats addresses.
+A later grow can also reuse an address, so without a start notification a node within 1 GiB of its successor does not count as replaced (`test_grow_reuses_the_address_*`).
 
 **A close by the server.** An independent tester (a model) of the guests showed the same overwrite with one fault: the source of a migration exited, and C6 closed the destination's connection at its first write.
 The reconnection inherited the knowledge of a predecessor only after a refused claim. It now does after every close by C6, which needs no cookie.

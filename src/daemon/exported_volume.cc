@@ -78,12 +78,12 @@ void ExportedVolume::update_grants() {
 }
 
 void ExportedVolume::update_write_access() {
-  const bool is_shared = !policy_->get_volume_policy(info_.name, info_.attributes).is_single_writer;
+  const bool is_volume_shared = is_shared();
   for (const std::shared_ptr<AccessGrant>& grant : grants_) {
     if (grant->is_writer && record_.writer != grant->client_name) grant->is_writer = false;
     grant->may_write =
         (grant->is_writer && grant->may_write) ||
-        (is_shared && !grant->is_superseded && !grant->is_readmitted && !record_.is_fenced(grant->client_name));
+        (is_volume_shared && !grant->is_superseded && !grant->is_readmitted && !record_.is_fenced(grant->client_name));
   }
 }
 

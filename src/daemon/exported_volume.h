@@ -42,7 +42,8 @@ struct AccessGrant {
   std::atomic<bool> may_write = false;   // Otherwise a write needs acquire_write_access().
   // Used on `executor`.
   PeerTransport* transport = nullptr;  // Null unless the connection is open.
-  uint32_t node_id = 0;  // compute_node_id() of its first write, or of its last request once it is closed.
+  uint32_t node_id = 0;        // compute_node_id() of its first write, or of its last request once it is closed.
+  bool has_no_cookie = false;  // It is closed, and has sent no request or only cookies of zero, which QEMU never uses.
   bool is_admission_cancelled = false;
   bool needs_probe = false;                  // Its next write needs acquire_write_access(), even with `may_write`.
   bool needs_record = false;                 // The replies to its writes wait for record_writer().
@@ -197,6 +198,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
                     std::shared_ptr<Volume> handle);
 
   // These require the mutex.
+  bool is_shared() const { return !policy_->get_volume_policy(info_.name, info_.attributes).is_single_writer; }
   void update_grants();
   void update_write_access();
   void record_event(EventSeverity severity, std::string type, const std::string& message) const;

@@ -37,6 +37,7 @@ void ExportedVolume::apply_record() {
     }
     record_.append_candidate(candidate);
   }
+  if (is_shared()) record_.candidate_hashes.clear();
   update_write_access();
   start_storing();
 }
@@ -63,7 +64,7 @@ void ExportedVolume::reset_record(WriterRecord record) {
   record_ = stored_record_ = submitted_record_ = std::move(record);
   if (!has_same_candidates) {
     candidates_ = record_.candidates;
-    record_.fence_unlisted_candidates();
+    if (!is_shared()) record_.fence_unlisted_candidates();
   }
   store_error_ = {};
   evicted_clients_.clear();

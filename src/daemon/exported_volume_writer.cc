@@ -207,7 +207,7 @@ void ExportedVolume::claim_volume(AccessGrant& grant) {
   const std::string& name = grant.client_name;
   const std::string former_writer = std::exchange(record_.writer, name);
   if (is_started_guest(name) || record_.has_guest_label(name)) record_.set_guest(name);
-  record_.set_writer_node(record_.has_guest_label(name) ? grant.node_id : 0);
+  record_.set_writer_node(record_.has_guest_label(name) ? grant.node_id : 0, is_started_guest(name));
   std::vector<std::string> earlier_names;
   if (const auto own_candidate = std::ranges::find(candidates_, name, &WriterCandidate::client_name);
       own_candidate != candidates_.end()) {
@@ -359,15 +359,15 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   const bool is_growing = name == record_.growing_client;
   if (cause == NbdCloseCause::kDisconnectCommand) {
     std::erase(record_.replaced_node_ids, grant.node_id);
-    if (record_.writer_node_id == grant.node_id) record_.writer_node_id = 0;
+    if (record_.writer_node_id == grant.node_id && !is_growing) record_.writer_node_id = 0;
     // The client is about to reconnect the other one, as after the online grow of a busy guest.
     if ((grant.has_replaced_writer || (is_growing && !has_open_grant(name))) && !grant.is_superseded)
       cause = NbdCloseCause::kServer;
     if (is_growing) record_.growing_client.clear();
   }
-  // A proxy closes the connection both when it reloads and when a migration is cancelled.
+  // A proxy closes the connection when it reloads, but also when a start fails or a migration is cancelled.
   if (cause != NbdCloseCause::kServer && !is_outdated && !has_open_grant(name) &&
-      (cause != NbdCloseCause::kProxyClose || may_be_destination(name))) {
+      (cause != NbdCloseCause::kProxyClose || (grant.has_start && grant.has_no_cookie) || may_be_destination(name))) {
     set_candidate_idle(name, false);
   }
   // A connection that has not written may belong to another process with the writer's name.

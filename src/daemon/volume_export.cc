@@ -10,7 +10,9 @@ std::shared_ptr<RequestOrder> VolumeExport::handle_open(PeerTransport& transport
 }
 
 void VolumeExport::handle_close(NbdCloseCause cause) {
-  if (grant_->transport != nullptr) grant_->node_id = compute_node_id(grant_->transport->get_last_cookie());
+  const uint64_t cookie = grant_->transport == nullptr ? 0 : grant_->transport->get_last_cookie();
+  grant_->node_id = compute_node_id(cookie);
+  grant_->has_no_cookie = cookie == 0;
   grant_->transport = nullptr;
   if (!grant_->properties.is_handshake_only) close_cause_ = cause;
 }

@@ -29,6 +29,9 @@ constexpr std::string_view kProvisionalSuffix = "\tprovisional";
 // Marks a candidate that has sent no start notification.
 constexpr char kOpenedSuffix[] = "\to";
 constexpr char kMayBeIdleSuffix[] = "\ti";
+constexpr int kNodeIdShift = 16;
+// Between the ids of two nodes of one process, for a heap of 1 GiB.
+constexpr uint32_t kMaxNodeIdDistance = 1U << (30 - kNodeIdShift);
 
 uint32_t hash_client_name(const std::string& client_name) {
   return compute_crc32c({reinterpret_cast<const uint8_t*>(client_name.data()), client_name.size()});
@@ -89,9 +92,7 @@ bool have_same_label(const std::string& first_name, const std::string& second_na
 
 uint32_t compute_node_id(uint64_t cookie) {
   // Other clients count their requests, and the kernel's does so in the upper half of the cookie.
-  if (cookie < uint64_t{1} << 44) return 0;
-  const uint64_t address = cookie / 16;
-  return compute_crc32c({reinterpret_cast<const uint8_t*>(&address), sizeof(address)});
+  return cookie < uint64_t{1} << 44 ? 0 : static_cast<uint32_t>(cookie >> kNodeIdShift);
 }
 
 WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) {
@@ -220,9 +221,10 @@ void WriterRecord::fence_unlisted_candidates() {
   }
 }
 
-void WriterRecord::set_writer_node(uint32_t node_id) {
+void WriterRecord::set_writer_node(uint32_t node_id, bool is_new_process) {
   const uint32_t previous_id = std::exchange(writer_node_id, node_id);
   if (previous_id == 0 || previous_id == node_id) return;
+  if (!is_new_process && std::max(previous_id, node_id) - std::min(previous_id, node_id) <= kMaxNodeIdDistance) return;
   if (replaced_node_ids.size() >= kMaxReplacedNodeCount) replaced_node_ids.erase(replaced_node_ids.begin());
   replaced_node_ids.push_back(previous_id);
 }

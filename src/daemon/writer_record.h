@@ -20,7 +20,7 @@ std::string get_client_label(const std::string& client_name);
 // Whether two results of format_client_name() have one label, as the source and the destination of a migration do.
 bool have_same_label(const std::string& first_name, const std::string& second_name);
 // The cookie of QEMU 7.2 is the address of its block node XOR an index below 16. Address space randomization makes that
-// differ between processes, and a reconnection keeps it. Returns a hash of it, or zero if `cookie` is no address.
+// differ between processes, and a reconnection keeps it. Returns 32 bits of it, or zero if `cookie` is no address.
 uint32_t compute_node_id(uint64_t cookie);
 
 // A client with a label that has opened the volume, and has neither written nor closed it.
@@ -67,8 +67,8 @@ struct WriterRecord {
   void append_candidate(const WriterCandidate& candidate);
   // For a controller that does not know the names in `candidate_hashes`, and so cannot tell who replaces them.
   void fence_unlisted_candidates();
-  // The previous one becomes a replaced node.
-  void set_writer_node(uint32_t node_id);
+  // The previous one becomes a replaced node, unless it is of the same process, whose next grow may reuse its address.
+  void set_writer_node(uint32_t node_id, bool is_new_process);
 
   std::string writer;               // Of a single-writer volume. May be empty.
   std::string guest_label;          // Of the last writer that had sent a start notification.

@@ -8,7 +8,7 @@ import pytest
 
 from daemon_support import list_event_types, run_json
 from harness import run_program
-from raw_client import WRITE, RawClient, encode_request
+from raw_client import READ, WRITE, RawClient, encode_request
 from relay import Relay
 from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
 from test_writer_fences import PROXY_HEADER, StorageDaemon, start_proxied_guest, wait_for_connection_count
@@ -28,7 +28,7 @@ def start_qemu(cluster, uri):
 
 def send_write_from_node(client, node_index):
     """Writes zeros to block 0 with a cookie like that of QEMU 7.2."""
-    client.socket.sendall(encode_request(WRITE, 0, 4096, cookie=(0x55 << 40) + node_index * 4096) + bytes(4096))
+    client.socket.sendall(encode_request(WRITE, 0, 4096, cookie=(0x55 << 40) + (node_index << 16)) + bytes(4096))
 
 
 def write_from_node(client, node_index):
@@ -81,6 +81,14 @@ def test_id_of_a_replaced_node_writes_again(cluster, uri, cause):
     if cause == "readmission":
         cluster.run_admin("volume", "readmit", "db")
     assert write_from_node(start_proxied_guest(f"{uri}+vm1") if cause == "start" else reconnect_guest(uri), 1) == 0
+
+
+def test_grow_reuses_the_address_of_a_node_that_was_closed_without_a_connection(cluster, uri):
+    assert write_from_node(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    for node_index, size in ((2, "8MiB"), (1, "12MiB")):
+        wait_for_connection_count(cluster, 0)
+        cluster.run_admin("volume", "resize", "db", "--size", size)
+        assert write_from_node(reconnect_guest(uri), node_index) == 0
 
 
 def test_late_first_write_of_a_qemu_behind_an_undeclared_proxy_overwrites_nothing(cluster, uri):
@@ -187,6 +195,8 @@ def test_start_notification_counts_while_the_volume_is_shared(cluster, uri):
 @pytest.mark.parametrize("is_evicted", [False, True])
 def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_volume(cluster, uri, cause, is_evicted):
     guest = start_proxied_guest(f"{uri}+vm1")
+    guest.socket.sendall(encode_request(READ, 0, 0, cookie=1))
+    assert guest.receive_error() == 0
     restart_controller(cluster) if cause == "restart" else guest.close()
     wait_for_connection_count(cluster, 0)
     program = RawClient(f"{uri}+other")
@@ -194,6 +204,20 @@ def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_vol
     if is_evicted:
         cluster.run_admin("volume", "evict", "db", "--client", "127.0.0.1+vm1")
     assert write_value(program if is_evicted else reconnect_guest(uri), 2) == 0
+
+
+def test_failed_start_behind_a_proxy_does_not_keep_the_volume(cluster, uri):
+    start_proxied_guest(f"{uri}+vm1").close()
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 1) == 0
+
+
+def test_restart_fences_no_guest_of_a_shared_volume(cluster, uri):
+    cluster.run_admin("volume", "set", "db", "--shared")
+    guests = [start_guest(f"{uri}+vm{index}", HOSTS[0]) for index in range(6)]
+    restart_controller(cluster)
+    for index in range(len(guests)):
+        assert write_value(RawClient(f"{uri}+vm{index}", source_host=HOSTS[0]), 1) == 0
 
 
 def test_cancelled_migration_behind_a_proxy_does_not_keep_the_volume(cluster, uri):
