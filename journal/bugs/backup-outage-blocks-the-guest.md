@@ -1,15 +1,13 @@
-# An outage of the backup's set blocked the guest's writes
+# An outage of the backup's set blocks the guest's writes (open)
 
 **Found by** an independent tester (a model) of the recipes.
 
 **Symptom.** While a backup to another set runs and that set does not answer, the guest's writes to blocks that have not been copied wait.
 
-**Cause.** QEMU's backup job copies a block before the guest overwrites it.
+**Cause.** QEMU's backup job copies a block before the guest overwrites it. In QEMU 7.2 only a separate `copy-before-write` node has a timeout.
+A fix would put that node under the running guest's device, with a temporary image. It was not built.
 
-**Fix.** The recipe runs two jobs. The first, with `sync=none`, copies the overwritten blocks to a temporary volume on the guest's own set. The second copies a `snapshot-access` node above the first one's filter to the other set.
+**Failed attempt.** A job with `sync=none` copied the overwritten blocks to a temporary volume on the guest's own set, and a second job copied a `snapshot-access` node above its filter to the other set.
+The guest no longer waited. But an independent tester (a model) found zeros in place of data in 8 of 10 such backups, and in none of 5 with the present recipe. The attempt was reverted before the cause was known.
 
-**Rejected.** In QEMU 7.2 only a separate `copy-before-write` node has a timeout, and that would have to be put under the running guest's device. It would also fail the backup at each failover of the other set.
-
-**Cost.** During a backup, the guest's set needs free space of the disk's size.
-
-**Tests.** `test_guest_writes_while_the_set_of_its_backup_hangs` and `test_backup_has_the_content_of_its_start` in `tests/e2e/test_recipe_failures.py`.
+**Test.** `test_guest_writes_while_the_set_of_its_backup_hangs`, an expected failure.

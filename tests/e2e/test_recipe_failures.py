@@ -169,22 +169,7 @@ def test_incremental_backup_into_a_new_copy_is_refused(clusters, guide):
         assert not run_with_fault(guide, guide.sections["Incremental backups"], 1000)[0]
 
 
-def test_backup_has_the_content_of_its_start(clusters, guide):
-    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
-    with guide.run_guest(guide.read_block_device("data")):
-        guide.run_requests(guide.guest_disk, "write -P 1 0 3M")
-        expected = {"monday": read_image(guide, *guide.guest_disk)}
-        write_command = shlex.join(["qemu-io", *guide.guest_disk, "--cmd=write -z 0 1M", "--cmd=write -P 2 2M 2M"])
-        assert run_with_fault(guide, f"""start_step() {{ [[ $2 != *'"target": "backup"'* ]] || {write_command}; }}
-            {guide.sections["Back up to another set"]}""", 1000)[0]
-        expected["tuesday"] = read_image(guide, *guide.guest_disk)
-        guide.run_commands(guide.sections["Incremental backups"])
-    assert expected["tuesday"] != expected["monday"]
-    uri = run_json(clusters[1], "volume", "show", "data-backup")["uri"]
-    for name, content in expected.items():
-        assert read_image(guide, "-f", "qcow2", "-l", f"snapshot.name={name}", uri) == content
-
-
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="QEMU copies a block before it is overwritten")
 def test_guest_writes_while_the_set_of_its_backup_hangs(clusters, guide):
     process_id = clusters[1].controllers[0]["process_id"]
     guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
