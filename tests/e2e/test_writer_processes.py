@@ -195,9 +195,12 @@ def test_start_notification_counts_while_the_volume_is_shared(cluster, uri):
 @pytest.mark.parametrize("is_evicted", [False, True])
 def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_volume(cluster, uri, cause, is_evicted):
     guest = start_proxied_guest(f"{uri}+vm1")
-    guest.socket.sendall(encode_request(READ, 0, 0, cookie=1))
-    assert guest.receive_error() == 0
-    restart_controller(cluster) if cause == "restart" else guest.close()
+    if cause == "restart":
+        restart_controller(cluster)
+    else:  # Without a request, the close would count as a failed start.
+        guest.socket.sendall(encode_request(READ, 0, 0, cookie=1))
+        assert guest.receive_error() == 0
+        guest.close()
     wait_for_connection_count(cluster, 0)
     program = RawClient(f"{uri}+other")
     assert write_value(program, 1) == errno.EPERM
@@ -244,7 +247,8 @@ def test_outage_refuses_a_client_that_the_next_controller_would_not_know(cluster
     printed_uri = show_volume(cluster)["uri"]
     identity_uri = printed_uri.partition("+")[0]
     stored_client = RawClient(f"{identity_uri}+vm1")
-    for disk in cluster.disks[:4]:
+    # p + 1 losses keep the quorum. Without it, the lease expires and the controller closes every handshake.
+    for disk in cluster.disks[:3]:
         cluster.run_verb("kill", disk["name"])
     cluster.wait_for_state("unavailable")
     for suffix in ("+vm2", "+vm1+start"):
