@@ -37,6 +37,7 @@ Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had
 | 42000495 | A write succeeds 0.13 s late. | Slow media errors held the destage while the backlog was high. | The build preceded 0005407, which fails such a write |
 | 60000507 | The catalog stays damaged. | [A replay cleared its rows' intact marks](replay-made-a-loss-final.md). | Fixed |
 | 61000779, after a841d85 | A read gets `UNAVAILABLE` from a deposed controller. | That controller was paused during an outage. It failed its waiting requests and then new ones, in the millisecond after it resumed. | Open |
+| 61006551, of the same build | A request is late by 0.03 s, and the data is intact. | Not traced to a cause. | Open, without a test |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
-**Test.** `PausedOutageTest.*` is an expected failure for the open kind.
+**Test.** `PausedOutageTest.*` is an expected failure for seed 61000779.
