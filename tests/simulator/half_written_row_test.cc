@@ -13,8 +13,9 @@ class HalfWrittenRowTest : public testing::Test {
   uint32_t get_member(uint32_t position) const { return (home.member_index + position) % layout.get_member_count(); }
 
   // Writes the first `changed_count` data blocks in one record each. One destage follows, whose home writes do not
-  // reach `old_positions`.
-  void crash_during_destage(uint32_t changed_count, const std::vector<uint32_t>& old_positions) {
+  // reach `old_positions`. With `writes_next_row`, a record for another row precedes that destage.
+  void crash_during_destage(uint32_t changed_count, const std::vector<uint32_t>& old_positions,
+                            bool writes_next_row = false) {
     for (const uint32_t position : old_positions) {
       set.get_disk(get_member(position)).set_delay_function([this](const OperationInfo& operation) {
         return operation.is_write() && operation.first_block == home.disk_block ? 1min : 0min;
@@ -22,18 +23,19 @@ class HalfWrittenRowTest : public testing::Test {
     }
     for (uint32_t position = 0; position < changed_count; ++position)
       set.require_ok(set.write_blocks(volume, get_block(position)));
+    if (writes_next_row) set.require_ok(set.write_blocks(volume, 1));
     set.run_for(30ms);
     set.crash_controller();
     set.set_delay_function(nullptr);
     for (const uint32_t position : old_positions) set.get_disk(get_member(position)).discard_pending_writes();
   }
 
-  void corrupt_first_record(bool is_intent) {
+  void corrupt_first_record(bool is_intent, uint64_t skipped_count = 0) {
     const std::vector<JournalState> journals = read_superblock(set.get_disk(0))->checkpoint.journals;
     for (const uint32_t member : layout.get_all_members()) {
       for (const StoredFragment& fragment : list_member_fragments(set, member)) {
         const RecordHeader& record = fragment.header.records.front();
-        if ((record.journal % 2 == 1) == is_intent && record.sequence == journals[record.journal].tail)
+        if ((record.journal % 2 == 1) == is_intent && record.sequence == journals[record.journal].tail + skipped_count)
           set.get_disk(member).get_media().flip_bits(fragment.header_block + 1);
       }
     }
@@ -71,6 +73,14 @@ TEST_F(HalfWrittenRowTest, SurvivingDataRecordDecodesADeadMember) {
   crash_during_destage(/*changed_count=*/2, /*old_positions=*/{0, 1});
   corrupt_first_record(/*is_intent=*/false);
   verify_recovery_without({3});
+}
+
+TEST_F(HalfWrittenRowTest, RecordBeforeALostOneDecodesTwoDeadMembers) {
+  crash_during_destage(/*changed_count=*/1, /*old_positions=*/{0}, /*writes_next_row=*/true);
+  corrupt_first_record(/*is_intent=*/false, /*skipped_count=*/1);
+  recover_without({2, 3});
+  for (const uint32_t position : {2, 3})
+    EXPECT_EQ(set.read_blocks(volume, get_block(position)), Status()) << "position " << position;
 }
 
 TEST_F(HalfWrittenRowTest, ParityOfTheIntentDecodesADeadMember) {

@@ -175,6 +175,8 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
         if (content.position < layout.data_count) uncertain->second.insert(content.position);
         if (!unknown_positions[row].contains(content.position)) state.blocks.push_back(content);
       }
+      // The lost records may have written other blocks, so that the surviving versions were destaged.
+      if (!unknown_positions[row].is_empty()) replay.journaled_states[row].push_back(std::move(merged.update));
     } else if (merged.update.witnessed_parities.is_empty()) {
       replay.updates.push_back(std::move(merged.update));
     } else {
