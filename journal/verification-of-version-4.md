@@ -15,13 +15,13 @@ Three independent reviewers (models) read the changes to existing tests from d8a
 
 ## Not run
 
-- 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) at 3aed74f passed 8,592 of 8,593, and that failure is fixed.
-- Campaigns with `--media-error-overlap` on an idle machine. [23 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 15 of them passed whole.
+- 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) at 5ad7614 passed 10,786 of 10,789, and the other three lost nothing.
+- Campaigns with `--media-error-overlap` on an idle machine. [33 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 24 of them passed whole.
 - A whole rebuild of 7.68 TB.
-- libvirt itself, and the kernel's NBD client.
-- An independent test of the writers' fixes after a5d6bac, and of the other fixes after 90f2108 except the log's load from other disks.
+- The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
+- An independent test of the writers' fixes after 5ad7614, and of the engine's after 2fc27fc.
 
-The failing seeds, the late replies of the campaigns and the limit of three stored candidates have no expected-failure test.
+Two failing seeds and the late replies of the campaigns have no expected-failure test.
 
 At fe2c86c, 98 of the 108 scripts that the independent testers wrote for 3.0.0 passed. Five others stop in their set-up, because they lack format version 4 or expect what the product now refuses.
 An independent tester's adapted copies of them pass, one of them only apart from a hang that was fixed afterwards. One timed out on a busy machine and then passed twice, and one needs libvirt. The scripts for late writes, the unproved record
@@ -34,3 +34,8 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - In one of about 700 fault episodes of a 4+1 set, a block stayed bad after a refused write, media errors on two members, a stripe write and two crashes. 227 directed rounds and 2,429 simulated runs did not repeat it.
 - One QEMU with TLS hung for 60 s across restarts of the controller, and three reruns did not. On a 28+4 set with p members lost, 539 requests failed once around a pause of the controller.
 - Any failed request makes its volume's queue time count toward the timeout for 5 s, perhaps also one that fails for its own arguments.
+- A restart after a successful `recover` twice asked for consent again, for another record, while p disks were dead and the media errors persisted.
+- Under load, a finished copy to a target with 400 ms of latency did not switch within 90 s, and copies at 400 to 700 ms stayed at 0 to 3%. A copy to a disk that misdirects its writes stayed at 0% for 80 s with health `OK`.
+- A new volume got 16 errors while media errors were aimed at another volume's rows. It had probably reused a trimmed extent.
+- After `disk replace --accept-data-loss` and a restart, a replacement without a fault got 4 checksum errors, in rows of the checksum table that had just been given up.
+- A guest with three cancelled migrations before its first write may be fenced by the next change of controller.

@@ -25,7 +25,9 @@ and fail at a logged checksum error. 15 passed whole, among them all five on the
 | 8, 9 | Errors after 5.3 s | The second cause above, fixed |
 | 5, 6, 17 | Late replies; in seed 5 also errors, when three disks lost their sessions without an injected fault | Probably the overloaded machine: in seed 6 every commit took 0.5 s. |
 
-**What remains.** A write can wait up to 16 s for the reservation of a client that never repeats its refused writes. If it is then the volume's first request to fail, that wait does not count.
+At 2fc27fc, seeds 101 to 110 ran on four CPUs that they shared with builds and other tests. None lost data or gave a wrong answer or wrong parity, and nine passed whole.
+
+**What remains.** Seed 107 had three writes of 5.3 s, which are not traced.
 A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
 The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.
 
