@@ -52,6 +52,15 @@ A fourth, with ce2d996, had a quiet host again. Every run took the whole load, w
 | Write p99 before it, ms | 4.0, 1.1, 1.5 | 2.4, 2.1, 2.0 |
 | Bytes written per tenant byte | 6.2, 6.7, 6.5 | 7.3, 7.3, 7.3 |
 
+The same command compared d66fa2e with 3.0.0. Every run took the whole load, and no block of 49 million was wrong. In the first pair, the virtual CPUs waited 27 and 30 s for the host's, and at most 6 s in the others.
+
+| Uniform load | 3.0.0 | d66fa2e |
+|---|---|---|
+| Rebuild, GB/s | 0.73, 0.86, 1.00 | 0.54, 0.90, 0.93 |
+| Write p99 in the rebuild, ms | 11.5, 3.0, 2.2 | 28.8, 2.8, 2.8 |
+| Write p99 before it, ms | 2.8, 1.2, 1.2 | 1.9, 1.3, 1.4 |
+| Bytes written per tenant byte | 6.4, 6.6, 6.6 | 7.3, 7.6, 7.6 |
+
 ## The real size
 
 ```

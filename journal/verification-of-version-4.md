@@ -2,7 +2,15 @@
 
 ## Weakened tests
 
-Three independent reviewers (models) read the changes to existing tests from d8a6cdf to f6fdd41, and from b6e5fa2 to 7a23405. The commits between and after those have had no review.
+Four independent reviewers (models) read the changes to existing tests from d8a6cdf to d66fa2e. These findings are not repaired:
+
+| Test | Weakness |
+|---|---|
+| `ChecksumMergeTest.TailAdvances*` | With the default layout, it accepts 763 to 1,523 merged regions, where it required 1,025 to 3,072. |
+| `test_writer_model.py` | It checks that a free volume admits another label in 9 of 15 cases, because an idle guest may now keep it. |
+| `OmittedMarkTrimTest` | It runs only with `stores_trim_entries` off. |
+
+No test covers the rule for pending reads beside a hung sector, or a backup's content while the guest zeroes blocks.
 
 [The run of the mutations](tests-that-could-not-fail.md) left four undetected, so `scripts/mutate` fails. Another guard seems to duplicate each:
 
@@ -21,7 +29,7 @@ Three independent reviewers (models) read the changes to existing tests from d8a
 - The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
 - An independent test of the writers' fixes after 5ad7614, and of the engine's after 2fc27fc.
 
-Two failing seeds and the late replies of the campaigns have no expected-failure test.
+Two failing seeds, the late replies of the campaigns, the two refusals after an upgrade and several remaining cases of the writer rule have no expected-failure test.
 
 At fe2c86c, 98 of the 108 scripts that the independent testers wrote for 3.0.0 passed. Five others stop in their set-up, because they lack format version 4 or expect what the product now refuses.
 An independent tester's adapted copies of them pass, one of them only apart from a hang that was fixed afterwards. One timed out on a busy machine and then passed twice, and one needs libvirt. The scripts for late writes, the unproved record

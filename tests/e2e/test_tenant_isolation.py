@@ -13,7 +13,7 @@ import pytest
 
 from daemon_support import run_json, start_configured_cluster
 from harness import BIN_DIRECTORY, MIB, find_free_port, run_ecvol, wait_until
-from raw_client import READ, RawClient, encode_request
+from raw_client import READ, WRITE, RawClient, encode_request
 
 
 def send_write_in_background(client, data):
@@ -69,11 +69,28 @@ def test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume(start
     reader.socket.sendall(encode_request(READ, 0, 32 * MIB))
     assert reader.receive_error() == 0
     time.sleep(0.3)  # The reply is now older than kSlowReplyTime.
+    other.socket.sendall(encode_request(READ, 0, 4 * MIB))
+    assert not select.select([other.socket], [], [], 0.1)[0]
     received_data = reader.receive_bytes(7 * MIB)
-    # If this read had to wait for memory, the stall timeout would close the reader.
-    assert other.read_range(0, 4 * MIB) == bytes(4 * MIB)
+    # If that read still waited for memory, the stall timeout would close the reader.
+    assert other.receive_error() == 0
+    assert other.receive_bytes(4 * MIB) == bytes(4 * MIB)
     is_intact = received_data + reader.receive_bytes(len(data) - len(received_data)) == data
     assert is_intact
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write reserves memory before its payload arrives")
+def test_slow_writer_that_holds_all_memory_does_not_hold_up_another_volume(start_cluster, work_directory):
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml", "nbd.max_total_bytes = '32MiB'")
+    writer, other = (RawClient(cluster.create_volume(name, "32MiB")) for name in ("db", "other"))
+    writer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 64 * 1024)
+    # This exceeds the socket buffers, so the server has reserved the memory.
+    writer.socket.sendall(encode_request(WRITE, 0, 32 * MIB) + bytes(16 * MIB))
+    other.socket.sendall(encode_request(READ, 0, 4 * MIB))
+    sent_length = 0
+    while not select.select([other.socket], [], [], 0.05)[0]:
+        sent_length += writer.socket.send(bytes(64 * 1024))
+        assert sent_length < MIB
 
 
 def test_blocked_log_does_not_hold_up_a_volume(cluster, work_directory):

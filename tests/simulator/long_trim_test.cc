@@ -294,6 +294,14 @@ TEST_P(CheckedZeroedRowTrimTest, IsAtomicWhenTheRowReturns) {
   verify_returning_row();
 }
 
+TEST_P(CheckedFlippedRowTrimTest, RangeIsReadableAfterADiscard) {
+  verify_discarded_row();
+}
+
+TEST_P(CheckedZeroedRowTrimTest, RangeIsReadableAfterADiscard) {
+  verify_discarded_row();
+}
+
 // The same three members are corrupt in so many rows that the state log keeps the lost marks, but no repair marks.
 class OmittedMarkTrimTest : public FlippedRowTrimTest {
  protected:
