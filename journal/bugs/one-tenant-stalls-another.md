@@ -17,6 +17,7 @@ A reply that takes over 250 ms now frees its pages as they are sent, and the exp
 The test, `test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume`, had been an expected failure for the wrong reason: its configuration had an unknown key.
 
 **What remains.** Slow readers still delay each other's large reads of one volume. A payload that arrives slowly needs all its memory until it is complete, because a write is atomic.
+`test_slow_writer_that_holds_all_memory_*` is the expected failure.
 
 **Cost.** A volume can hold twice `max_bytes_per_export`. The speed is not measured.
 
