@@ -9,7 +9,8 @@
 **Fix (J7).** When the replacement continues as a copy, its slot records whether it holds all the fragments that the member lacks. A further change of the member's disk clears that.
 Recovery scans such a disk if fewer than k members are complete.
 
-**Not covered.** The takeover still waits if the replacement has not become a copy yet, because only slots have sessions, or if it had lost fragments itself. No test shows that.
+**Open.** The takeover still waits if the replacement has not become a copy yet, because only slots have sessions, or if it had lost fragments itself.
+An independent tester (a model) of this fix showed that a copy of another member prolongs the first case for the whole catch-up. Its volume was intact after `recover`. `OtherCopyJournalTest.*` is the expected failure.
 
 **Cost.** One more scan, in a recovery that would otherwise wait.
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -22,13 +23,16 @@ class OtherDiskJournalTest : public testing::Test {
       return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes * 3 / 4;
     });
     set_rebuild_paused(true);
+    if (has_other_copy) set.replace_member(5);
     set.require_ok(set.write_blocks(volume, 0, 8));
     set.wait_until_destaged();
     for (uint64_t block = 8; block < 16; ++block) set.require_ok(set.write_blocks(volume, block));
     for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
     original.power_on();
-    set.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
+    set.wait_until(
+        [&](const SetStatus& status) { return has_other_copy || !status.members[0].incoming_address.empty(); });
     set.run_for(200ms);
+    ASSERT_EQ(set.get_scheduler().get_counters()["event.disk_restored"], 1);
     set.crash_controller();
   }
   void expect_waiting_takeover() {
@@ -50,6 +54,7 @@ class OtherDiskJournalTest : public testing::Test {
   TestSet set{limit_rebuild_rate(make_cluster_options(4, 2), 4s)};
   VolumeModel& volume = set.create_full_volume();
   SimulatedDisk* replacement = nullptr;
+  bool has_other_copy = false;  // It occupies the incoming slot, so the replacement stays an alternate.
 };
 
 TEST_F(OtherDiskJournalTest, ReplacementSuppliesTheFragments) {
@@ -75,6 +80,20 @@ TEST_F(OtherDiskJournalTest, TakeoverWaitsForAnAbsentReplacement) {
 TEST_F(OtherDiskJournalTest, BlankReplacementProvesNothing) {
   replacement->get_media().restore_image({});
   expect_waiting_takeover();
+}
+
+class OtherCopyJournalTest : public OtherDiskJournalTest {
+ protected:
+  OtherCopyJournalTest() { has_other_copy = true; }
+};
+
+// journal/bugs/recovery-ignored-the-replacement.md
+TEST_F(OtherCopyJournalTest, ReplacementSuppliesTheFragments) {
+  set.start_controller();
+  set.run_for(1s);
+  expect_known_bug("may have a committed record", [this] {
+    EXPECT_EQ(set.get_status().reason.find("ecvol recover"), std::string::npos) << set.get_status().reason;
+  });
 }
 
 }  // namespace
