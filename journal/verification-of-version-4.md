@@ -23,13 +23,13 @@ No test covers the rule for pending reads beside a hung sector, or a backup's co
 
 ## Not run
 
-- 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) at 5ad7614 passed 10,786 of 10,789, and the other three lost nothing.
+- 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) at d66fa2e passed 8,422 of 8,424, and the other two lost nothing.
 - Campaigns with `--media-error-overlap` on an idle machine. [33 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 24 of them passed whole.
 - A whole rebuild of 7.68 TB.
 - The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
-- An independent test of the writers' fixes after 5ad7614, and of the engine's after 2fc27fc.
+- An independent test of the writers' fixes after 5ad7614, and of 4245280, 7a3f060, 487a5bc and 863e549.
 
-Two failing seeds, the late replies of the campaigns, the two refusals after an upgrade and several remaining cases of the writer rule have no expected-failure test.
+Most open seeds, the crash after a copy's switch, the late replies of the campaigns, the two refusals after an upgrade and several remaining cases of the writer rule have no expected-failure test.
 
 At fe2c86c, 98 of the 108 scripts that the independent testers wrote for 3.0.0 passed. Five others stop in their set-up, because they lack format version 4 or expect what the product now refuses.
 An independent tester's adapted copies of them pass, one of them only apart from a hang that was fixed afterwards. One timed out on a busy machine and then passed twice, and one needs libvirt. The scripts for late writes, the unproved record
@@ -47,3 +47,4 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - A new volume got 16 errors while media errors were aimed at another volume's rows. It had probably reused a trimmed extent.
 - After `disk replace --accept-data-loss` and a restart, a replacement without a fault got 4 checksum errors, in rows of the checksum table that had just been given up.
 - A guest with three cancelled migrations before its first write may be fenced by the next change of controller.
+- A double rebuild beside 40 slow sectors once took 23 s, and 14 s before 002eecc, on a busy machine. A replacement once stayed at 4 KiB to catch up during an outage.

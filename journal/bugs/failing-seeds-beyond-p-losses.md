@@ -16,6 +16,7 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | 3aed74f | 8,593 | 1 |
 | 3aed74f, with that injector | 3,000 | 2 |
 | 5ad7614, whose monitor excuses fewer errors | 10,789 | 3 |
+| d66fa2e | 8,424 | 2 |
 
 Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had intact data and parity. The other three were faults of the simulated operator.
 
@@ -40,6 +41,7 @@ Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had
 | 61000779, after a841d85 | A read gets `UNAVAILABLE` from a deposed controller. | That controller was paused during an outage. It failed its waiting requests and then new ones, in the millisecond after it resumed. | Open |
 | 61006551, of the same build | A request is late by 0.03 s, and the data is intact. | Not traced to a cause. | Open, without a test |
 | 61009370, of the same build | A write times out on the journal although the monitor expects service. The data is intact. | Not traced to a cause. | Open, without a test |
+| 62002034, 62004337, of d66fa2e | A request times out while a takeover loads the checksum log, although the monitor expects service. The data is intact. | Not traced to a cause. | Open, without a test |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
 **Test.** `PausedOutageTest.*` is an expected failure for seed 61000779.

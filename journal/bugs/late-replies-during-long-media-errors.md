@@ -27,7 +27,7 @@ and fail at a logged checksum error. 15 passed whole, among them all five on the
 
 At 2fc27fc, seeds 101 to 110 ran on four CPUs that they shared with builds and other tests. None lost data or gave a wrong answer or wrong parity, and nine passed whole.
 
-**What remains.** Seed 107 had three writes of 5.3 s, which are not traced.
+**What remains.** Seed 107 had three writes of 5.3 s, which began about 1 s before an outage. They are not traced.
 A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
 The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.
 

@@ -10,7 +10,11 @@
 Recovery scans such a disk if fewer than k members are complete.
 
 **Open.** The takeover still waits if the replacement has not become a copy yet, because only slots have sessions, or if it had lost fragments itself.
-An independent tester (a model) of this fix showed that a copy of another member prolongs the first case for the whole catch-up. Its volume was intact after `recover`. `OtherCopyJournalTest.*` is the expected failure.
+An independent tester (a model) of this fix showed that a copy of another member prolongs the first case for the whole catch-up. Its volume was intact after `recover`.
+After a crash at `disk_restored`, `recover` failed too, and the set was still unavailable 20 s later. `UnscannedDiskJournalTest.*` are the expected failures for these two waits.
+
+A crash within about 100 ms of `copy_finished` also needed `recover`, four times. By reading, the member keeps `has_lost_fragments` until the tails pass, and the previous disk has left its slot.
+Four runs before this fix did not show it, so a regression is not excluded. It has no test: 13 simulated crashes up to 20 ms after that event, on an idle set, did not repeat it.
 
 **Cost.** One more scan, in a recovery that would otherwise wait.
 

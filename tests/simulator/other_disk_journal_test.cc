@@ -29,11 +29,12 @@ class OtherDiskJournalTest : public testing::Test {
     for (uint64_t block = 8; block < 16; ++block) set.require_ok(set.write_blocks(volume, block));
     for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
     original.power_on();
-    set.wait_until(
-        [&](const SetStatus& status) { return has_other_copy || !status.members[0].incoming_address.empty(); });
-    set.run_for(200ms);
-    ASSERT_EQ(set.get_scheduler().get_counters()["event.disk_restored"], 1);
+    run_until_crash();
     set.crash_controller();
+  }
+  virtual void run_until_crash() {
+    set.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
+    set.run_for(200ms);
   }
   void expect_waiting_takeover() {
     set.start_controller();
@@ -82,13 +83,27 @@ TEST_F(OtherDiskJournalTest, BlankReplacementProvesNothing) {
   expect_waiting_takeover();
 }
 
-class OtherCopyJournalTest : public OtherDiskJournalTest {
+// The controller crashes while the replacement is still an alternate.
+class UnscannedDiskJournalTest : public OtherDiskJournalTest, public testing::WithParamInterface<bool> {
  protected:
-  OtherCopyJournalTest() { has_other_copy = true; }
+  UnscannedDiskJournalTest() { has_other_copy = GetParam(); }
+
+  void run_until_crash() override {
+    const auto is_exchange_stored = [this](uint32_t member) {
+      return std::ranges::any_of(read_superblock(set.get_disk(member))->checkpoint.alternates,
+                                 &AlternateRecord::is_replacement);
+    };
+    for (int step = 0; !std::ranges::all_of(std::array{3U, 4U, 5U}, is_exchange_stored); ++step) {
+      ASSERT_LT(step, 20'000);
+      set.run_for(100us);
+    }
+  }
 };
 
+INSTANTIATE_TEST_SUITE_P(HasOtherCopy, UnscannedDiskJournalTest, testing::Bool());
+
 // journal/bugs/recovery-ignored-the-replacement.md
-TEST_F(OtherCopyJournalTest, ReplacementSuppliesTheFragments) {
+TEST_P(UnscannedDiskJournalTest, TakeoverNeedsNoConsent) {
   set.start_controller();
   set.run_for(1s);
   expect_known_bug("may have a committed record", [this] {
