@@ -15,6 +15,8 @@
 **Slow readers of many volumes** held all memory until a transfer ended. An independent tester (a model) saw 55 s for a write of 4 MiB beside 14 volumes with two readers of 200 kB/s each.
 A reply that takes over 250 ms now frees its pages as they are sent, and the export that holds the least gets them. So a request waits only until all readers together have received its size.
 The test, `test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume`, had been an expected failure for the wrong reason: its configuration had an unknown key.
+`ReadQueueTest.DisconnectCommandAwaits*` then failed once under TSan: the other clients freed the data in their socket buffers, so its read of 1 MiB no longer waited. With `kSlowReplyTime` at zero it failed too.
+It now reads 32 MiB, and all NBD unit tests pass with that value at zero.
 
 **What remains.** Slow readers still delay each other's large reads of one volume. A payload that arrives slowly needs all its memory until it is complete, because a write is atomic.
 `test_slow_writer_that_holds_all_memory_*` is the expected failure.

@@ -69,12 +69,12 @@ def test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume(start
     reader.socket.sendall(encode_request(READ, 0, 32 * MIB))
     assert reader.receive_error() == 0
     time.sleep(0.3)  # The reply is now older than kSlowReplyTime.
-    other.socket.sendall(encode_request(READ, 0, 4 * MIB))
+    other.socket.sendall(encode_request(READ, 0, 16 * MIB))  # This exceeds the reader's socket buffers.
     assert not select.select([other.socket], [], [], 0.1)[0]
-    received_data = reader.receive_bytes(7 * MIB)
+    received_data = reader.receive_bytes(19 * MIB)
     # If that read still waited for memory, the stall timeout would close the reader.
     assert other.receive_error() == 0
-    assert other.receive_bytes(4 * MIB) == bytes(4 * MIB)
+    assert other.receive_bytes(16 * MIB) == bytes(16 * MIB)
     is_intact = received_data + reader.receive_bytes(len(data) - len(received_data)) == data
     assert is_intact
 

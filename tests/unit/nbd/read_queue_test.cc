@@ -61,10 +61,12 @@ TEST_F(ReadQueueTest, DisconnectCommandAwaitsAReadThatWaitsForTheMemoryOfOthers)
     other_clients.emplace_back(open_export("volume")).send_bytes(encode_reads(2, kNbdMaxPayloadSize));
   ASSERT_TRUE(wait_until([&] { return volume.started_count == 4; }));
   const RawPeer client = open_export("volume");
-  client.send_bytes(encode_reads(1, kMiB) + encode_write() + encode_request(Command::kDisconnect, 0, 0));
+  // It exceeds the memory that the others free for the data in their socket buffers.
+  constexpr uint32_t kLength = kNbdMaxPayloadSize;
+  client.send_bytes(encode_reads(1, kLength) + encode_write() + encode_request(Command::kDisconnect, 0, 0));
   ASSERT_EQ(uint64_t{client.receive_message<SimpleReplyHeader>().cookie}, kWriteCookie);
   other_clients.clear();
-  EXPECT_EQ(client.receive_bytes(sizeof(SimpleReplyHeader) + kMiB).size(), sizeof(SimpleReplyHeader) + kMiB);
+  EXPECT_EQ(client.receive_bytes(sizeof(SimpleReplyHeader) + kLength).size(), sizeof(SimpleReplyHeader) + kLength);
 }
 
 }  // namespace
