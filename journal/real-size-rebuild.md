@@ -54,6 +54,24 @@ So that rule is at most a small part of the cause. The rebuild's guaranteed shar
 At c8e3a37, a whole rebuild of 128 GiB disks ran under the main load, across a kill of the controller and a restart of the replacement. It took 109 s, and no request failed. The longest reply took 2.3 s,
 and the read-back without two other members found no wrong block.
 
+## A whole rebuild of 1.92 TB
+
+Four CPUs rebuilt 0.42 GB/s, so 7.68 TB would have taken five hours. This ran at 3aed74f instead:
+
+```
+ecvol-bench real-size --distributions uniform --disk-size 1920GB --profile none --writes-per-second 1000 --interval 1m \
+    --phases healthy:5s,rebuilding:30%,controller_restart:60%,replacement_restart --set pacer.min_bytes_per_second=4GB
+```
+
+| Phase | Seconds | GB/s | Write p99, worst minute, ms |
+|---|---|---|---|
+| Up to 30% | 1,783 | 0.32 | 90 |
+| From a kill of the controller to 60% | 1,590 | 0.36 | 2,013, at the restart |
+| From a restart of the replacement to the end | 1,561 | 0.49 | 9.2 |
+
+No request failed, and the longest took 2.6 s. None of 7.3 million checked blocks was wrong; 5.6 million of them were read back with two other members offline. The controller took at most 1.4 GiB beside its cache.
+The rates and latencies show little: builds and tests ran beside it, and the hypervisor withheld up to 11 cores. From 50% on, its processes could use 12 shared CPUs instead of 4, and reached 0.70 GB/s.
+
 ## The share on a backlog
 
 [The pacer](pacer.md) doubled the rebuild's guaranteed share when the destage was behind, which gave a saturated set 0.61 GB/s in place of 0.30. But the controller

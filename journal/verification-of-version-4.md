@@ -2,12 +2,13 @@
 
 ## Weakened tests
 
-Four independent reviewers (models) read the changes to existing tests from d8a6cdf to d66fa2e. These findings are not repaired:
+Five independent reviewers (models) read the changes to existing tests from d8a6cdf to 9a779e4. These findings are not repaired:
 
 | Test | Weakness |
 |---|---|
 | `ChecksumMergeTest.TailAdvances*` | With the default layout, it accepts 763 to 1,523 merged regions, where it required 1,025 to 3,072. |
 | `test_writer_model.py` | It checks that a free volume admits another label in 9 of 15 cases, because an idle guest may now keep it. |
+| `test_slow_reader_that_holds_all_memory_*` | It would pass if memory were freed in steps of 16 MiB. |
 | `OmittedMarkTrimTest` | It runs only with `stores_trim_entries` off. |
 
 No test covers the rule for pending reads beside a hung sector, or a backup's content while the guest zeroes blocks.
@@ -25,7 +26,7 @@ No test covers the rule for pending reads beside a hung sector, or a backup's co
 
 - 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) at d66fa2e passed 8,422 of 8,424, and the other two lost nothing.
 - Campaigns with `--media-error-overlap` on an idle machine. [33 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 24 of them passed whole.
-- A whole rebuild of 7.68 TB.
+- A whole rebuild of 7.68 TB. [One of 1.92 TB](real-size-rebuild.md#a-whole-rebuild-of-192-tb) lost nothing.
 - The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
 - An independent test of the writers' fixes after 5ad7614, and of 4245280, 7a3f060, 487a5bc and 863e549.
 
