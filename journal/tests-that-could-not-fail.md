@@ -42,3 +42,8 @@ Only J2, which moves a statement, and K8, which adds an include, still have two 
 | The simulator suspends the reply bound while a slow disk cannot be left out, and restarts it with each commit. | None | Kept: P4 bounds no reply of a slow or overloaded set. |
 | The campaign accepts errors for 10 s after an excess loss, and repeats failed volume commands. | In 125 faults with seed 7, each of 1,169 errors overlapped the loss itself, and no volume command failed. | Kept: they hid nothing, and a shorter time would depend on the machine's load. |
 | Both accept bad blocks until the next retry after transient media errors, and the campaign repeats a scrub that met them. | None | Kept: `FirstReadAfterTheMediaErrorsSucceeds` shows that only the count is late. |
+
+## A property test that failed by chance
+
+`ValidityTest.StateLogRestoresEveryMarkAndCursor` failed 4 of 64 runs. Its random changes required every omission to succeed, although A12 refuses that of a damaged row's last redundant block.
+It now expects exactly those refusals.

@@ -10,6 +10,15 @@ namespace {
 const Layout kLayout = make_layout(4, 2);
 const RowRange kAllRows{0, kLayout.get_row_count()};
 
+// No member is connected, so every valid block of a damaged row is its last redundancy (A12).
+bool is_last_redundancy(const Validity& validity, uint32_t slot, RowRange range) {
+  bool has_damage = false;
+  for (const uint32_t member : kLayout.get_all_members())
+    has_damage |= validity.has_mark(member, RowMark::kRepairable, range.begin);
+  return has_damage && range.get_count() == 1 && slot < kLayout.get_member_count() &&
+         validity.is_block_valid(slot, range.begin);
+}
+
 void apply_random_change(Validity& validity) {
   const uint32_t slot = generate_below(kLayout.get_slot_count());
   const uint64_t row = generate_below(200);
@@ -26,11 +35,13 @@ void apply_random_change(Validity& validity) {
       validity.complete_rebuild_window(slot, validity.get_generation(slot),
                                        {cursor, std::min(cursor + 9, kAllRows.end)}, {});
       return;
-    case 4:
+    case 4: {
       validity.set_omittable(slot, true);
       validity.set_invalidatable(slot);
-      RC_ASSERT(validity.try_omit(slot, range));
+      const bool is_omission_expected = !is_last_redundancy(validity, slot, range);
+      RC_ASSERT(validity.try_omit(slot, range) == is_omission_expected);
       return;
+    }
     case 8:
       return validity.exchange_disks(slot, generate_below(kLayout.get_slot_count()));
     default:
