@@ -6,16 +6,12 @@
 
 **Cause.** The member's untrimmed fragments were on the replacement, and the tails cannot pass them in that outage. Recovery scanned only the members, and counted p + 1 that might hide a record.
 
-**Fix (J7).** When the replacement continues as a copy, its slot records whether it holds all the fragments that the member lacks. A further change of the member's disk clears that.
-Recovery scans such a disk if fewer than k members are complete.
+**Fix (J7).** The checkpoint lists every disk that has left a member since the tails last passed, whatever role it has now. Recovery reads them without a session
+if the members leave a journal's end in doubt. A disk that becomes the member again keeps its used segments. `copy_finished` calls the source removable only once it has left that list.
 
-**Open.** The takeover still waits if the replacement has not become a copy yet, because only slots have sessions, or if it had lost fragments itself.
-An independent tester (a model) of this fix showed that a copy of another member prolongs the first case for the whole catch-up. Its volume was intact after `recover`.
-After a crash at `disk_restored`, `recover` failed too, and the set was still unavailable 20 s later. `UnscannedDiskJournalTest.*` are the expected failures for these two waits.
+**Failed attempt.** The first fix scanned only the incoming slot, whose `has_lost_fragments` then had the opposite meaning of a member's. An independent tester (a model) of that fix showed three gaps:
+a crash at `disk_restored`, a copy of another member that kept the replacement waiting, and a crash within 100 ms of `copy_finished`. In the last, the copy had overtaken the catch-up of its source, which was therefore not drained.
 
-A crash within about 100 ms of `copy_finished` also needed `recover`, four times. By reading, the member keeps `has_lost_fragments` until the tails pass, and the previous disk has left its slot.
-Four runs before this fix did not show it, so a regression is not excluded. It has no test: 13 simulated crashes up to 20 ms after that event, on an idle set, did not repeat it.
+**Cost.** Up to eight more scans, in a recovery that would otherwise wait. A ninth change of disks before the tails pass makes its member count as a loss until they do.
 
-**Cost.** One more scan, in a recovery that would otherwise wait.
-
-**Tests.** `OtherDiskJournalTest.*`. `ReplacementSuppliesTheFragments` failed without the fix.
+**Tests.** `UnscannedDiskJournalTest.*` and `FinishedCopyJournalTest.*` failed with the first fix alone. Of `OtherDiskJournalTest.*`, `ReplacementSuppliesTheFragments` failed without the fix.

@@ -129,6 +129,9 @@ def parse_superblock(body, version):
     superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
     superblock.is_backup_copy = reader.read_int() if version >= 4 else None
     superblock.device_path = reader.read_bytes() if version >= 4 else b""
+    superblock.previous_disks = reader.read_list(lambda: reader.read_struct(
+        "member disk_uuid address confirmed serial_number", disk_uuid=read_pair, address=reader.read_bytes,
+        confirmed=read_pair, serial_number=reader.read_bytes)) if reader.tell() < len(body) else []
     assert reader.read() == b""
     return superblock
 

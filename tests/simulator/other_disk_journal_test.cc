@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -15,7 +14,6 @@ class OtherDiskJournalTest : public testing::Test {
 
   // Members 1 and 2 die before the destage of acknowledged writes, and the former disk of member 0 returns.
   void SetUp() override {
-    SimulatedDisk& original = set.get_disk(0);
     set.remove_member(0);
     replacement = &set.replace_member(0);
     set.wait_until([](const SetStatus& status) {
@@ -54,6 +52,7 @@ class OtherDiskJournalTest : public testing::Test {
 
   TestSet set{limit_rebuild_rate(make_cluster_options(4, 2), 4s)};
   VolumeModel& volume = set.create_full_volume();
+  SimulatedDisk& original = set.get_disk(0);
   SimulatedDisk* replacement = nullptr;
   bool has_other_copy = false;  // It occupies the incoming slot, so the replacement stays an alternate.
 };
@@ -102,13 +101,42 @@ class UnscannedDiskJournalTest : public OtherDiskJournalTest, public testing::Wi
 
 INSTANTIATE_TEST_SUITE_P(HasOtherCopy, UnscannedDiskJournalTest, testing::Bool());
 
-// journal/bugs/recovery-ignored-the-replacement.md
 TEST_P(UnscannedDiskJournalTest, TakeoverNeedsNoConsent) {
   set.start_controller();
-  set.run_for(1s);
-  expect_known_bug("may have a committed record", [this] {
-    EXPECT_EQ(set.get_status().reason.find("ecvol recover"), std::string::npos) << set.get_status().reason;
-  });
+  verify_takeover();
+}
+
+// The replacement finishes as a copy while its source still catches up, so the source is not drained.
+class FinishedCopyJournalTest : public OtherDiskJournalTest, public testing::WithParamInterface<bool> {
+ protected:
+  void run_until_crash() override {
+    original.set_delay_function([this](const OperationInfo& operation) {
+      return operation.is_write() && set.is_in_volume_area(operation) ? 40ms : 0ms;
+    });
+    OtherDiskJournalTest::run_until_crash();
+    set.start_load();
+    set.require_ok(set.get_controller().set_pacer_options({}));
+    set_rebuild_paused(false);
+    const auto is_switch_stored = [this] {
+      const Checkpoint checkpoint = read_superblock(set.get_disk(3))->checkpoint;
+      return checkpoint.slots[0].disk_uuid == read_superblock(*replacement)->disk_uuid &&
+             checkpoint.pending_switches.empty();
+    };
+    ASSERT_TRUE(set.get_scheduler().run_until(is_switch_stored, 30s));
+    ASSERT_TRUE(read_superblock(set.get_disk(3))->checkpoint.slots[0].has_lost_fragments);
+    const auto is_reported = [this] { return set.get_scheduler().get_counters()["event.copy_finished"] == 1; };
+    if (!GetParam()) return;
+    ASSERT_TRUE(set.get_scheduler().run_until(is_reported, 30s));
+    original.power_off();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsSourceRemovedAfterTheEvent, FinishedCopyJournalTest, testing::Bool());
+
+TEST_P(FinishedCopyJournalTest, TakeoverNeedsNoConsent) {
+  set.stop_load();
+  set.start_controller();
+  verify_takeover();
 }
 
 }  // namespace

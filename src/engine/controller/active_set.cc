@@ -178,8 +178,7 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
                                       get_time() + context_.options.checkpoint_interval);
     }
     const uint64_t ticket = sessions_.changed.get_ticket();
-    Result<std::vector<RecoveredJournal>> journals =
-        co_await recovery_.read_journals(membership_.get_members_with_lost_fragments());
+    Result<std::vector<RecoveredJournal>> journals = co_await recovery_.read_journals(membership_);
     if (context_.scope.is_stopped()) co_return context_.make_wait_error("the journals");
     // No problem is reported yet, because a standby would take over and repeat the same attempt.
     if (!journals.ok() && !std::exchange(slow_members, {}).is_empty()) continue;

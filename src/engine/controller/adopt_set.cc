@@ -107,6 +107,7 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     checkpoint.lineage.former_locations.clear();
     checkpoint.spare_addresses.clear();
     checkpoint.pending_switches.clear();
+    checkpoint.previous_disks.clear();
     // The first controller ends a copy whose target stays with the original set.
     if (checkpoint.slots.size() > assembly.newest->layout.get_member_count())
       checkpoint.slots.back().is_offline = checkpoint.slots.back().address.empty();

@@ -54,6 +54,13 @@ bool are_switches_valid(const Checkpoint& checkpoint, const Layout& layout) {
          });
 }
 
+bool are_previous_disks_valid(const Checkpoint& checkpoint, const Layout& layout) {
+  return checkpoint.previous_disks.size() <= kMaxPreviousDiskCount &&
+         std::ranges::all_of(checkpoint.previous_disks, [&](const PreviousDiskRecord& entry) {
+           return entry.member < layout.get_member_count() && entry.disk.address.size() <= kMaxAddressLength;
+         });
+}
+
 bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
   if (checkpoint.id == CheckpointId{})
     return checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
@@ -66,7 +73,8 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
          checkpoint.state_log_snapshot_length <= checkpoint.state_log_length &&
          checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
          are_addresses_valid(checkpoint) && are_alternates_valid(checkpoint, layout) &&
-         are_switches_valid(checkpoint, layout) && checkpoint.checksums.is_valid(layout) &&
+         are_switches_valid(checkpoint, layout) && are_previous_disks_valid(checkpoint, layout) &&
+         checkpoint.checksums.is_valid(layout) &&
          (checkpoint.hash_secret.empty() || checkpoint.hash_secret.size() == kHashSecretSize) &&
          std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
 }
@@ -99,6 +107,7 @@ std::vector<uint8_t> encode_body(const Superblock& superblock) {
   if (body.size() <= kMaxBodySize) return body;
   Superblock reduced = superblock;
   remove_descriptions(reduced);
+  if (encode_value(reduced).size() > kMaxBodySize) reduced.checkpoint.previous_disks.clear();
   if (encode_value(reduced).size() > kMaxBodySize) remove_optional_fields(reduced);
   return encode_value(reduced);
 }
@@ -202,6 +211,9 @@ void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
   const std::string vacated_address = std::exchange(slots[slot].address, address);
   for (AlternateRecord& alternate : alternates) {
     if (alternate.disk.address == address) alternate.disk.address = vacated_address;
+  }
+  for (PreviousDiskRecord& entry : previous_disks) {
+    if (entry.disk.address == address) entry.disk.address = vacated_address;
   }
   if (std::ranges::count(spare_addresses, address) != 0) exchange_spare_addresses(address, vacated_address);
   std::erase(spare_addresses, "");

@@ -20,6 +20,7 @@ inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
 inline constexpr size_t kMaxAlternateCount = kMaxParityCount;
+inline constexpr size_t kMaxPreviousDiskCount = 8;
 
 struct Uuid {
   uint64_t high = 0;
@@ -39,8 +40,7 @@ struct MemberRecord {
   bool is_out_of_sync = false;  // Absent, catching up or rebuilding: one of the p of M3.
   bool is_rebuilding = false;   // Out of sync since the cursor was reset.
   bool is_offline = false;      // By the operator's request.
-  // The disk was replaced, and the tails have not passed the old one's fragments (J7). In the incoming slot: this disk
-  // holds all of those that the copied member has lost.
+  // The member's disk has changed, and the tails have not passed the fragments on its previous disks (J7).
   bool has_lost_fragments = false;
   // Both count from the time at which the disk was claimed.
   uint64_t media_error_count = 0;
@@ -76,6 +76,16 @@ struct SwitchRecord {
   MemberRecord outgoing_disk;
 
   static void visit_fields(auto& self, auto& archive) { archive(self.member, self.outgoing_disk); }
+};
+
+// A disk that has left a member while it may have held fragments of untrimmed records (J7). It may have returned since.
+struct PreviousDiskRecord {
+  uint32_t member = 0;
+  MemberRecord disk;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.member, self.disk.disk_uuid, self.disk.address, self.disk.confirmed, self.disk.serial_number);
+  }
 };
 
 // Lets the operator find a drive that is no member.
@@ -168,6 +178,8 @@ struct Checkpoint {
   std::vector<uint8_t> log_indexes{};
   std::vector<uint8_t> hash_secret;              // Empty until a controller of format version 3 takes the set over.
   std::vector<SwitchRecord> pending_switches{};  // At most one, until a checkpoint with it is known to be committed.
+  // For a member with has_lost_fragments, either all such disks or none. Superblock::visit_fields() stores them.
+  std::vector<PreviousDiskRecord> previous_disks{};
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
@@ -211,7 +223,11 @@ struct Superblock {
             self.checkpoint);
     if (archive.has_version(2)) archive(self.has_backup, self.promise_nonce);
     if (archive.has_version(4)) archive(self.is_backup_copy, self.device_path);
+    if (has_optional_field(archive)) archive(self.checkpoint.previous_disks);
   }
+  // A body of format version 4 may end before each optional field.
+  static bool has_optional_field(const Encoder&) { return true; }
+  static bool has_optional_field(const Decoder& decoder) { return decoder.has_version(4) && !decoder.is_at_end(); }
   bool has_checkpoint() const { return checkpoint.id != CheckpointId{}; }
   uint64_t get_slot_offset() const { return write_count % 2 * kSuperblockSlotSize; }
   uint64_t get_state_log_offset() const { return locate_state_log(layout, uses_second_log_half, has_backup); }

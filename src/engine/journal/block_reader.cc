@@ -1,6 +1,9 @@
 #include "engine/journal/block_reader.h"
 
 #include <algorithm>
+#include <cstring>
+
+#include "base/task_group.h"
 
 namespace ecvol {
 namespace {
@@ -41,15 +44,24 @@ Task<Result<std::vector<Block>>> BlockReader::read_ranges(std::vector<ByteRange>
   co_return blocks;
 }
 
+Task<> BlockReader::read_from_handle(Request request, std::function<void(const Status&)> on_completion) {
+  const AlignedBuffer buffer(request.blocks.size() * kBlockSize);
+  const Status status = co_await disk_->read_bytes(request.offset, buffer.get_bytes());
+  for (size_t index = 0; status.ok() && index < request.blocks.size(); ++index) {
+    request.blocks[index] = Block::allocate();
+    std::memcpy(request.blocks[index].data(), &buffer.get_bytes()[index * kBlockSize], kBlockSize);
+  }
+  on_completion(status);
+}
+
 Task<Status> BlockReader::read_batch(std::span<const Request> requests, std::vector<Request>& retries) {
   Status error;
   size_t finished_count = 0;
   TimePoint first_time;
   Notifier finished;
+  TaskGroup handle_reads;
   for (const Request& request : requests) {
-    MemberIo io{.offset = request.offset};
-    for (Block& block : request.blocks) io.add_block(block = Block::allocate());
-    channels_.submit(member_, session_id_, std::move(io), [&](const Status& status, MemberIo&) {
+    const auto complete_request = [&](const Status& status) {
       if (!absl::IsDataLoss(status)) {
         error.Update(status);
       } else if (request.blocks.size() == 1) {
@@ -60,9 +72,21 @@ Task<Status> BlockReader::read_batch(std::span<const Request> requests, std::vec
       }
       if (++finished_count == 1) first_time = get_time();
       if (finished_count == requests.size()) finished.notify_all();
-    });
+    };
+    if (disk_ != nullptr) {
+      handle_reads.spawn(read_from_handle(request, complete_request));
+      continue;
+    }
+    MemberIo io{.offset = request.offset};
+    for (Block& block : request.blocks) io.add_block(block = Block::allocate());
+    channels_->submit(member_, session_id_, std::move(io),
+                      [complete_request](const Status& status, MemberIo&) { complete_request(status); });
   }
-  co_await finished.wait(finished.get_ticket());
+  if (disk_ != nullptr) {
+    co_await handle_reads.join();
+  } else {
+    co_await finished.wait(finished.get_ticket());
+  }
   // The time between the answers shows the disk's throughput. The time before the first one may be the network's.
   if (requests.size() > 1) {
     const Duration service_time = std::max<Duration>((get_time() - first_time) / (requests.size() - 1), 1ns);

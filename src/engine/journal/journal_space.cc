@@ -83,6 +83,10 @@ void JournalSpace::trim_journals(const std::vector<JournalState>& committed) {
       member.add_free_segment(index);
       return true;
     });
+    std::erase_if(member.previous_segments, [&](const auto& disk) {
+      return std::ranges::all_of(disk.second,
+                                 [&](const auto& segment) { return segment.second.is_trimmed(committed); });
+    });
   }
   for (size_t journal = 0; journal < committed.size(); ++journal)
     heads_[journal].committed_tail = committed[journal].tail;
@@ -107,9 +111,15 @@ bool JournalSpace::try_resume_member(uint32_t member_index, const Session& sessi
   return true;
 }
 
-void JournalSpace::load_member(uint32_t member_index, const Session& session, const LiveSegments& live_segments) {
+void JournalSpace::load_member(uint32_t member_index, const Session& session, LiveSegments live_segments) {
   Member& member = members_[member_index];
   const std::lock_guard lock(member.mutex);
+  if (member.disk_uuid) {
+    for (const uint32_t index : member.used_segments)
+      member.previous_segments[*member.disk_uuid][index] = member.segments[index].ends;
+  }
+  for (const auto& [index, ends] : std::exchange(member.previous_segments[session.disk_uuid], {}))
+    live_segments[index] = ends;
   member.disk_uuid = session.disk_uuid;
   member.session_id = session.id;
   // A disk may leave the member and return within the term, so the chains keep their positions.

@@ -79,7 +79,7 @@ class JournalSpace final : public JournalTracker {
   }
   // Makes the member usable in `session` if its segments are known from an earlier session with the same disk.
   bool try_resume_member(uint32_t member, const Session& session);
-  void load_member(uint32_t member, const Session& session, const LiveSegments& live_segments);
+  void load_member(uint32_t member, const Session& session, LiveSegments live_segments);
 
   // Sets `header.position`. Fails if the member is disconnected, or if a new segment would leave fewer than `floor`
   // free. A placement holds its segment until finish_write() (A4).
@@ -150,6 +150,8 @@ class JournalSpace final : public JournalTracker {
     std::deque<uint32_t> free_segments;
     std::vector<uint32_t> used_segments;
     std::vector<Chain> chains;  // By stream.
+    // The used segments of each disk that has left the member in this term. A recovery counts on them (J7).
+    std::map<Uuid, LiveSegments> previous_segments;
   };
   struct alignas(64) Head {
     std::atomic<uint64_t> value = 0;

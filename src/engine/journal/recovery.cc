@@ -25,13 +25,24 @@ BitMask JournalRecovery::Findings::get_scanned_members() const {
   return members;
 }
 
-Task<Result<std::unique_ptr<SegmentScan>>> JournalRecovery::scan_member(uint32_t member, Session session,
-                                                                        Findings& findings) {
-  auto scan = std::make_unique<SegmentScan>(context_, space_.get_segment_map(), get_channels(member), member, session,
-                                            findings.states);
+bool JournalRecovery::Findings::may_hide_record(uint32_t member, uint32_t journal, uint64_t sequence) const {
+  if (!scans[member] || scans[member]->may_hide_record(journal, sequence)) return true;
+  bool has_unknown_disk = members_with_lost_fragments.contains(member);
+  for (const PreviousDiskScan& previous : previous_disks) {
+    if (previous.record.member != member) continue;
+    has_unknown_disk = false;
+    if (previous.record.disk.disk_uuid == sessions[member].disk_uuid) continue;
+    if (!previous.scan || previous.scan->may_hide_record(journal, sequence)) return true;
+  }
+  return has_unknown_disk;
+}
+
+Task<Result<std::unique_ptr<SegmentScan>>> JournalRecovery::scan_disk(uint32_t slot, BlockReader reader, Uuid disk_uuid,
+                                                                      Findings& findings) {
+  auto scan = std::make_unique<SegmentScan>(context_, space_.get_segment_map(), reader, disk_uuid, findings.states);
   ECVOL_CO_RETURN_IF_ERROR(co_await scan->find_live_segments());
   const SegmentScan::FragmentHandler add_fragment = [&](ScannedFragment fragment) {
-    findings.records.add_fragment(member, std::move(fragment));
+    findings.records.add_fragment(slot, std::move(fragment));
   };
   ECVOL_CO_RETURN_IF_ERROR(co_await scan->read_fragments(add_fragment));
   co_return scan;
@@ -63,8 +74,9 @@ Task<bool> JournalRecovery::wait_for_next_session(uint32_t member, Findings& fin
 Task<> JournalRecovery::record_scan(uint32_t member, Findings& findings) {
   Result<std::unique_ptr<SegmentScan>> scan;
   for (uint32_t scan_count = 1;; ++scan_count) {
-    scan =
-        co_await run_on(get_channels(member).get_executor(), scan_member(member, findings.sessions[member], findings));
+    const Session& session = findings.sessions[member];
+    const BlockReader reader(context_, get_channels(member), member, session.id);
+    scan = co_await run_on(get_channels(member).get_executor(), scan_disk(member, reader, session.disk_uuid, findings));
     if (scan.ok() || scan_count == kMaxScanCount || !co_await wait_for_next_session(member, findings)) break;
   }
   findings.finished_members.insert(member);
@@ -96,28 +108,43 @@ Task<> JournalRecovery::wait_for_scans(Findings& findings) {
   findings.is_timed_out = true;
 }
 
-// In an outage the tails cannot pass the fragments that a member has left on its replacement (M13).
-Task<> JournalRecovery::scan_incoming_disk(Findings& findings) {
-  const uint32_t slot = context_.layout.get_incoming_slot();
-  const uint32_t member = sessions_.incoming_copy.load().member;
-  if (!findings.members_with_lost_fragments.contains(slot) || !findings.members_with_lost_fragments.contains(member) ||
-      findings.incoming_session.id == kNoSession) {
-    co_return;
-  }
+// No reservation is needed: the disk's last session as a member has ended, so no further fragment on it is
+// acknowledged.
+Task<> JournalRecovery::scan_previous_disk(Membership& membership, PreviousDiskScan& previous, Findings& findings) {
+  previous.disk = co_await membership.open_previous_disk(previous.record);
+  if (!previous.disk.ok()) co_return;
+  // Its segments belong to no member.
   Result<std::unique_ptr<SegmentScan>> scan =
-      co_await run_on(get_channels(slot).get_executor(), scan_member(slot, findings.incoming_session, findings));
+      co_await scan_disk(context_.layout.get_incoming_slot(), BlockReader(context_, *previous.disk),
+                         previous.record.disk.disk_uuid, findings);
   if (!scan.ok()) co_return;
-  findings.incoming_scan = *std::move(scan);
-  findings.copied_member = member;
+  // Another set may have claimed the disk during the scan.
+  if ((co_await membership.open_previous_disk(previous.record)).ok()) previous.scan = *std::move(scan);
 }
 
-Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMask members_with_lost_fragments) {
+// In an outage the tails cannot pass the fragments that a member has left on another disk. Such a disk often hangs, so
+// it is read only if the members leave a journal's end in doubt (J7).
+Task<> JournalRecovery::scan_previous_disks(Membership& membership, Findings& findings) {
+  if (findings.previous_disks.empty()) co_return;
+  Status status;
+  for (uint32_t journal = 0; journal < findings.states.size(); ++journal)
+    status.Update(check_prefix(findings.records.find_prefix(journal), findings));
+  if (status.ok()) co_return;
+  TaskGroup scans;
+  for (PreviousDiskScan& previous : findings.previous_disks) {
+    if (previous.record.disk.disk_uuid != findings.sessions[previous.record.member].disk_uuid)
+      scans.spawn(scan_previous_disk(membership, previous, findings));
+  }
+  co_await scans.join();
+}
+
+Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(Membership& membership) {
   const Layout& layout = context_.layout;
   Findings findings(context_, space_.get_states());
   findings.scans.resize(layout.get_member_count());
-  findings.members_with_lost_fragments = members_with_lost_fragments;
+  findings.members_with_lost_fragments = membership.get_members_with_lost_fragments();
+  for (const PreviousDiskRecord& record : membership.get_previous_disks()) findings.previous_disks.push_back({record});
   for (const uint32_t member : layout.get_all_members()) findings.sessions.push_back(sessions_.get_session(member));
-  findings.incoming_session = sessions_.get_session(layout.get_incoming_slot());
   if (!is_clean_stop_) {
     TaskGroup scans;
     for (const uint32_t member : layout.get_all_members()) scans.spawn(record_scan(member, findings));
@@ -126,7 +153,7 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(BitMa
       sessions_.end_session(member, findings.sessions[member].id, "too slow to read its journal");
     }
     co_await scans.join();
-    if (findings.complete_members.get_count() < layout.data_count) co_await scan_incoming_disk(findings);
+    co_await scan_previous_disks(membership, findings);
   }
   const Result<std::vector<FoundRecords::Prefix>> prefixes = select_records(findings);
   if (!prefixes.ok()) co_return prefixes.status();
@@ -151,12 +178,7 @@ Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const F
   const Layout& layout = context_.layout;
   std::vector<uint32_t> incomplete_members;
   for (const uint32_t member : layout.get_all_members()) {
-    const bool has_other_fragments = findings.incoming_scan && findings.copied_member == member &&
-                                     !findings.incoming_scan->may_hide_record(prefix.journal, prefix.get_end());
-    if (!findings.scans[member] || (findings.members_with_lost_fragments.contains(member) && !has_other_fragments) ||
-        findings.scans[member]->may_hide_record(prefix.journal, prefix.get_end())) {
-      incomplete_members.push_back(member);
-    }
+    if (findings.may_hide_record(member, prefix.journal, prefix.get_end())) incomplete_members.push_back(member);
   }
   if (incomplete_members.size() > layout.parity_count) {
     return make_error(ErrorCode::kUnavailable,
@@ -207,6 +229,11 @@ Result<std::vector<FoundRecords::Prefix>> JournalRecovery::select_records(const 
     if (locations.size() > 1)
       message += fmt::format("; records are also missing in {}", fmt::join(std::span(locations).subspan(1), ", "));
     if (has_catalog_loss) message += "; journals 0 and 1 hold the catalog";
+    for (const PreviousDiskScan& previous : findings.previous_disks) {
+      const auto& [member, disk] = previous.record;
+      if (!previous.scan && !disk.address.empty() && disk.address != findings.sessions[member].address)
+        message += fmt::format("; the previous disk {} of member {} may have fragments", disk.address, member);
+    }
     return make_error(ErrorCode::kUnavailable,
                       "{}; bring a missing disk back, or give the writes up with 'ecvol recover --accept-data-loss'",
                       message);
@@ -253,7 +280,9 @@ Task<> JournalRecovery::follow_member(uint32_t member, std::vector<JournalState>
     if (session.id == kNoSession || space_.try_resume_member(member, session)) continue;
     // Recovery did not see this disk. What it holds is part of the records' redundancy until they are trimmed. That
     // includes the originals of the copies, which are all that counts until a checkpoint has adopted the copies (J5).
-    SegmentScan scan(context_, space_.get_segment_map(), get_channels(member), member, session, previous_states_);
+    SegmentScan scan(context_, space_.get_segment_map(),
+                     BlockReader(context_, get_channels(member), member, session.id), session.disk_uuid,
+                     previous_states_);
     if (std::ranges::any_of(states, has_records) &&
         !(co_await run_on(get_channels(member).get_executor(), scan.find_live_segments())).ok()) {
       continue;

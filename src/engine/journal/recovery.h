@@ -25,15 +25,21 @@ class JournalRecovery {
 
   // Scans the connected members, unless the set was stopped cleanly. Fails if they cannot prove where the journals end
   // (J7), unless the operator has accepted the loss of each missing record (J16).
-  Task<Result<std::vector<RecoveredJournal>>> read_journals(BitMask members_with_lost_fragments);
+  Task<Result<std::vector<RecoveredJournal>>> read_journals(Membership& membership);
   // Makes the member's segments usable in each of its sessions, until the scope stops. `states` are the recovered ones.
   Task<> follow_member(uint32_t member, std::vector<JournalState> states);
 
  private:
+  struct PreviousDiskScan {
+    PreviousDiskRecord record;
+    Result<DiskHandle> disk{};
+    std::unique_ptr<SegmentScan> scan{};  // Null unless the scan succeeded.
+  };
   struct Findings {
     Findings(Context& context, std::vector<JournalState> old_states)
         : states(std::move(old_states)), records(context, states) {}
     BitMask get_scanned_members() const;
+    bool may_hide_record(uint32_t member, uint32_t journal, uint64_t sequence) const;
 
     const std::vector<JournalState> states;
     BitMask members_with_lost_fragments;
@@ -43,20 +49,20 @@ class JournalRecovery {
     BitMask finished_members;
     std::vector<std::unique_ptr<SegmentScan>> scans;  // By member. Null unless the scan succeeded.
     BitMask complete_members;                         // Showed every fragment that they were sent.
-    Session incoming_session;
-    std::unique_ptr<SegmentScan> incoming_scan;  // Has the fragments that `copied_member` has lost. May be null.
-    uint32_t copied_member = 0;
+    std::vector<PreviousDiskScan> previous_disks;
     Notifier progressed;
     FoundRecords records;
   };
 
   Channels& get_channels(uint32_t member) const { return *channels_[member % channels_.size()]; }
-  Task<Result<std::unique_ptr<SegmentScan>>> scan_member(uint32_t member, Session session, Findings& findings);
+  Task<Result<std::unique_ptr<SegmentScan>>> scan_disk(uint32_t slot, BlockReader reader, Uuid disk_uuid,
+                                                       Findings& findings);
   Task<> record_scan(uint32_t member, Findings& findings);
   // Returns whether the disk whose session was lost has another one, and stores it in `findings`.
   Task<bool> wait_for_next_session(uint32_t member, Findings& findings);
   Task<> wait_for_scans(Findings& findings);
-  Task<> scan_incoming_disk(Findings& findings);
+  Task<> scan_previous_disk(Membership& membership, PreviousDiskScan& previous, Findings& findings);
+  Task<> scan_previous_disks(Membership& membership, Findings& findings);
   // A pause of this process shows nothing about a disk, so it does not count toward `timeout`.
   TimePoint get_deadline(TimePoint start_time, Duration timeout) const {
     return start_time + timeout + sessions_.pause_detector.get_paused_duration(start_time, get_time());

@@ -28,18 +28,18 @@ struct ScannedFragment {
 // The journals of which a stream can hold records.
 std::vector<uint32_t> list_stream_journals(uint32_t stream, size_t journal_count);
 
-// Belongs to the executor of its channels. The tasks fail only if the session ends.
+// Belongs to the executor of its reader. The tasks fail only if the session ends.
 class SegmentScan {
  public:
   using FragmentHandler = std::function<void(ScannedFragment)>;
 
-  SegmentScan(const Context& context, SegmentMap map, Channels& channels, uint32_t member, const Session& session,
+  SegmentScan(const Context& context, SegmentMap map, const BlockReader& reader, const Uuid& disk_uuid,
               const std::vector<JournalState>& states)
       : layout_(context.layout),
         hash_(context.hash),
         map_(map),
-        reader_(context, channels, member, session.id),
-        disk_uuid_(session.disk_uuid),
+        reader_(reader),
+        disk_uuid_(disk_uuid),
         states_(states) {}
 
   // Finds the segments that may hold records at or after the tails.

@@ -32,7 +32,7 @@ Task<> AlternateDisks::watch_member(uint32_t member) {
   while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
     table_.release_former_disk(member);
     bool is_candidate = is_preferred(member);
-    if (is_candidate) is_candidate = (co_await find_disk(member, "")).ok();
+    if (is_candidate) is_candidate = (co_await find_alternate(member, "")).ok();
     if (!is_candidate || !is_preferred(member)) {
       answer_time = kNoDeadline;
       continue;
@@ -49,13 +49,16 @@ Task<> AlternateDisks::watch_member(uint32_t member) {
   }
 }
 
-// The former disk may also have been put back in place of its replacement. No other address is searched, because a
-// copy need not be complete (M9).
-Task<Result<std::string>> AlternateDisks::find_disk(uint32_t member, std::string named_address) {
+Task<Result<std::string>> AlternateDisks::find_alternate(uint32_t member, std::string named_address) {
   const AlternateRecord* const alternate = table_.state.find_alternate(member);
   if (alternate == nullptr)
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} has no former disk", member);
-  const MemberRecord record = alternate->disk;
+  co_return co_await find_disk(member, alternate->disk, std::move(named_address));
+}
+
+// The former disk may also have been put back in place of its replacement. No other address is searched, because a
+// copy need not be complete (M9).
+Task<Result<std::string>> AlternateDisks::find_disk(uint32_t member, MemberRecord record, std::string named_address) {
   std::vector<std::string> addresses{named_address.empty() ? record.address : named_address};
   if (named_address.empty() && !table_.has_session(member)) addresses.push_back(table_.state.slots[member].address);
   Status status;
@@ -74,7 +77,20 @@ Task<Result<std::string>> AlternateDisks::find_disk(uint32_t member, std::string
 }
 
 Task<Result<DiskHandle>> AlternateDisks::open_disk(uint32_t member) {
-  const Result<std::string> address = co_await find_disk(member, "");
+  const AlternateRecord* const alternate = table_.state.find_alternate(member);
+  if (alternate == nullptr)
+    co_return make_error(ErrorCode::kFailedPrecondition, "member {} has no former disk", member);
+  co_return co_await open_recorded_disk(member, alternate->disk);
+}
+
+// The record of the incoming slot follows its disk to another address.
+Task<Result<DiskHandle>> AlternateDisks::open_previous_disk(const PreviousDiskRecord& entry) {
+  const std::optional<uint32_t> slot = table_.state.find_slot(entry.disk.disk_uuid);
+  return open_recorded_disk(entry.member, slot ? table_.state.slots[*slot] : entry.disk);
+}
+
+Task<Result<DiskHandle>> AlternateDisks::open_recorded_disk(uint32_t member, MemberRecord record) {
+  const Result<std::string> address = co_await find_disk(member, record, "");
   if (!address.ok()) co_return address.status();
   Result<DiskHandle> disk =
       co_await DiskHandle::open_read_only(table_.connector, *address, context_.options.absence_timeout);
@@ -82,14 +98,13 @@ Task<Result<DiskHandle>> AlternateDisks::open_disk(uint32_t member) {
   // The address may have got another disk since the search.
   const Result<Superblock> superblock = co_await disk->read_superblock();
   if (!superblock.ok()) co_return superblock.status();
-  const AlternateRecord* const alternate = table_.state.find_alternate(member);
-  if (alternate != nullptr && table_.is_current_disk(alternate->disk, *superblock)) co_return disk;
+  if (table_.is_current_disk(record, *superblock)) co_return disk;
   co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is not the alternate of member {}", *address, member);
 }
 
 Task<Status> AlternateDisks::restore_disk(uint32_t member, std::string address) {
   ECVOL_CHECK(table_.is_changing(), member);
-  const Result<std::string> found_address = co_await find_disk(member, address);
+  const Result<std::string> found_address = co_await find_alternate(member, address);
   if (!found_address.ok()) co_return found_address.status();
   co_await table_.confirm_sessions();
   if (!table_.sessions.has_quorum() || context_.scope.is_stopped()) {

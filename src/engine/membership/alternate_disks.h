@@ -21,12 +21,16 @@ class AlternateDisks {
   Task<Status> restore_disk(uint32_t member, std::string address = "");
   // Opens the member's alternate for reading, which disturbs no reservation.
   Task<Result<DiskHandle>> open_disk(uint32_t member);
+  // The same for an entry of Checkpoint::previous_disks.
+  Task<Result<DiskHandle>> open_previous_disk(const PreviousDiskRecord& entry);
 
  private:
   Task<> watch_member(uint32_t member);
   bool is_preferred(uint32_t member) const;
-  // Returns the address at which the alternate answers.
-  Task<Result<std::string>> find_disk(uint32_t member, std::string named_address);
+  // Returns the address at which the disk of `record` answers, which is another disk of `member`.
+  Task<Result<std::string>> find_disk(uint32_t member, MemberRecord record, std::string named_address);
+  Task<Result<std::string>> find_alternate(uint32_t member, std::string named_address);
+  Task<Result<DiskHandle>> open_recorded_disk(uint32_t member, MemberRecord record);
 
   MemberTable& table_;
   Context& context_;

@@ -115,7 +115,7 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
     if (!table_.check_failure_budget(member).ok()) {
       // A member with lost fragments returns to sync only after the tails advance, and with more than p members lost
       // the tails advance only after a member returns to sync.
-      for (MemberRecord& other : table_.state.slots) other.has_lost_fragments = false;
+      for (const uint32_t other : table_.layout.get_all_members()) table_.clear_lost_fragments(other);
       context_.emit_event(EventSeverity::kCritical, "data_loss_accepted",
                           "member {} is given up; blocks that cannot be decoded without it become bad blocks", member);
     }

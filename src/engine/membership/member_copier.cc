@@ -44,9 +44,7 @@ void MemberCopier::resume_copy() {
   MemberRecord& record = table_.state.slots.emplace_back(alternate->disk);
   alternates.erase(alternate);
   record.is_rebuilding = true;
-  record.is_out_of_sync = record.is_offline = false;
-  // If this disk lacked no fragment as the member, it has all that the member lacks now (J7).
-  record.has_lost_fragments = !record.has_lost_fragments;
+  record.is_out_of_sync = record.is_offline = record.has_lost_fragments = false;
   sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
   sessions_.get_pending_writes(member).start_epoch();
   validity_.exchange_disks(table_.layout.get_alternate_slot(member), incoming_slot_);
@@ -192,6 +190,12 @@ void MemberCopier::switch_to_copy(bool is_complete, bool has_lost_fragments) {
   sessions_.get_statistics(member).assign_counts(sessions_.get_statistics(incoming_slot_));
   MemberRecord& record = table_.state.slots[member];
   const MemberRecord old_record = record;
+  if (has_lost_fragments) {
+    table_.record_previous_disk(member);
+  } else {
+    std::erase_if(table_.state.previous_disks,
+                  [&](const PreviousDiskRecord& entry) { return entry.disk.disk_uuid == record.disk_uuid; });
+  }
   const MemberRecord& copy = table_.state.slots[incoming_slot_];
   record.disk_uuid = copy.disk_uuid;
   record.address = copy.address;

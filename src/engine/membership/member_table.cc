@@ -8,13 +8,6 @@ namespace {
 constexpr uint64_t kFirstSequence = 1;  // Of a term's checkpoints.
 constexpr size_t kListedMarkCount = 1024;
 
-// The member's disk is about to change, so no earlier disk has all the fragments that the next one lacks (J7).
-void invalidate_other_disk_fragments(Checkpoint& state, const Layout& layout, uint32_t member) {
-  for (AlternateRecord& alternate : state.alternates) alternate.disk.has_lost_fragments |= alternate.member == member;
-  if (state.slots.size() > layout.get_incoming_slot() && state.copied_member == member)
-    state.slots.back().has_lost_fragments = false;
-}
-
 }  // namespace
 
 MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity& set_validity,
@@ -224,7 +217,7 @@ void MemberTable::record_in_sync(uint32_t slot) {
 void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address) {
   ECVOL_CHECK(is_changing_ && !state.find_slot(disk_uuid), slot, address);
   end_session(slot, "the disk was replaced");
-  invalidate_other_disk_fragments(state, layout, slot);
+  if (slot != layout.get_incoming_slot()) record_previous_disk(slot);
   if (slot != layout.get_incoming_slot() && !address.empty()) retain_disk(slot, slot, state.slots[slot]);
   sessions.get_statistics(slot).assign_counts({});
   std::erase(state.spare_addresses, address);
@@ -241,6 +234,22 @@ void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address
   if (slot == layout.get_incoming_slot() || can_record_absence()) record_out_of_sync(slot);
   if (!record.address.empty()) context.counters.replacements.add();
   sessions.changed.notify_all();
+}
+
+void MemberTable::record_previous_disk(uint32_t member) {
+  const MemberRecord& record = state.slots[member];
+  std::vector<PreviousDiskRecord>& disks = state.previous_disks;
+  const auto is_of_member = [&](const PreviousDiskRecord& entry) { return entry.member == member; };
+  // A recovery takes a member's list as complete, so one that lacks a disk stays empty.
+  if (record.has_lost_fragments && std::ranges::none_of(disks, is_of_member)) return;
+  std::erase_if(disks, [&](const PreviousDiskRecord& entry) { return entry.disk.disk_uuid == record.disk_uuid; });
+  disks.push_back({member, record});
+  if (disks.size() > kMaxPreviousDiskCount) std::erase_if(disks, is_of_member);
+}
+
+void MemberTable::clear_lost_fragments(uint32_t member) {
+  state.slots[member].has_lost_fragments = false;
+  std::erase_if(state.previous_disks, [&](const PreviousDiskRecord& entry) { return entry.member == member; });
 }
 
 // The disk that has served last is the likelier one to answer again.
@@ -297,7 +306,7 @@ uint64_t MemberTable::exchange_with_alternate(uint32_t member, const std::string
   MemberRecord& record = state.slots[member];
   ECVOL_CHECK(is_changing_ && record.is_out_of_sync, member);
   end_session(member, "the member's other disk has returned");
-  invalidate_other_disk_fragments(state, layout, member);
+  record_previous_disk(member);
   std::swap(record, alternate.disk);
   alternate.is_replacement = !alternate.is_replacement;
   state.move_slot(member, address);

@@ -96,6 +96,9 @@ class MemberTable {
   // Gives the slot a disk that holds none of its rows, or none if `address` is empty, which also releases its current
   // one.
   void assign_disk(uint32_t slot, Uuid disk_uuid, std::string address);
+  // The member's current disk is about to leave it, and may hold fragments of untrimmed records (J7).
+  void record_previous_disk(uint32_t member);
+  void clear_lost_fragments(uint32_t member);
   // Keeps the disk of `record`, whose marks are in `slot`, as the member's alternate, unless that is more useful.
   void retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record);
   // Does nothing if the member has no alternate.

@@ -107,7 +107,7 @@ void Membership::update_member(uint32_t member) {
   if (record.has_lost_fragments && is_in_service_ &&
       std::ranges::equal(committed_.journals, table_.slots[member].lost_fragment_heads, std::greater_equal<>(),
                          &JournalState::tail)) {
-    record.has_lost_fragments = false;
+    table_.clear_lost_fragments(member);
   }
   if (record.is_out_of_sync) {
     // With more than p members lost, the tails pass the lost fragments only after a member has returned to sync.
@@ -236,15 +236,7 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
   table_.journals.trim_journals(checkpoint.journals);
   const Checkpoint previous = std::exchange(committed_, checkpoint);
   publish_view();
-  if (!previous.pending_switches.empty() && checkpoint.pending_switches.empty()) {
-    const auto& [member, outgoing_disk] = previous.pending_switches.front();
-    if (!checkpoint.find_slot(outgoing_disk.disk_uuid) && !checkpoint.find_alternate_disk(outgoing_disk.disk_uuid) &&
-        !outgoing_disk.address.empty()) {
-      context_.emit_event(EventSeverity::kInfo, "copy_finished",
-                          "member {} is now {}; its previous disk can be removed", member,
-                          checkpoint.slots[member].address);
-    }
-  }
+  report_finished_copies(previous);
   for (const uint32_t member : layout_.get_all_members()) {
     if (!previous.slots[member].is_out_of_sync || checkpoint.slots[member].is_out_of_sync) continue;
     context_.counters.resynchronizations.add();
@@ -252,6 +244,23 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
                         checkpoint.slots[member].address);
   }
   if (is_changed) sessions_.changed.notify_all();
+}
+
+void Membership::report_finished_copies(const Checkpoint& previous) {
+  for (const SwitchRecord& entry : previous.pending_switches) {
+    const Uuid& disk_uuid = entry.outgoing_disk.disk_uuid;
+    if (!committed_.find_slot(disk_uuid) && !committed_.find_alternate_disk(disk_uuid))
+      unreported_copies_.push_back(entry);
+  }
+  std::erase_if(unreported_copies_, [this](const SwitchRecord& copy) {
+    const auto is_source = [&](const PreviousDiskRecord& entry) {
+      return entry.disk.disk_uuid == copy.outgoing_disk.disk_uuid;
+    };
+    if (std::ranges::any_of(committed_.previous_disks, is_source)) return false;
+    context_.emit_event(EventSeverity::kInfo, "copy_finished", "member {} is now {}; its previous disk can be removed",
+                        copy.member, committed_.slots[copy.member].address);
+    return true;
+  });
 }
 
 std::shared_ptr<const MembershipView> Membership::make_view() const {
@@ -290,8 +299,8 @@ BitMask Membership::get_undecided_members() const {
 
 BitMask Membership::get_members_with_lost_fragments() const {
   BitMask members;
-  for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
-    if (table_.state.slots[slot].has_lost_fragments) members.insert(slot);
+  for (const uint32_t member : layout_.get_all_members()) {
+    if (table_.state.slots[member].has_lost_fragments) members.insert(member);
   }
   return members;
 }

@@ -38,11 +38,14 @@ class Membership {
   DiskCommands& get_commands() { return commands_; }
   SparePool& get_spares() { return spares_; }
   Task<Result<DiskHandle>> open_alternate(uint32_t member) { return alternates_.open_disk(member); }
+  const std::vector<PreviousDiskRecord>& get_previous_disks() const { return table_.state.previous_disks; }
+  Task<Result<DiskHandle>> open_previous_disk(const PreviousDiskRecord& entry) {
+    return alternates_.open_previous_disk(entry);
+  }
 
   BitMask get_lost_members() const { return sessions_.get_lost_members(); }
   // Members that are neither connected nor known to be unreachable.
   BitMask get_undecided_members() const;
-  // Also contains the incoming slot if its disk holds all the fragments that the copied member has lost.
   BitMask get_members_with_lost_fragments() const;
   void set_recovery_blocked(bool is_blocked);
   // The caller requests a checkpoint for its changes.
@@ -62,6 +65,7 @@ class Membership {
   Checkpoint build_checkpoint();
   void handle_confirmation(uint32_t slot, CheckpointId id);
   void handle_commit(const Checkpoint& checkpoint);
+  void report_finished_copies(const Checkpoint& previous);
   std::shared_ptr<const MembershipView> make_view() const;
   void publish_view();
 
@@ -83,9 +87,10 @@ class Membership {
 
   std::vector<MemberRecord> built_slots_ = table_.state.slots;  // Of the last build_checkpoint().
   Checkpoint committed_;
-  uint64_t committed_sequence_ = 0;       // Of this term.
-  std::optional<TimePoint> quorum_time_;  // Since when k members are connected.
-  TimePoint serving_time_;                // When the controller was last able to serve.
+  std::vector<SwitchRecord> unreported_copies_;  // Their sources may hold untrimmed fragments.
+  uint64_t committed_sequence_ = 0;              // Of this term.
+  std::optional<TimePoint> quorum_time_;         // Since when k members are connected.
+  TimePoint serving_time_;                       // When the controller was last able to serve.
   std::function<bool()> is_journal_half_full_;
   bool is_in_service_ = false;
   bool is_recovery_blocked_ = false;

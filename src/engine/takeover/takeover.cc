@@ -475,6 +475,9 @@ void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
   for (SwitchRecord& entry : checkpoint.pending_switches) {
     if (is_untrusted(entry.outgoing_disk.address)) entry.outgoing_disk.address.clear();
   }
+  for (PreviousDiskRecord& entry : checkpoint.previous_disks) {
+    if (is_untrusted(entry.disk.address)) entry.disk.address.clear();
+  }
   std::erase_if(checkpoint.spare_addresses, is_untrusted);
 }
 
