@@ -255,7 +255,9 @@ bool ExportedVolume::is_disconnected_holder(const VolumeAttributes& attributes, 
 // Makes the entry of the grant's client agree with its connections. A rename has retired the entries of a former name.
 Status ExportedVolume::edit_name_holder(const AccessGrant& grant, VolumeInfo& info) {
   const NameHolder holder{grant.held_name, grant.client_name};
-  if (info.name != grant.held_name)
+  const bool is_renamed = info.name != grant.held_name;
+  const bool is_connected = std::ranges::any_of(grants_, [&](const auto& other) { return other.get() == &grant; });
+  if (is_renamed && (is_connected || grant.is_name_lost))
     return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", grant.held_name);
   const bool is_held = std::ranges::any_of(grants_, [&](const auto& other) {
     return other->held_name == grant.held_name && other->client_name == grant.client_name;
@@ -267,9 +269,11 @@ Status ExportedVolume::edit_name_holder(const AccessGrant& grant, VolumeInfo& in
     // Otherwise another program with this name may be idle, with a connection that it takes for open.
     if (observed_name_holders_.erase(holder) == 0) return {};
     removed_name_holders_.insert(holder);
-    set_name_holder(info.attributes, grant.client_name, false);
+    std::erase(info.retired_name_holders, holder);
+    if (!is_renamed) set_name_holder(info.attributes, grant.client_name, false);
   } else if (std::ranges::count(list_name_holders(info.attributes), grant.client_name) == 0) {
-    observed_name_holders_.insert(holder);
+    // A volume that was renamed back may have a retired entry, with which the next rename merges this one.
+    if (std::ranges::count(info.retired_name_holders, holder) == 0) observed_name_holders_.insert(holder);
     set_name_holder(info.attributes, grant.client_name, true);
   }
   return {};

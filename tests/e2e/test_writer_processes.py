@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from daemon_support import list_event_types, run_json
-from harness import run_program
+from harness import run_program, wait_until
 from raw_client import READ, WRITE, RawClient, encode_request
 from relay import Relay
 from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
@@ -274,10 +274,41 @@ def test_guest_returns_to_the_host_of_a_late_write(cluster, uri):
     check_write_access(start_proxied_guest(f"{uri}+vm1", HOSTS[0]))
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a rename makes connected clients former holders")
 def test_proper_disconnect_after_a_rename_frees_the_name(cluster):
     program = RawClient(cluster.create_volume("staging", "4MiB"))
     cluster.run_admin("volume", "rename", "staging", "db")
     program.disconnect()
     wait_for_connection_count(cluster, 0)
     RawClient(cluster.create_volume("staging", "4MiB")).close()
+
+
+def test_former_name_is_held_until_the_last_disconnect(cluster):
+    uri = cluster.create_volume("staging", "4MiB")
+    programs = [RawClient(uri) for _ in range(2)]
+    cluster.run_admin("volume", "rename", "staging", "db")
+    cluster.create_volume("staging", "4MiB")
+    client_of_new_name = RawClient(f"{cluster.uri}/db")
+    for program, connection_count in zip(programs, (2, 1)):
+        with pytest.raises(ConnectionError):
+            RawClient(uri)
+        program.disconnect()
+        wait_for_connection_count(cluster, connection_count)
+    wait_until(lambda: not run_json(cluster, "volume", "show", "staging")["former_name_holders"], "the removal")
+    assert show_volume(cluster)["name_holders"] == ["127.0.0.1"]
+    client_of_new_name.close()
+
+
+@pytest.mark.parametrize("is_renamed_back", [False, True])
+def test_disconnect_after_a_rename_keeps_a_holder_that_lost_its_connection(cluster, uri, is_renamed_back):
+    RawClient(uri, proxy_header=PROXY_HEADER).close()
+    wait_for_connection_count(cluster, 0)
+    if is_renamed_back:
+        cluster.run_admin("volume", "rename", "db", "old")
+        cluster.run_admin("volume", "rename", "old", "db")
+    program = RawClient(uri)
+    cluster.run_admin("volume", "rename", "db", "old")
+    program.disconnect()
+    cluster.run_admin("volume", "delete", "old")
+    cluster.create_volume("db", "4MiB")
+    with pytest.raises(ConnectionError):
+        RawClient(uri)

@@ -166,8 +166,10 @@ Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, st
 VolumeInfo Catalog::describe_entry(const Entry& entry) const {
   const VolumeEntry& volume = entry.volume;
   std::vector<std::string> former_name_holders;
+  std::vector<std::pair<std::string, std::string>> retired_name_holders;
   for (const FormerNameHolder& holder : store_.get_former_name_holders()) {
     if (holder.name == volume.name && holder.volume_id != volume.id) former_name_holders.push_back(holder.client_name);
+    if (holder.volume_id == volume.id) retired_name_holders.emplace_back(holder.name, holder.client_name);
   }
   return {.name = volume.name,
           .size_bytes = volume.size,
@@ -176,7 +178,8 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .identity = get_identity(volume),
           .attributes = volume.attributes,
           .former_name_holders = std::move(former_name_holders),
-          .has_unknown_former_holders = totals_.is_damaged && store_.is_header_lost()};
+          .has_unknown_former_holders = totals_.is_damaged && store_.is_header_lost(),
+          .retired_name_holders = std::move(retired_name_holders)};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {
@@ -353,8 +356,9 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeB
   ECVOL_CO_RETURN_IF_ERROR(update.editor(info));
   std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
   const size_t removed_count = std::erase_if(holders, [&](const FormerNameHolder& holder) {
-    return holder.name == volume.name && holder.volume_id != volume.id &&
-           std::ranges::count(info.former_name_holders, holder.client_name) == 0;
+    if (holder.volume_id == volume.id)
+      return std::ranges::count(info.retired_name_holders, std::pair(holder.name, holder.client_name)) == 0;
+    return holder.name == volume.name && std::ranges::count(info.former_name_holders, holder.client_name) == 0;
   });
   if (info.attributes == volume.attributes && removed_count == 0) co_return Status{};
   volume.attributes = std::move(info.attributes);

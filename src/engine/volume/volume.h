@@ -27,9 +27,11 @@ struct VolumeInfo {
   // The clients that had opened an earlier volume by this name, and may still be running (V6).
   std::vector<std::string> former_name_holders;
   bool has_unknown_former_holders = false;  // The catalog's header, which lists them, is lost or outdated.
+  // This volume's earlier names, each with a client that had opened it by that name.
+  std::vector<std::pair<std::string, std::string>> retired_name_holders;
 };
 
-// Changes the `attributes` of its argument or removes `former_name_holders`, or returns the reason to leave them.
+// Changes the `attributes` of its argument or removes holders from its two lists, or returns the reason to leave them.
 using AttributeEditor = std::function<Status(VolumeInfo&)>;
 
 struct AllocationRun {
