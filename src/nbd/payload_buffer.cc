@@ -79,7 +79,11 @@ PayloadBuffer::~PayloadBuffer() {
 void PayloadBuffer::discard_pages(size_t offset) const {
   ECVOL_CHECK(offset <= size_);
   discard_whole_pages(allocation_.data(), offset);
-  discard_whole_pages(allocation_.data() + size_, allocation_.size() - size_);
+  discard_pages_from(size_);
+}
+
+void PayloadBuffer::discard_pages_from(size_t offset) const {
+  discard_whole_pages(allocation_.data() + offset, allocation_.size() - offset);
 }
 
 size_t PayloadBuffer::get_allocation_size(size_t size) {

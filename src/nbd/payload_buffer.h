@@ -25,6 +25,8 @@ class PayloadBuffer {
   MutableBytes get_bytes() const { return {allocation_.data(), size_}; }
   // Returns the pages before `offset` and after the last byte to the kernel. Their content is lost.
   void discard_pages(size_t offset) const;
+  // The same for the pages from `offset` on.
+  void discard_pages_from(size_t offset) const;
   explicit operator bool() const { return allocation_.data() != nullptr; }
 
  private:

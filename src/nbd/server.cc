@@ -234,6 +234,7 @@ class NbdServer::Implementation {
                                    {.options = options_,
                                     .memory_budget = memory_budget_,
                                     .backlog_budget = backlog_budget_,
+                                    .slow_payload_budget = slow_payload_budget_,
                                     .post_notification = [&connection] { connection.post_notification(); }});
     connection.transmission = &transmission;
     connection.loop.store(&EventLoop::get_current());
@@ -249,6 +250,8 @@ class NbdServer::Implementation {
   const NbdServerOptions options_;
   nbd::MemoryBudget memory_budget_;
   nbd::MemoryBudget backlog_budget_{options_.max_total_bytes / 2, options_.max_bytes_per_export, 0};
+  nbd::MemoryBudget slow_payload_budget_{std::max<uint64_t>(options_.max_total_bytes / 2, kNbdMaxPayloadSize),
+                                         options_.max_bytes_per_export, options_.guaranteed_bytes_per_export};
   std::atomic<size_t> max_connection_count_ = options_.max_connection_count;
 
   // Used on the handshake loop only.

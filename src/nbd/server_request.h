@@ -27,6 +27,7 @@ class ServerRequest {
   size_t get_buffer_size() const;
   void allocate_buffer();
   void release_buffer() { allocation_ = {}; }
+  void discard_unreceived_pages(size_t received_length) const { allocation_.discard_pages_from(received_length); }
   MutableBytes get_buffer() const { return buffer_; }
   // If the export copies this request's payload when it starts, hands over the memory, to be held until then.
   PayloadBuffer take_short_lived_buffer();

@@ -18,6 +18,7 @@ constexpr Duration kConflictLogInterval = 1s;
 // A reply that takes longer frees its memory in steps of this size. That costs page faults at the buffer's next use.
 constexpr Duration kSlowReplyTime = 250ms;
 constexpr uint64_t kMinReleasedBytes = 128 * kKiB;
+constexpr Duration kRateSampleInterval = 100ms;
 
 // The connections that write to an export have a share of memory beside that of its readers, which may be slow.
 constexpr char kWriterShareSuffix[] = "\nwriters";
@@ -63,6 +64,7 @@ Task<> Transmission::run() {
 void Transmission::stop_receiving() {
   if (!std::exchange(is_receiving_, false)) return;
   cancel_memory_wait(writes_);
+  if (std::exchange(is_payload_suspended_, false)) context_.slow_payload_budget.cancel_wait(slow_payload_waiter_);
   if (incoming_request_ != nullptr) release_request(std::move(incoming_request_));
   loop_.schedule_batch(*this);
 }
@@ -203,7 +205,7 @@ void Transmission::receive_requests() {
       cost += kRequestTurnCost;
       if (incoming_request_ == nullptr) continue;
     }
-    if (!incoming_request_->is_admitted && !admit_request(*incoming_request_)) {
+    if ((!incoming_request_->is_admitted && !admit_request(*incoming_request_)) || !try_continue_payload()) {
       is_blocked_ = true;
       read_ahead_length_ = std::min(read_ahead_length_, kShortReadAheadLength);
       return;
@@ -313,6 +315,40 @@ bool Transmission::reserve_memory(Request& request) {
   direction.is_waiting_for_memory = false;
   direction.early_admission_result.reset();
   direction.shared_bytes += request.shared_bytes = byte_count;
+  return true;
+}
+
+// Whether the whole payload would take longer than the stall timeout at its recent rate.
+bool Transmission::detect_slow_payload() {
+  const TimePoint now = get_time();
+  if (received_length_ != 0 && now < rate_sample_time_ + kRateSampleInterval) return false;
+  const Duration duration = now - std::exchange(rate_sample_time_, now);
+  const size_t previous_length = std::exchange(rate_sample_length_, received_length_);
+  if (received_length_ <= previous_length) return false;
+  const double fraction =
+      static_cast<double>(received_length_ - previous_length) / incoming_request_->get_payload_length();
+  return to_seconds(duration) / fraction > to_seconds(options_.stall_timeout);
+}
+
+// Moves a slow payload whose memory others wait for to the slow payload budget, and returns false while that is full.
+// It then keeps only what it has received. The holders of that budget wait for no memory, so no deadlock is possible.
+bool Transmission::try_continue_payload() {
+  Request& request = *incoming_request_;
+  if (!is_payload_suspended_) {
+    if (request.shared_bytes == 0 || !detect_slow_payload() ||
+        !context_.memory_budget.is_delaying_others(reads_.memory_waiter, writes_.memory_waiter)) {
+      return true;
+    }
+    is_payload_suspended_ = true;
+    transfer_.request_index.reset();  // The wait does not count toward the transfer timeout.
+    slow_payload_waiter_.byte_count = request.shared_bytes;
+    request.discard_unreceived_pages(received_length_);
+    shrink_shared_memory(request, received_length_);
+  }
+  if (!context_.slow_payload_budget.acquire_or_wait(slow_payload_waiter_)) return false;
+  is_payload_suspended_ = false;
+  request.slow_payload_bytes = slow_payload_waiter_.byte_count;
+  shrink_shared_memory(request, 0);
   return true;
 }
 
@@ -468,18 +504,26 @@ void Transmission::release_sent_memory(Request& request) {
       !request.discard_sent_data(unsent_length)) {
     return;
   }
-  const uint64_t byte_count = std::exchange(request.shared_bytes, unsent_length) - unsent_length;
-  reads_.shared_bytes -= byte_count;
-  context_.memory_budget.release(reads_.memory_waiter.export_name, byte_count);
+  shrink_shared_memory(request, unsent_length);
+}
+
+void Transmission::shrink_shared_memory(Request& request, uint64_t byte_count) {
+  if (request.shared_bytes == byte_count) return;
+  Direction& direction = get_direction(request);
+  const uint64_t released_bytes = std::exchange(request.shared_bytes, byte_count) - byte_count;
+  direction.shared_bytes -= released_bytes;
+  context_.memory_budget.release(direction.memory_waiter.export_name, released_bytes);
 }
 
 void Transmission::release_memory(Request& request) {
   Direction& direction = get_direction(request);
   request.release_buffer();
-  if (request.shared_bytes > 0)
-    context_.memory_budget.release(direction.memory_waiter.export_name, request.shared_bytes);
+  shrink_shared_memory(request, 0);
+  if (request.slow_payload_bytes > 0) {
+    context_.slow_payload_budget.release(slow_payload_waiter_.export_name,
+                                         std::exchange(request.slow_payload_bytes, 0));
+  }
   direction.guaranteed_bytes -= std::exchange(request.guaranteed_bytes, 0);
-  direction.shared_bytes -= std::exchange(request.shared_bytes, 0);
   is_blocked_ = false;
 }
 
@@ -516,16 +560,23 @@ void Transmission::start_transfer_timer() {
 void Transmission::check_transfer() {
   if (is_transfer_finished() || channel_.is_suspended()) return;
   const uint64_t shared_bytes = reads_.shared_bytes + writes_.shared_bytes;
+  const uint64_t slow_payload_bytes = incoming_request_ == nullptr ? 0 : incoming_request_->slow_payload_bytes;
+  const auto is_delaying_others = [&] {
+    return (shared_bytes > 0 &&
+            context_.memory_budget.is_delaying_others(reads_.memory_waiter, writes_.memory_waiter)) ||
+           (slow_payload_bytes > 0 &&
+            context_.slow_payload_budget.is_delaying_others(slow_payload_waiter_, slow_payload_waiter_));
+  };
   if (get_time() >= transfer_.start_time + options_.transfer_timeout) {
     get_connection_log()->warn("closing the NBD connection of {}: a transfer took more than {} s",
                                session_.client.peer_address, to_seconds(options_.transfer_timeout));
     close();
-  } else if (shared_bytes > 0 && transfer_.byte_count == payload_byte_count_ + channel_.query_acknowledged_position() &&
-             context_.memory_budget.is_delaying_others(reads_.memory_waiter, writes_.memory_waiter)) {
+  } else if (transfer_.byte_count == payload_byte_count_ + channel_.query_acknowledged_position() &&
+             is_delaying_others()) {
     get_connection_log()->warn(
         "closing the NBD connection of {}: it has transferred nothing for {} s, and holds {} bytes of memory "
         "that other connections wait for",
-        session_.client.peer_address, to_seconds(options_.stall_timeout), shared_bytes);
+        session_.client.peer_address, to_seconds(options_.stall_timeout), shared_bytes + slow_payload_bytes);
     close();
   }
 }

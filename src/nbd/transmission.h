@@ -16,6 +16,8 @@ struct TransmissionContext {
   MemoryBudget& memory_budget;
   // For input that is buffered behind a waiting request. It is separate because that input needs the other to proceed.
   MemoryBudget& backlog_budget;
+  // For payloads that arrive slowly while other connections wait for `memory_budget`.
+  MemoryBudget& slow_payload_budget;
   // Thread-safe: leads to Channel::notify_watcher() on the connection's event loop.
   std::function<void()> post_notification;
 };
@@ -44,6 +46,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
     bool is_admitted_by_export = false;
     uint64_t guaranteed_bytes = 0;  // Its memory is charged to the connection's guarantee or to the shared budget.
     uint64_t shared_bytes = 0;
+    uint64_t slow_payload_bytes = 0;  // They have replaced `shared_bytes`.
     uint64_t output_end_position = 0;
     TimePoint arrival_time;
     TimePoint reply_time;  // Set only if it still has `shared_bytes`.
@@ -103,7 +106,9 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool can_receive() const {
     return is_receiving_ && !is_blocked_ && !writes_.is_start_pending && !channel_.is_suspended();
   }
-  bool is_receiving_payload() const { return incoming_request_ != nullptr && incoming_request_->is_admitted; }
+  bool is_receiving_payload() const {
+    return incoming_request_ != nullptr && incoming_request_->is_admitted && !is_payload_suspended_;
+  }
   Direction& get_direction(const Request& request) { return request.is_read() ? reads_ : writes_; }
   size_t count_pending_starts() const { return (reads_.is_start_pending ? 1 : 0) + (writes_.is_start_pending ? 1 : 0); }
   void receive_requests();
@@ -112,6 +117,8 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool try_admit_early(Request& request);
   DetachedTask wait_for_early_admission(Direction& direction, RequestDemand demand);
   bool reserve_memory(Request& request);
+  bool detect_slow_payload();
+  bool try_continue_payload();
   size_t receive_payload();
   void start_reads();
   DetachedTask execute_request(std::unique_ptr<Request> request);
@@ -120,6 +127,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void append_read_replies();
   void send_replies();
   void release_sent_memory(Request& request);
+  void shrink_shared_memory(Request& request, uint64_t byte_count);
   void release_memory(Request& request);
   void release_requests(RequestQueue& requests);
   void release_request(std::unique_ptr<Request> request);
@@ -156,6 +164,11 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
 
   Direction reads_;
   Direction writes_;
+  MemoryBudget::Waiter slow_payload_waiter_{.export_name = session_.export_name,
+                                            .on_granted = context_.post_notification};
+  bool is_payload_suspended_ = false;  // incoming_request_ waits for the slow payload budget.
+  TimePoint rate_sample_time_;         // When received_length_ was rate_sample_length_.
+  size_t rate_sample_length_ = 0;
   RequestQueue waiting_reads_;
   size_t running_operation_count_ = 0;
   uint64_t backlog_bytes_ = 0;

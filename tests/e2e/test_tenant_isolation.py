@@ -7,6 +7,7 @@ import socket
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -79,7 +80,6 @@ def test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volume(start
     assert is_intact
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write reserves memory before its payload arrives")
 def test_slow_writer_that_holds_all_memory_does_not_hold_up_another_volume(start_cluster, work_directory):
     cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml", "nbd.max_total_bytes = '32MiB'")
     writer, other = (RawClient(cluster.create_volume(name, "32MiB")) for name in ("db", "other"))
@@ -91,6 +91,30 @@ def test_slow_writer_that_holds_all_memory_does_not_hold_up_another_volume(start
     while not select.select([other.socket], [], [], 0.05)[0]:
         sent_length += writer.socket.send(bytes(64 * 1024))
         assert sent_length < MIB
+
+
+def test_slow_writers_beyond_both_memory_limits_finish_and_hold_up_no_other_volume(start_cluster, work_directory):
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
+                                       "nbd.max_total_bytes = '32MiB'\nnbd.transfer_timeout = '10m'")
+    # Either budget has space for four payloads.
+    *writers, other = (RawClient(cluster.create_volume(f"db{index}", "8MiB")) for index in range(11))
+    data = os.urandom(8 * MIB)
+    for writer in writers:
+        writer.socket.sendall(encode_request(WRITE, 0, len(data)))
+    other.socket.sendall(encode_request(READ, 0, len(data)))
+    sent_length = 0
+    while not select.select([other.socket], [], [], 0.05)[0]:
+        for writer in writers:
+            writer.socket.sendall(data[sent_length:sent_length + 1])
+        sent_length += 1
+        assert sent_length < 600
+    assert other.receive_error() == 0
+    for client in (other, writers.pop()):
+        client.close()
+    with ThreadPoolExecutor(len(writers)) as pool:
+        list(pool.map(lambda writer: writer.socket.sendall(data[sent_length:]), writers))
+    assert [writer.receive_error() for writer in writers] == [0] * 9
+    assert all(writer.read_range(0, len(data)) == data for writer in writers)
 
 
 def test_blocked_log_does_not_hold_up_a_volume(cluster, work_directory):
