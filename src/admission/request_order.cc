@@ -57,7 +57,7 @@ OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTr
       confirmed_connection_id_(id_) {
   if (++client_state_.connection_count == 1) client_state_.id = ++order_->last_client_id_;
   client_state_.newest_connection_id = client_state_.current_connection_id = id_;
-  if (client_.has_one_connection) order_->single_connections_.push_back(this);
+  if (client_.is_proxied) order_->proxied_connections_.push_back(this);
   if (++order_->connection_count_ > 1) order_->history_.resize(RequestOrder::kHistoryLength);
   begin_retry();
 }
@@ -65,7 +65,7 @@ OrderedConnection::OrderedConnection(std::shared_ptr<RequestOrder> order, PeerTr
 OrderedConnection::~OrderedConnection() {
   end_retry();
   if (--order_->connection_count_ == 0) order_->write_history_.clear_writes();
-  std::erase(order_->single_connections_, this);
+  std::erase(order_->proxied_connections_, this);
   if (--client_state_.connection_count == 0) order_->clients_.erase(client_.name);
 }
 
@@ -111,8 +111,8 @@ void OrderedConnection::mark_suspect_connections() {
   const bool is_first_read = !std::exchange(has_read_, true);
   if (!is_first_read && get_time() < next_silence_check_time_) return;
   // The interval grows with the connections, so that the volume's rate of system calls stays linear in their number.
-  next_silence_check_time_ = get_time() + kSilenceCheckInterval * std::ssize(order_->single_connections_);
-  for (OrderedConnection* other : order_->single_connections_) {
+  next_silence_check_time_ = get_time() + kSilenceCheckInterval * std::ssize(order_->proxied_connections_);
+  for (OrderedConnection* other : order_->proxied_connections_) {
     if (other->client_.name == client_.name) continue;
     const bool is_successor = !client_.label.empty() && client_.label == other->client_.label;
     if (other->transport_.query_silence() >= kSuspectSilence ||
@@ -123,8 +123,7 @@ void OrderedConnection::mark_suspect_connections() {
 }
 
 bool OrderedConnection::ignores_reads() const {
-  return client_.has_one_connection &&
-         (client_.is_proxied ? proxy_confirmed_sequence_ : confirmed_sequence_) >= suspect_sequence_;
+  return client_.is_proxied && proxy_confirmed_sequence_ >= suspect_sequence_;
 }
 
 uint64_t OrderedConnection::get_last_foreign_sequence() const {

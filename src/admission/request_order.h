@@ -7,7 +7,7 @@
 //       any byte confirms that the connection was open when the byte was sent.
 //   C2  A read waits for the overlapping writes that other connections started before it.
 //   C3  A client with a label or behind a declared proxy writes on one connection. A write on a connection that it has
-//       replaced never starts. This needs no acknowledgement, so C1 orders its writes after the reads of other clients
+//       replaced never starts. Behind a declared proxy, C1 orders its writes after the reads of other clients
 //       only while the connection is suspect: a read began when it was silent, a client with its label began to read,
 //       or any client began to read while its request was in transit. One confirmation ends that state.
 //   C6  A proxy acknowledges bytes for a closed client, so only a handshake proves that a client behind it is alive. A
@@ -163,8 +163,8 @@ class RequestOrder {
   std::vector<OrderedRequest*> running_writes_;
   std::vector<Reservation> reservations_;  // In the order of their ids.
   uint64_t last_reservation_id_ = 0;
-  std::map<std::string, WriteRetry> retries_;           // Of the clients that have yet to reconnect, by name.
-  std::vector<OrderedConnection*> single_connections_;  // Those to which C3 applies.
+  std::map<std::string, WriteRetry> retries_;  // Of the clients that have yet to reconnect, by name.
+  std::vector<OrderedConnection*> proxied_connections_;
   Notifier changed_;
 };
 

@@ -66,6 +66,23 @@ def test_late_write_never_follows_a_request_on_another_connection(cluster, repla
     assert client.read_range(0, 4096) == expected_data
 
 
+def test_late_write_of_a_direct_client_never_follows_the_read_of_another_client(cluster):
+    uri = cluster.create_volume("db", "4MiB")
+    writer, reader = RawClient(f"{uri}+vm1", max_segment_size=1400), RawClient(f"{uri}+backup")
+    reader.read_range(2 * MIB, 4096)
+    abandon_delayed_write(writer, b"\1" * 128 * KIB)
+    expected_data = reader.read_range(0, 4096)
+    wait_for_connection_count(cluster, 1)
+    assert reader.read_range(0, 4096) == expected_data
+
+
+def test_direct_writer_keeps_its_connection_beside_a_reader_of_its_blocks(cluster):
+    uri = cluster.create_volume("db", "4MiB")
+    run_program("fio", "--ioengine=nbd", "--size=64k", "--iodepth=8", "--time_based", "--runtime=2",
+                "--name=writer", f"--uri={uri}+vm1", "--rw=randwrite",
+                "--name=reader", f"--uri={uri}+backup", "--rw=randread")
+
+
 def test_read_after_a_lost_connection_waits_for_its_running_write(cluster):
     uri = cluster.create_volume("db", "4MiB")
     old_client = RawClient(uri)
@@ -275,10 +292,9 @@ def test_write_that_a_relay_holds_never_follows_its_repetition(cluster, proxy, r
         client.write_range(0, b"\3" * 4096)
 
 
-@pytest.mark.parametrize("route", ["direct", "haproxy"])
-def test_write_needs_no_acknowledgement_beside_a_reader(cluster, proxy, route):
+def test_write_needs_no_acknowledgement_beside_a_reader(proxy):
     """The writer reads no reply, so that its TCP acknowledges nothing, as on a link that loses packets."""
-    uri = proxy[1] if route == "haproxy" else f"{cluster.uri}/db"
+    _, uri = proxy
     writer, reader = RawClient(f"{uri}+vm1"), RawClient(f"{uri}+backup")
     writer.write_range(0, b"\1" * 4096)
     writer.socket.sendall(encode_request(READ, MIB, 15 * MIB) * 3)

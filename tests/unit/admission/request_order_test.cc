@@ -79,6 +79,7 @@ class RequestOrderTest : public testing::Test {
   TestClient newer{order};
   const OrderedClient labelled_client{.name = "host+vm1", .label = "vm1", .has_one_connection = true};
   const OrderedClient proxied_client{.name = "proxy", .has_one_connection = true, .is_proxied = true};
+  const OrderedClient proxied_guest{.name = "host+vm1", .label = "vm1", .has_one_connection = true, .is_proxied = true};
 };
 
 TEST_F(RequestOrderTest, LateWriteNeverFollowsAnOverlappingRequestOfAConnectionThatHasEnded) {
@@ -120,8 +121,21 @@ TEST_F(RequestOrderTest, ReplacedConnectionStartsNoWriteWhateverItsPeerAcknowled
   EXPECT_EQ(replaced.probe_count, 0U);
 }
 
-TEST_F(RequestOrderTest, ReadsNeverDelayTheWritesOfALabelledClient) {
+TEST_F(RequestOrderTest, LateWriteOfADirectClientNeverFollowsTheReadOfAnotherClient) {
   TestClient writer(order, labelled_client);
+  for (const size_t read_count : {size_t{1}, 2 * RequestOrder::kHistoryLength}) {
+    for (size_t index = 0; index < read_count; ++index) run_request(newer, kRead);
+    run_request(writer, kWrite);
+  }
+  ASSERT_EQ(writer.executed_count, 2U);
+  writer.close_socket();
+  run_request(newer, kRead);
+  run_request(writer, kWrite);
+  EXPECT_EQ(writer.executed_count, 2U);
+}
+
+TEST_F(RequestOrderTest, ReadsNeverDelayTheWritesOfAProxiedClient) {
+  TestClient writer(order, proxied_guest);
   for (const size_t read_count : {size_t{1}, 2 * RequestOrder::kHistoryLength}) {
     for (size_t index = 0; index < read_count; ++index) run_request(newer, kRead);
     tasks.spawn(writer.run_request(kWrite));
@@ -141,7 +155,7 @@ TEST_F(RequestOrderTest, LateWriteOfALabelledClientNeverFollowsTheWriteOfAnother
 
 TEST_F(RequestOrderTest, LateWriteOfASuspectConnectionNeverFollowsARead) {
   for (const std::string_view cause : {"silence", "backlog", "label"}) {
-    TestClient writer(order, labelled_client);
+    TestClient writer(order, proxied_guest);
     TestClient reader(order, {.name = "other host", .label = cause == "label" ? "vm1" : "backup"});
     writer.close_socket();
     writer.silence = cause == "silence" ? 2s : 0s;
@@ -155,14 +169,14 @@ TEST_F(RequestOrderTest, LateWriteOfASuspectConnectionNeverFollowsARead) {
 }
 
 TEST_F(RequestOrderTest, OneConfirmationEndsTheSuspectState) {
-  TestClient writer(order, labelled_client);
+  TestClient writer(order, proxied_guest);
   TestClient reader(order, {.name = "other host", .label = "vm1"});
   for (int index = 0; index < 5; ++index) {
     run_request(reader, kRead);
     run_request(writer, kWrite);
   }
   EXPECT_EQ(writer.executed_count, 5U);
-  EXPECT_EQ(writer.total_probe_count, 2U);
+  EXPECT_EQ(writer.total_probe_count, size_t{OrderedConnection::kProxyStepCount});
 }
 
 TEST_F(RequestOrderTest, AcknowledgementsOfADeclaredProxyNeverConfirmAConnection) {
