@@ -170,6 +170,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void release_writer();
   void add_grant_candidate(const AccessGrant& grant);
   void add_candidate(const std::string& client_name, bool is_guest);
+  void limit_candidates();
   void set_candidate_idle(const std::string& client_name, bool may_be_idle);
   bool may_be_destination(const std::string& client_name) const;
   void keep_guest_identified(const std::string& client_name);
@@ -181,6 +182,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static Task<> store_record(std::shared_ptr<ExportedVolume> self);
   // `is_stored` runs with the mutex held. The wait also ends, without an error, if the record cannot be stored at all.
   Task<Status> wait_for_record(std::function<bool()> is_stored, AccessGrant* grant = nullptr);
+  // Fails at once in an outage.
+  Task<Status> wait_for_handshake_record(std::string client_name, std::function<bool()> is_stored);
   static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
                                   std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update);
   bool is_set_unavailable() const;

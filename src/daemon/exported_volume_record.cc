@@ -30,9 +30,9 @@ void ExportedVolume::apply_record() {
     const auto is_same_guest = [&](const WriterCandidate& earlier) {
       return earlier.is_guest && have_same_label(earlier.client_name, candidate.client_name);
     };
+    if (candidate.is_temporary()) continue;
     if (!candidate.is_guest &&
-        (get_client_label(candidate.client_name).starts_with(kTemporaryLabelPrefix) ||
-         record_.has_guest_label(candidate.client_name) || std::ranges::any_of(candidates, is_same_guest))) {
+        (record_.has_guest_label(candidate.client_name) || std::ranges::any_of(candidates, is_same_guest))) {
       continue;
     }
     record_.append_candidate(candidate);
@@ -185,14 +185,23 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
     return (!record_.has_candidate(name) || record.has_candidate(name)) &&
            (record_.growing_client != name || record.growing_client == name);
   };
+  co_return co_await wait_for_handshake_record(
+      name, [&] { return has_entries(stored_record_) && has_entries(submitted_record_); });
+}
+
+Task<Status> ExportedVolume::wait_for_handshake_record(std::string client_name, std::function<bool()> is_stored) {
+  const TimePoint deadline = get_time() + kNameHolderTimeout;
   bool is_refused = false;
-  const Status status = co_await wait_for_record([&] {
-    if (has_entries(stored_record_) && has_entries(submitted_record_)) return true;
+  const auto is_finished = [&] {
+    if (is_stored()) return true;
     is_refused = is_set_unavailable();
     return is_refused;
-  });
-  if (is_refused) co_return make_outage_error(name);
-  co_return absl::IsAborted(status) ? status : Status();
+  };
+  while (true) {
+    const Status status = co_await wait_for_record(is_finished);
+    if (is_refused) co_return make_outage_error(client_name);
+    if (!absl::IsUnavailable(status) || get_time() >= deadline) co_return status;
+  }
 }
 
 Status ExportedVolume::make_outage_error(const std::string& client_name) {

@@ -506,9 +506,25 @@ void ExportedVolume::add_candidate(const std::string& client_name, bool is_guest
   if (get_client_label(client_name).empty() ||
       std::ranges::count(candidates_, client_name, &WriterCandidate::client_name) != 0)
     return;
-  if (candidates_.size() >= kMaxCandidateCount)
-    candidates_.erase(std::ranges::min_element(candidates_, {}, &WriterCandidate::is_guest));
+  if (candidates_.size() >= kMaxCandidateCount) limit_candidates();
   candidates_.push_back({client_name, is_guest});
+}
+
+// A successor could not fence a candidate that has left the list, so that one is fenced now. Temporary candidates are
+// not stored, and need only be known while they are connected.
+void ExportedVolume::limit_candidates() {
+  std::set<std::string_view> connected_names;
+  for (const std::shared_ptr<AccessGrant>& grant : grants_) connected_names.insert(grant->client_name);
+  std::erase_if(candidates_, [&](const WriterCandidate& candidate) {
+    return candidate.is_temporary() && !connected_names.contains(candidate.client_name);
+  });
+  if (std::cmp_less(std::ranges::count(candidates_, false, &WriterCandidate::is_temporary), kMaxCandidateCount)) return;
+  const auto removed_candidate = std::ranges::min_element(candidates_, {}, [&](const WriterCandidate& candidate) {
+    return std::tuple(candidate.is_temporary(), candidate.is_guest, connected_names.contains(candidate.client_name));
+  });
+  const std::string name = removed_candidate->client_name;
+  candidates_.erase(removed_candidate);
+  if (!is_shared() && name != record_.writer) fence_client(name, /*is_provisional=*/true);
 }
 
 // For a guest that may write again after a readmission. It precedes every guest that has started meanwhile.
@@ -573,9 +589,7 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     apply_record();
     if (grant->may_write) co_return Status();  // The entry matters only once the volume is no longer shared.
   }
-  const Status status = co_await wait_for_record([this] { return is_record_stored(); });
-  if (absl::IsUnavailable(status) && is_set_unavailable()) co_return make_outage_error(name);
-  co_return absl::IsAborted(status) ? status : Status();
+  co_return co_await wait_for_handshake_record(name, [this] { return is_record_stored(); });
 }
 
 Task<bool> ExportedVolume::detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity) {

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include "admin/volume_address.h"
 #include "base/archive.h"
 #include "io/socket.h"
 
@@ -93,6 +94,10 @@ bool have_same_label(const std::string& first_name, const std::string& second_na
 uint32_t compute_node_id(uint64_t cookie) {
   // Other clients count their requests, and the kernel's does so in the upper half of the cookie.
   return cookie < uint64_t{1} << 44 ? 0 : static_cast<uint32_t>(cookie >> kNodeIdShift);
+}
+
+bool WriterCandidate::is_temporary() const {
+  return !is_guest && get_client_label(client_name).starts_with(kTemporaryLabelPrefix);
 }
 
 WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) {

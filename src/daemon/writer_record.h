@@ -26,6 +26,8 @@ uint32_t compute_node_id(uint64_t cookie);
 // A client with a label that has opened the volume, and has neither written nor closed it.
 struct WriterCandidate {
   bool operator==(const WriterCandidate&) const = default;
+  // Whether its label declares a program that does not reconnect.
+  bool is_temporary() const;
 
   std::string client_name;
   bool is_guest = false;     // It has sent a start notification.

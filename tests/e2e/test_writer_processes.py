@@ -6,12 +6,13 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from daemon_support import list_event_types, run_json
+from daemon_support import list_event_types, run_json, start_configured_cluster
 from harness import run_program, wait_until
 from raw_client import READ, WRITE, RawClient, encode_request
 from relay import Relay
 from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, start_guest, write_value
-from test_writer_fences import PROXY_HEADER, StorageDaemon, start_proxied_guest, wait_for_connection_count
+from test_writer_fences import (PROXY_HEADER, StorageDaemon, set_disk_latency, start_proxied_guest,
+                                wait_for_connection_count)
 
 
 @pytest.fixture
@@ -241,6 +242,34 @@ def test_guest_that_precedes_ten_other_clients_stays_replaced_after_a_restart(cl
     assert errors == [0, errno.EPERM]
     cluster.run_admin("volume", "readmit", "db", "--client", f"{HOSTS[0]}+vm0")
     assert write_value(RawClient(f"{uri}+vm0", source_host=HOSTS[0]), 2) == 0
+
+
+def test_guest_that_precedes_64_other_clients_stays_replaced(cluster, uri):
+    RawClient(f"{uri}+vm1", source_host=HOSTS[0], proxy_header=PROXY_HEADER).close()
+    wait_for_connection_count(cluster, 0)
+    readers = [RawClient(f"{uri}+reader{index}") for index in range(64)]
+    assert [write_value(reconnect_guest(uri, host), 1) for host in reversed(HOSTS)] == [0, errno.EPERM]
+    assert readers[0].read_range(0, 4096) == b"\1" * 4096
+
+
+def test_programs_with_temporary_labels_displace_no_guest(cluster, uri):
+    guests = [RawClient(f"{uri}+vm1", source_host=host) for host in HOSTS]
+    readers = [RawClient(f"{uri}+tmp-{index}") for index in range(70)]
+    assert [write_value(guest, 1) for guest in reversed(guests)] == [0, errno.EPERM]
+    assert readers[0].read_range(0, 4096) == b"\1" * 4096
+
+
+@pytest.mark.parametrize("suffix", ["+vm1", "+vm1+start"])
+def test_handshake_waits_for_its_entry_on_slow_disks(start_cluster, work_directory, suffix):
+    cluster = start_configured_cluster(
+        start_cluster, work_directory / "ecvold.toml",
+        "engine.io_timeout = '2s'\nengine.absence_timeout = '30s'\nengine.lease_duration = '10s'")
+    cluster.create_volume("db", "4MiB")
+    identity_uri = show_volume(cluster)["uri"].partition("+")[0]
+    set_disk_latency(cluster, "4s")
+    with pytest.raises(TimeoutError):
+        RawClient(identity_uri + suffix, timeout=3)
+    set_disk_latency(cluster, "0")
 
 
 def test_outage_refuses_a_client_that_the_next_controller_would_not_know(cluster, uri):
