@@ -12,7 +12,7 @@
 | A guest starts while its volume is shared, beside an old fence. | The start notification was ignored. | It is stored in the background. An independent tester (a model) found that a restart then fenced all but three guests, so a shared volume keeps no unlisted candidates. | `test_start_notification_counts_*`, `test_restart_fences_no_guest_*` |
 | A guest starts in an outage, and the controller restarts. | The notification was accepted without being stored. | [The start fails](replaced-client-is-forgotten.md). | `test_outage_refuses_*` |
 
-**Open.** In all but the last case, the controller receives the same bytes from a process that must be honored or refused.
+**Open.** The controller receives the same bytes from a process that must be honored or refused.
 
 | Sequence | It looks like | Expected failure |
 |---|---|---|
@@ -20,4 +20,3 @@
 | A killed guest's queued write arrives after its replacement, so its fence outlasts a start notification. | A replaced guest that writes and then loses its connection | `test_guest_returns_to_the_host_of_a_late_write` |
 | A migration without start notifications is cancelled behind HAProxy, and the guest's next start fences the destination's host. | A guest that was replaced before its first write | `test_guest_without_start_notifications_migrates_back_after_a_restart` has the same refusal. |
 | Release 3.0.0 has released a running guest's volume at a grow or a migration on its host, and its label has a fence. After the upgrade the guest is refused. | The fenced guest at another address, because 3.0.0 stored no host | None; the changelog has the upgrade step. |
-| A client of a plain name disconnects properly after a rename, and stays a former holder. | Nothing. The catalog can edit the former holders only through a volume that has the name. | `test_proper_disconnect_after_a_rename_frees_the_name` |

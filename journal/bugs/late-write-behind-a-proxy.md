@@ -29,6 +29,10 @@ single-writer volume refuses the write, and `--shared` is the operator's choice 
 **Failed attempt.** With C6 applied to every connection and to reads, live clients failed: fio's jobs on a shared volume or the QEMUs beside them (`test_qemu_and_libnbd_accept_replies_that_began_as_probes`),
 and a writer beside a backup (`test_write_needs_no_acknowledgement_beside_a_reader`). NBD has no request from the server to the client, so nothing but a new handshake tells these clients from dead ones behind a proxy.
 
+**Rejected for the third case**, by reasoning only. C6 for reads could apply just to guests that are known to reconnect. But a guest's original connection is what tells it from an
+[outdated process on its host](duplicate-guest-overwrites-its-successor.md). Each backup would close it, and so risk acknowledged data to fix the outcome of an unacknowledged write.
+A direct writer [no longer has this case](read-precedes-a-direct-late-write.md).
+
 **Rejected for the first case**, by reasoning only. A reused cookie would prove that a reply has arrived, but libnbd never reuses one, and other clients reuse them without waiting.
 Comparing payloads finds only a client that repeats the same bytes. A TLS key update is answered only with the client's next request.
 

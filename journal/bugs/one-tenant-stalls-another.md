@@ -18,9 +18,13 @@ The test, `test_slow_reader_that_holds_all_memory_does_not_hold_up_another_volum
 `ReadQueueTest.DisconnectCommandAwaits*` then failed once under TSan: the other clients freed the data in their socket buffers, so its read of 1 MiB no longer waited. With `kSlowReplyTime` at zero it failed too.
 It now reads 32 MiB, and all NBD unit tests pass with that value at zero.
 
-**What remains.** Slow readers still delay each other's large reads of one volume. A payload that arrives slowly needs all its memory until it is complete, because a write is atomic.
-`test_slow_writer_that_holds_all_memory_*` is the expected failure.
+**Slow senders of many volumes** did the same, because a write is atomic and reserves its memory before its payload arrives. Such a payload now moves to a budget of its own when others wait.
+While that is full, it returns the part that it has not received, and is suspended. Reserving in steps was rejected, because partial payloads could then hold everything and deadlock.
+The tests are `test_slow_writer_that_holds_all_memory_*` and `test_slow_writers_beyond_both_memory_limits_*`.
 
-**Cost.** A volume can hold twice `max_bytes_per_export`. The speed is not measured.
+**What remains.** Slow readers still delay each other's large reads of one volume, and slow senders delay each other. Bytes that have arrived must be kept, so senders that each deliver most of a payload
+quickly and the rest slowly can still fill both budgets, with about 1.7 GiB between them.
+
+**Cost.** A volume can hold three times `max_bytes_per_export`, and the server 640 MiB more. The speed is not measured.
 
 **Tests.** `tests/e2e/test_tenant_isolation.py`, `MemoryBudgetTest.*` in `tests/unit/nbd`, and `RequestOrderTest.WaitingReadIsResumedOnlyByAWriteThatItWaitsFor`.
