@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -48,21 +47,72 @@ TEST_P(PauseTest, FailsNoRequestAndDisconnectsNoDisk) {
 
 INSTANTIATE_TEST_SUITE_P(, PauseTest, testing::Combine(testing::Bool(), testing::Values(0U, 2U)));
 
-TEST(PausedOutageTest, ReadSucceedsIfTheOutageHasEndedDuringThePause) {
-  expect_known_bug("the ended outage failed the read", [] {
-    TestSet set(2, 1);
-    VolumeModel& volume = set.create_full_volume();
-    for (const uint32_t member : {0, 1}) set.get_disk(member).power_off();
+// Member 0 of a 2+1 set is absent, and member 1 has the fault.
+class PausedOutageTest : public testing::Test {
+ protected:
+  PausedOutageTest() { set.remove_member(0); }
+
+  // Returns with a paused controller that has already failed a request in the outage.
+  void pause_during_outage() {
+    set.get_disk(1).power_off();
     set.run_for(200ms);
     ASSERT_FALSE(set.read_blocks(volume, 0).ok());
-    set.get_cluster().set_controller_paused(set.get_node(), true);
-    for (const uint32_t member : {0, 1}) set.get_disk(member).power_on();
+    set_paused(true);
+  }
+  void set_paused(bool is_paused) { set.get_cluster().set_controller_paused(set.get_node(), is_paused); }
+  void start_requests() {
+    for (const RequestType type : {RequestType::kRead, RequestType::kWrite, RequestType::kWriteZeroes})
+      results.push_back(set.start_request(volume, {type, results.size() * kBlockSize, kBlockSize}));
+  }
+  void resume_and_expect_success() {
+    set_paused(false);
     set.run_for(1s);
-    const auto read = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
-    set.get_cluster().set_controller_paused(set.get_node(), false);
-    set.run_for(1s);
-    EXPECT_EQ(*read, Status()) << "the ended outage failed the read";
-  });
+    for (const auto& result : results) EXPECT_EQ(*result, Status());
+  }
+
+  TestSet set{2, 1};
+  VolumeModel& volume = set.create_full_volume();
+  std::vector<std::shared_ptr<std::optional<Status>>> results;
+};
+
+TEST_F(PausedOutageTest, RequestsSucceedIfTheOutageHasEndedDuringThePause) {
+  pause_during_outage();
+  set.get_disk(1).power_on();
+  set.run_for(1s);
+  start_requests();
+  resume_and_expect_success();
+}
+
+// The NBD server dates a request in a stalled socket from the start of that stall.
+TEST_F(PausedOutageTest, QueuedReadSucceedsIfTheOutageHasEndedDuringThePause) {
+  pause_during_outage();
+  set.get_disk(1).power_on();
+  set.run_for(1s);
+  set_paused(false);
+  std::vector<uint8_t> buffer(kBlockSize);
+  Volume& handle = *set.get_node().open_volumes.at(volume.name).handle;
+  EXPECT_EQ(set.call(handle.read_bytes(0, buffer, /*queue_duration=*/1s)), Status());
+}
+
+TEST_F(PausedOutageTest, PauseDuringAReconnectionFailsNoRequest) {
+  set.get_disk(1).power_off();
+  set.run_for(5ms);
+  start_requests();
+  set.run_for(5ms);
+  set_paused(true);
+  set.get_disk(1).power_on();
+  set.run_for(1s);
+  resume_and_expect_success();
+}
+
+TEST_F(PausedOutageTest, RequestsFailAtOnceAgainIfTheOutageContinues) {
+  pause_during_outage();
+  set.run_for(1s);
+  set_paused(false);
+  set.run_for(set.get_cluster().get_options().engine.absence_timeout + 1ms);
+  start_requests();
+  set.run_for(5ms);
+  for (const auto& result : results) EXPECT_TRUE(absl::IsUnavailable(result->value_or(Status())));
 }
 
 TEST(StarvedThreadTest, FailsNoRequest) {

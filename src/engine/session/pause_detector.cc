@@ -34,6 +34,12 @@ Duration PauseDetector::get_paused_duration(TimePoint start_time, TimePoint now)
   return duration;
 }
 
+TimePoint PauseDetector::get_last_pause_end(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  if (get_current_pause(now)) return now;
+  return pauses_.empty() ? TimePoint::min() : pauses_.back().end;
+}
+
 std::optional<PauseDetector::Pause> PauseDetector::get_current_pause(TimePoint now) const {
   if (!heartbeat_time_ || now <= *heartbeat_time_ + max_gap_) return std::nullopt;
   return Pause{*heartbeat_time_ + running_part_, now};

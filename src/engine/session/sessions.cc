@@ -11,14 +11,26 @@ Sessions::Sessions(Context& context, Validity& validity)
   context.scope.watch(session_changed);
 }
 
+TimePoint Sessions::get_request_deadline(TimePoint now, Duration queue_duration) const {
+  const TimePoint deadline = now + context_.options.io_timeout;
+  if (queue_duration == Duration()) return deadline;
+  // `queue_duration` is an upper bound, so the request may have arrived after an outage that ended during a pause.
+  const TimePoint min_deadline = std::max(now, get_reconnect_deadline(now) + context_.timeouts.outage_margin);
+  return std::min(deadline, std::max(deadline - queue_duration, min_deadline));
+}
+
 // A controller that was deposed during a pause loses its sessions before it reads the new term. Its requests must last
 // until then, so that their clients reconnect to the successor and get no error (P7).
 Duration Sessions::get_pause_before_outage(TimePoint deadline, TimePoint now) const {
   // The heartbeats end when the scope stops.
   if (context_.scope.is_stopped()) return {};
   const TimePoint start_time = deadline - context_.options.io_timeout;
+  const TimePoint outage_start_time = std::min(outage_start_time_.load(), now);
+  // A pause must not turn the reconnection of one disk into an outage that fails requests.
+  const bool is_outage_short =
+      pause_detector.get_running_duration(outage_start_time, now) < context_.options.absence_timeout;
   return pause_detector.get_paused_duration(start_time, now) -
-         pause_detector.get_paused_duration(std::max(start_time, std::min(outage_start_time_.load(), now)), now);
+         pause_detector.get_paused_duration(is_outage_short ? now : std::max(start_time, outage_start_time), now);
 }
 
 void Sessions::record_switch(uint32_t member) {

@@ -80,6 +80,8 @@ class Sessions {
   bool has_excess_read_failures() const {
     return excess_read_failure_time_.load() >= get_time() - context_.options.io_timeout;
   }
+  // The deadline of a request that starts `now`, after `queue_duration` in the server.
+  TimePoint get_request_deadline(TimePoint now, Duration queue_duration) const;
   // The only rule by which a waiting request fails (P4): it is blocked now, and three quarters of the I/O timeout that
   // ends at `deadline` have passed. The last quarter is for the transfer of payloads, which the client's bound
   // includes.
@@ -98,7 +100,11 @@ class Sessions {
   }
   // Once a request has expired in an outage, the others that the outage blocks fail at once. They may have been queued
   // behind it where the engine could not see them, and that time counts toward P4's bound.
-  bool is_failing_fast() const { return outage_state_.load() >= OutageState::kFailingFast; }
+  bool is_failing_fast() const {
+    if (outage_state_.load() < OutageState::kFailingFast) return false;
+    const TimePoint now = get_time();
+    return now >= get_reconnect_deadline(now);
+  }
   // Whether that applies to requests that wait for a write or a lease.
   bool is_refusing_waits() const {
     return is_failing_fast() && (!has_quorum() || outage_state_.load() == OutageState::kJournalFull);
@@ -163,7 +169,12 @@ class Sessions {
   };
 
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
-  // The time in which the controller was paused during a request, and did not yet know of an outage.
+  // Until this time, the controller may not have connected to the disks that returned during its last pause.
+  TimePoint get_reconnect_deadline(TimePoint now) const {
+    return pause_detector.get_last_pause_end(now) + context_.options.absence_timeout;
+  }
+  // The time in which the controller was paused during a request, and did not yet know of an outage that outlasts
+  // `absence_timeout`.
   Duration get_pause_before_outage(TimePoint deadline, TimePoint now) const;
   // Whether more than p members are lost only because of a recent switch, which ends by itself (P7).
   bool is_waiting_for_switch(TimePoint now) const;

@@ -99,7 +99,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   using WriteEntries = std::list<WriteEntry>;
 
   TimePoint get_deadline(TimePoint start_time, Duration queue_duration) const {
-    return start_time + std::max(context_.options.io_timeout - queue_duration, Duration());
+    return services_.sessions.get_request_deadline(start_time, queue_duration);
   }
   Status check_range(uint64_t offset, uint64_t length, bool has_payload) const;
   // Waits for the lease, without which another controller may have changed the volume (M4).
