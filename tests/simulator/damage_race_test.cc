@@ -8,6 +8,12 @@ namespace {
 
 constexpr uint64_t kDamagedBlock = 21;
 
+void corrupt_blocks(TestSet& set, uint64_t row, std::initializer_list<uint32_t> positions) {
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  for (const uint32_t position : positions)
+    set.get_disk(layout.get_member(row, position)).get_media().corrupt_block(layout.get_row_offset(row) / kBlockSize);
+}
+
 bool is_write_of_block(const OperationInfo& operation, uint64_t disk_block) {
   return operation.is_write() && disk_block - operation.first_block < operation.block_count;
 }
@@ -16,9 +22,7 @@ TEST(CatalogRepairTest, CleanStopWaitsForTheRepairOfACatalogRow) {
   for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {
     TestSet set(4, 2);
     set.create_full_volume();
-    const Layout layout = read_superblock(set.get_disk(0))->layout;
-    for (const uint32_t position : {0, 1, 2})
-      set.get_disk(layout.get_member(0, position)).get_media().corrupt_block(layout.get_row_offset(0) / kBlockSize);
+    corrupt_blocks(set, 0, {0, 1, 2});
     bool is_repairing = false;
     set.set_delay_function([&](const OperationInfo& operation) {
       if (!set.is_data_record_write(operation)) return Duration();
@@ -33,6 +37,33 @@ TEST(CatalogRepairTest, CleanStopWaitsForTheRepairOfACatalogRow) {
     EXPECT_EQ(set.get_status().bad_block_count, 0);
     set.verify_set();
   }
+}
+
+TEST(CatalogRepairTest, RowThatIsLostAgainDuringItsRepairIsRepairedAgain) {
+  constexpr uint64_t kSlowRow = 3;
+  TestSet set(4, 2);
+  set.create_volume("first", kBlockSize);
+  set.wait_until_destaged();
+  for (const uint64_t row : {uint64_t{0}, kSlowRow}) corrupt_blocks(set, row, {0, 1, 2});
+  const uint64_t slow_block = read_superblock(set.get_disk(0))->layout.get_row_offset(kSlowRow) / kBlockSize;
+  bool is_slow_row_written = false;
+  // The slow records put the two rows into different batches.
+  set.set_delay_function([&](const OperationInfo& operation) {
+    if (set.is_data_record_write(operation)) return 20ms;
+    if (!operation.is_write() || operation.first_block != slow_block) return 0ms;
+    is_slow_row_written = true;
+    return 300ms;
+  });
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_slow_row_written; }, 10s));
+  set.run_for(100ms);
+  // No parity can be proved wrong, so the row keeps k valid blocks.
+  corrupt_blocks(set, 0, {0, 1, 4});
+  set.create_volume("second", kBlockSize);  // It changes one block of row 0.
+  set.set_delay_function(nullptr);
+  set.run_for(3s);
+  ASSERT_EQ(set.get_status().destage_backlog_bytes, 0);
+  set.verify_set();
 }
 
 // The simulated disk fails the run if two writes of one block are outstanding (A4).

@@ -108,8 +108,8 @@ Task<bool> Catalog::repair_extent(uint32_t extent) {
     for (const uint64_t row : lost_rows) {
       if (services_.is_closed || !co_await rewrite_rows(store_.store_row(row))) co_return false;
     }
-    co_return co_await catalog_lane_.wait_until_trimmed(kNoDeadline,
-                                                        [&](uint64_t row) { return lost_rows.contains(row); });
+    // A row that is lost again meanwhile stays undestageable until the next pass, so it is not awaited.
+    co_return co_await catalog_lane_.wait_until_trimmed(kNoDeadline, [](uint64_t) { return false; });
   }
   if (free_extents_.erase(extent) != 0) {
     context_.scope.get_tasks().spawn(free_extents({extent}, nullptr));
