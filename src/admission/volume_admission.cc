@@ -67,8 +67,8 @@ void VolumeAdmission::start_request(RequestDemand demand) {
 
 void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, bool is_successful) {
   statistics_->requests[static_cast<size_t>(demand.kind)].record_request(demand.length, latency, is_successful);
-  if (!is_successful || latency > kSlowRequestLatency) delay_end_time_ = get_time();
-  if (!is_successful) failure_time_ = delay_end_time_;
+  record_delay(latency);
+  if (!is_successful) failure_time_ = get_time();
   const uint64_t cost = get_cost(demand);
   const auto part_count = static_cast<int64_t>(std::max<uint64_t>(demand.length / cost, 1));
   const AdmissionPool::Limits& limits = demand.is_write()                         ? AdmissionPool::kWriteLimits
@@ -76,6 +76,10 @@ void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, boo
                                                                                   : AdmissionPool::kReadLimits;
   get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count, limits);
   if (has_waiters() && !has_timer_ && !is_resuming_) resume_waiters();
+}
+
+void VolumeAdmission::record_delay(Duration duration) {
+  if (duration > kSlowRequestLatency) delay_end_time_ = get_time();
 }
 
 Duration VolumeAdmission::get_queue_duration(TimePoint arrival_time) const {

@@ -92,6 +92,8 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   void start_request(RequestDemand demand);
   // May resume waiting requests.
   void finish_request(RequestDemand demand, Duration latency, bool is_successful);
+  // A request has just spent `duration` in the engine, or waiting for other connections. A long one counts as slow.
+  void record_delay(Duration duration);
   // The part of a request's I/O timeout that has passed before it starts (P4). Its wait counts only if it may have been
   // behind a slow request or if one has recently failed, so that a backlog under a rate limit outlasts a short outage.
   Duration get_queue_duration(TimePoint arrival_time) const;

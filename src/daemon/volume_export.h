@@ -33,6 +33,7 @@ class VolumeExport final : public NbdExport {
   Task<Status> acquire_write_access() override;
   void handle_write_conflict() override { exported_volume_->expect_reconnection(grant_); }
 
+  void record_order_wait(Duration duration) override { request_path_.admission->record_delay(duration); }
   void set_arrival_time(TimePoint time) override {
     queue_duration_ = request_path_.admission->get_queue_duration(time);
   }

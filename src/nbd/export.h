@@ -98,6 +98,8 @@ class NbdExport {
   // The server is about to close the client's current connection, so that it repeats a write on a new one (C6).
   virtual void handle_write_conflict() {}
 
+  // A request has just waited for other connections, and so have those behind it in the socket.
+  virtual void record_order_wait(Duration /*duration*/) {}
   // Precedes the call that starts a request, with no suspension in between. The client sent it no earlier than `time`.
   virtual void set_arrival_time(TimePoint /*time*/) {}
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;

@@ -435,6 +435,7 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
   Status status;
   if (!is_admitted_by_export) status = co_await session_.export_handle->wait_for_admission(request.get_demand());
   bool is_startable = true;
+  const TimePoint admission_time = get_time();
   // The connection's rights may change during each wait.
   while (status.ok() && !is_abandoned_) {
     if (needs_write_access(request.get_range())) status = co_await session_.export_handle->acquire_write_access();
@@ -442,6 +443,7 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
       is_startable = co_await order_->wait_until_startable(request.get_range(), get_time() + options_.transfer_timeout);
     if (!is_startable || !needs_write_access(request.get_range())) break;
   }
+  session_.export_handle->record_order_wait(get_time() - admission_time);
   if (!is_startable) {
     thread_local TimePoint next_conflict_log_time;
     if (order_->is_replaced() && !is_abandoned_) {
