@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -105,6 +106,96 @@ TEST(UnreadableRowLoadTest, RepliesMeetTheBoundWhileSectorsHang) {
 
 TEST(UnreadableRowLoadTest, RepliesMeetTheBoundDuringSlowMediaErrors) {
   run_load_with_read_fault(/*data_count=*/10, /*fault_count=*/5, {.delay = 100ms, .is_cleared_by_write = false});
+}
+
+// A disk that also holds a write gets no media error, and keeps its session for four absence timeouts (S1).
+TEST(HeldComparisonTest, ReadOutlastsOneDiskThatHoldsItsSpareBlock) {
+  TestSet set(remove_checksums(make_cluster_options(2, 1)));
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  SimulatedDisk& parity_disk = set.get_disk((home.member_index + 2) % 3);
+  parity_disk.add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
+  parity_disk.set_delay_function(
+      [&set](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 1s : 0s; });
+  for (const uint64_t block : {1, 2, 3}) set.require_ok(set.write_blocks(volume, block));
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+}
+
+// The second member answers no read, so it cannot show that its sector hangs too.
+TEST(StalledRowTest, PendingReadBesideAHungSectorDoesNotDelayTheError) {
+  TestSet set(2, 1);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
+  set.get_disk((home.member_index + 1) % 3).set_delay_function([](const OperationInfo& operation) {
+    return operation.operation == DiskOperation::kRead ? 1s : 0s;
+  });
+  // The read expires after half of the timeout, before the hung sector has become a media error.
+  const Duration timeout = set.get_cluster().get_options().engine.io_timeout;
+  const TimePoint start_time = set.get_scheduler().get_time();
+  std::vector<uint8_t> buffer(kBlockSize);
+  Volume& handle = *set.get_node().open_volumes.at(volume.name).handle;
+  EXPECT_TRUE(absl::IsUnavailable(set.call(handle.read_bytes(0, buffer, /*queue_duration=*/timeout / 4))));
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, timeout * 3 / 4);
+}
+
+// Writes reach rows with a read fault on p + 1 members, while four clients fill the journal with writes to intact rows.
+class FaultyRowWriteTest : public testing::Test {
+ protected:
+  // Writes `row_count` faulty rows, one in each `interval`. Returns the number of failed writes to intact rows.
+  uint64_t count_failed_intact_writes(const ReadFault& fault, uint64_t row_count, Duration interval) {
+    constexpr uint64_t kLength = 4 * kBlockSize;
+    for (uint64_t row = 0; row < row_count; ++row) {
+      const uint64_t disk_block = set.find_home(volume, get_first_block(row)).disk_block;
+      for (const uint32_t member : {0, 1, 2}) set.get_disk(member).add_read_fault(disk_block, 1, fault);
+    }
+    std::vector<std::shared_ptr<std::optional<Status>>> results(4);
+    uint64_t failed_count = 0;
+    uint64_t write_count = 0;
+    uint64_t row = 0;
+    for (Duration time{}; time < 2500ms; time += 1ms) {
+      while (row < row_count && time >= static_cast<int64_t>(row) * interval)
+        set.start_request(volume, {RequestType::kWrite, get_first_block(row++) * kBlockSize, kBlockSize});
+      for (auto& result : results) {
+        if (result && !result->has_value()) continue;
+        failed_count += result && *result != Status() ? 1 : 0;
+        result =
+            set.start_request(volume, {RequestType::kWrite, volume.size - (1 + write_count++ % 32) * kLength, kLength});
+      }
+      set.run_for(1ms);
+    }
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+    set.run_for(5s);
+    set.restart_controller();  // It forgets the retry times of the hung blocks.
+    set.wait_until_destaged();
+    set.verify_volumes();
+    return failed_count;
+  }
+
+  uint64_t get_first_block(uint64_t row) const {
+    return row / layout.strip_block_count * layout.strip_block_count * layout.data_count +
+           row % layout.strip_block_count;
+  }
+
+  TestSet set{4, 2};
+  VolumeModel& volume = set.create_full_volume();
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+};
+
+TEST_F(FaultyRowWriteTest, HungSectorsFailNoWriteToAnIntactRow) {
+  EXPECT_EQ(count_failed_intact_writes({.kind = ReadFault::Kind::kTimeout}, /*row_count=*/8, /*interval=*/100ms), 0);
+}
+
+TEST_F(FaultyRowWriteTest, SlowMediaErrorsFailNoWriteToAnIntactRow) {
+  EXPECT_EQ(count_failed_intact_writes({.delay = 250ms}, /*row_count=*/8, /*interval=*/100ms), 0);
+}
+
+// journal/bugs/late-replies-during-long-media-errors.md
+TEST_F(FaultyRowWriteTest, BurstToManyHungRowsFailsNoWriteToAnIntactRow) {
+  expect_known_bug("writes to intact rows have failed", [this] {
+    EXPECT_EQ(count_failed_intact_writes({.kind = ReadFault::Kind::kTimeout}, /*row_count=*/40, /*interval=*/0ms), 0)
+        << "writes to intact rows have failed";
+  });
 }
 
 }  // namespace

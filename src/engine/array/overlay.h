@@ -33,6 +33,7 @@ struct RowUpdate {
   // again changes no mark and no checksum.
   bool is_rejournaled = false;
   bool is_parity_distrusted = false;  // Its destage may not use a read-modify-write (J18).
+  bool is_undestageable = false;      // An earlier destage has found the row damaged, or has deferred it.
 };
 
 // How far the home writes of one batch are. A write that is omitted or superseded counts as flushed.

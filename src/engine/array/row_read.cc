@@ -133,7 +133,8 @@ bool try_complete_unconverted_row(Array& array, const RowChecksums& checksums, B
   if (has_first_choice && !has_second_choice && !is_compared) return true;
   const uint32_t block_count = row.present.get_count();
   row.needs_every_block = is_compared || has_second_choice || block_count >= layout.data_count;
-  if ((is_compared || row.second_choice) && !row.present.contains_all(readable)) return false;
+  row.awaits_comparison = (is_compared || row.second_choice) && !row.present.contains_all(readable);
+  if (row.awaits_comparison) return false;
   if (block_count < layout.data_count) return row.has_choice(row.present - row.distrusted);
   if (try_complete_by_verdict(array, checksums, row)) return true;
   // A read-modify-write keeps the difference between the parities and the data.
@@ -145,6 +146,7 @@ bool try_complete_unconverted_row(Array& array, const RowChecksums& checksums, B
 }  // namespace
 
 bool try_complete_row(Array& array, const RowChecksums& checksums, BitMask readable, RowRead& row) {
+  row.awaits_comparison = false;
   if (checksums.check == RowCheck::kParity) return try_complete_by_parity(array, readable, row);
   row.needs_every_block = false;
   if (!checksums.can_verify()) row.distrusted = {};

@@ -11,7 +11,9 @@ struct RowRead : RowSnapshot {
   std::optional<BitMask> second_choice;
   uint32_t second_choice_cost = 0;  // What the second choice costs the caller besides its reads, in blocks.
   bool is_rewritten = false;        // The first choice gets a new entry or is encoded into a new parity (K9).
+  bool is_deferrable = false;       // See RowReadOptions::deferred_reads.
   bool is_successful = false;
+  bool is_deferred = false;
   bool is_decoded = false;  // Some blocks come from neither their member nor the overlay.
   bool is_damaged = false;  // It has failed, and not because more than p members are lost.
   BitMask lost;             // Positions that `skips_lost_blocks` removed from the first choice.
@@ -25,6 +27,7 @@ struct RowRead : RowSnapshot {
   VerificationTicket verification;                 // For the lost blocks of the first choice.
   TimePoint next_verification_time = kNoDeadline;  // When a block that its window may not read is due for a retry.
   bool needs_every_block = false;                  // The fewest blocks have not given a verified result.
+  bool awaits_comparison = false;  // It needs every block only while that is readable, and otherwise k suffice.
 
   bool has_choice(BitMask positions) const {
     return positions.contains_all(first_choice) || (second_choice && positions.contains_all(*second_choice));

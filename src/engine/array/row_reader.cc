@@ -41,6 +41,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
           array_.sessions.try_expire_request(options_.deadline, now, is_blocked || options_.is_blocked)) {
         break;
       }
+      if (outcome == Outcome::kDeferred) {
+        std::exchange(options_.deferred_reads, nullptr)->push_back(finish_deferred_rows(shared_from_this()));
+        co_return rows_;
+      }
       if (waits_for_members && has_blocked_row_) array_.blocked_read_time = now;
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
       // The requests started after `now`, and must count as late when this wait ends.
@@ -52,7 +56,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
  private:
-  enum class Outcome : uint8_t { kComplete, kBlocked, kReading };
+  enum class Outcome : uint8_t { kComplete, kBlocked, kDeferred, kReading };
   struct Target {
     uint32_t row_index = 0;
     uint32_t version = 0;
@@ -74,6 +78,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     BitMask answering;  // Members without a late request.
     BitMask preferred;  // Those of them that are not slow, and have not been late recently.
   };
+
+  static Task<> finish_deferred_rows(std::shared_ptr<RowReader> self) {
+    for (RowRead& row : self->rows_) row.is_successful = !row.is_deferred;
+    co_await self->run();
+  }
 
   Duration get_hedge_delay() const { return kHedgeDelayFactor * channels_.get_hedge_delay(); }
 
@@ -109,13 +118,22 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   // Failures in different rows damage none of them, and must not fail the requests of an overloaded set (P7).
-  void record_failures(RowRead& row, BitMask positions) {
-    row.failed = row.failed | positions;
+  bool has_excess_failures(const RowRead& row) const {
     const BitMask valid_members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
                                   array_.validity.get_invalid_members(row.row);
-    if ((layout_.get_positions(row.row, valid_members) - (row.failed - row.present)).get_count() < layout_.data_count &&
-        get_time() >= start_time_ + array_.context.timeouts.redundant_read_timeout)
+    return (layout_.get_positions(row.row, valid_members) - (row.failed - row.present)).get_count() <
+           layout_.data_count;
+  }
+
+  void record_failures(RowRead& row, BitMask positions) {
+    row.failed = row.failed | positions;
+    if (has_excess_failures(row) && get_time() >= start_time_ + array_.context.timeouts.redundant_read_timeout)
       array_.sessions.record_excess_read_failures();
+  }
+
+  bool should_defer_row(const RowRead& row, TimePoint now) const {
+    return row.is_deferrable && options_.deferred_reads != nullptr && !row.failed.is_empty() &&
+           now >= start_time_ + array_.context.options.absence_timeout && has_excess_failures(row);
   }
 
   // A slow sector may still answer, so it gets the request's whole timeout.
@@ -173,7 +191,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       const BitMask readable = layout_.get_positions(row.row, connected - invalid);
       const Outcome check_outcome = check_row(row, readable - find_dispensable_blocks(row, connected, now));
       row.is_successful = check_outcome == Outcome::kComplete;
-      row.is_damaged = false;
+      row.is_damaged = row.is_deferred = false;
       if (row.is_successful) continue;
       if (!sources) sources = find_sources(connected, now);
       std::optional<BitMask> plan;
@@ -194,13 +212,15 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         // A member that answers nothing on this connection cannot show that its sector hangs too.
         const BitMask answering = channels_.get_answering_members(now, array_.context.options.absence_timeout);
         const BitMask stalled = hung | (row.pending - layout_.get_positions(row.row, answering));
-        has_blocked_row_ |= row.needs_every_block ? (*plan - stalled).is_empty() : !plan_row(row, readable - stalled);
+        has_blocked_row_ |= row.needs_every_block && !row.awaits_comparison ? (*plan - stalled).is_empty()
+                                                                            : !plan_row(row, readable - stalled);
       }
       row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
       if (row.is_damaged && options_.waits_for_members) array_.verification_queue.add_row(row.row);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
       has_blocked_row_ |= !plan && !is_waiting_for_checksums();
-      outcome = std::max(outcome, plan ? Outcome::kReading : Outcome::kBlocked);
+      row.is_deferred = plan && should_defer_row(row, now);
+      outcome = std::max(outcome, row.is_deferred ? Outcome::kDeferred : plan ? Outcome::kReading : Outcome::kBlocked);
       if (!plan || (*plan - row.pending).is_empty()) continue;
       if (!row.pending.is_empty()) array_.context.counters.hedged_reads.add();
       for (const uint32_t position : *plan - row.pending) add_read(index, position);

@@ -14,6 +14,9 @@ struct RowReadOptions {
   bool skips_lost_blocks = false;
   bool skips_damaged_rows = false;  // Does not wait for those.
   bool is_blocked = false;  // The request waits for a damaged row already, so slow members do not delay its expiry.
+  // If set, the read does not wait beyond `absence_timeout` for deferrable rows with more than p lost, failed or hung
+  // blocks. It appends a task that finishes their disk reads on the same executor, so that their errors are recorded.
+  std::vector<Task<>>* deferred_reads = nullptr;
 };
 
 // All run on the executor of `channels`.

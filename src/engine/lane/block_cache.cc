@@ -153,7 +153,8 @@ std::vector<uint64_t> BlockCache::take_rows(TimePoint dirty_before, TimePoint no
 
 RowUpdate BlockCache::pick_blocks(uint64_t row, std::vector<uint64_t>& pins) {
   Row& entry = rows_.at(row);
-  RowUpdate update{.row = row, .is_parity_distrusted = entry.is_parity_distrusted};
+  RowUpdate update{
+      .row = row, .is_parity_distrusted = entry.is_parity_distrusted, .is_undestageable = entry.is_undestageable};
   for (CachedBlock& cached : entry.blocks) {
     cached.is_picked = true;
     update.blocks.push_back({cached.position, cached.block});

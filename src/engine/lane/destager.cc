@@ -146,8 +146,7 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   // The catalog's rows are few, and a takeover needs them whatever their members are.
   const bool allows_witnesses = lane_ != 0 && context_.layout.parity_count <= kMaxWitnessedParityCount;
   std::vector<ParityWitness> witnesses;
-  const UnreadRows unread =
-      co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr);
+  UnreadRows unread = co_await add_parity(array_, channels, batch->updates, allows_witnesses ? &witnesses : nullptr);
   --thread.batch_count;
   std::optional<uint64_t> sequence;
   if (!batch->updates.empty()) {
@@ -163,7 +162,8 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   co_await switch_to(executor_);
   running_batch_rows_.erase(running_rows);
   if (context_.scope.is_stopped()) co_return;
-  if (!unread.damaged_rows.empty()) {
+  if (!unread.damaged_rows.empty() || !unread.deferred_rows.empty()) {
+    for (const uint64_t row : unread.deferred_rows) cache_.mark_undestageable(row);
     for (const uint64_t row : unread.damaged_rows) cache_.mark_undestageable(row);
     trimmed_.notify_all();
     rejournaler_.start_passes();
@@ -171,9 +171,13 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   const TimePoint now = get_time();
   cache_.prefetch_rows(rows);
   for (const uint64_t row : rows) {
+    if (std::ranges::binary_search(unread.deferred_rows, row)) continue;
     const bool is_failed = std::ranges::binary_search(unread.rows, row);
-
     cache_.return_row(row, is_failed ? std::optional(now + kRetryDelay) : std::nullopt, now);
+  }
+  if (!unread.deferred_rows.empty()) {
+    context_.scope.get_tasks().spawn(retry_deferred_rows(std::move(unread.deferred_rows), channels.get_executor(),
+                                                         std::move(unread.deferred_reads)));
   }
   if (sequence) {
     batch->end_sequence = *sequence + 1;
@@ -186,6 +190,14 @@ Task<> Destager::run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLock
   }
   --running_count_;
   if (is_compaction) is_compacting_ = false;
+  wake_.notify_all();
+}
+
+// The rows are neither locked nor pinned meanwhile, so the rejournaling lets the tail pass them (P7).
+Task<> Destager::retry_deferred_rows(std::vector<uint64_t> rows, Executor& read_executor, std::vector<Task<>> reads) {
+  for (Task<>& read : reads) co_await run_on(read_executor, std::move(read));
+  const TimePoint now = get_time();
+  for (const uint64_t row : rows) cache_.return_row(row, now + kRetryDelay, now);
   wake_.notify_all();
 }
 

@@ -61,6 +61,7 @@ class Destager {
   void start_batch(TimePoint now, size_t max_row_count, bool is_compaction);
   Task<> run_batch(std::shared_ptr<Batch> batch, std::unique_ptr<RowLocks::BatchLock> lock, std::vector<uint64_t> rows,
                    bool is_compaction);
+  Task<> retry_deferred_rows(std::vector<uint64_t> rows, Executor& read_executor, std::vector<Task<>> reads);
   // Runs on the intent's executor. Returns nothing if the scope stops.
   Task<std::optional<uint64_t>> commit_intent(RecordContent intent, bool is_compaction);
   void publish_batch(const std::shared_ptr<Batch>& batch, bool is_replayed);

@@ -177,6 +177,8 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
       // A reconstruct-write does not know the old parity, so its intent holds the new one.
       if (witnesses != nullptr)
         read->second_choice_cost = (read->first_choice & layout.get_parity_positions()).get_count();
+      // The second destage waits, because a slow sector may answer after all.
+      read->is_deferrable = !update.is_undestageable;
       reads.push_back(*std::move(read));
       read_updates.push_back(&update);
     } else {
@@ -185,13 +187,16 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
   }
 
   std::vector<uint64_t> failed_rows = damaged_rows;
+  std::vector<uint64_t> deferred_rows;
+  std::vector<Task<>> deferred_reads;
   uint64_t modified_count = 0;
   uint64_t reconstructed_count = 0;
   uint64_t witnessed_count = 0;
   // A second pass has only reconstruct-writes, so the witnesses are in row order.
   while (!reads.empty()) {
     std::vector<RowRead> results =
-        co_await read_rows(array, channels, std::exchange(reads, {}), {.deadline = context.get_io_deadline()});
+        co_await read_rows(array, channels, std::exchange(reads, {}),
+                           {.deadline = context.get_io_deadline(), .deferred_reads = &deferred_reads});
     const std::vector<RowUpdate*> result_updates = std::exchange(read_updates, {});
     for (size_t index = 0; index < results.size(); ++index) {
       if (index + 1 < results.size()) results[index + 1].prefetch_blocks(results[index + 1].first_choice);
@@ -200,6 +205,7 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
       if (!read.is_successful) {
         failed_rows.push_back(read.row);
         if (read.is_damaged) damaged_rows.push_back(read.row);
+        if (read.is_deferred) deferred_rows.push_back(read.row);
         continue;
       }
       const BitMask changed = get_changed_positions(layout, update);
@@ -221,7 +227,8 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
   context.counters.witnessed_rows.add(witnessed_count);
   context.counters.reconstruct_write_rows.add(reconstructed_count);
   context.counters.deferred_rows.add(failed_rows.size());
-  co_return UnreadRows{std::move(failed_rows), std::move(damaged_rows)};
+  co_return UnreadRows{std::move(failed_rows), std::move(damaged_rows), std::move(deferred_rows),
+                       std::move(deferred_reads)};
 }
 
 }  // namespace ecvol

@@ -11,10 +11,12 @@ namespace ecvol {
 // Sets the parity blocks of an update that has every position.
 void compute_full_row_parity(const Context& context, RowUpdate& update);
 
-// Both are in row order.
+// The rows are sorted.
 struct UnreadRows {
   std::vector<uint64_t> rows;
-  std::vector<uint64_t> damaged_rows;  // Those that an outage does not explain.
+  std::vector<uint64_t> damaged_rows;   // Those that an outage does not explain.
+  std::vector<uint64_t> deferred_rows;  // Those whose hung or failing blocks `deferred_reads` go on reading.
+  std::vector<Task<>> deferred_reads;
 };
 
 // A bad block may return with the stored bytes of a suspect block or of an intact row, which the destage would replace.
