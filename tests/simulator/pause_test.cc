@@ -47,6 +47,44 @@ TEST_P(PauseTest, FailsNoRequestAndDisconnectsNoDisk) {
 
 INSTANTIATE_TEST_SUITE_P(, PauseTest, testing::Combine(testing::Bool(), testing::Values(0U, 2U)));
 
+Task<Status> pause_after_delay(TestSet& set, Duration delay) {
+  co_await sleep_for(delay);
+  set.get_cluster().set_controller_paused(set.get_node(), true);
+  co_await sleep_for(1s);
+  set.get_cluster().set_controller_paused(set.get_node(), false);
+  co_return Status();
+}
+
+// The commands wait for the journal, for an earlier change of the catalog, and for a checkpoint.
+TEST(PausedCommandTest, PauseFailsNoCommand) {
+  TestSet set(4, 2);
+  // The disks answer only after the pause.
+  const TimePoint answer_time = set.get_scheduler().get_time() + 1010ms;
+  set.set_delay_function([&set, answer_time](const OperationInfo&) {
+    return std::max(answer_time - set.get_scheduler().get_time(), Duration());
+  });
+  std::vector<Task<Status>> tasks;
+  for (const char* const name : {"first", "second"})
+    tasks.push_back(set.get_cluster().call_node(set.get_node(), set.get_controller().create_volume(name, kBlockSize)));
+  tasks.push_back(set.get_cluster().call_node(set.get_node(), set.get_controller().start_scrub(1)));
+  tasks.push_back(pause_after_delay(set, 2ms));
+  EXPECT_EQ(set.get_scheduler().run_task(run_all(std::move(tasks))), std::vector<Status>(4));
+}
+
+TEST(PausedCommandTest, PauseDuringARecoveryFailsNoRequest) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  set.crash_controller();
+  set.set_delay_function([](const OperationInfo&) { return 2ms; });
+  set.start_controller();
+  set.wait_for_state(SetState::kRecovering);
+  const auto result = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+  set.require_ok(set.get_scheduler().run_task(pause_after_delay(set, 1ms)));
+  ASSERT_FALSE(result->has_value());
+  set.run_for(1s);
+  EXPECT_EQ(*result, Status());
+}
+
 // Member 0 of a 2+1 set is absent, and member 1 has the fault.
 class PausedOutageTest : public testing::Test {
  protected:

@@ -208,14 +208,15 @@ Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline)
 Task<Status> Catalog::wait_for_turn(TimePoint deadline) {
   const auto has_quorum = [this] { return array_.sessions.has_quorum(); };
   do {
-    if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }, deadline))
+    if (!co_await array_.sessions.wait_for_command(changed_, [this] { return !is_changing_; }, deadline))
       co_return context_.make_wait_error("an earlier change of a volume");
     if (services_.is_closed) co_return absl::AbortedError("the controller is stopping");
     if (has_quorum()) co_return Status{};
     // Disks that only lost their connections are back in a moment.
-  } while (co_await context_.scope.wait_until(array_.sessions.changed, has_quorum,
-                                              std::min(deadline, get_time() + context_.options.absence_timeout)) ||
-           context_.scope.is_stopped());
+  } while (
+      co_await array_.sessions.wait_for_command(array_.sessions.changed, has_quorum,
+                                                std::min(deadline, get_time() + context_.options.absence_timeout)) ||
+      context_.scope.is_stopped());
   co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of a volume needs {}",
                        array_.sessions.get_connected_members().get_count(), layout_.data_count);
 }
@@ -236,7 +237,7 @@ Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {
 Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
   const auto is_finished = std::make_shared<bool>(false);
   context_.scope.get_tasks().spawn(run_change(std::move(change), is_finished));
-  if (co_await context_.scope.wait_until(changed_, [&] { return *is_finished; }, deadline)) co_return Status{};
+  if (co_await array_.sessions.wait_for_command(changed_, [&] { return *is_finished; }, deadline)) co_return Status{};
   co_return context_.make_wait_error("the journal; the change may still take effect");
 }
 
@@ -323,7 +324,7 @@ Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor
   const auto update =
       std::make_shared<AttributeUpdate>(AttributeUpdate{.name = std::move(name), .editor = std::move(editor)});
   queued_updates_.push_back(update);
-  co_await context_.scope.wait_until(changed_, [&] { return update->result || !is_changing_; }, deadline);
+  co_await array_.sessions.wait_for_command(changed_, [&] { return update->result || !is_changing_; }, deadline);
   Status status;
   if (!update->result) status = co_await wait_for_turn(deadline);
   if (!update->result && status.ok()) status = co_await apply_change(commit_attribute_updates(), deadline);

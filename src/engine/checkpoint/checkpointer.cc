@@ -53,7 +53,7 @@ Task<bool> Checkpointer::wait_until_settled(uint32_t slot, SessionId session_id,
 
 Task<Status> Checkpointer::commit_checkpoint(TimePoint deadline, Urgency urgency) {
   const uint64_t sequence = request_checkpoint(urgency);
-  if (co_await context_.scope.wait_until(progressed_, [&] { return is_committed(sequence); }, deadline))
+  if (co_await sessions_.wait_for_command(progressed_, [&] { return is_committed(sequence); }, deadline))
     co_return Status{};
   co_return context_.make_wait_error(fmt::format("a checkpoint on {} members", context_.layout.data_count));
 }

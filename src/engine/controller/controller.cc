@@ -123,8 +123,10 @@ class Controller::Implementation {
       return active_ && !active_->get_context().scope.is_stopped() &&
              (requirement == Requirement::kMembership || active_->is_serving());
     };
-    co_await changed_.wait_until(
-        [&] { return is_ready() || is_stopping_ || (!active_ && is_other_controller_active_); }, deadline);
+    const auto has_result = [&] { return is_ready() || is_stopping_ || (!active_ && is_other_controller_active_); };
+    for (TimePoint end_time = deadline; get_time() < end_time && !co_await changed_.wait_until(has_result, end_time);) {
+      if (active_) end_time = active_->postpone_deadline(deadline);
+    }
     if (!is_ready() || is_stopping_) {
       const SetStatus status = get_status();
       co_return make_error(status.is_active && !is_stopping_ ? ErrorCode::kUnavailable : ErrorCode::kAborted,

@@ -128,6 +128,20 @@ class Sessions {
     }
     co_return true;
   }
+  // Adds to a command's `deadline` the pauses that would postpone the expiry of a request.
+  TimePoint postpone_deadline(TimePoint deadline) const {
+    return deadline + get_pause_before_outage(deadline, get_time());
+  }
+  // Scope::wait_until() with a deadline that pauses postpone.
+  template <typename Predicate>
+  Task<bool> wait_for_command(Notifier& notifier, Predicate predicate, TimePoint deadline) {
+    for (TimePoint end_time = deadline; !co_await context_.scope.wait_until(notifier, predicate, end_time);) {
+      if (context_.scope.is_stopped()) co_return false;
+      end_time = postpone_deadline(deadline);
+      if (get_time() >= end_time) co_return false;
+    }
+    co_return true;
+  }
   // Returns the session's ID. Another thread may have ended the session by then.
   SessionId start_session(uint32_t slot, Session session);
   // Does nothing if the session has ended.
