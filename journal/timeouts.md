@@ -27,4 +27,4 @@ can also fill `max_journal_bytes`, or the segments between the tenants' threshol
 in which the set held nothing but such blocks.
 
 The first version counted a pause of the controller toward a request's age. Campaigns 1 and 85003 then failed: a controller that had been deposed during a pause of over 3.4 s
-lost its sessions 0.1 s before it read the new term, and failed every old and new request meanwhile. A pause now counts only during an outage that the controller already knew of.
+lost its sessions 0.1 s before it read the new term, and failed every old and new request meanwhile. A pause now counts only during an outage that the controller already knew of, and [has watched for `absence_timeout`](bugs/resumed-controller-fails-requests.md).

@@ -42,7 +42,6 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.
 - In one of about 700 fault episodes of a 4+1 set, a block stayed bad after a refused write, media errors on two members, a stripe write and two crashes. 227 directed rounds and 2,429 simulated runs did not repeat it.
 - One QEMU with TLS hung for 60 s across restarts of the controller, and three reruns did not. On a 28+4 set with p members lost, 539 requests failed once around a pause of the controller.
-- Any failed request makes its volume's queue time count toward the timeout for 5 s, perhaps also one that fails for its own arguments.
 - A restart after a successful `recover` twice asked for consent again, for another record, while p disks were dead and the media errors persisted.
 - Under load, a finished copy to a target with 400 ms of latency did not switch within 90 s, and copies at 400 to 700 ms stayed at 0 to 3%. A copy to a disk that misdirects its writes stayed at 0% for 80 s with health `OK`.
 - A new volume got 16 errors while media errors were aimed at another volume's rows. It had probably reused a trimmed extent.

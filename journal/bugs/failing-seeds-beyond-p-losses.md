@@ -38,10 +38,10 @@ Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had
 | 40002324, 44001207, 44003704 | A request outlasts the reply bound, in the last seed by 5 s. | The checksums were lost, and no extent was freed meanwhile, as in 53001019. | That cause is fixed |
 | 42000495 | A write succeeds 0.13 s late. | Slow media errors held the destage while the backlog was high. | The build preceded 0005407, which fails such a write |
 | 60000507 | The catalog stays damaged. | [A replay cleared its rows' intact marks](replay-made-a-loss-final.md). | Fixed |
-| 61000779, after a841d85 | A read gets `UNAVAILABLE` from a deposed controller. | That controller was paused during an outage. It failed its waiting requests and then new ones, in the millisecond after it resumed. | Open |
-| 61006551, of the same build | A request is late by 0.03 s, and the data is intact. | Not traced to a cause. | Open, without a test |
-| 61009370, of the same build | A write times out on the journal although the monitor expects service. The data is intact. | Not traced to a cause. | Open, without a test |
+| 61000779, after a841d85 | A read gets `UNAVAILABLE` from a deposed controller. | [That controller was paused during an outage](resumed-controller-fails-requests.md). | Fixed |
+| 61006551, of the same build | A request is late by 0.03 s, and the data is intact. | A first write waited 0.335 s in an outage, which ended 3 ms before its expiry. It then waited for a disk that held some requests and answered others, while p members were lost, and succeeded. | [Open](late-replies-during-long-media-errors.md) |
+| 61009370, of the same build | A write times out on the journal although the monitor expects service. The data is intact. | [A volume's creation timed out in a pause](resumed-controller-fails-requests.md). | Fixed |
+| 63001154, of 79bfeab | The backlog never empties, and no extent is freed. | [The catalog's repair waited for itself](catalog-repair-waits-for-itself.md). | Fixed |
+| 63007232, of 79bfeab | A write fails beside one faulty disk. | [It waited for a block that it only compares](held-spare-block-fails-a-read.md). | Fixed |
 | 62002034, 62004337, of d66fa2e | A request times out while a takeover loads the checksum log, although the monitor expects service. The data is intact. | Not traced to a cause. | Open, without a test |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
-
-**Test.** `PausedOutageTest.*` is an expected failure for seed 61000779.

@@ -14,5 +14,5 @@ Beside a hung sector, a member with a request older than `absence_timeout` now c
 
 **Cost.** A sector that its disk passes over and answers after more than three quarters of `io_timeout` fails a read that has no other source.
 
-**Test.** `HungRowTest.EachReadGetsItsErrorInTime`, which failed in all four seeds before the fix. The rule for pending reads has no directed test, because stalled
-connections in the simulator did not reach it. On the programs, 7 of 11 runs missed the bound without it, and none of 6 with it.
+**Test.** `HungRowTest.EachReadGetsItsErrorInTime`, which failed in all four seeds before the fix. `StalledRowTest.*` covers the rule for pending reads.
+On the programs, 7 of 11 runs missed the bound without it, and none of 6 with it.

@@ -27,9 +27,24 @@ and fail at a logged checksum error. 15 passed whole, among them all five on the
 
 At 2fc27fc, seeds 101 to 110 ran on four CPUs that they shared with builds and other tests. None lost data or gave a wrong answer or wrong parity, and nine passed whole.
 
-**What remains.** Seed 107 had three writes of 5.3 s, which began about 1 s before an outage. They are not traced.
+**The wait before the first failure.** Seed 107 had three writes of 5.3 s, which began about 1 s before an outage. That is the 2 s of a reservation for another connection and the 3.375 s until a
+request expires, as in seeds 8 and 9, but without an earlier failure. This is inferred from the numbers: the campaign's history was not kept. A wait of over 1 s for the order between connections now counts
+like a slow request, for that request and those behind it. `test_order_wait.py` shows the late error on the programs before that fix.
+
+**Deferred rows.** A batch waited 3 s for a row's hung sectors to become media errors, and pinned the journal's tail meanwhile. With eight such rows written 1 s apart, writes to intact rows failed.
+The batch now goes on after `absence_timeout`. The row becomes undestageable, so it is rejournaled, and the same reader finishes its reads without a lock or a pin. A new reader would have doubled the hung commands.
+A row is deferred only once, because a slow sector that answers would otherwise never be destaged. In the simulator, with the times scaled to the defaults, the longest write to an intact row beside one such row fell from about 3 s to 1 s.
+Of 36 combinations of fault, dead members, rows (1 to 8) and interval, 6 failed writes before and none does now. The cost is that second wait for a slow sector.
+
+**What remains.** Each batch with such a row still takes `absence_timeout`, and only four to six run at once. Forty rows written at once failed 16 writes to intact rows in the simulator.
+Deferring a row at its first late read would end that, but would make rows undestageable in every overload. Not built.
+
+A disk that holds some requests and answers others keeps its session for 4 s (S1). If p other members are lost, a request that has already waited can then succeed after more than 5 s, as in the simulator's seed 61006551.
+P4 does not call that disk unreachable, but the simulator's monitor does. Counting the request as blocked would turn a late success into an error. Not built.
+
 A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
 The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.
 
 **Tests.** `UnreadableRowLoadTest.*`, which failed before the third fix. `VolumeExportTest.WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest` and `UnreadableRowTest.TimeoutIncludesTheWaitBeforeTheEngine` cover the first.
 `VolumeAdmissionTest.WaitCountsIfItBeganSoonAfterAFailure` failed before the second.
+`FaultyRowWriteTest.*` covers the deferred rows. Its burst and `HeldRequestTest.*` are the expected failures.
