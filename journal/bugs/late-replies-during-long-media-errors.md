@@ -47,4 +47,4 @@ The server's estimate of a wait in the socket has no directed test. The campaign
 
 **Tests.** `UnreadableRowLoadTest.*`, which failed before the third fix. `VolumeExportTest.WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest` and `UnreadableRowTest.TimeoutIncludesTheWaitBeforeTheEngine` cover the first.
 `VolumeAdmissionTest.WaitCountsIfItBeganSoonAfterAFailure` failed before the second.
-`FaultyRowWriteTest.*` covers the deferred rows. Its burst and `HeldRequestTest.*` are the expected failures.
+`FaultyRowWriteTest.*` covers the deferred rows. Its burst and `HeldRecordTest.*` are the expected failures.

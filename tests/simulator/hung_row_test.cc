@@ -121,6 +121,24 @@ TEST(HeldComparisonTest, ReadOutlastsOneDiskThatHoldsItsSpareBlock) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
+// journal/bugs/late-replies-during-long-media-errors.md
+TEST(HeldRecordTest, WriteThatADiskHoldsAfterAnOutageMeetsTheBound) {
+  expect_known_bug("P4: a request to host 1 took", [] {
+    TestSet set(2, 1);
+    VolumeModel& volume = set.create_full_volume();
+    const uint32_t member = set.find_home(volume, 0).member_index;
+    set.remove_member(member);
+    set.get_disk((member + 1) % 3).power_off();
+    set.get_disk((member + 2) % 3).set_delay_function([&set](const OperationInfo& operation) {
+      return set.is_data_record_write(operation) ? 300ms : 0ms;
+    });
+    set.start_request(volume, {RequestType::kWrite, 0, kBlockSize / 2});
+    set.run_for(250ms);
+    set.get_disk((member + 1) % 3).power_on();
+    set.run_for(1s);
+  });
+}
+
 // The second member answers no read, so it cannot show that its sector hangs too.
 TEST(StalledRowTest, PendingReadBesideAHungSectorDoesNotDelayTheError) {
   TestSet set(2, 1);
