@@ -17,11 +17,15 @@ to encode them and the stored data. It writes no data block, so it confirms noth
 **Third fix.** An independent tester (a model) of the second fix showed that a row was still lost if its own record survived, and a later record of another row did not.
 Any lost record might have overwritten the block, so its surviving version was never tried. It now is, and the entries verify the result.
 
+**Fourth fix.** With two dead data members and p = 2, one torn parity lost both blocks although the data record survived. The repair now tries the 254 mixtures of old and new sectors in each parity, beside an old or a new other one.
+Two entries verify the result. That takes up to 1,016 decodings for each state of a row that nothing else has solved.
+
 **Open: no fix is possible.** Suppose that p data members are dead, and the crash left new parities beside the old block of the lost record.
 The p parities are then equations in p + 1 unknown blocks: those of the dead members, and the new value, which only the lost record held. Each of the 2^32768 new values gives another solution with the same surviving bytes,
 and the entries and witnesses hold only a few hundred bits. Writing the data first exchanges the old value for the new one in that argument. Only a further copy of each write would prevent it, and that copy could be lost in the same way.
 
-**Not built.** The repair does not combine the sectors of a torn parity, or use a member that connects after it. A crash between its parity writes can leave the row as undecodable as it was.
+**Not built.** With one missing block, that search would pass a wrong block in one of about 2^23 rows, because a single entry checks it. Two torn parities need 65,536 decodings.
+The witnesses would avoid both problems, but only if the intent survives. The repair does not use a member that connects after it. A crash between its parity writes can leave the row as undecodable as it was.
 
-**Tests.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the first fix, `HalfWrittenRowTest.RecordBeforeALostOne*` fails without the third, and its six siblings without the second.
+**Tests.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the first fix, `HalfWrittenRowTest.RecordBeforeALostOne*` fails without the third, `*TornParity` without the fourth, and their six siblings without the second.
 `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` is the expected failure.

@@ -107,6 +107,17 @@ TEST_F(HalfWrittenRowTest, DataOfALostIntentDecodesFromAnOldAndANewParity) {
   verify_recovery_without({2, 3});
 }
 
+TEST_F(HalfWrittenRowTest, DataOfALostIntentDecodesFromATornParity) {
+  DiskMedia& media = set.get_disk(get_member(5)).get_media();
+  const Block torn_parity = Block::copy_from(get_content(media.get_block(home.disk_block)));
+  crash_during_destage(/*changed_count=*/1, /*old_positions=*/{0});
+  for (const size_t offset : {0, 1536, 2048})
+    std::copy_n(get_content(media.get_block(home.disk_block)) + offset, 512, torn_parity.data() + offset);
+  media.overwrite_block(home.disk_block, torn_parity);
+  corrupt_first_record(/*is_intent=*/true);
+  verify_recovery_without({2, 3});
+}
+
 TEST_F(HalfWrittenRowTest, ReturningMemberGetsTheRewrittenParity) {
   crash_during_destage(/*changed_count=*/3, /*old_positions=*/{0, 1, 4});
   corrupt_first_record(/*is_intent=*/false);

@@ -3,6 +3,7 @@
 #include "engine/array/other_disks.h"
 #include "engine/array/row_reader.h"
 #include "engine/checksum/row_solver.h"
+#include "engine/lane/parity_witness.h"
 
 namespace ecvol {
 namespace {
@@ -79,6 +80,39 @@ std::optional<RowBlocks> decode_with_journal(const Context& context, const Store
   return std::nullopt;
 }
 
+// Tries each mixture of old and new sectors in one of two parities, beside an old or a new other one.
+std::optional<RowBlocks> decode_torn_parity(const Context& context, const StoredRow& stored, const RowUpdate& state) {
+  const BitMask parities = context.layout.get_parity_positions();
+  for (const uint32_t torn_position : parities) {
+    const BitMask torn = BitMask::make_single(torn_position);
+    const Block& old_parity = stored.blocks[torn_position];
+    const Block new_parity = make_sources(context, stored, state, torn)[torn_position];
+    if (!old_parity || std::equal(old_parity.data(), old_parity.data() + kBlockSize, new_parity.data())) continue;
+    for (const BitMask new_parities : {parities - torn, BitMask{}}) {
+      RowBlocks sources = make_sources(context, stored, state, new_parities);
+      sources[torn_position] = Block::allocate();
+      for (BitMask new_sectors{1}; new_sectors != BitMask::make_prefix(kBlockSectorCount); ++new_sectors.bits) {
+        for (uint32_t sector = 0; sector < kBlockSectorCount; ++sector) {
+          const size_t offset = sector * kWitnessedSectorSize;
+          std::copy_n((new_sectors.contains(sector) ? new_parity : old_parity).data() + offset, kWitnessedSectorSize,
+                      sources[torn_position].data() + offset);
+        }
+        if (std::optional<RowBlocks> codeword = decode_codeword(context, stored, sources)) return codeword;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// A thousand attempts would pass a single entry a thousand times as often as one corrupt block does.
+bool can_verify_torn_parity(const Layout& layout, const StoredRow& stored) {
+  BitMask checked = layout.get_data_positions() - stored.uncertain_positions;
+  for (const uint32_t position : layout.get_data_positions()) {
+    if (stored.blocks[position]) checked.erase(position);
+  }
+  return layout.parity_count == 2 && checked.get_count() == 2;
+}
+
 Task<> write_parity(Array& array, Channels& channels, BlockLocation location, SessionId session_id, Block block) {
   const Layout& layout = array.context.layout;
   const uint32_t member = layout.get_member(location.row, location.position);
@@ -129,7 +163,12 @@ Task<> repair_half_written_row(Array& array, Channels& channels, uint64_t row, B
   }
   // Such parities may also decode the old content of an uncertain block.
   if (decode_codeword(array.context, stored, stored.blocks)) co_return;
-  const std::optional<RowBlocks> codeword = decode_with_journal(array.context, stored, journaled_states);
+  std::optional<RowBlocks> codeword = decode_with_journal(array.context, stored, journaled_states);
+  for (const RowUpdate& state : journaled_states) {
+    if (codeword || !can_verify_torn_parity(layout, stored)) break;
+    codeword = decode_torn_parity(array.context, stored, state);
+    co_await yield_execution();
+  }
   if (!codeword) co_return;
   TaskGroup writes;
   for (const uint32_t position : layout.get_parity_positions())
