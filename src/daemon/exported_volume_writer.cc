@@ -491,10 +491,10 @@ void ExportedVolume::set_candidate_idle(const std::string& client_name, bool may
   }
 }
 
-// Whether the writer or an earlier guest has the client's label.
+// Whether the writer or an earlier guest that may be running has the client's label.
 bool ExportedVolume::may_be_destination(const std::string& client_name) const {
   const auto first_guest = std::ranges::find_if(candidates_, [&](const WriterCandidate& candidate) {
-    return candidate.is_guest && have_same_label(candidate.client_name, client_name);
+    return candidate.may_be_idle && have_same_label(candidate.client_name, client_name);
   });
   return have_same_label(record_.writer, client_name) ||
          (first_guest != candidates_.end() && first_guest->client_name != client_name);

@@ -27,9 +27,13 @@ def start_qemu(cluster, uri):
         yield lambda: StorageDaemon(cluster, stack, address.port, address.hostname)
 
 
+def make_cookie(node_index):
+    """Returns a cookie like that of QEMU 7.2."""
+    return (0x55 << 40) + (node_index << 16)
+
+
 def send_write_from_node(client, node_index):
-    """Writes zeros to block 0 with a cookie like that of QEMU 7.2."""
-    client.socket.sendall(encode_request(WRITE, 0, 4096, cookie=(0x55 << 40) + (node_index << 16)) + bytes(4096))
+    client.socket.sendall(encode_request(WRITE, 0, 4096, cookie=make_cookie(node_index)) + bytes(4096))
 
 
 def write_from_node(client, node_index):
@@ -44,6 +48,11 @@ def check_write_access(client):
 
 def reconnect_guest(uri, host="127.0.0.1"):
     return RawClient(f"{uri}+vm1", source_host=host, proxy_header=PROXY_HEADER)
+
+
+def read_from_node(client, node_index):
+    client.socket.sendall(encode_request(READ, 0, 0, cookie=make_cookie(node_index)))
+    assert client.receive_error() == 0
 
 
 def test_outdated_qemu_is_refused_after_both_processes_have_lost_their_connections(cluster, start_qemu):
@@ -199,8 +208,7 @@ def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_vol
     if cause == "restart":
         restart_controller(cluster)
     else:  # Without a request, the close would count as a failed start.
-        guest.socket.sendall(encode_request(READ, 0, 0, cookie=1))
-        assert guest.receive_error() == 0
+        read_from_node(guest, 1)
         guest.close()
     wait_for_connection_count(cluster, 0)
     program = RawClient(f"{uri}+other")
@@ -208,6 +216,23 @@ def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_vol
     if is_evicted:
         cluster.run_admin("volume", "evict", "db", "--client", "127.0.0.1+vm1")
     assert write_value(program if is_evicted else reconnect_guest(uri), 2) == 0
+
+
+@pytest.mark.parametrize("cause", ["eviction", "cancelled_migration"])
+def test_ended_guest_does_not_make_the_next_one_a_destination(cluster, uri, cause):
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    if cause == "eviction":
+        cluster.run_admin("volume", "evict", "db")
+    else:
+        start_proxied_guest(f"{uri}+vm1", HOSTS[1]).close()
+        wait_for_connection_count(cluster, 1)
+        source.disconnect()
+    wait_for_connection_count(cluster, 0)
+    read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    assert write_from_node(reconnect_guest(uri), 1) == 0
 
 
 def test_failed_start_behind_a_proxy_does_not_keep_the_volume(cluster, uri):
