@@ -155,7 +155,6 @@ void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
   for (const std::shared_ptr<AccessGrant>& other : grants_) {
     if (may_be_predecessor(*grant, *other)) other->needs_probe = true;
   }
-  if (grant->has_one_connection && ended_writer_ == grant->client_name) ended_writer_.clear();
   if (grant->has_label && grant->client_name == record_.writer) {
     record_.may_writer_be_idle = !record_.has_guest_label(record_.writer);
     apply_record();

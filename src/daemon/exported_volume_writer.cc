@@ -378,8 +378,12 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   const bool is_of_writer = grant.is_writer || (name == record_.writer && grant.has_label && is_last &&
                                                 !grant.is_superseded && !has_other_process);
   if (name == record_.writer) writer_close_time_ = get_time();
-  if (is_of_writer)
+  if (is_of_writer) {
     ended_writer_ = cause == NbdCloseCause::kClientClose || cause == NbdCloseCause::kTimeout ? name : "";
+  } else if (name == ended_writer_ && grant.has_one_connection &&
+             (cause == NbdCloseCause::kServer || cause == NbdCloseCause::kProxyClose)) {
+    ended_writer_.clear();  // Another process of that name may be idle.
+  }
   if (is_of_writer && ended_writer_ == name &&
       !has_open_grant(name, [](const AccessGrant& other) { return other.has_label || other.is_writer; })) {
     record_.may_writer_be_idle = false;
