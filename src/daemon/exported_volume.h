@@ -156,6 +156,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // Call it on `executor`. Duration::max() if the client has no connection.
   Duration query_client_silence(const std::string& client_name, const Executor& executor) const;
   Status check_fence(AccessGrant& grant);
+  bool has_replaced_node(const AccessGrant& grant) const;
   Status check_node(AccessGrant& grant);
   bool is_unidentified_guest(const std::string& name) const;
   void follow_address_change(const AccessGrant& grant);

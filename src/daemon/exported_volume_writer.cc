@@ -160,12 +160,19 @@ Status ExportedVolume::check_fence(AccessGrant& grant) {
                     name, *fenced_name, info_.name);
 }
 
+// A guest that has started and not written has no known node, so it could be near a replaced one by chance.
+bool ExportedVolume::has_replaced_node(const AccessGrant& grant) const {
+  return std::ranges::count(record_.replaced_node_ids, grant.node_id) != 0 ||
+         (grant.client_name == record_.writer && !is_started_guest(grant.client_name) &&
+          record_.is_near_replaced_node(grant.node_id));
+}
+
 // A replaced process is recognized by its node, even if its name has passed to a later one.
 Status ExportedVolume::check_node(AccessGrant& grant) {
   // Without address space randomization, a new process can have the id of an earlier one.
   if (grant.has_start && !grant.is_earlier_process && std::erase(record_.replaced_node_ids, grant.node_id) != 0)
     apply_record();
-  if (std::ranges::count(record_.replaced_node_ids, grant.node_id) == 0) return {};
+  if (!has_replaced_node(grant)) return {};
   grant.is_readmitted = true;  // It passes this check only after a readmission.
   return make_error(ErrorCode::kPermissionDenied,
                     "client {} is a QEMU process that a later writer has replaced; end it, or if its caches are not "
@@ -354,12 +361,13 @@ void ExportedVolume::fence_name_of_duplicate(const AccessGrant& duplicate) {
 void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCause cause) {
   const std::string& name = grant.client_name;
   if (grant.properties.is_read_only) return;
-  const bool is_outdated =
-      grant.is_earlier_process || std::ranges::count(record_.replaced_node_ids, grant.node_id) != 0;
+  const bool is_outdated = grant.is_earlier_process || has_replaced_node(grant);
   const bool is_growing = name == record_.growing_client;
   if (cause == NbdCloseCause::kDisconnectCommand) {
-    std::erase(record_.replaced_node_ids, grant.node_id);
-    if (record_.writer_node_id == grant.node_id && !is_growing) record_.writer_node_id = 0;
+    if (!is_growing) {
+      std::erase(record_.replaced_node_ids, grant.node_id);
+      if (record_.writer_node_id == grant.node_id && (is_outdated || !has_open_grant(name))) record_.writer_node_id = 0;
+    }
     // The client is about to reconnect the other one, as after the online grow of a busy guest.
     if ((grant.has_replaced_writer || (is_growing && !has_open_grant(name))) && !grant.is_superseded)
       cause = NbdCloseCause::kServer;
@@ -475,6 +483,7 @@ void ExportedVolume::release_writer() {
   if (record_.is_fenced(name) || is_unidentified_guest(name)) return;
   if (!successor->is_guest && record_.is_fenced(WriterRecord::kAnyClient)) return;
   record_.writer = name;
+  record_.writer_node_id = 0;
   if (successor->is_guest) record_.set_guest(name);
   record_.may_writer_be_idle = !record_.has_guest_label(name);
   candidates_.erase(successor);

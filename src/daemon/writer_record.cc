@@ -34,6 +34,10 @@ constexpr int kNodeIdShift = 16;
 // Between the ids of two nodes of one process, for a heap of 1 GiB.
 constexpr uint32_t kMaxNodeIdDistance = 1U << (30 - kNodeIdShift);
 
+bool may_share_process(uint32_t first_node_id, uint32_t second_node_id) {
+  return std::max(first_node_id, second_node_id) - std::min(first_node_id, second_node_id) <= kMaxNodeIdDistance;
+}
+
 uint32_t hash_client_name(const std::string& client_name) {
   return compute_crc32c({reinterpret_cast<const uint8_t*>(client_name.data()), client_name.size()});
 }
@@ -226,10 +230,16 @@ void WriterRecord::fence_unlisted_candidates() {
   }
 }
 
+bool WriterRecord::is_near_replaced_node(uint32_t node_id) const {
+  // One in 500 pairs of processes have heaps that close, so the writer's own must be excluded.
+  return writer_node_id != 0 && !may_share_process(node_id, writer_node_id) &&
+         std::ranges::any_of(replaced_node_ids, [&](uint32_t id) { return may_share_process(node_id, id); });
+}
+
 void WriterRecord::set_writer_node(uint32_t node_id, bool is_new_process) {
   const uint32_t previous_id = std::exchange(writer_node_id, node_id);
   if (previous_id == 0 || previous_id == node_id) return;
-  if (!is_new_process && std::max(previous_id, node_id) - std::min(previous_id, node_id) <= kMaxNodeIdDistance) return;
+  if (!is_new_process && may_share_process(previous_id, node_id)) return;
   if (replaced_node_ids.size() >= kMaxReplacedNodeCount) replaced_node_ids.erase(replaced_node_ids.begin());
   replaced_node_ids.push_back(previous_id);
 }

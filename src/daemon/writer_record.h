@@ -69,6 +69,8 @@ struct WriterRecord {
   void append_candidate(const WriterCandidate& candidate);
   // For a controller that does not know the names in `candidate_hashes`, and so cannot tell who replaces them.
   void fence_unlisted_candidates();
+  // Whether the node belongs to the process of a replaced node, which a grow has given another one.
+  bool is_near_replaced_node(uint32_t node_id) const;
   // The previous one becomes a replaced node, unless it is of the same process, whose next grow may reuse its address.
   void set_writer_node(uint32_t node_id, bool is_new_process);
 

@@ -14,6 +14,8 @@ from test_single_writer import HOSTS, restart_controller, send_start_notificatio
 from test_writer_fences import (PROXY_HEADER, StorageDaemon, set_disk_latency, start_proxied_guest,
                                 wait_for_connection_count)
 
+OTHER_HEAP_INDEX = 1 << 20  # The index of a node that is too far from the low ones to be of their process.
+
 
 @pytest.fixture
 def uri(cluster):
@@ -69,6 +71,35 @@ def test_outdated_qemu_is_refused_after_both_processes_have_lost_their_connectio
     assert show_volume(cluster)["writer"] == "127.0.0.1+vm1"
     assert second.disk.read_range(0, 4096) == b"\2" * 4096
     assert write_value(second.disk, 4) == 0
+
+
+@pytest.mark.parametrize("reconnects_after_resize", [False, True])
+def test_outdated_guest_is_refused_although_it_has_grown_its_disk(cluster, uri, reconnects_after_resize):
+    old_node = start_proxied_guest(f"{uri}+vm1")
+    assert write_from_node(old_node, 1) == 0
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    if reconnects_after_resize:
+        old_node.close()
+        wait_for_connection_count(cluster, 0)
+        read_from_node(old_node := reconnect_guest(uri), 1)
+    new_node = reconnect_guest(uri)
+    for end_connection, connection_count in ((old_node.disconnect, 1), (new_node.close, 0)):
+        end_connection()
+        wait_for_connection_count(cluster, connection_count)
+    assert write_from_node(start_proxied_guest(f"{uri}+vm1"), OTHER_HEAP_INDEX) == 0
+    for node_index, expected_error in ((2, errno.EPERM), (OTHER_HEAP_INDEX, 0)):
+        wait_for_connection_count(cluster, 0)
+        assert write_from_node(reconnect_guest(uri), node_index) == expected_error
+
+
+def test_guest_writes_although_its_heap_is_near_that_of_a_replaced_one(cluster, uri):
+    for node_index in (1, OTHER_HEAP_INDEX):
+        assert write_from_node(start_proxied_guest(f"{uri}+vm1"), node_index) == 0
+        wait_for_connection_count(cluster, 0)
+    start_proxied_guest(f"{uri}+vm1").close()
+    for node_index in (2, 3):
+        wait_for_connection_count(cluster, 0)
+        assert write_from_node(reconnect_guest(uri), node_index) == 0
 
 
 def test_killed_destination_does_not_admit_a_replaced_node(cluster, uri):
