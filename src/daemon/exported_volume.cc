@@ -146,6 +146,7 @@ void ExportedVolume::open_grant(const std::shared_ptr<AccessGrant>& grant) {
   const std::lock_guard lock(mutex_);
   grant->is_reconnection = follows_closed_writer(*grant);
   grant->is_open = true;
+  grant->was_name_in_use = is_name_in_use(grant->client_name);
   if (closed_claimant_ && closed_claimant_->client_name == grant->client_name) {
     grant->may_have_predecessor = closed_claimant_->may_have_predecessor;
     grant->volume_size = closed_claimant_->volume_size;

@@ -51,11 +51,13 @@ struct AccessGrant {
   std::optional<TimePoint> contention_time;  // When it first found that another client is the writer.
   // Guarded by the volume's mutex.
   std::string held_name;              // The volume's name, if the export name has no identity (V6).
+  uint32_t claim_node_id = 0;         // `node_id` when it became the writer.
   bool is_name_lost = false;          // It held the name, and ended without the client's knowledge.
   bool is_open = false;               // It has finished its handshake, and may send requests.
   bool is_writer = false;             // It has begun to write for the volume's writer.
   bool has_start = false;             // A start notification has followed it.
   bool may_have_predecessor = false;  // At that time, an earlier process of its name had not exited properly.
+  bool was_name_in_use = false;       // The same at its handshake.
   bool has_lifted_fence = false;      // That notification ended such a process's fence, and the name has not written.
   bool is_earlier_process = false;    // A start notification has followed another connection of its name.
   bool was_only_process = false;      // Until that notification, `may_have_predecessor` was false.
@@ -176,6 +178,9 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   bool may_be_destination(const std::string& client_name) const;
   void keep_guest_identified(const std::string& client_name);
   void remove_candidate(const std::string& client_name);
+  bool is_name_in_use(const std::string& client_name) const;
+  bool try_identify_writer(const std::string& client_name);
+  void add_started_guest(const AccessGrant& grant);
   bool is_started_guest(const std::string& client_name) const;
   Status make_refusal(const AccessGrant& grant) const;
 

@@ -252,6 +252,7 @@ void ExportedVolume::claim_volume(AccessGrant& grant) {
     }
   }
   grant.is_writer = true;
+  grant.claim_node_id = grant.node_id;
   record_.may_writer_be_idle = !record_.has_guest_label(name);
   ended_writer_.clear();
   apply_record();
@@ -568,6 +569,54 @@ bool ExportedVolume::is_started_guest(const std::string& client_name) const {
   return candidate != candidates_.end() && candidate->is_guest;
 }
 
+bool ExportedVolume::is_name_in_use(const std::string& client_name) const {
+  return client_name == record_.writer || is_started_guest(client_name) || record_.is_fenced(client_name);
+}
+
+// QEMU writes while it opens a qcow2 image with a persistent bitmap, and so before its start notification. That belongs
+// to the writer's connection if no other one can be its sender's.
+bool ExportedVolume::try_identify_writer(const std::string& client_name) {
+  const auto writer = std::ranges::find_if(grants_, [&](const std::shared_ptr<AccessGrant>& grant) {
+    return grant->client_name == client_name && grant->is_writer && !grant->has_start;
+  });
+  if (writer == grants_.end() || has_open_grant(client_name, std::not_fn(&AccessGrant::is_writer))) {
+    return false;
+  }
+  AccessGrant& grant = **writer;
+  grant.has_start = true;
+  grant.may_have_predecessor = grant.was_name_in_use;
+  record_.set_guest(client_name);
+  record_.set_writer_node(grant.claim_node_id, /*is_new_process=*/true);
+  record_.may_writer_be_idle = false;
+  return true;
+}
+
+void ExportedVolume::add_started_guest(const AccessGrant& grant) {
+  const std::string& name = grant.client_name;
+  const auto source = std::ranges::find_if(grants_, [&](const std::shared_ptr<AccessGrant>& other) {
+    return other->is_writer && other->client_name != name && have_same_label(other->client_name, name);
+  });
+  bool has_found_disk = false;
+  for (const std::shared_ptr<AccessGrant>& other : std::views::reverse(grants_)) {
+    if (!other->is_open || other->client_name != name) continue;
+    if (other->has_start || other->is_writer || other->is_superseded || other->is_reconnection ||
+        std::exchange(has_found_disk, true))
+      other->is_earlier_process = true;
+    // The source may have left a grow to its destination. An outdated process then differs from that by its node.
+    if (source != grants_.end() && record_.writer_node_id != 0) other->volume_size = (*source)->volume_size;
+    other->has_start = true;
+    other->was_only_process = !other->may_have_predecessor;
+    other->may_have_predecessor = is_name_in_use(name);
+  }
+  if (record_.has_provisional_fence(name) && !has_open_grant(name, &AccessGrant::is_earlier_process)) {
+    record_.remove_fence(name);
+    for (const std::shared_ptr<AccessGrant>& other : grants_)
+      other->has_lifted_fence |= other->is_open && other->client_name == name;
+  }
+  add_candidate(name, /*is_guest=*/true);
+  set_candidate_idle(name, !grant.may_write);
+}
+
 // A new QEMU process has the grant's name. It has just opened its disk, and the former process has ended unless it has
 // a connection. The start fails in an outage, because the next controller would not know that process.
 Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> grant) {
@@ -576,29 +625,8 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     const std::lock_guard lock(mutex_);
     if (grant->properties.is_read_only || !grant->has_label) co_return Status();
     if (!grant->may_write && is_set_unavailable()) co_return make_outage_error(name);
-    const auto source = std::ranges::find_if(grants_, [&](const std::shared_ptr<AccessGrant>& other) {
-      return other->is_writer && other->client_name != name && have_same_label(other->client_name, name);
-    });
-    bool has_found_disk = false;
-    for (const std::shared_ptr<AccessGrant>& other : std::views::reverse(grants_)) {
-      if (!other->is_open || other->client_name != name) continue;
-      if (other->has_start || other->is_writer || other->is_superseded || other->is_reconnection ||
-          std::exchange(has_found_disk, true))
-        other->is_earlier_process = true;
-      // The source may have left a grow to its destination. An outdated process then differs from that by its node.
-      if (source != grants_.end() && record_.writer_node_id != 0) other->volume_size = (*source)->volume_size;
-      other->has_start = true;
-      other->was_only_process = !other->may_have_predecessor;
-      other->may_have_predecessor = name == record_.writer || is_started_guest(name) || record_.is_fenced(name);
-    }
-    if (record_.has_provisional_fence(name) && !has_open_grant(name, &AccessGrant::is_earlier_process)) {
-      record_.remove_fence(name);
-      for (const std::shared_ptr<AccessGrant>& other : grants_)
-        other->has_lifted_fence |= other->is_open && other->client_name == name;
-    }
     if (name == record_.growing_client) record_.growing_client.clear();
-    add_candidate(name, /*is_guest=*/true);
-    set_candidate_idle(name, !grant->may_write);
+    if (!try_identify_writer(name)) add_started_guest(*grant);
     apply_record();
     if (grant->may_write) co_return Status();  // The entry matters only once the volume is no longer shared.
   }

@@ -235,6 +235,17 @@ def test_destination_on_the_host_of_its_source_releases_the_volume_without_a_wri
     assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [])
 
 
+def test_guest_that_writes_before_its_start_notification_keeps_the_volume_until_it_exits(cluster, uri):
+    for host in (*HOSTS, "127.0.0.4", "127.0.0.4"):
+        guest = reconnect_guest(uri, host)
+        assert write_from_node(guest, 1) == 0
+        send_start_notification(f"{uri}+vm1", host)
+        assert [write_value(RawClient(f"{uri}+tmp-1"), 2), write_from_node(guest, 1)] == [errno.EPERM, 0]
+        guest.disconnect()
+        wait_for_connection_count(cluster, 0)
+        assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [])
+
+
 def test_start_notification_counts_while_the_volume_is_shared(cluster, uri):
     for host in HOSTS:
         assert write_value(start_guest(f"{uri}+vm1", host), 1) == 0
