@@ -45,24 +45,24 @@ class Guide:
     def run_section(self, heading):
         self.run_commands(self.sections.pop(heading))
 
-    def read_block_device(self, name):
+    def read_block_devices(self, name):
         words = shlex.split((self.directory / f"{name}.arguments").read_text().replace("\\\n", ""))
-        return words[words.index("-blockdev") + 1]
+        return [value for option, value in zip(words, words[1:]) if option == "-blockdev"]
 
     def run_requests(self, image_arguments, *requests):
         run_program("qemu-io", *self.tls_arguments, *image_arguments, *(f"--cmd={request}" for request in requests))
 
     def get_luks_arguments(self):
         return ["--object", f"secret,id=key0,file={self.directory}/private.key", "--image-opts",
-                self.read_block_device("private")]
+                self.read_block_devices("private")[0]]
 
     @contextmanager
-    def run_guest(self, block_device, *other_arguments):
-        """`guest_disk` is the guest's view of `block_device`."""
+    def run_guest(self, *block_devices):
+        """`guest_disk` is the guest's view of the node `disk0`."""
         process_id_path = self.directory / "daemon.pid"
         process_id_path.unlink(missing_ok=True)
-        with subprocess.Popen(["qemu-storage-daemon", *self.tls_arguments, "--blockdev", block_device,
-                               *other_arguments,
+        with subprocess.Popen(["qemu-storage-daemon", *self.tls_arguments,
+                               *(f"--blockdev={block_device}" for block_device in block_devices),
                                "--nbd-server", "addr.type=unix,addr.path=guest.sock",
                                "--export", "nbd,id=guest,node-name=disk0,writable=on", "--pidfile", process_id_path,
                                "--chardev", "socket,id=qmp,path=qmp.sock,server=on,wait=off", "--monitor", "qmp"],

@@ -29,12 +29,12 @@ def test_guide_for_images(start_cluster, work_directory, uses_tls):
         return ["-f", image_format, guide.run_commands(f"ECVOL_SOCKET={owner.socket} get_image {name}").strip()]
 
     guide.run_section("Put a qcow2 image on a volume")
-    with guide.run_guest(guide.read_block_device("data")):
+    with guide.run_guest(*guide.read_block_devices("data")):
         guide.run_requests(guide.guest_disk, "write -P 1 0 4M")
         guide.run_section("Snapshots")
         guide.run_section("Back up to another set")
         full_byte_count = read_counter(other_cluster, "bytes", "data-backup", "write")
-        guide.run_requests(guide.guest_disk, "write -P 2 0 1M")
+        guide.run_requests(guide.guest_disk, "write -P 2 0 1M", "write -z -u 3M 1M")
         guide.run_section("Incremental backups")
         assert MIB <= read_counter(other_cluster, "bytes", "data-backup", "write") - full_byte_count < 2 * MIB
 
@@ -51,7 +51,8 @@ def test_guide_for_images(start_cluster, work_directory, uses_tls):
 
     cluster.run_verb("kill", "controller")
     guide.run_section("Restore a backup")
-    guide.run_requests(get_image("restored", "raw", other_cluster), "read -P 2 0 1M", "read -P 1 1M 3M")
+    guide.run_requests(get_image("restored", "raw", other_cluster), "read -P 2 0 1M", "read -P 1 1M 2M",
+                       "read -P 0 3M 1M")
     assert not any(guide.sections.values())
 
 
@@ -62,7 +63,7 @@ def test_documented_request_counts(cluster, work_directory):
     cluster.create_volume("plain", "8MiB")
     images = [("raw", "plain", ["-f", "raw", run_json(cluster, "volume", "show", "plain")["uri"]]),
               ("luks", "private", guide.get_luks_arguments()),
-              ("qcow2", "data", ["--image-opts", guide.read_block_device("data")])]
+              ("qcow2", "data", ["-f", "qcow2", run_json(cluster, "volume", "show", "data")["uri"]])]
 
     def count_requests(name, arguments):
         start_counts = {kind: read_counter(cluster, "requests", name, kind) for kind in ("write", "zero")}

@@ -6,13 +6,14 @@ import os
 import re
 import shlex
 import signal
-import subprocess
 
 import pytest
 
 from daemon_support import run_json
 from guide_support import QMP_FUNCTION, Guide, read_sections
 from harness import MIB, run_program, wait_until
+from raw_client import RawClient
+from test_single_writer import start_guest
 
 VOLUME_SIZE = 8 * MIB
 # Runs FAULT before step number FAILED_STEP. That step is skipped and fails if FAULT fails.
@@ -50,11 +51,20 @@ def run_with_fault(guide, commands, step_index, fault="false"):
     return output.endswith("status=0\n"), len(log_path.read_text().splitlines()) > step_index
 
 
+def wait_for_closes(cluster, volume_name):
+    wait_until(lambda: not run_json(cluster, "volume", "show", volume_name)["connections"], "the closes")
+
+
+def read_backup(cluster, guide, snapshot_name):
+    uri = run_json(cluster, "volume", "show", "data-backup")["uri"]
+    return read_image(guide, "-f", "qcow2", "-l", f"snapshot.name={snapshot_name}", uri)
+
+
 def delete_volumes(*clusters):
     for cluster in clusters:
         for volume in run_json(cluster, "volume", "list"):
             # A killed guest's connection lasts until its started writes have finished.
-            wait_until(lambda: not run_json(cluster, "volume", "show", volume["name"])["connections"], "the closes")
+            wait_for_closes(cluster, volume["name"])
             cluster.run_admin("volume", "unprotect", volume["name"])
             cluster.run_admin("volume", "delete", volume["name"])
 
@@ -119,7 +129,7 @@ def test_incremental_backup_after_a_failed_one_is_complete_or_refused(clusters, 
     incremental_commands = guide.sections["Incremental backups"].replace("tuesday", "last")
     for step_index in itertools.count():
         guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
-        with guide.run_guest(guide.read_block_device("data")):
+        with guide.run_guest(*guide.read_block_devices("data")):
             guide.run_requests(guide.guest_disk, "write -P 1 0 3M")
             if heading == "Incremental backups":
                 guide.run_commands(guide.sections["Back up to another set"])
@@ -137,8 +147,7 @@ def test_incremental_backup_after_a_failed_one_is_complete_or_refused(clusters, 
             is_successful = run_with_fault(guide, incremental_commands, 1000)[0]
             expected = read_image(guide, *guide.guest_disk)
         if is_successful:
-            uri = run_json(clusters[1], "volume", "show", "data-backup")["uri"]
-            assert read_image(guide, "-f", "qcow2", "-l", "snapshot.name=last", uri) == expected
+            assert read_backup(clusters[1], guide, "last") == expected
         if not has_fault:
             assert is_successful
             break
@@ -153,7 +162,7 @@ def test_move_succeeds_after_a_grow(clusters, guide):
     block_device = create_root_volume(clusters[0])
     arguments = shlex.split(run_json(clusters[0], "volume", "show", "vm1-root", "--label", "vm1")["qemu_arguments"])
     [start_notification] = [argument for argument in arguments if "node-name=disk0-new" in argument]
-    with guide.run_guest(block_device, "--blockdev", start_notification):
+    with guide.run_guest(block_device, start_notification):
         assert run_with_fault(guide, grow_commands, 1000)[0]
         assert run_with_fault(guide, sections["Move a running guest's disk to another set"], 1000)[0]
     assert run_json(clusters[0], "volume", "list") == []
@@ -162,24 +171,45 @@ def test_move_succeeds_after_a_grow(clusters, guide):
 def test_incremental_backup_into_a_new_copy_is_refused(clusters, guide):
     commands = guide.sections["Back up to another set"]
     guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
-    with guide.run_guest(guide.read_block_device("data")):
+    with guide.run_guest(*guide.read_block_devices("data")):
         guide.run_commands(commands)
         delete_volumes(clusters[1])
         guide.run_commands(commands.replace("&& back_up_disk monday full", ""))
         assert not run_with_fault(guide, guide.sections["Incremental backups"], 1000)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="QEMU copies a block before it is overwritten")
 def test_guest_writes_while_the_set_of_its_backup_hangs(clusters, guide):
     process_id = clusters[1].controllers[0]["process_id"]
     guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
-    with guide.run_guest(guide.read_block_device("data")) as guest:
-        guide.run_requests(guide.guest_disk, "write -P 1 0 1M")
+    write_command = shlex.join(["qemu-io", *guide.guest_disk, "--cmd=write -P 2 0 1M", "--cmd=write -z 1M 1M"])
+    with guide.run_guest(*guide.read_block_devices("data")) as guest:
+        guide.run_requests(guide.guest_disk, "write -P 1 0 2M")
         try:
-            run_with_fault(guide, f"""start_step() {{ [[ $1 != blockdev-backup ]] || kill -STOP {process_id}; }}
-                wait_for_job() {{ exit 0; }}
-                {guide.sections["Back up to another set"]}""", 1000)
-            subprocess.run(["qemu-io", *guide.guest_disk, "--cmd=write -P 2 0 1M"], check=True, timeout=10)
+            assert run_with_fault(guide, f"""start_step() {{
+                  case $1 in
+                    blockdev-backup) kill -STOP {process_id} ;;
+                    query-jobs) timeout 10 {write_command} >&2 ;;
+                    job-dismiss) kill -CONT {process_id} && until nbdinfo --list {clusters[1].uri} >&2; do sleep; done ;;
+                  esac
+                }}
+                {guide.sections["Back up to another set"]}""", 1000)[0]
         finally:
             os.kill(process_id, signal.SIGCONT)
             guest.kill()
+    is_intact = read_backup(clusters[1], guide, "monday").rstrip(b"\0") == b"\1" * 2 * MIB
+    assert is_intact
+
+
+def test_guest_with_a_bitmap_starts_on_a_host_where_it_was_replaced(clusters, guide):
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_commands(guide.sections["Back up to another set"])
+    for host, end_connection in (("127.0.0.1", RawClient.close), ("127.0.0.2", RawClient.disconnect)):
+        wait_for_closes(clusters[0], "data")
+        guest = start_guest(f"{clusters[0].uri}/data+vm1", host)
+        guest.write_range(127 * MIB, bytes(4096))
+        end_connection(guest)
+    wait_for_closes(clusters[0], "data")
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_requests(guide.guest_disk, "write -P 1 0 4k")
+        guide.run_commands(guide.sections["Incremental backups"])
