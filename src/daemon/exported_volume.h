@@ -67,6 +67,7 @@ struct AccessGrant {
   bool has_closed_writer = false;     // The server has closed the writer's connection while this one was open.
   bool is_reconnection = false;       // It followed such a close, so it is the writer's, and no new process's.
   bool has_added_candidate = false;   // Its name was no candidate before its handshake.
+  bool precedes_grow = false;         // Its name has made no handshake since a resize, so its NBD_CMD_DISC is an exit.
   bool has_logged_refusal = false;
 };
 
@@ -100,7 +101,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
 
   // A writer that has closed its connection may return to another controller.
   void handle_deposition();
-  // A guest without a connection grows its disk with no overlap of two connections.
+  // A guest that loses its connection can grow its disk without having two connections of different sizes.
   void handle_resize();
 
   RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
@@ -180,7 +181,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void remove_candidate(const std::string& client_name);
   bool is_name_in_use(const std::string& client_name) const;
   bool try_identify_writer(const std::string& client_name);
-  void add_started_guest(const AccessGrant& grant);
+  void add_started_guest(const std::string& name);
   bool is_started_guest(const std::string& client_name) const;
   Status make_refusal(const AccessGrant& grant) const;
 

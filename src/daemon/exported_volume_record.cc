@@ -174,6 +174,7 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
     const std::lock_guard lock(mutex_);
     grant->has_added_candidate = std::ranges::count(candidates_, name, &WriterCandidate::client_name) == 0;
     add_grant_candidate(*grant);
+    for (const std::shared_ptr<AccessGrant>& other : grants_) other->precedes_grow &= other->client_name != name;
     const auto has_former_size = [&](const AccessGrant& other) { return other.volume_size != grant->volume_size; };
     if (grant->has_label && !grant->properties.is_read_only && !grant->may_write &&
         has_open_grant(name, has_former_size)) {

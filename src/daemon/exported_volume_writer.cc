@@ -363,7 +363,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   const std::string& name = grant.client_name;
   if (grant.properties.is_read_only) return;
   const bool is_outdated = grant.is_earlier_process || has_replaced_node(grant);
-  const bool is_growing = name == record_.growing_client;
+  const bool is_growing = name == record_.growing_client && !grant.precedes_grow;
   if (cause == NbdCloseCause::kDisconnectCommand) {
     if (!is_growing) {
       std::erase(record_.replaced_node_ids, grant.node_id);
@@ -372,7 +372,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
     // The client is about to reconnect the other one, as after the online grow of a busy guest.
     if ((grant.has_replaced_writer || (is_growing && !has_open_grant(name))) && !grant.is_superseded)
       cause = NbdCloseCause::kServer;
-    if (is_growing) record_.growing_client.clear();
+    if (name == record_.growing_client) record_.growing_client.clear();
   }
   // A proxy closes the connection when it reloads, but also when a start fails or a migration is cancelled.
   if (cause != NbdCloseCause::kServer && !is_outdated && !has_open_grant(name) &&
@@ -555,7 +555,8 @@ void ExportedVolume::handle_deposition() {
 
 void ExportedVolume::handle_resize() {
   const std::lock_guard lock(mutex_);
-  if (!record_.has_guest_label(record_.writer) || has_open_grant(record_.writer)) return;
+  if (!record_.has_guest_label(record_.writer) || record_.growing_client == record_.writer) return;
+  for (const std::shared_ptr<AccessGrant>& grant : grants_) grant->precedes_grow = grant->is_open;
   record_.growing_client = record_.writer;
   apply_record();
 }
@@ -591,8 +592,7 @@ bool ExportedVolume::try_identify_writer(const std::string& client_name) {
   return true;
 }
 
-void ExportedVolume::add_started_guest(const AccessGrant& grant) {
-  const std::string& name = grant.client_name;
+void ExportedVolume::add_started_guest(const std::string& name) {
   const auto source = std::ranges::find_if(grants_, [&](const std::shared_ptr<AccessGrant>& other) {
     return other->is_writer && other->client_name != name && have_same_label(other->client_name, name);
   });
@@ -614,7 +614,7 @@ void ExportedVolume::add_started_guest(const AccessGrant& grant) {
       other->has_lifted_fence |= other->is_open && other->client_name == name;
   }
   add_candidate(name, /*is_guest=*/true);
-  set_candidate_idle(name, !grant.may_write);
+  set_candidate_idle(name, true);
 }
 
 // A new QEMU process has the grant's name. It has just opened its disk, and the former process has ended unless it has
@@ -626,7 +626,7 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     if (grant->properties.is_read_only || !grant->has_label) co_return Status();
     if (!grant->may_write && is_set_unavailable()) co_return make_outage_error(name);
     if (name == record_.growing_client) record_.growing_client.clear();
-    if (!try_identify_writer(name)) add_started_guest(*grant);
+    if (!try_identify_writer(name)) add_started_guest(name);
     apply_record();
     if (grant->may_write) co_return Status();  // The entry matters only once the volume is no longer shared.
   }

@@ -78,7 +78,7 @@ struct WriterRecord {
   std::string guest_label;          // Of the last writer that had sent a start notification.
   std::string guest_host;           // The rest of that writer's name, once it has released the volume.
   bool may_writer_be_idle = false;  // It is not a guest, and has not been seen to close its last connection.
-  // It has opened a second connection after a resize, so its next NBD_CMD_DISC is no exit.
+  // It may have opened a second connection after a resize, so its next NBD_CMD_DISC is no exit.
   std::string growing_client;
   // In the order of their start notifications, or else of their first handshakes.
   std::vector<WriterCandidate> candidates;

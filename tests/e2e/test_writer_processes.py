@@ -246,6 +246,31 @@ def test_guest_that_writes_before_its_start_notification_keeps_the_volume_until_
         assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [])
 
 
+def test_idle_guest_keeps_a_volume_that_was_shared_at_its_start(cluster, uri):
+    cluster.run_admin("volume", "set", "db", "--shared")
+    assert write_from_node(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    cluster.run_admin("volume", "set", "db", "--single-writer")
+    assert [write_value(RawClient(f"{uri}+other"), 2), write_from_node(reconnect_guest(uri), 1)] == [errno.EPERM, 0]
+
+
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_disconnect_after_a_resize_is_an_exit_only_without_a_later_handshake(cluster, uri, has_reconnected):
+    old_node = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(old_node, 1) == 0
+    for size in ("8MiB", "12MiB"):
+        cluster.run_admin("volume", "resize", "db", "--size", size)
+    if has_reconnected:
+        old_node.close()
+        wait_for_connection_count(cluster, 0)
+        old_node = reconnect_guest(uri)
+        reconnect_guest(uri).close()  # This is the new node.
+        wait_for_connection_count(cluster, 1)
+    old_node.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 2) == (errno.EPERM if has_reconnected else 0)
+
+
 def test_start_notification_counts_while_the_volume_is_shared(cluster, uri):
     for host in HOSTS:
         assert write_value(start_guest(f"{uri}+vm1", host), 1) == 0
