@@ -17,7 +17,10 @@ So a QEMU that fails or is killed behind HAProxy between its first read and its 
 An independent tester (a model) found that a start which failed before any request did so too. Such a process has cached nothing, so its close now counts as its end (`test_failed_start_*`).
 The test is `test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_volume` in `tests/e2e/test_writer_processes.py`.
 
-**What remains.** A close by a proxy counts as the end of a guest whose label the writer or an earlier guest has, until it reconnects. "Start notification, close, silence" is also what the destination of every cancelled migration
+An independent tester (a model) of the guests found two more losses at a reload of HAProxy. An evicted guest or a killed destination made the next guest count as a destination; now only one that may be running does
+(`test_ended_guest_does_not_make_the_next_one_a_destination`). And a guest that had started on a shared volume was not marked as possibly idle; now every guest is (`test_idle_guest_keeps_a_volume_that_was_shared_at_its_start`).
+
+**What remains.** A close by a proxy counts as the end of a guest whose label the writer or an earlier running guest has, until it reconnects. "Start notification, close, silence" is also what the destination of every cancelled migration
 sends. Honoring it would refuse `qemu-img` after the real guest's proper exit, on a volume that no process uses. A direct guest that is reset or times out counts as ended, as a writer does.
 
 **Tests.** `test_destination_has_the_volume_*`, `test_connected_guest_has_the_volume_before_its_first_write` and `test_guest_that_has_ended_without_a_write_refuses_nobody` in `tests/e2e/test_writer_fences.py`.

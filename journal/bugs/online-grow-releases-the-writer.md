@@ -24,3 +24,7 @@ The test is `test_busy_guest_keeps_its_volume_while_it_grows_its_disk`.
 **A restart during the grow.** An independent tester (a model) restarted the controller between `blockdev-add` and `blockdev-reopen`. Only the old node reconnected, so its `NBD_CMD_DISC` released the volume.
 A client that opens a second connection after a resize is now stored as `growing_client` before that handshake ends, and its next `NBD_CMD_DISC` releases nothing. That costs two commits for each grow.
 If the old node is closed without a connection, the guest stays the writer after its exit. The test is `test_guest_keeps_its_volume_through_a_restart_while_it_grows_its_disk`.
+
+**A reconnection after the resize.** An independent tester (a model) of the guests reloaded HAProxy before and after `blockdev-add`. Both nodes then had the new size, so nothing marked the grow.
+Now every resize stores a guest that is the writer as `growing_client`. Its `NBD_CMD_DISC` is an exit only if its name has made no handshake since. So a guest that reconnects and exits without a grow stays the writer.
+The test is `test_disconnect_after_a_resize_is_an_exit_only_without_a_later_handshake` in `tests/e2e/test_writer_processes.py`.

@@ -189,7 +189,8 @@ def test_guest_writes_while_the_set_of_its_backup_hangs(clusters, guide):
                   case $1 in
                     blockdev-backup) kill -STOP {process_id} ;;
                     query-jobs) timeout 10 {write_command} >&2 ;;
-                    job-dismiss) kill -CONT {process_id} && until nbdinfo --list {clusters[1].uri} >&2; do sleep; done ;;
+                    job-dismiss) kill -CONT {process_id}
+                      until nbdinfo --list {clusters[1].uri} >&2; do sleep; done ;;
                   esac
                 }}
                 {guide.sections["Back up to another set"]}""", 1000)[0]

@@ -1,4 +1,4 @@
-"""Sets of format version 3 open whole with placeholders, and after a degraded stop during a copy.
+"""Sets of format version 3 open whole with placeholders, after a degraded stop during a copy, and with an idle guest.
 
 Running this file with the programs of 3.0.0 in ECVOL_BIN_DIR created the archives.
 """
@@ -10,9 +10,12 @@ import pytest
 
 from format_reader import BLOCK_SIZE, SetReader
 from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, wait_until
+from raw_client import RawClient
 from stored_set import (MEMBER_COUNT, PHASE_COUNT, connect_volume, create_filled_cluster, get_expected_volumes,
                         list_different_blocks, load_images, read_images, read_volumes, remove_addresses,
                         start_on_images, store_images, write_phase)
+from test_single_writer import HOSTS, show_volume, start_guest, write_value
+from test_writer_processes import check_write_access
 
 REPLACED_MEMBER, ABSENT_MEMBER = 1, 4
 UNREADABLE_MEMBERS = (2, 3)
@@ -90,6 +93,31 @@ def test_copy_and_catch_up_resume_after_a_degraded_stop(start_cluster):
     verify_redundancy(cluster)
 
 
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="it looks like the fenced guest at another address")
+def test_guest_that_grew_its_disk_beside_a_fence_writes_after_the_upgrade(start_cluster):
+    cluster = start_on_images(start_cluster, load_images("3_guest"))
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("healthy")
+    assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [f"{HOSTS[0]}+vm1"])
+    check_write_access(RawClient(f"{cluster.uri}/db+vm1", source_host=HOSTS[1]))
+
+
+def create_guest_archive():
+    with create_filled_cluster() as cluster:
+        uri = cluster.create_volume("db", BLOCK_SIZE) + "+vm1"
+        for host in HOSTS:
+            old_node = start_guest(uri, host)
+            assert write_value(old_node, 1) == 0
+        cluster.run_admin("volume", "resize", "db", "--size", 2 * BLOCK_SIZE)
+        new_node = RawClient(uri, source_host=HOSTS[1])
+        old_node.disconnect()
+        wait_until(lambda: show_volume(cluster)["writer"] is None, "the release of the writer")
+        cluster.run_verb("stop", "controller0")
+        new_node.close()
+        images = read_images(cluster)
+    store_images("3_guest", remove_addresses(images[:MEMBER_COUNT]))
+
+
 def create_placeholder_archive():
     with create_filled_cluster() as cluster:
         for phase in range(1, PHASE_COUNT):
@@ -126,3 +154,4 @@ def create_copy_archive():
 if __name__ == "__main__":
     create_placeholder_archive()
     create_copy_archive()
+    create_guest_archive()

@@ -1,0 +1,16 @@
+# QEMU wrote before its start notification
+
+**Found by** an independent tester (a model) of the guests.
+
+**Symptom.** After the documented backup of a qcow2 image, the guest stayed the writer at each proper exit. It then failed to start on a third host, without any fault.
+
+**Cause.** QEMU marks a persistent bitmap as in use while it opens the image, which was the first `-blockdev`. The controller took a connection that had written before the notification for an earlier process's.
+
+**Fix.** A notification belongs to the writer's connection if that has had none, and is the only one of its name. The recipe also opens the qcow2 node after the notification, so that it can end a fence first.
+
+**What remains.** With the arguments of 3.0.0, the first write has the same bytes as a replaced guest's, and QEMU sends nothing until it is answered. So a fence of its label can refuse it, and on the fenced host its exit counts as that guest's.
+`test_guest_without_start_notifications_migrates_back_after_a_restart` is the expected failure for that refusal.
+
+**Cost.** None.
+
+**Tests.** `test_guest_that_writes_before_its_start_notification_*` in `tests/e2e/test_writer_processes.py`, and `test_guest_with_a_bitmap_starts_on_a_host_where_it_was_replaced` in `tests/e2e/test_recipe_failures.py`.
