@@ -164,6 +164,28 @@ TEST_F(SetBindingTest, SnapshotFromTheLastTermIsNotServed) {
   expect_refusal(OutageCause::kCopiedSet);
 }
 
+TEST_F(SetBindingTest, RestoredSetNamesTheLaterDiskThatOutdatesIt) {
+  stop_controller();
+  const std::vector<DiskImage> images = copy_images();
+  set_.restart_controller();
+  std::vector<std::string> addresses = members_;
+  addresses.push_back(cluster_.get_address(set_.replace_member(0)));
+  set_.wait_until([&](const SetStatus& status) { return status.members[0].address == addresses.back(); });
+  set_.run_for(1s);
+  stop_controller();
+  restore_images(members_, images);
+  set_.select_node(cluster_.start_controller(addresses));
+  expect_refusal(OutageCause::kMembersLost);
+  EXPECT_THAT(set_.get_status().reason, HasSubstr("members 1, 2, 3, 4 answer, but are older copies"));
+  EXPECT_THAT(set_.get_status().reason, testing::EndsWith("detach " + addresses.back()));
+
+  cluster_.get_disk(addresses.back()).power_off();
+  set_.crash_controller();
+  set_.select_node(cluster_.start_controller(addresses));
+  set_.wait_for_state(SetState::kHealthy);
+  set_.verify_volumes();
+}
+
 TEST_F(SetBindingTest, StandbyKeepsItsCheckpointWhileAnotherControllerRunsAnOlderCopy) {
   const std::vector<DiskImage> images = copy_images();
   set_.fill_volume(volume_);

@@ -26,7 +26,7 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
   if (record.is_rebuilding) set_rebuild(record);
   member.has_abandoned_copy = record.has_abandoned_copy;
   if (!member.is_reachable) {
-    member.reason = record.is_offline ? "taken offline" : "unreachable";
+    member.reason = record.is_offline ? "taken offline" : "unreachable or not current";
   } else if (record.is_rebuilding) {
     member.state = MemberState::kRebuilding;
     member.reason = "the disk is new to the member";

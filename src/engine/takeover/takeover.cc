@@ -1,5 +1,7 @@
 #include "engine/takeover/takeover.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace ecvol {
@@ -9,6 +11,29 @@ namespace {
 constexpr uint32_t kMinAliasChangeCount = 5;
 // After this many heartbeats that are less than a lease apart, earlier preemptions no longer delay a takeover.
 constexpr uint32_t kBackoffResetChangeCount = 16;
+
+// The part of a reason that names the members whose disks are older than the checkpoints that they have confirmed.
+std::string describe_older_copies(const std::vector<FoundDisk>& disks, const Assembly& assembly) {
+  std::vector<uint32_t> older_members;
+  std::vector<std::string> current_addresses;
+  for (const uint32_t member : assembly.newest->layout.get_all_members()) {
+    const MemberRecord& record = assembly.newest->checkpoint.slots[member];
+    const auto is_older_copy = [&](const FoundDisk& disk) {
+      return disk.superblock != nullptr && disk.superblock->disk_uuid == record.disk_uuid &&
+             disk.superblock->checkpoint.id < record.confirmed;
+    };
+    if (const auto chosen = assembly.disk_by_member.find(member); chosen != assembly.disk_by_member.end()) {
+      current_addresses.push_back(disks[chosen->second].address);
+    } else if (std::ranges::any_of(disks, is_older_copy)) {
+      older_members.push_back(member);
+    }
+  }
+  if (older_members.empty()) return "";
+  std::string text = fmt::format("; members {} answer, but are older copies", fmt::join(older_members, ", "));
+  if (current_addresses.empty()) return text;
+  return fmt::format("{}. To go back to a backup of the whole set, restore or detach {}", text,
+                     fmt::join(current_addresses, ", "));
+}
 
 bool holds_same_disk(const Observation& first, const Observation& second) {
   return first.superblock && second.superblock && first.superblock->set_uuid == second.superblock->set_uuid &&
@@ -350,6 +375,7 @@ void Standby::report_missing_members(const DiskScan& scan, const Activity& activ
   }
   for (const size_t index : scan.assembly.foreign_indexes)
     reason += fmt::format("; {} belongs to another copy of the set", scan.disks[index].address);
+  reason += describe_older_copies(scan.disks, scan.assembly);
   if (!is_at_recorded_address(newest)) reason += "; the set has moved, so only the listed disks are used";
   status_handler_(&newest, activity.reachable, Condition::kTooFewMembers, std::move(reason));
 }
