@@ -95,6 +95,41 @@ TEST_F(HeldWriteTest, FailedDestageKeepsAnAbsentParity) {
   expect_no_loss();
 }
 
+TEST_F(HeldWriteTest, DiscardReleasesARowWhoseDamagedMemberIsDead) {
+  for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
+  set.complete_scrub();
+  set.remove_member(get_member(0));
+  set.run_for(kLongFaultDuration);
+  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  for (const uint32_t position : {3, 1, 0, 2}) {
+    ASSERT_EQ(write_block(position), Status());
+    set.run_for(1s);
+    ASSERT_EQ(set.get_status().destage_backlog_bytes, 0) << "position=" << position;
+    set.restart_controller();
+    EXPECT_EQ(read_block(2).ok(), position == 2);
+  }
+  get_disk(0).power_on();
+  expect_no_loss();
+}
+
+TEST_F(HeldWriteTest, RepeatedDiscardReleasesARowWhoseMemberDiesBeforeItsRepair) {
+  for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
+  set.complete_scrub();
+  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  get_disk(3).get_media().set_media_error(disk_block);
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  ASSERT_EQ(read_block(3), Status());
+  set.remove_member(get_member(3));
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  ASSERT_EQ(write_block(0), Status());
+  set.run_for(1s);
+  ASSERT_EQ(set.get_status().undestageable_bytes, kBlockSize);
+  discard_bad_blocks(set);
+  set.run_for(kLongFaultDuration);
+  EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
+  for (const uint32_t position : {0, 3}) EXPECT_EQ(read_block(position), Status());
+}
+
 TEST_F(HeldWriteTest, OverwritingEachBadBlockInTurnRepairsTheRow) {
   add_media_errors({0, 1, 2});
   ASSERT_FALSE(read_block(0).ok());

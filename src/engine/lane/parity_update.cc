@@ -138,7 +138,8 @@ bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed) {
   return !array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost).is_empty() &&
          array.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kFreeing &&
          (array.validity.is_codeword_intact(row) ||
-          !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty());
+          (!array.validity.has_mark(0, RowMark::kDiscarded, row) &&
+           !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty()));
 }
 
 std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed, bool is_parity_distrusted) {
