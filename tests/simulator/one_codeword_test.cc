@@ -369,6 +369,27 @@ class CandidateTest : public OneCodewordTest {
   }
 };
 
+TEST_F(CandidateTest, ContradictedBlockCountsAsDamageOfItsRow) {
+  corrupt_block(0);
+  set.complete_scrub();
+  ASSERT_EQ(set.get_status().bad_block_count, 1);
+  EXPECT_EQ(set.get_status().tolerated_failure_count, 1);
+
+  for (const uint32_t position : {1, 2}) set.remove_member(layout.get_member(first_row, position));
+  ASSERT_FALSE(set.read_blocks(volume, layout.strip_block_count).ok());
+  ASSERT_EQ(set.write_blocks(volume, 3 * layout.strip_block_count), Status());
+  set.run_for(10s);
+  EXPECT_EQ(set.call(set.get_controller().list_bad_blocks(100))->size(), 3);
+  EXPECT_EQ(set.get_status().unreadable_block_count, 2);
+  EXPECT_EQ(set.get_status().undestageable_bytes, kBlockSize);
+
+  for (const uint32_t position : {1, 2}) set.get_disk(layout.get_member(first_row, position)).power_on();
+  set.wait_until_destaged();
+  set.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(resolve_block(0, BadBlockChoice::kDecoded), Status());
+  expect_no_loss();
+}
+
 TEST_F(CandidateTest, RebuildKeepsTheDecodedValue) {
   corrupt_block(0);
   set.complete_scrub();

@@ -315,7 +315,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   // members leave parity for.
   bool is_row_damaged(const RowRead& row, BitMask connected, BitMask invalid) const {
     const BitMask valid = layout_.get_positions(row.row, layout_.get_all_members() - invalid) | row.published;
-    const BitMask bad = array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable);
+    const BitMask bad = array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable) |
+                        array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kContradicted);
     return valid.get_count() < layout_.data_count ||
            ((valid | bad) & layout_.get_positions(row.row, connected)).get_count() >= layout_.data_count;
   }
