@@ -173,8 +173,11 @@ class VolumeModel:
         self.lose_connection(process)
         self.wait_for_closes()
 
+    def run_evict(self, host_number):
+        self.cluster.run_admin("volume", "evict", self.name, "--client", f"{self.get_host(host_number)}+vm1")
+
     def evict_process(self, process):
-        self.cluster.run_admin("volume", "evict", self.name, "--client", f"{self.get_host(process.host_number)}+vm1")
+        self.run_evict(process.host_number)
         self.evicted_hosts.add(process.host_number)
         self.unseen_serials[process.host_number] = process.serial
         self.lose_connection(process)
@@ -214,6 +217,13 @@ class VolumeModel:
                 process.is_overtaken = True
         connection.disconnect()
         self.wait_for_closes()
+
+    def check_release(self):
+        """After a failover, evicts only the clients that may keep the volume. Another label must then be admitted."""
+        for host_number in self.idle_hosts | ({self.writer.host_number} if self.writer else set()):
+            self.run_evict(host_number)
+        self.idle_hosts, self.writer = set(), None
+        self.write_by_mistake()
 
     def run_steps(self):
         for _ in range(STEP_COUNT):
@@ -257,3 +267,5 @@ def test_only_the_latest_process_writes(start_cluster, seed):
         cluster.run_verb("restart", f"controller{round_index % 2}")
         for model in models:
             model.handle_failover()
+    for model in models:
+        model.check_release()

@@ -50,8 +50,7 @@ TEST_F(ChecksumMergeTest, TailAdvancesInSmallStepsAndNoWriteWaitsDuringARebuild)
   // A pass that began whenever the log is half full would merge each region at least twice in a lap.
   const uint64_t merged_count = get_counter("merged_regions") - first_merged_count;
   const uint64_t volume_region_count = volume.size / kBlockSize / layout.data_count / geometry.get_region_span(layout);
-  EXPECT_GT(merged_count, kLapCount * volume_region_count);
-  EXPECT_LT(merged_count, 2 * kLapCount * volume_region_count);
+  EXPECT_NEAR(merged_count, (kLapCount + 1) * volume_region_count, 0.25 * volume_region_count);
   set.restart_controller();
   set.verify_set();
 }

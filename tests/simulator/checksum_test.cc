@@ -343,16 +343,46 @@ TEST(LargeDamageTest, MemberOfGarbageBesideTwoDeadDisksGivesNoWrongAnswer) {
   }
 }
 
-TEST_P(ChecksumTest, ReadIsVerifiedWhileTheLogLoads) {
+class SlowLogChecksumTest : public ChecksumTest {
+ protected:
+  void restart_with_slow_log() {
+    set.set_delay_function([this](const OperationInfo& operation) {
+      const bool is_log_read = operation.operation == DiskOperation::kRead &&
+                               operation.first_block - get_table_disk_block(0) < geometry.log_row_count;
+      if (!is_log_read) return Duration();
+      first_log_reply_time = std::min(first_log_reply_time, set.get_scheduler().get_time() + kLogReadDelay);
+      return kLogReadDelay;
+    });
+    set.restart_controller();
+  }
+
+  static constexpr Duration kLogReadDelay = 60ms;
+  TimePoint first_log_reply_time = kNoDeadline;
+};
+
+INSTANTIATE_TEST_SUITE_P(Cache, SlowLogChecksumTest, testing::Values(0, kGiB));
+
+// The lanes start before the load, and the new parity depends on old blocks that only their entries verify (K2).
+TEST_P(SlowLogChecksumTest, DestageWaitsForTheLog) {
+  ASSERT_TRUE(set.write_blocks(volume, kDamagedBlock).ok());
+  set.crash_controller();
+  std::optional<TimePoint> access_time;
+  set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+    if (!access_time && operation.first_block == home.disk_block) access_time = set.get_scheduler().get_time();
+  });
+  restart_with_slow_log();
+  set.wait_until_destaged();
+  set.get_cluster().remove_last_observer();
+  EXPECT_GT(access_time.value_or(TimePoint()), first_log_reply_time);
+  set.set_delay_function(nullptr);
+  expect_no_loss();
+}
+
+TEST_P(SlowLogChecksumTest, ReadIsVerifiedWhileTheLogLoads) {
   set.get_disk(home.member_index).set_next_write_fault(home.disk_block, {WriteFault::Kind::kLost});
   ASSERT_TRUE(set.write_blocks(volume, kDamagedBlock).ok());
   set.wait_until_destaged();
-  set.set_delay_function([&](const OperationInfo& operation) {
-    const bool is_log_read = operation.operation == DiskOperation::kRead &&
-                             operation.first_block - get_table_disk_block(0) < geometry.log_row_count;
-    return is_log_read ? Duration(60ms) : Duration();
-  });
-  set.restart_controller();
+  restart_with_slow_log();
   EXPECT_TRUE(set.read_blocks(volume, kDamagedBlock).ok());
   EXPECT_EQ(set.get_status().checksums.state, ChecksumState::kComplete);
   set.set_delay_function(nullptr);

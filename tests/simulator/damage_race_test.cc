@@ -1,7 +1,7 @@
 // Repairs of damaged rows that overlap a stop, a copy or other writes.
 #include <gtest/gtest.h>
 
-#include "simulator/test_set.h"
+#include "simulator/discard_bad_blocks.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -67,15 +67,19 @@ TEST(CatalogRepairTest, RowThatIsLostAgainDuringItsRepairIsRepairedAgain) {
 }
 
 // The simulated disk fails the run if two writes of one block are outstanding (A4).
-TEST(CopyRepairTest, RowIsCopiedAgainOnlyAfterItsHomeWriteHasEnded) {
-  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 1s));
+void lose_row_during_home_write_of_copy(bool is_discarded) {
+  const ClusterOptions options = limit_rebuild_rate(make_cluster_options(4, 2), 1s);
+  // With checksums, a discard waits for its log row, whose home write follows the delayed one.
+  TestSet set(is_discarded ? remove_checksums(options) : options);
   VolumeModel& volume = set.create_full_volume();
   const Home home = set.find_home(volume, kDamagedBlock);
   const Layout layout = read_superblock(set.get_disk(0))->layout;
   const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
-  SimulatedDisk& incoming_disk = set.replace_member(home.member_index);
+  // A discard invalidates the parity on the incoming disk.
+  const uint32_t member = is_discarded ? layout.get_member(row, 5) : home.member_index;
+  SimulatedDisk& incoming_disk = set.replace_member(member);
   set.wait_until([&](const SetStatus& status) {
-    const std::optional<RebuildStatus>& rebuild = status.members[home.member_index].rebuild;
+    const std::optional<RebuildStatus>& rebuild = status.members[member].rebuild;
     return rebuild && rebuild->checkpoint_bytes > row * kBlockSize;
   });
   set.require_ok(set.get_controller().set_pacer_options({}));
@@ -88,17 +92,33 @@ TEST(CopyRepairTest, RowIsCopiedAgainOnlyAfterItsHomeWriteHasEnded) {
   ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_writing; }, 1s));
   // The other three data blocks of the row are lost while that write is outstanding.
   for (const uint32_t position : layout.get_data_positions()) {
-    if (layout.get_member(row, position) != home.member_index)
-      set.get_disk(layout.get_member(row, position)).get_media().corrupt_block(home.disk_block);
+    if (layout.get_member(row, position) == home.member_index) continue;
+    DiskMedia& media = set.get_disk(layout.get_member(row, position)).get_media();
+    is_discarded ? media.set_media_error(home.disk_block) : media.corrupt_block(home.disk_block);
   }
   set.start_request(volume, {RequestType::kRead, kDamagedBlock / 8 * 8 * kBlockSize, 8 * kBlockSize});
-  set.wait_until([](const SetStatus& status) { return status.bad_block_count != 0; });
+  // Without checksums, unreadable blocks do not count as bad at once.
+  set.wait_until([](const SetStatus& status) {
+    const auto has_media_error = [](const MemberStatus& entry) { return entry.media_error_count != 0; };
+    return status.bad_block_count != 0 || std::ranges::count_if(status.members, has_media_error) == 3;
+  });
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  if (is_discarded) {
+    EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  }
   const std::string address = set.get_cluster().get_address(incoming_disk);
-  set.wait_until([&](const SetStatus& status) { return status.members[home.member_index].address == address; });
+  set.wait_until([&](const SetStatus& status) { return status.members[member].address == address; });
   set.require_ok(set.read_blocks(volume, kDamagedBlock));
   set.fill_volume(volume);
   set.verify_set();
+}
+
+TEST(CopyRepairTest, RowIsCopiedAgainOnlyAfterItsHomeWriteHasEnded) {
+  lose_row_during_home_write_of_copy(/*is_discarded=*/false);
+}
+
+TEST(CopyRepairTest, DiscardedRowIsCopiedAgainOnlyAfterItsHomeWriteHasEnded) {
+  lose_row_during_home_write_of_copy(/*is_discarded=*/true);
 }
 
 TEST(ParityRepairTest, RowWithoutChecksumsIsRepairedOnlyAfterItsHomeWriteHasEnded) {

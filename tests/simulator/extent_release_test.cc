@@ -17,6 +17,8 @@ uint64_t get_allocated_bytes(TestSet& set, const VolumeModel& volume) {
 
 class ExtentReleaseTest : public testing::Test {
  protected:
+  explicit ExtentReleaseTest(const ClusterOptions& options = make_cluster_options(4, 2)) : set_(options) {}
+
   // A local drive writes a shorter run of zeros than an extent as data.
   void count_deallocated_blocks() {
     const uint64_t first_block =
@@ -39,7 +41,7 @@ class ExtentReleaseTest : public testing::Test {
   }
 
   uint64_t deallocated_block_count_ = 0;
-  TestSet set_{4, 2};
+  TestSet set_;
   const Layout layout_ = read_superblock(set_.get_disk(0))->layout;
   const uint64_t extent_size_ = layout_.get_extent_size();
 };
@@ -132,6 +134,40 @@ TEST_F(ExtentReleaseTest, TrimmedExtentWithAnUndestageableRowIsReused) {
   set_.restart_controller();
   for (uint32_t member = 0; member < 6; ++member) set_.get_disk(member).power_on();
   set_.verify_set();
+}
+
+// The last thread gets the volume lane's intents, and neither the catalog's nor a home writer.
+class IntentThreadReleaseTest : public ExtentReleaseTest {
+ protected:
+  IntentThreadReleaseTest() : ExtentReleaseTest(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.separate_destage_thread_count = 2;
+    return options;
+  }
+};
+
+// A later destage would overwrite the data of the extent's next volume (V2).
+TEST_F(IntentThreadReleaseTest, ExtentIsZeroedOnlyAfterTheDestageOfItsUndestageableRow) {
+  VolumeModel& volume = set_.create_full_volume();
+  const Home home = set_.find_home(volume, 0);
+  make_row_undestageable(volume);
+  std::vector<uint64_t> block_counts;
+  set_.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (operation.is_write() && operation.first_block == home.disk_block)
+      if (&disk == &set_.get_disk(home.member_index) && operation.is_write() &&
+          operation.first_block == home.disk_block)
+        block_counts.push_back(operation.block_count);
+  });
+  set_.get_node().executors.back()->set_post_delay(50ms);
+  set_.require_ok(trim_range(set_, volume, 0, extent_size_));
+  set_.wait_until([](const SetStatus& status) { return status.counters.at("freed_extents") != 0; });
+  set_.run_for(1s);
+  set_.get_cluster().remove_last_observer();
+  ASSERT_GE(block_counts.size(), 2);
+  EXPECT_EQ(block_counts.back(), layout_.get_extent_row_count());
+  set_.verify_volumes();
 }
 
 // The history check fails if the range reads as a mixture, or if the later write is lost.

@@ -70,6 +70,15 @@ TEST_P(HungReadTest, TenantReadFailsInTimeAndKeepsTheSession) {
   EXPECT_EQ(get_disconnect_count(), 0);
 }
 
+TEST_P(HungReadTest, OverdueReadFailsBeforeItsSectorIsAMediaError) {
+  disk.add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
+  const std::shared_ptr<Volume> handle = set.get_node().open_volumes.at(volume.name).handle;
+  const Duration queue_duration = set.get_cluster().get_options().engine.io_timeout;
+  std::vector<uint8_t> buffer(kBlockSize);
+  EXPECT_FALSE(set.call(handle->read_bytes(kBlock * kBlockSize, buffer, queue_duration)).ok());
+  EXPECT_EQ(set.get_status().members[home.member_index].media_error_count, 0);
+}
+
 TEST_P(HungReadTest, SlowSectorStaysReadable) {
   disk.set_delay_function([&](const OperationInfo& operation) {
     const bool is_affected = !operation.is_write() && home.disk_block - operation.first_block < operation.block_count;

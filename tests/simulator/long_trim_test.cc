@@ -106,20 +106,22 @@ TEST(LongTrimTest, TakeoverDropsAPreparedTrimWithAnOldHeadAndAnUnreadableTail) {
   set.verify_set();
 }
 
-ClusterOptions make_options_without_trim_entries() {
-  ClusterOptions options = make_cluster_options(4, 2);
-  options.engine.stores_trim_entries = false;
-  return options;
-}
+// Whether the partial block was zeroed, destaged and trimmed from the journal before the crash, and
+// `stores_trim_entries`.
+using TrimParameters = std::tuple<bool, bool>;
 
-// The next controller finds the trim prepared, and the row of its only partial block unreadable. The parameter says
-// whether that block was zeroed, destaged and trimmed from the journal before the crash.
-class UndecidedTrimTest : public testing::TestWithParam<bool> {
+// The next controller finds the trim prepared, and the row of its only partial block unreadable.
+class UndecidedTrimTest : public testing::TestWithParam<TrimParameters> {
  protected:
   static constexpr uint64_t kLastBlock = 128;
 
-  explicit UndecidedTrimTest(const ClusterOptions& options = make_options_without_trim_entries()) : set(options) {}
+  explicit UndecidedTrimTest(const ClusterOptions& options = make_options()) : set(options) {}
 
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.engine.stores_trim_entries = std::get<1>(GetParam());
+    return options;
+  }
   void SetUp() override {
     bool has_partial_block_record = false;
     set.set_delay_function([&](const OperationInfo& operation) -> Duration {
@@ -127,7 +129,7 @@ class UndecidedTrimTest : public testing::TestWithParam<bool> {
       // After its header, a fragment holds the partial block or both copies of a catalog block.
       if (operation.block_count != 2) return has_partial_block_record ? 1min : 0min;
       has_partial_block_record = true;
-      return GetParam() ? 0min : 1min;
+      return std::get<0>(GetParam()) ? 0min : 1min;
     });
     const auto result =
         set.start_request(volume, {RequestType::kWriteZeroes, 0, kLastBlock * kBlockSize + kCellBoundaries[1]});
@@ -154,7 +156,7 @@ class UndecidedTrimTest : public testing::TestWithParam<bool> {
   const Home home = set.find_home(volume, kLastBlock);
 };
 
-INSTANTIATE_TEST_SUITE_P(IsZeroed, UndecidedTrimTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsZeroed, UndecidedTrimTest, testing::Combine(testing::Bool(), testing::Values(false)));
 
 TEST_P(UndecidedTrimTest, WaitsForThePartialBlock) {
   EXPECT_FALSE(set.read_blocks(volume, 0).ok());
@@ -190,12 +192,9 @@ TEST_P(UndecidedTrimTest, FailsNoSlowWriteOutsideItsRange) {
   set.set_delay_function(nullptr);
 }
 
-class CheckedTrimTest : public UndecidedTrimTest {
- protected:
-  CheckedTrimTest() : UndecidedTrimTest(make_cluster_options(4, 2)) {}
-};
+using CheckedTrimTest = UndecidedTrimTest;
 
-INSTANTIATE_TEST_SUITE_P(IsZeroed, CheckedTrimTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsZeroed, CheckedTrimTest, testing::Combine(testing::Bool(), testing::Values(true)));
 
 // The tenant fails the run if the returned block contradicts the first read.
 TEST_P(CheckedTrimTest, ChecksumEntryDecidesIt) {
@@ -256,8 +255,8 @@ class CorruptRowTrimTest : public UndecidedTrimTest {
 using FlippedRowTrimTest = CorruptRowTrimTest<false>;
 using ZeroedRowTrimTest = CorruptRowTrimTest<true>;
 
-INSTANTIATE_TEST_SUITE_P(IsZeroed, FlippedRowTrimTest, testing::Bool());
-INSTANTIATE_TEST_SUITE_P(IsZeroed, ZeroedRowTrimTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsZeroed, FlippedRowTrimTest, testing::Combine(testing::Bool(), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(IsZeroed, ZeroedRowTrimTest, testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(FlippedRowTrimTest, IsAtomicWhenTheRowReturns) {
   verify_returning_row();
@@ -275,33 +274,6 @@ TEST_P(ZeroedRowTrimTest, DiscardEndsTheWait) {
   verify_discarded_row();
 }
 
-template <bool kIsRowZeroed>
-class CheckedCorruptRowTrimTest : public CorruptRowTrimTest<kIsRowZeroed> {
- protected:
-  CheckedCorruptRowTrimTest() : CorruptRowTrimTest<kIsRowZeroed>(make_cluster_options(4, 2)) {}
-};
-using CheckedFlippedRowTrimTest = CheckedCorruptRowTrimTest<false>;
-using CheckedZeroedRowTrimTest = CheckedCorruptRowTrimTest<true>;
-
-INSTANTIATE_TEST_SUITE_P(IsZeroed, CheckedFlippedRowTrimTest, testing::Bool());
-INSTANTIATE_TEST_SUITE_P(IsZeroed, CheckedZeroedRowTrimTest, testing::Bool());
-
-TEST_P(CheckedFlippedRowTrimTest, IsAtomicWhenTheRowReturns) {
-  verify_returning_row();
-}
-
-TEST_P(CheckedZeroedRowTrimTest, IsAtomicWhenTheRowReturns) {
-  verify_returning_row();
-}
-
-TEST_P(CheckedFlippedRowTrimTest, RangeIsReadableAfterADiscard) {
-  verify_discarded_row();
-}
-
-TEST_P(CheckedZeroedRowTrimTest, RangeIsReadableAfterADiscard) {
-  verify_discarded_row();
-}
-
 // The same three members are corrupt in so many rows that the state log keeps the lost marks, but no repair marks.
 class OmittedMarkTrimTest : public FlippedRowTrimTest {
  protected:
@@ -310,7 +282,7 @@ class OmittedMarkTrimTest : public FlippedRowTrimTest {
   OmittedMarkTrimTest() : FlippedRowTrimTest(make_options()) {}
 
   static ClusterOptions make_options() {
-    ClusterOptions options = make_options_without_trim_entries();
+    ClusterOptions options = UndecidedTrimTest::make_options();
     options.stripe_area_size = 10 * kMiB;
     options.format.state_log_size = kBlockSize;
     return options;
@@ -332,7 +304,7 @@ class OmittedMarkTrimTest : public FlippedRowTrimTest {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(IsZeroed, OmittedMarkTrimTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(IsZeroed, OmittedMarkTrimTest, testing::Combine(testing::Values(false), testing::Bool()));
 
 TEST_P(OmittedMarkTrimTest, IsAtomicWhenTheRowReturns) {
   overflow_state_log();

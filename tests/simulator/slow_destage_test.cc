@@ -76,6 +76,14 @@ class SlowJournalTest : public testing::Test {
   bool wait_for_writes() {
     return set_.get_scheduler().run_until([this] { return std::ranges::all_of(results_, is_finished); }, 5s);
   }
+  void expect_outage_to_end_overdue_writes(std::initializer_list<uint32_t> lost_members) {
+    set_.run_for(io_timeout_);
+    EXPECT_FALSE(std::ranges::all_of(results_, is_finished));
+    for (const uint32_t index : lost_members) set_.get_disk(index).power_off();
+    set_.wait_for_state(SetState::kUnavailable);
+    set_.run_for(2ms);
+    EXPECT_TRUE(std::ranges::all_of(results_, is_finished));
+  }
 
   TestSet set_{make_options()};
   const Duration io_timeout_ = set_.get_cluster().get_options().engine.io_timeout;
@@ -111,12 +119,7 @@ TEST_F(SlowJournalTest, OutageWithAQuorumEndsOverdueWrites) {
   set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
   set_.remove_member(0);
   set_.replace_member(0);
-  set_.run_for(io_timeout_);
-  EXPECT_FALSE(std::ranges::all_of(results_, is_finished));
-  for (const uint32_t index : {1, 2}) set_.get_disk(index).power_off();
-  set_.wait_for_state(SetState::kUnavailable);
-  set_.run_for(2ms);
-  EXPECT_TRUE(std::ranges::all_of(results_, is_finished));
+  expect_outage_to_end_overdue_writes({1, 2});
   set_.set_delay_function(nullptr);
 }
 
@@ -130,12 +133,7 @@ TEST_F(SlowJournalTest, OutageBetweenTwoExpiryChecksEndsOverdueWrites) {
 }
 
 TEST_F(SlowJournalTest, OutageEndsOverdueWritesAsSoonAsItIsNoticed) {
-  set_.run_for(io_timeout_);
-  EXPECT_FALSE(std::ranges::all_of(results_, is_finished));
-  for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_off();
-  set_.wait_for_state(SetState::kUnavailable);
-  set_.run_for(2ms);
-  EXPECT_TRUE(std::ranges::all_of(results_, is_finished));
+  expect_outage_to_end_overdue_writes({0, 1, 2});
   for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_on();
   set_.set_delay_function(nullptr);
   set_.verify_set();

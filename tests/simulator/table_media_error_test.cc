@@ -41,6 +41,15 @@ class TableMediaErrorTest : public testing::Test {
   void clear_read_faults() {
     for (const uint32_t member : {0, 2}) set.get_disk(member).clear_read_faults();
   }
+  void rebuild_after_log_turnover_and_crash() {
+    turn_over_log();
+    set.crash_controller();
+    clear_read_faults();
+    set.restart_controller();
+    set.replace_member(1);
+    set.wait_for_state(SetState::kHealthy);
+    set.complete_scrub();
+  }
   void expect_no_loss() {
     set.run_for(5s);
     EXPECT_FALSE(set.get_status().checksums.is_merge_blocked);
@@ -169,13 +178,7 @@ TEST_F(TableMediaErrorTest, ClearedEntriesSurviveTheirLogRow) {
   set.start_request(volume, {RequestType::kWriteZeroes, 128 * kBlockSize, 4 * extent_size});
   set.wait_until([](const SetStatus& status) { return status.counters.at("freed_extents") != 0; });
   make_regions_unreadable();
-  turn_over_log();
-  set.crash_controller();
-  clear_read_faults();
-  set.restart_controller();
-  set.replace_member(1);
-  set.wait_for_state(SetState::kHealthy);
-  set.complete_scrub();
+  rebuild_after_log_turnover_and_crash();
   expect_no_loss();
 }
 
@@ -185,13 +188,7 @@ TEST_F(TableMediaErrorTest, TrimWhileTheTableIsUnreadableSurvivesItsLogRow) {
   const auto trim = set.start_request(volume, {RequestType::kWriteZeroes, 128 * kBlockSize, 64 * kBlockSize});
   ASSERT_TRUE(set.get_scheduler().run_until([&] { return trim->has_value(); }, 10s));
   EXPECT_EQ(*trim, Status());
-  turn_over_log();
-  set.crash_controller();
-  clear_read_faults();
-  set.restart_controller();
-  set.replace_member(1);
-  set.wait_for_state(SetState::kHealthy);
-  set.complete_scrub();
+  rebuild_after_log_turnover_and_crash();
   expect_no_loss();
 }
 

@@ -176,6 +176,26 @@ TEST_F(ServerConnectionTest, ClientThatReadsNoRepliesLosesItsMemoryOnlyToAWaitin
   EXPECT_TRUE(wait_for_connection_count(1));
 }
 
+TEST_F(ServerConnectionTest, SlowReplyFreesEachMebibyteThatItsClientHasReceived) {
+  start_server({.stall_timeout = 1h, .max_total_bytes = kNbdMaxPayloadSize, .guaranteed_bytes_per_export = 0});
+  add_export("slow", kNbdMaxPayloadSize);
+  MemoryExport& other = add_export("other");
+  other.set_held(true);
+  const RawPeer slow_client = open_export("slow");
+  slow_client.send_bytes(encode_request(Command::kRead, 0, kNbdMaxPayloadSize));
+  ASSERT_EQ(slow_client.receive_error(), 0);
+  const RawPeer other_client = open_export("other");
+  other_client.send_bytes(repeat_bytes(encode_request(Command::kRead, 0, kMiB), kNbdMaxPayloadSize / kMiB));
+  std::this_thread::sleep_for(3 * kSettleTime);  // The reply is now older than kSlowReplyTime.
+  // The first release follows a send, so the client first takes more than the socket buffers hold.
+  constexpr size_t kFirstLength = 16 * kMiB;
+  ASSERT_EQ(slow_client.receive_bytes(kFirstLength).size(), kFirstLength);
+  for (size_t length = kFirstLength; length < kNbdMaxPayloadSize; length += kMiB) {
+    ASSERT_EQ(slow_client.receive_bytes(kMiB).size(), kMiB);
+    ASSERT_TRUE(wait_until([&] { return other.started_count >= length / kMiB; })) << length;
+  }
+}
+
 TEST_F(ServerConnectionTest, BoundsMemoryPerConnectionPerExportAndInTotal) {
   start_server({.max_bytes_per_connection = 32 * kMiB,
                 .max_bytes_per_export = 48 * kMiB,
