@@ -469,6 +469,15 @@ TEST_F(UndeterminedWriteTest, ReplayKeepsTheUnreadableParitiesThatAnotherBlockNe
   expect_no_loss();
 }
 
+// The set has no other free extent, and this one is freed only after its row's replay.
+TEST_F(UndeterminedWriteTest, WriteToTheTrimmedExtentWaitsForItsRelease) {
+  const auto trim = set.start_request(volume, {RequestType::kWriteZeroes, 0, layout.get_extent_size()});
+  set.run_for(40ms);
+  ASSERT_EQ(*trim, Status());
+  ASSERT_EQ(write_block(0), Status());
+  expect_no_loss();
+}
+
 TEST_F(UndeterminedWriteTest, OverwritingTheUnknownBlockEndsTheWait) {
   ASSERT_EQ(set.get_status().counters.at("undetermined_rows"), 1);
   ASSERT_EQ(write_block(0), Status());

@@ -160,19 +160,22 @@ Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadlin
   using State = ExtentMap::State;
   // The only free extents may be released ones, whose zeroing waits for earlier reads and the catalog's destage.
   const auto is_blocked = [&] { return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_row()); };
-  // The caller's entry keeps further releases off these extents.
-  for (const State pending_state : {State::kReleasing, State::kAllocating}) {
-    const VolumeExtentRange extents = extent_map_.get_extents(blocks);
-    for (uint64_t index = extents.begin; pending_state == State::kAllocating && index < extents.end; ++index) {
-      if (extent_map_.get_state(index) == State::kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(index));
+  do {
+    // The caller's entry keeps further releases off these extents.
+    for (const State pending_state : {State::kReleasing, State::kAllocating}) {
+      const VolumeExtentRange extents = extent_map_.get_extents(blocks);
+      for (uint64_t index = extents.begin; pending_state == State::kAllocating && index < extents.end; ++index) {
+        if (extent_map_.get_state(index) == State::kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(index));
+      }
+      const auto is_finished = [&] { return !extent_map_.has_state(blocks, pending_state); };
+      if (!co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked))
+        co_return context_.make_wait_error("the allocation of an extent");
     }
-    const auto is_finished = [&] { return !extent_map_.has_state(blocks, pending_state); };
-    if (!co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked))
-      co_return context_.make_wait_error("the allocation of an extent");
-  }
-  if (extent_map_.has_state(blocks, State::kUnmapped))
-    co_return context_.make_wait_error("the allocation of an extent");
-  co_return Status{};
+    if (!extent_map_.has_state(blocks, State::kUnmapped)) co_return Status{};
+    // An allocation fails while every released extent waits for an undetermined row (W4).
+  } while (!services_.sessions.try_expire_request(deadline, get_time(), /*is_blocked=*/true) &&
+           co_await context_.scope.sleep_for(context_.timeouts.expiry_check_interval));
+  co_return context_.make_wait_error("the allocation of an extent");
 }
 
 Task<> VolumeState::allocate_extent(uint32_t volume_extent) {
