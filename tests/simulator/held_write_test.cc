@@ -439,6 +439,30 @@ TEST_F(HeldWriteTest, MoreBlocksThanOneRecordStopNoWriteAtTheTermLimit) {
   expect_no_loss();
 }
 
+TEST(HeldZerosTest, UndestageableZerosDelayNoOtherZeroWrite) {
+  constexpr uint64_t kLength = 40 * kBlockSize;
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.engine.max_dirty_bytes = 4 * kLength;
+  options.format.extent_stripe_count = 8;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t extent_size = read_superblock(set.get_disk(0))->layout.get_extent_size();
+  // Zeroes the range that ends with the first block of `extent`.
+  const auto start_zero_write = [&](uint64_t extent) {
+    return set.start_request(volume, {RequestType::kWriteZeroes, extent * extent_size + kBlockSize - kLength, kLength});
+  };
+  ASSERT_GE(extent_size, kLength);
+  const uint64_t disk_block = set.find_home(volume, extent_size / kBlockSize).disk_block;
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(disk_block, 1, {});
+  start_zero_write(1);
+  set.run_for(100ms);
+  ASSERT_EQ(set.get_status().undestageable_bytes, kBlockSize);
+  const auto result = start_zero_write(3);
+  set.run_for(options.engine.io_timeout / 8);
+  EXPECT_EQ(*result, Status());
+  set.run_for(1s);
+}
+
 // The crash leaves the row's parity old, and only its witnesses in the intent.
 class UndeterminedWriteTest : public HeldWriteTest {
  protected:

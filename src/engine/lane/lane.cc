@@ -268,7 +268,7 @@ bool Lane::try_admit_undestageable_writes(std::span<const uint64_t> addresses) {
     const auto& [address, admission] = entry;
     if (now > admission.time + context_.options.io_timeout) return true;
     if (cache_.find_block(address) == nullptr) return admission.was_cached;
-    return cache_.get_undestageable_rows().contains(context_.layout.locate_block(address).row);
+    return is_block_undestageable(address);
   });
   if (cache_.get_undestageable_block_count() + admitted_addresses_.size() + addresses.size() >
       std::min<uint64_t>(kMaxRecordRunCount, context_.layout.get_max_record_block_count())) {

@@ -74,6 +74,9 @@ class Lane {
   }
   // A committed block that no destage has published yet, or null.
   const Block* find_cached_block(uint64_t address) const { return cache_.find_block(address); }
+  bool is_block_undestageable(uint64_t address) const {
+    return cache_.get_undestageable_rows().contains(context_.layout.locate_block(address).row);
+  }
   Channels& get_channels() const { return channels_; }
   // The value of a bad block: as its member stores it, or as the other members decode it.
   Task<Result<Block>> read_bad_block(uint64_t address, bool is_stored, TimePoint deadline);

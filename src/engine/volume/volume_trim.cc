@@ -300,7 +300,8 @@ Task<> VolumeState::charge_dirty_zeros([[maybe_unused]] std::shared_ptr<VolumeSt
   services_.dirty_zero_bytes += byte_count;
   const auto is_dirty = [&] {
     const Block* const block = lane_.find_cached_block(last_address);
-    return !request->is_finished() || (block != nullptr && block->is_zero_block());
+    return !request->is_finished() ||
+           (block != nullptr && block->is_zero_block() && !lane_.is_block_undestageable(last_address));
   };
   // A cancelled request never finishes, and a row may wait for an absent disk.
   const TimePoint deadline = context_.get_io_deadline();
