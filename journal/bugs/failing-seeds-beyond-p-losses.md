@@ -42,6 +42,9 @@ Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had
 | 61006551, of the same build | A request is late by 0.03 s, and the data is intact. | A first write waited 0.335 s in an outage, which ended 3 ms before its expiry. It then waited for a disk that held some requests and answered others, while p members were lost, and succeeded. | [Open](late-replies-during-long-media-errors.md) |
 | 61009370, of the same build | A write times out on the journal although the monitor expects service. The data is intact. | [A volume's creation timed out in a pause](resumed-controller-fails-requests.md). | Fixed |
 | 63001154, of 79bfeab | The backlog never empties, and no extent is freed. | [The catalog's repair waited for itself](catalog-repair-waits-for-itself.md). | Fixed |
+| 63029455, of 79bfeab | A write is late by 0.6 s. | [It waited for a slow trim](undestageable-zeros-delay-a-trim.md). | Fixed |
+| 63029736, of 79bfeab | A first write fails at once. | [The only free extent had an undetermined row](undetermined-row-fails-an-allocation.md). | Fixed |
+| 63022530, of 79bfeab | A write is aborted 0.007 s late by a clean stop. | It had waited in an outage, and then beside disks that held requests. It resembles 61006551, and is not traced further. | Open |
 | 63007232, of 79bfeab | A write fails beside one faulty disk. | [It waited for a block that it only compares](held-spare-block-fails-a-read.md). | Fixed |
 | 62002034, 62004337, of d66fa2e | A request times out while a takeover loads the checksum log, although the monitor expects service. The data is intact. | Not traced to a cause. | Open, without a test |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
