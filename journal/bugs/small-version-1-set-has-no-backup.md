@@ -1,13 +1,18 @@
-# A small set of format version 1 has no backup of its superblock (open)
+# A small set of format version 1 had no backup of its superblock
 
 **Found by** the developers (models) who added the backup.
 
-**Symptom.** On disks below 512 MiB, a member of such a set is lost with its first MiB, also after the conversion. The last rows of any set of version 1 may lie in the last MiB. One such
-member counts as one of the p failures. A partition table on more than p of them loses the set.
+**Symptom.** On disks below 512 MiB, a member of such a set was lost with its first MiB, also after the conversion. A partition table on more than p of them lost the set.
 
 **Cause.** Version 1 reserved no space. On larger disks the backup takes the start of the state log. On these, a half of the log has at most 1 MiB, so nothing of it would remain.
 
-**Why it is not fixed.** The blocks at 1 MiB are in use, and their offset follows from the layout, which is the same on all members. A backup needs the regions to be moved, on disks that
-may have no unused block. This was not attempted. Copying the volumes to a new set removes the limit.
+**Fix (M7).** The backup keeps its offset, and the state log moves into the journal. No controller places a fragment in the segments that they overlap, which are at most three.
+So a disk can move its log as soon as a committed checkpoint has no record of an earlier term, and `has_backup` alone records that. Segments in the first MiB are used last.
 
-**Test.** `tests/e2e/test_small_version_1_set.py`, an expected failure.
+**Rejected.** A flag in the checkpoint, like that of the segment table: it needs a start with empty journals, and a takeover can fall back to a checkpoint without it.
+Removing the segments from the free count: in the smallest journals, a request of 32 MiB would leave no segment for its intents.
+
+**Cost.** In such a set, a half of the state log has 112 to 496 KiB instead of 256 KiB to 1 MiB. The recovery's reserve in a full journal is up to three segments smaller than its 20 or more.
+The last rows of any set of version 1 may still lie in the last MiB.
+
+**Test.** `tests/e2e/test_small_version_1_set.py`.

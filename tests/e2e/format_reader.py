@@ -147,6 +147,14 @@ def read_superblock(image):
     return max(superblocks, key=lambda superblock: superblock.write_count)
 
 
+def locate_state_log(superblock):
+    half_size = superblock.state_log_block_count * BLOCK_SIZE
+    if superblock.has_backup and half_size <= BACKUP_OFFSET:
+        moved_half_size = min(half_size, superblock.segment_block_count * BLOCK_SIZE - SLOT_SIZE)
+        return 2 * SLOT_SIZE + max(BACKUP_OFFSET, 2 * half_size) + superblock.uses_second_log_half * moved_half_size
+    return 2 * SLOT_SIZE + (half_size if superblock.uses_second_log_half else superblock.has_backup * BACKUP_OFFSET)
+
+
 def parse_bitmap(data):
     reader = FieldReader(data)
     cookie, count = reader.read_fixed("H", 2)
@@ -283,8 +291,7 @@ class SetReader:
         self.journal_offset = 2 * SLOT_SIZE + 2 * half_size
         self.journal_end = self.journal_offset + state.segment_count * self.segment_size
         self.stripe_area_offset = self.journal_end + -self.journal_end % (state.strip_block_count * BLOCK_SIZE)
-        logs = [image[2 * SLOT_SIZE + (half_size if superblock.uses_second_log_half else
-                                       superblock.has_backup * BACKUP_OFFSET):][:state.state_log_length]
+        logs = [image[locate_state_log(superblock):][:state.state_log_length]
                 for superblock, image in self.members.values()]
         self.marks = parse_state_log(
             next(log for log in logs if compute_crc(log) == state.state_log_crc), self.member_count + 1,

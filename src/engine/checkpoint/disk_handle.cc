@@ -286,8 +286,7 @@ Task<Status> DiskHandle::erase_signatures_except(std::vector<uint64_t> kept_offs
 Task<Result<Superblock>> DiskHandle::claim_disk(Uuid set_uuid, Layout layout) {
   const Result<Superblock> previous = co_await read_superblock();
   if (absl::IsUnavailable(previous.status())) co_return previous.status();
-  Superblock superblock{
-      .set_uuid = set_uuid, .disk_uuid = Uuid::generate(), .layout = layout, .has_backup = can_hold_backup(layout)};
+  Superblock superblock{.set_uuid = set_uuid, .disk_uuid = Uuid::generate(), .layout = layout, .has_backup = true};
   superblock.write_count = previous.ok() ? previous->write_count : 0;
   for (int slot = 0; slot < 2; ++slot) ECVOL_CO_RETURN_IF_ERROR(co_await write_superblock(superblock));
   std::vector<uint64_t> slot_offsets;
@@ -298,7 +297,18 @@ Task<Result<Superblock>> DiskHandle::claim_disk(Uuid set_uuid, Layout layout) {
   const uint64_t end = layout.get_segment_offset(0);
   for (uint64_t offset = kErasedStartSize; offset < end; offset += kErasedStartSize)
     ECVOL_CO_RETURN_IF_ERROR(co_await write_zeroes(offset, std::min(kErasedStartSize, end - offset)));
+  ECVOL_CO_RETURN_IF_ERROR(co_await erase_metadata_segments(layout, kErasedStartSize));
   co_return superblock;
+}
+
+Task<Status> DiskHandle::erase_metadata_segments(Layout layout, uint64_t min_offset) {
+  for (uint32_t segment = 0; segment < layout.segment_count; ++segment) {
+    const uint64_t begin = std::max(min_offset, layout.get_segment_offset(segment));
+    const uint64_t end = layout.get_segment_offset(segment + 1);
+    if (is_metadata_segment(layout, segment) && begin < end)
+      ECVOL_CO_RETURN_IF_ERROR(co_await write_zeroes(begin, end - begin));
+  }
+  co_return Status{};
 }
 
 Task<Result<Superblock>> probe_superblock(DiskConnector& connector, std::string address, Duration timeout) {

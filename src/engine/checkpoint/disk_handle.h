@@ -78,6 +78,8 @@ class DiskHandle {
   Task<Status> check_blank(Uuid set_uuid);
   // Zeroes the areas in which superblocks and the signatures of other software lie.
   Task<Status> erase_signatures();
+  // Zeroes the metadata segments of `layout` from `min_offset` on, because the journal's erasure omits them (J10).
+  Task<Status> erase_metadata_segments(Layout layout, uint64_t min_offset);
   // Gives the disk an identity and no checkpoint, and erases other signatures. A crash leaves it either claimed or as
   // it was.
   Task<Result<Superblock>> claim_disk(Uuid set_uuid, Layout layout);

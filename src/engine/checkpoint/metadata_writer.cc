@@ -20,8 +20,28 @@ bool MetadataWriter::holds_prefix_of(const CheckpointVersion& version) const {
          compute_crc32c(Bytes(version.log->bytes).first(length)) == superblock_.checkpoint.state_log_crc;
 }
 
+// No recovery may need a fragment in a metadata segment, and the backup must not overwrite the disk's current log.
+bool MetadataWriter::can_move_log(const Checkpoint& checkpoint) const {
+  const uint64_t log_offset = superblock_.get_state_log_offset();
+  return trimmed_checkpoint_id_ && checkpoint.lineage.committed_id >= *trimmed_checkpoint_id_ &&
+         (log_offset + superblock_.checkpoint.state_log_length <= kBackupSuperblockOffset ||
+          log_offset >= kBackupSuperblockOffset + kSuperblockPairSize);
+}
+
+// Lets a small set of format version 1 write the log of `checkpoint` to the metadata segments.
+Task<Status> MetadataWriter::move_log_if_possible(const Checkpoint& checkpoint) {
+  const auto is_trimmed = [&](const JournalState& state) { return state.oldest_term == checkpoint.id.term; };
+  if (!trimmed_checkpoint_id_ && std::ranges::all_of(checkpoint.journals, is_trimmed))
+    trimmed_checkpoint_id_ = checkpoint.id;
+  if (!can_move_log(checkpoint)) co_return Status{};
+  ECVOL_CO_RETURN_IF_ERROR(co_await disk_.erase_metadata_segments(superblock_.layout, /*min_offset=*/0));
+  is_log_behind_backup_ = true;
+  halves_ = {};
+  co_return Status{};
+}
+
 uint64_t MetadataWriter::locate_half(bool is_second_half) const {
-  return locate_state_log(superblock_.layout, is_second_half, can_hold_backup(superblock_.layout));
+  return locate_state_log(superblock_.layout, is_second_half, is_log_behind_backup_);
 }
 
 // `begin` is a multiple of kBlockSize.
@@ -42,6 +62,7 @@ Task<Status> MetadataWriter::extend_half(bool is_second_half, uint64_t length) {
 }
 
 Task<Status> MetadataWriter::write_version(const CheckpointVersion& version) {
+  if (!is_log_behind_backup_) ECVOL_CO_RETURN_IF_ERROR(co_await move_log_if_possible(version.checkpoint));
   const bool was_second_half = superblock_.uses_second_log_half;
   if (!has_written_version_ && holds_prefix_of(version)) {
     halves_[was_second_half] = {version.log, superblock_.checkpoint.state_log_length};
@@ -67,7 +88,7 @@ Task<Status> MetadataWriter::write_version(const CheckpointVersion& version) {
     if (scrub_offset_) start_scrub();
   }
   // The backup overwrites the first half of a disk that had none, so it waits until that half is unused.
-  superblock_.has_backup |= was_second_half && can_hold_backup(superblock_.layout);
+  superblock_.has_backup |= can_hold_backup(superblock_.layout) ? was_second_half : is_log_behind_backup_;
   superblock_.uses_second_log_half = uses_second_half;
   superblock_.checkpoint = version.checkpoint;
   has_written_version_ = true;

@@ -53,6 +53,8 @@ class MetadataWriter {
 
   Task<Status> check_previous_log(PreviousLog log, MetadataErrors& errors);
   bool holds_prefix_of(const CheckpointVersion& version) const;
+  bool can_move_log(const Checkpoint& checkpoint) const;
+  Task<Status> move_log_if_possible(const Checkpoint& checkpoint);
   uint64_t locate_half(bool is_second_half) const;
   Task<Status> write_log_range(bool is_second_half, uint64_t begin, uint64_t end);
   Task<Status> extend_half(bool is_second_half, uint64_t length);
@@ -63,6 +65,10 @@ class MetadataWriter {
   const Duration heartbeat_interval_;
   const HeartbeatHandler heartbeat_handler_;
   std::array<Half, 2> halves_;
+  // Whether `halves_` have the offsets of a disk with a backup.
+  bool is_log_behind_backup_ = superblock_.has_backup || can_hold_backup(superblock_.layout);
+  // The session's first checkpoint whose journals have no record of an earlier term.
+  std::optional<CheckpointId> trimmed_checkpoint_id_;
   bool has_written_version_ = false;
   TimePoint superblock_time_ = TimePoint::min();  // When the last write was submitted.
   std::optional<uint64_t> scrub_offset_;

@@ -129,8 +129,7 @@ Result<Superblock> decode_slot(Bytes slot) {
   }
   Superblock superblock{.stored_format_version = header.format_version};
   if (!decode_value(slot.subspan(sizeof(header), header.body_length), superblock, header.format_version) ||
-      !superblock.layout.is_valid() || !is_checkpoint_valid(superblock.checkpoint, superblock.layout) ||
-      (superblock.has_backup && !can_hold_backup(superblock.layout))) {
+      !superblock.layout.is_valid() || !is_checkpoint_valid(superblock.checkpoint, superblock.layout)) {
     return make_error(ErrorCode::kNotFound, "the superblock of format version {} has a field out of range",
                       header.format_version);
   }

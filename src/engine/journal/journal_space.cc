@@ -3,6 +3,23 @@
 #include <algorithm>
 
 namespace ecvol {
+namespace {
+
+// On a small set of format version 1, the metadata segments and those in the first MiB count as free, because the
+// largest request needs all others above the floor. The former are never taken, and the latter last (M7).
+std::optional<uint32_t> take_free_segment(const Layout& layout, std::deque<uint32_t>& free_segments) {
+  const auto is_usable = [&](uint32_t segment) { return !is_metadata_segment(layout, segment); };
+  auto found = std::find_if(free_segments.rbegin(), free_segments.rend(), [&](uint32_t segment) {
+    return is_usable(segment) && layout.get_segment_offset(segment) >= kDiskEdgeSize;
+  });
+  if (found == free_segments.rend()) found = std::find_if(free_segments.rbegin(), free_segments.rend(), is_usable);
+  if (found == free_segments.rend()) return std::nullopt;
+  const uint32_t segment = *found;
+  free_segments.erase(std::next(found).base());
+  return segment;
+}
+
+}  // namespace
 
 JournalSpace::JournalSpace(Context& context, Sessions& sessions, const Checkpoint& checkpoint)
     : context_(context),
@@ -152,11 +169,12 @@ std::optional<FragmentPlacement> JournalSpace::place_fragment(uint32_t member_in
   FragmentPlacement placement{.member = member_index, .session_id = member.session_id, .disk_uuid = *member.disk_uuid};
   if (!chain.segment || chain.used_block_count + block_count > context_.layout.segment_block_count) {
     if (member.free_segments.size() <= floor) return std::nullopt;
-    chain.segment = member.free_segments.back();
+    const std::optional<uint32_t> free_segment = take_free_segment(context_.layout, member.free_segments);
+    if (!free_segment) return std::nullopt;
+    chain.segment = free_segment;
     chain.used_block_count = 0;
     chain.position.segment_nonce = Executor::get_current().get_random();
     ++chain.position.segment_serial;
-    member.free_segments.pop_back();
     member.free_count = member.free_segments.size();
     member.used_segments.push_back(*chain.segment);
     member.segments[*chain.segment].ends = {};

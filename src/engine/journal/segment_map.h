@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/byte_range.h"
-#include "engine/format/layout.h"
+#include "engine/format/metadata_layout.h"
 
 namespace ecvol {
 
@@ -22,10 +22,13 @@ class SegmentMap {
     return layout_->get_segment_offset(get_segment_count()) + segment * kBlockSize;
   }
   // The segment and its table entry. The last segment also gets the unused blocks before the stripe area, so the ranges
-  // of all segments cover the region.
+  // of all segments cover the region, except for the metadata segments.
   std::vector<ByteRange> list_ranges(uint32_t segment) const {
-    std::vector<ByteRange> ranges{
-        {layout_->get_segment_offset(segment), static_cast<uint32_t>(layout_->segment_block_count * kBlockSize)}};
+    std::vector<ByteRange> ranges;
+    if (!is_metadata_segment(*layout_, segment)) {
+      ranges.push_back(
+          {layout_->get_segment_offset(segment), static_cast<uint32_t>(layout_->segment_block_count * kBlockSize)});
+    }
     const uint64_t begin = get_entry_offset(has_table_ ? segment : 0);
     const uint64_t end =
         segment + 1 == get_segment_count() ? layout_->get_row_offset(0) : begin + (has_table_ ? kBlockSize : 0);
