@@ -10,12 +10,14 @@ A replacement gets in sync only when the journals' tails have passed the former 
 
 **Fix.** Such a region also takes free rows of the log, before tenants do. Tenants leave the rows for one region free, or a sixteenth of the log if that is less, so this also works when the merge is behind.
 
-**What stays open.** One pass may fill an eighth of the log in this way, which describes 46 GB in that set. Near a quarter, each pass would make the next one due.
-Beyond that limit, or if several regions meet a full log, the merge still waits. These options were not built:
+**Second fix.** One unreadable sector still kept the changes of its whole region in the log. The merge now skips only the undecodable rows, which keep their copy and get a write version of their own.
+Such a row takes at most 3 rows of the log instead of 48. When it returns, it is merged into its own other copy, so it may keep a record of its own for good.
+
+**What stays open.** One pass may fill an eighth of the log in this way, which takes at least 1,092 undecodable table rows in that set, and 21 with a log of 512 rows. Near a quarter, each pass would make the next one due.
+Beyond that limit, or if more than 16 such rows meet a full log, the merge still waits. This option was not built:
 
 | Option | Drawback |
 |---|---|
-| A write version for each table row, so that the merge passes an unreadable one | It changes the log's records. |
 | Refusing only the writes to such regions | The admission would have to bound the changes that are still in the journal. |
 
 **Cost.** The log has up to 48 rows less for a merge that is behind.

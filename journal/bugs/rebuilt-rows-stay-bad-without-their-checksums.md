@@ -20,7 +20,7 @@ A repair still discards an unreadable row of the log after its delay. That loses
 **Regression.** An independent tester (a model) of the checksums found that a write behind the waiting merge got no reply, which also kept the daemon from stopping, and that the pacer slowed the rebuild for the merge.
 Such a write now fails at its deadline, a drain ends early, and the pacer ignores the full log. The tester also saw [replacements stay `rebuilding`](blocked-merge-keeps-a-replacement-rebuilding.md), and [a discard give the awaited row up](discard-ignores-absent-members-of-a-table-row.md) while its members were only absent.
 
-**Option not built.** With a write version for each row, the merge could pass an unreadable row and would wait less often. It changes the log's records.
+**Later.** With a write version for each row, the merge [skips an unreadable row](blocked-merge-keeps-a-replacement-rebuilding.md) and waits less often.
 
 **Cost.** While the merge waits, the log fills, all writes fail, and the controller cannot stop cleanly. That takes an uncached table block, rows without a spare block, and more changes in the region than one step can log.
 

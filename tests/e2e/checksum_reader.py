@@ -52,7 +52,9 @@ class ChecksumReader:
             self.entries.update({(row, position): 0 for row in range(key, key + value)
                                  for position in range(self.state.data_count)})
         elif kind == REGION_WRITE_VERSION:
-            self.write_versions[key >> 32] = value, key % 2**32
+            is_row, index = divmod(key >> 32, 2**29)
+            rows = [divmod(index, 256)] if is_row else [(index, row) for row in range(self.table.region_row_count)]
+            self.write_versions.update({row: (value, key % 2**32) for row in rows})
 
     def read_entry(self, row, position):
         if (row, position) in self.entries:
@@ -60,14 +62,15 @@ class ChecksumReader:
         data_count, table = self.state.data_count, self.table
         block_index, row_index = divmod(row, table.block_row_count)
         region, block_index = divmod(block_index, table.region_row_count * data_count)
-        if region not in self.write_versions:
+        expected_version = self.write_versions.get((region, block_index // data_count))
+        if expected_version is None:
             return 0
         region_count = divide_rounding_up(self.state.extent_count * self.extent_row_count,
                                           table.region_row_count * data_count * table.block_row_count)
-        copy_index = self.write_versions[region][1] % 2 * region_count + region
+        copy_index = expected_version[1] % 2 * region_count + region
         table_row = table.log_row_count + copy_index * table.region_row_count + block_index // data_count
         write_version, payload = self.read_versioned_block(table_row, block_index % data_count)
-        assert write_version == self.write_versions[region]
+        assert write_version == expected_version
         return struct.unpack_from("<I", payload, 4 * (row_index * data_count + position))[0]
 
     def list_wrong_entries(self, rows):

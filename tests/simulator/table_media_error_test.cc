@@ -374,6 +374,70 @@ TEST_F(UnmergedRegionTest, CrashKeepsEveryChange) {
   expect_no_loss();
 }
 
+// Member 1 is absent, and rows of the only region are unreadable. The parameter is their number. The changes
+// of one row fit a step, and those of 15 need extra rows of the log.
+class SkippedTableRowTest : public BlockedMergeTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  static ClusterOptions make_skip_options() {
+    ClusterOptions options = make_options();
+    if (GetParam() > 1) options.engine.max_unmerged_log_fraction = EngineOptions{}.max_unmerged_log_fraction;
+    return options;
+  }
+  SkippedTableRowTest() : BlockedMergeTest(make_skip_options()) { set.remove_member(1); }
+  void make_rows_unreadable() {
+    for (const uint32_t copy : {0, 1}) {
+      for (uint32_t index = 1; index <= GetParam(); ++index)
+        add_read_faults(geometry.get_array_row(layout, geometry.get_copy_table_row(layout, 0, copy) + index));
+    }
+  }
+  void write_until_merged() {
+    const uint64_t merged_count = set.get_status().counters.at("merged_regions");
+    const uint64_t end_sequence = read_record().log_head + 2 * uint64_t{geometry.log_row_count};
+    for (uint64_t block = 0; set.get_status().counters.at("merged_regions") == merged_count; block += 64) {
+      ASSERT_FALSE(set.get_status().checksums.is_merge_blocked);
+      ASSERT_LT(read_record().log_head, end_sequence);
+      set.require_ok(set.write_blocks(volume, block % (volume.size / kBlockSize / 64 * 64), 60));
+      set.run_for(1ms);
+    }
+  }
+  // Without member 1, a block is readable only with its entry.
+  void restore_rows_and_verify_entries() {
+    clear_read_faults();
+    set.wait_until([](const SetStatus& status) {
+      return status.members[0].repairable_bytes + status.members[2].repairable_bytes == 0;
+    });
+    set.verify_volumes();
+  }
+};
+
+TEST_P(SkippedTableRowTest, WritesAndTheRebuildContinue) {
+  make_rows_unreadable();
+  ASSERT_TRUE(try_turn_over_log_with_many_changes());
+  set.replace_member(1);
+  ASSERT_TRUE(try_turn_over_log_with_many_changes());
+  set.wait_for_member_state(1, MemberState::kInSync);
+  clear_read_faults();
+  expect_no_loss();
+}
+
+// After an odd number of skips, the rows and the rest of their region are in different copies.
+TEST_P(SkippedTableRowTest, CrashesKeepEveryEntry) {
+  for (int skip_count = 0; skip_count < 3; ++skip_count) {
+    make_rows_unreadable();
+    for (int merge_count = 0; merge_count < 3; ++merge_count) {
+      ASSERT_NO_FATAL_FAILURE(write_until_merged());
+      set.crash_and_discard_caches();
+      set.restart_controller();
+      restore_rows_and_verify_entries();
+    }
+  }
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  set.replace_member(1);
+  expect_no_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(RowCounts, SkippedTableRowTest, testing::Values(1, 15));
+
 class CachedBlockedMergeTest : public BlockedMergeTest {
  protected:
   static ClusterOptions make_cached_options() {

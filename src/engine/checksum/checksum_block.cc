@@ -31,7 +31,8 @@ uint32_t compute_block_crc(BlockLocation location, std::span<const HeaderMask> m
 }  // namespace
 
 uint64_t LogRecord::get_region(uint64_t region_span) const {
-  if (get_kind() == Kind::kRegionWriteVersion) return get_key() >> 32;
+  if (get_kind() == Kind::kRegionWriteVersion)
+    return get_row_index() ? (get_key() >> 40) % kRowRegionLimit : get_key() >> 32;
   return (get_kind() == Kind::kEntry ? get_location().row : get_key()) / region_span;
 }
 

@@ -38,6 +38,12 @@ class LogRecord {
   static LogRecord make_region_write_version(uint64_t region, WriteVersion write_version) {
     return {Kind::kRegionWriteVersion, region << 32 | write_version.serial, write_version.term};
   }
+  // Follows the record of its region, for a row that has another write version. It has the same kind.
+  static LogRecord make_row_write_version(uint64_t region, uint8_t row_index, WriteVersion write_version) {
+    return make_region_write_version(kRowFlag | region << 8 | row_index, write_version);
+  }
+  // The regions from this one on do not fit such a record.
+  static constexpr uint64_t kRowRegionLimit = 1 << 21;
   // Ends each data block of a log row whose data blocks all have the same records.
   static LogRecord make_replica_mark() { return {Kind::kPadding, 0, 1}; }
 
@@ -49,10 +55,16 @@ class LogRecord {
   uint32_t get_entry() const { return value_; }
   RowRange get_rows() const { return {get_key(), get_key() + value_}; }
   WriteVersion get_write_version() const { return {value_, low_key_}; }
+  // For kRegionWriteVersion. Nothing if the record describes the whole region.
+  std::optional<uint8_t> get_row_index() const {
+    return (high_key_ & kRowFlag) != 0 ? std::optional(static_cast<uint8_t>(high_key_)) : std::nullopt;
+  }
   // Any value for padding.
   uint64_t get_region(uint64_t region_span) const;
 
  private:
+  static constexpr uint64_t kRowFlag = kRowRegionLimit << 8;
+
   LogRecord(Kind kind, uint64_t key, uint32_t value)
       : low_key_(static_cast<uint32_t>(key)),
         high_key_(static_cast<uint32_t>(key >> 32) | static_cast<uint32_t>(kind) << 30),

@@ -50,6 +50,13 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   exists_ = true;
 }
 
+WriteVersion ChecksumTable::Region::get_row_write_version(uint64_t row_index) const {
+  for (const auto& [index, row_write_version] : row_write_versions) {
+    if (index == row_index) return row_write_version;
+  }
+  return write_version;
+}
+
 TableBlockId ChecksumTable::get_block_id(uint64_t block_index, WriteVersion write_version) const {
   const uint64_t offset = block_index % region_block_count_;
   const uint64_t table_row =
@@ -66,7 +73,7 @@ std::optional<uint64_t> ChecksumTable::find_block_index(BlockLocation location) 
   const uint64_t region = get_stored_region(*table_row);
   const uint64_t row_index = (*table_row - geometry_.log_row_count) % geometry_.region_row_count;
   const uint64_t index = region * region_block_count_ + row_index * layout_.data_count + location.position;
-  const WriteVersion write_version = get_region_write_version(region);
+  const WriteVersion write_version = list_row_write_versions(region)[row_index];
   if (write_version.is_empty() || get_block_id(index, write_version).location.row != location.row) return std::nullopt;
   return index;
 }
@@ -120,11 +127,11 @@ void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksu
     const uint64_t row_index = (table_row - geometry_.log_row_count) % geometry_.region_row_count;
     const std::lock_guard lock(get_shard(copy_index % regions_.size()).mutex);
     const Region& region = regions_[copy_index % regions_.size()];
-    if (region.write_version.is_empty() || region.write_version.get_copy() != copy_index / regions_.size() ||
+    write_version = region.get_row_write_version(row_index);
+    if (region.write_version.is_empty() || write_version->get_copy() != copy_index / regions_.size() ||
         std::ranges::count(region.discarded_rows, row_index) != 0) {
       return;
     }
-    write_version = region.write_version;
   }
   if (!write_version) return;
   checksums.check = RowCheck::kWriteVersion;
@@ -166,8 +173,9 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
     const Block* stored = &Block::get_zero_block();
     if (!region.write_version.is_empty()) {
       const auto block = blocks.find(block_index);
-      if (block == blocks.end() || block->second.write_version != region.write_version)
-        return get_block_id(block_index, region.write_version);
+      const WriteVersion write_version = region.get_row_write_version(get_row_index(block_index));
+      if (block == blocks.end() || block->second.write_version != write_version)
+        return get_block_id(block_index, write_version);
       stored = &block->second.block;
     }
     if (slot == nullptr || !*stored || !should_fill_slot(*slot, block_index)) {
@@ -240,6 +248,8 @@ bool ChecksumTable::is_record_valid(const LogRecord& record) const {
   const uint64_t region = record.get_region(region_span_);
   if (region >= regions_.size()) return false;
   if (record.get_kind() == LogRecord::Kind::kEntry) return record.get_location().position < layout_.data_count;
+  if (record.get_kind() == LogRecord::Kind::kRegionWriteVersion)
+    return record.get_row_index().value_or(0) < geometry_.region_row_count;
   return record.get_kind() != LogRecord::Kind::kClearedRows || record.get_rows().end <= (region + 1) * region_span_;
 }
 
@@ -269,6 +279,8 @@ void ChecksumTable::load_record(const LogRecord& record, uint64_t region_index) 
     insert_loaded_entries(region);
     const uint32_t begin = get_index({record.get_rows().begin, 0});
     region.changes.add_older_cleared_range(begin, begin + record.get_rows().get_count() * layout_.data_count);
+  } else if (const std::optional<uint8_t> row_index = record.get_row_index()) {
+    if (!region.is_write_version_loaded) region.row_write_versions.emplace_back(*row_index, record.get_write_version());
   } else if (!std::exchange(region.is_write_version_loaded, true)) {
     region.write_version = record.get_write_version();
   }
@@ -287,6 +299,14 @@ void ChecksumTable::set_log_write_version(uint64_t sequence, std::optional<Write
 WriteVersion ChecksumTable::get_region_write_version(uint64_t region) const {
   const std::lock_guard lock(get_shard(region).mutex);
   return regions_[region].write_version;
+}
+
+std::vector<WriteVersion> ChecksumTable::list_row_write_versions(uint64_t region) const {
+  std::vector<WriteVersion> write_versions(geometry_.region_row_count);
+  const std::lock_guard lock(get_shard(region).mutex);
+  for (size_t index = 0; index < write_versions.size(); ++index)
+    write_versions[index] = regions_[region].get_row_write_version(index);
+  return write_versions;
 }
 
 std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(uint64_t region_index, size_t max_count,
@@ -322,6 +342,20 @@ std::optional<std::vector<BlockLocation>> ChecksumTable::try_unfreeze_changes(ui
   return locations;
 }
 
+std::optional<std::vector<BlockLocation>> ChecksumTable::try_unfreeze_rows(uint64_t region_index,
+                                                                           std::span<const uint32_t> row_indexes,
+                                                                           size_t max_count) {
+  Region& region = regions_[region_index];
+  const uint32_t entry_count = layout_.data_count * geometry_.block_row_count * layout_.data_count;
+  RegionChanges row_changes;
+  for (const uint32_t index : row_indexes)
+    row_changes.add_older_changes(region.frozen_changes->copy_range(index * entry_count, (index + 1) * entry_count));
+  std::optional<std::vector<BlockLocation>> locations = list_locations(region_index, row_changes, max_count);
+  const std::lock_guard lock(get_shard(region_index).mutex);
+  if (locations) region.changes.add_older_changes(row_changes);
+  return locations;
+}
+
 BitMask ChecksumTable::get_frozen_positions(uint64_t row) const {
   BitMask positions;
   for (const uint32_t position : layout_.get_data_positions()) {
@@ -351,12 +385,20 @@ void ChecksumTable::apply_frozen_changes(uint64_t region, std::span<const Block>
   regions_[region].frozen_changes->apply_to(0, parts);
 }
 
-void ChecksumTable::finish_merge(uint64_t region, WriteVersion write_version) {
+void ChecksumTable::finish_merge(uint64_t region_index, WriteVersion write_version,
+                                 std::span<const WriteVersion> row_write_versions) {
   std::unique_ptr<RegionChanges> merged_changes;
-  const std::lock_guard lock(get_shard(region).mutex);
-  regions_[region].write_version = write_version;
-  regions_[region].discarded_rows.clear();
-  merged_changes = std::move(regions_[region].frozen_changes);
+  const std::lock_guard lock(get_shard(region_index).mutex);
+  Region& region = regions_[region_index];
+  std::erase_if(region.discarded_rows,
+                [&](uint8_t index) { return row_write_versions[index] != region.get_row_write_version(index); });
+  region.write_version = write_version;
+  region.row_write_versions.clear();
+  for (size_t index = 0; index < row_write_versions.size(); ++index) {
+    if (row_write_versions[index] != write_version)
+      region.row_write_versions.emplace_back(index, row_write_versions[index]);
+  }
+  merged_changes = std::move(region.frozen_changes);
 }
 
 ChecksumTable::Coverage ChecksumTable::get_coverage() const {
@@ -440,8 +482,9 @@ void ChecksumTable::discard_table_row(uint64_t row) {
   } else {
     const uint64_t region = get_stored_region(table_row);
     const std::lock_guard lock(get_shard(region).mutex);
-    if (regions_[region].write_version == checksums.write_version)
-      regions_[region].discarded_rows.push_back((table_row - geometry_.log_row_count) % geometry_.region_row_count);
+    const uint64_t row_index = (table_row - geometry_.log_row_count) % geometry_.region_row_count;
+    if (regions_[region].get_row_write_version(row_index) == checksums.write_version)
+      regions_[region].discarded_rows.push_back(row_index);
   }
   ++discard_count_;
 }

@@ -73,6 +73,8 @@ class ChecksumTable {
 
   // Merging, by one task.
   WriteVersion get_region_write_version(uint64_t region) const;
+  // By row of the region. A row that a merge has skipped has its own write version, and so its own current copy.
+  std::vector<WriteVersion> list_row_write_versions(uint64_t region) const;
   // Returns the locations of the region's changes if there are at most `max_count` and they can be logged again.
   // Otherwise, or with `is_merge_required`, it sets the changes aside for a merge.
   std::optional<std::vector<BlockLocation>> list_or_freeze_changes(uint64_t region, size_t max_count,
@@ -81,11 +83,14 @@ class ChecksumTable {
   BitMask get_frozen_positions(uint64_t row) const;
   // Cancels the merge and returns the locations of the frozen changes, if there are at most `max_count`.
   std::optional<std::vector<BlockLocation>> try_unfreeze_changes(uint64_t region, size_t max_count);
+  // The same for the changes of some rows of the region, which the merge then skips.
+  std::optional<std::vector<BlockLocation>> try_unfreeze_rows(uint64_t region, std::span<const uint32_t> row_indexes,
+                                                              size_t max_count);
   // With all changes. Null if the block is not cached.
   Block copy_cached_block(uint64_t block_index);
   // `blocks` are all those of the region, and are not shared.
   void apply_frozen_changes(uint64_t region, std::span<const Block> blocks) const;
-  void finish_merge(uint64_t region, WriteVersion write_version);
+  void finish_merge(uint64_t region, WriteVersion write_version, std::span<const WriteVersion> row_write_versions);
   TableBlockId get_block_id(uint64_t block_index, WriteVersion write_version) const;
   // The index of the table block at `location`, if that is in a region's current copy.
   std::optional<uint64_t> find_block_index(BlockLocation location) const;
@@ -140,7 +145,10 @@ class ChecksumTable {
 
  private:
   struct Region {
+    WriteVersion get_row_write_version(uint64_t row_index) const;
+
     WriteVersion write_version;
+    std::vector<std::pair<uint8_t, WriteVersion>> row_write_versions;  // Of the rows that have another one.
     bool is_write_version_loaded = false;
     bool has_recomputation_request = false;
     std::vector<uint8_t> discarded_rows;  // Indexes in the current copy.
@@ -171,6 +179,8 @@ class ChecksumTable {
   uint32_t get_index(BlockLocation location) const {
     return location.row % region_span_ * layout_.data_count + location.position;
   }
+  // The row of its region that holds a table block.
+  uint64_t get_row_index(uint64_t block_index) const { return block_index % region_block_count_ / layout_.data_count; }
   uint64_t get_stored_region(uint64_t table_row) const {
     return (table_row - geometry_.log_row_count) / geometry_.region_row_count % regions_.size();
   }

@@ -29,6 +29,14 @@ std::optional<std::vector<uint32_t>> RegionChanges::list_indexes(size_t max_coun
   return indexes;
 }
 
+RegionChanges RegionChanges::copy_range(uint32_t begin, uint32_t end) const {
+  RegionChanges copy;
+  for (uint32_t index = begin; index < end; ++index) {
+    if (const std::optional<uint32_t> entry = find_entry(index)) copy.set_entry(index, *entry);
+  }
+  return copy;
+}
+
 void RegionChanges::apply_to(uint32_t first_index, std::span<const std::span<uint32_t>> parts) const {
   const auto part_size = static_cast<uint32_t>(parts.front().size());
   const auto entry_count = static_cast<uint32_t>(parts.size() * part_size);

@@ -17,6 +17,8 @@ class RegionChanges {
   std::optional<uint32_t> find_entry(uint32_t index) const;
   // The changed indexes in ascending order, including the cleared ones, if there are at most `max_count`.
   std::optional<std::vector<uint32_t>> list_indexes(size_t max_count) const;
+  // The changes of the indexes from `begin` to before `end`.
+  RegionChanges copy_range(uint32_t begin, uint32_t end) const;
   // Applies the changes to the entries from `first_index` on, which are divided into `parts` of equal size.
   void apply_to(uint32_t first_index, std::span<const std::span<uint32_t>> parts) const;
 

@@ -17,9 +17,18 @@ uint32_t get_next_copy(WriteVersion write_version) {
   return write_version.is_empty() ? 0 : 1 - write_version.get_copy();
 }
 
-void add_write_version(MergeStep& step, uint64_t region, WriteVersion write_version) {
-  if (!write_version.is_empty())
-    step.region_write_versions.push_back(LogRecord::make_region_write_version(region, write_version));
+void add_write_versions(MergeStep& step, uint64_t region, WriteVersion write_version,
+                        std::span<const WriteVersion> row_write_versions) {
+  if (write_version.is_empty()) return;
+  step.region_write_versions.push_back(LogRecord::make_region_write_version(region, write_version));
+  for (size_t index = 0; index < row_write_versions.size(); ++index) {
+    if (row_write_versions[index] != write_version)
+      step.region_write_versions.push_back(LogRecord::make_row_write_version(region, index, row_write_versions[index]));
+  }
+}
+
+void add_current_write_versions(MergeStep& step, const ChecksumTable& table, uint64_t region) {
+  add_write_versions(step, region, table.get_region_write_version(region), table.list_row_write_versions(region));
 }
 }  // namespace
 
@@ -35,13 +44,8 @@ uint64_t TableMerger::get_step_end(uint64_t first_region) const {
   return std::min(geometry_.get_region_count(layout_), first_region + geometry_.step_region_count);
 }
 
-std::vector<uint64_t> TableMerger::list_copy_rows(uint64_t region, uint32_t copy) const {
-  std::vector<uint64_t> rows;
-  for (uint64_t table_row = geometry_.get_copy_table_row(layout_, region, copy);
-       rows.size() < geometry_.region_row_count; ++table_row) {
-    rows.push_back(geometry_.get_array_row(layout_, table_row));
-  }
-  return rows;
+uint64_t TableMerger::get_copy_row(uint64_t region, uint32_t copy, size_t row_index) const {
+  return geometry_.get_array_row(layout_, geometry_.get_copy_table_row(layout_, region, copy) + row_index);
 }
 
 std::vector<uint64_t> TableMerger::list_step_rows() const {
@@ -51,10 +55,13 @@ std::vector<uint64_t> TableMerger::list_step_rows() const {
   for (uint64_t step = 0; step < geometry_.get_concurrent_step_count(layout_); ++step) {
     for (const uint64_t end = get_step_end(region); region < end; ++region) {
       // An empty write version may have been lost with the log, and then either copy may have been in flight.
-      const WriteVersion write_version = table_.get_region_write_version(region);
+      const std::vector<WriteVersion> write_versions = table_.list_row_write_versions(region);
       for (const uint32_t copy : {0, 1}) {
-        if (write_version.is_empty() || copy != write_version.get_copy())
-          std::ranges::copy(list_copy_rows(region, copy), std::back_inserter(rows));
+        for (size_t index = 0; index < write_versions.size(); ++index) {
+          const WriteVersion write_version = write_versions[index];
+          if (write_version.is_empty() || copy != write_version.get_copy())
+            rows.push_back(get_copy_row(region, copy, index));
+        }
       }
     }
     region %= geometry_.get_region_count(layout_);
@@ -62,10 +69,20 @@ std::vector<uint64_t> TableMerger::list_step_rows() const {
   return rows;
 }
 
+size_t TableMerger::compute_max_location_count(const Step& step) const {
+  size_t count = log_.get_step_record_count() - geometry_.step_region_count;
+  for (uint64_t region = step.next_region; region < step.end_region; ++region) {
+    count -= geometry_.region_row_count -
+             std::ranges::count(table_.list_row_write_versions(region), table_.get_region_write_version(region));
+  }
+  return count;
+}
+
 void TableMerger::mark_region_allocated(uint64_t region) {
   for (const uint32_t copy : {0, 1}) {
-    for (const uint64_t row : list_copy_rows(region, copy))
-      array_.set_extent_state(row / layout_.get_extent_row_count(), ExtentState::kAllocated);
+    for (size_t index = 0; index < geometry_.region_row_count; ++index)
+      array_.set_extent_state(get_copy_row(region, copy, index) / layout_.get_extent_row_count(),
+                              ExtentState::kAllocated);
   }
 }
 
@@ -106,6 +123,7 @@ Task<> TableMerger::run() {
     if (const uint64_t count = table_.get_discard_count(); std::exchange(discard_count, count) != count)
       remaining_step_count = pass_step_count;
     auto step = std::make_unique<Step>(next_region, get_step_end(next_region));
+    step->max_location_count = compute_max_location_count(*step);
     next_region = step->end_region % geometry_.get_region_count(layout_);
     const uint64_t visitor_count = std::clamp<uint64_t>(log_.count_due_steps(), 1, kMaxConcurrentMergeCount);
     log_.begin_step();
@@ -130,13 +148,13 @@ Task<> TableMerger::run() {
 }
 
 bool TableMerger::has_earlier_headers(uint64_t region) const {
-  const WriteVersion write_version = table_.get_region_write_version(region);
+  const WriteVersion write_version = std::ranges::min(table_.list_row_write_versions(region));
   return log_.has_earlier_headers() && !write_version.is_empty() &&
          write_version.term < table_.get_header_masks().back().first_term;
 }
 
 Task<> TableMerger::visit_regions(Step& step) {
-  const size_t max_relogged_count = std::min(log_.get_step_record_count() / geometry_.step_region_count - 1,
+  const size_t max_relogged_count = std::min(step.max_location_count / geometry_.step_region_count,
                                              kMergedChangesPerBlock * geometry_.get_region_block_count(layout_));
   while (step.next_region < step.end_region && !array_.context.scope.is_stopped()) {
     const uint64_t region = step.next_region++;
@@ -145,7 +163,7 @@ Task<> TableMerger::visit_regions(Step& step) {
     if (const auto locations =
             table_.list_or_freeze_changes(region, max_relogged_count, is_requested || has_earlier_headers(region))) {
       std::ranges::copy(*locations, std::back_inserter(step.records.locations));
-      add_write_version(step.records, region, table_.get_region_write_version(region));
+      add_current_write_versions(step.records, table_, region);
       continue;
     }
     RegionMerge& merge = step.merges.emplace_back(array_, region);
@@ -157,9 +175,16 @@ Task<> TableMerger::visit_regions(Step& step) {
 Task<> TableMerger::try_merge_region(Step& step, RegionMerge& merge) {
   merge.write_version = {static_cast<uint32_t>(array_.context.term),
                          2 * ++merge_count_ + get_next_copy(table_.get_region_write_version(merge.region))};
+  merge.row_write_versions = table_.list_row_write_versions(merge.region);
+  for (uint32_t index = 0; index < geometry_.region_row_count; ++index) {
+    WriteVersion& write_version = merge.row_write_versions[index];
+    if (!merge.skips_row(index))
+      write_version = {merge.write_version.term, 2 * merge_count_ + get_next_copy(write_version)};
+  }
   Channels& channels = *channels_[merge_count_ % channels_.size()];
   co_await run_on(channels.get_executor(), merge_region(channels, merge));
-  if (merge.blocking_rows.empty()) add_write_version(step.records, merge.region, merge.write_version);
+  if (merge.blocking_rows.empty())
+    add_write_versions(step.records, merge.region, merge.write_version, merge.row_write_versions);
 }
 
 uint64_t TableMerger::count_available_extra_rows() const {
@@ -168,19 +193,51 @@ uint64_t TableMerger::count_available_extra_rows() const {
   return std::min(row_count, log_.count_free_rows());
 }
 
+size_t TableMerger::count_available_records(const Step& step, uint64_t extra_row_count) const {
+  return step.max_location_count - step.records.locations.size() +
+         extra_row_count * layout_.data_count * kLogBlockRecordCount;
+}
+
+Task<> TableMerger::relog_locations(Step& step, uint64_t region, std::vector<BlockLocation> locations) {
+  std::vector<BlockLocation>& step_locations = step.records.locations;
+  step_locations.insert(step_locations.end(), locations.begin(), locations.end());
+  if (step_locations.size() <= step.max_location_count) co_return;
+  locations.assign(step_locations.begin() + step.max_location_count, step_locations.end());
+  step_locations.resize(step.max_location_count);
+  extra_row_counts_[region] += log_.count_rows(locations.size());
+  co_await log_.relog_changes(std::move(locations));
+}
+
 Task<bool> TableMerger::try_relog_changes(Step& step, uint64_t region, uint64_t max_extra_row_count) {
-  const size_t step_count = log_.get_step_record_count() - geometry_.step_region_count - step.records.locations.size();
-  auto locations =
-      table_.try_unfreeze_changes(region, step_count + max_extra_row_count * layout_.data_count * kLogBlockRecordCount);
+  auto locations = table_.try_unfreeze_changes(region, count_available_records(step, max_extra_row_count));
   if (!locations) co_return false;
-  const size_t extra_count = locations->size() - std::min(locations->size(), step_count);
-  step.records.locations.insert(step.records.locations.end(), locations->begin() + extra_count, locations->end());
-  add_write_version(step.records, region, table_.get_region_write_version(region));
+  add_current_write_versions(step.records, table_, region);
   step.needs_further_pass |= has_earlier_headers(region) || table_.has_discarded_rows(region);
-  if (extra_count == 0) co_return true;
-  extra_row_counts_[region] = log_.count_rows(extra_count);
-  locations->resize(extra_count);
-  co_await log_.relog_changes(*std::move(locations));
+  co_await relog_locations(step, region, *std::move(locations));
+  co_return true;
+}
+
+Task<bool> TableMerger::try_skip_blocking_rows(Step& step, RegionMerge& merge) {
+  std::vector<uint32_t> row_indexes;
+  size_t record_count = 0;  // For the rows that get their own write version.
+  const std::vector<WriteVersion> write_versions = table_.list_row_write_versions(merge.region);
+  for (uint32_t index = 0; index < geometry_.region_row_count; ++index) {
+    const uint64_t row = get_copy_row(merge.region, write_versions[index].get_copy(), index);
+    if (std::ranges::count(merge.blocking_rows, row) == 0) continue;
+    row_indexes.push_back(index);
+    record_count += write_versions[index] == table_.get_region_write_version(merge.region) ? 1 : 0;
+  }
+  const size_t available_count = count_available_records(step, count_available_extra_rows());
+  if (row_indexes.size() == geometry_.region_row_count || merge.region >= LogRecord::kRowRegionLimit ||
+      record_count > std::min(step.max_location_count, available_count)) {
+    co_return false;
+  }
+  auto locations = table_.try_unfreeze_rows(merge.region, row_indexes, available_count - record_count);
+  if (!locations) co_return false;
+  step.max_location_count -= record_count;
+  std::ranges::copy(row_indexes, std::back_inserter(merge.skipped_row_indexes));
+  step.needs_further_pass |= has_earlier_headers(merge.region);
+  co_await relog_locations(step, merge.region, *std::move(locations));
   co_return true;
 }
 
@@ -196,6 +253,10 @@ Task<> TableMerger::resolve_blocked_merges(Step& step) {
       if (!is_relogged && !merge->blocking_rows.empty()) {
         merge->may_read_rows = true;
         co_await try_merge_region(step, *merge);
+        while (!merge->blocking_rows.empty() && !context.scope.is_stopped()) {
+          if (!co_await try_skip_blocking_rows(step, *merge)) break;
+          co_await try_merge_region(step, *merge);
+        }
         if (!merge->blocking_rows.empty())
           is_relogged = co_await try_relog_changes(step, merge->region, count_available_extra_rows());
       }
@@ -215,7 +276,8 @@ Task<> TableMerger::commit_step(std::unique_ptr<Step> step, std::optional<uint64
   if (!co_await log_.commit_step(std::move(step->records))) co_return;
   array_.context.counters.merged_regions.add(step->merges.size());
   for (; !step->merges.empty(); step->merges.pop_front()) {
-    table_.finish_merge(step->merges.front().region, step->merges.front().write_version);
+    const RegionMerge& merge = step->merges.front();
+    table_.finish_merge(merge.region, merge.write_version, merge.row_write_versions);
     co_await yield_execution();
   }
   if (!discard_count) co_return;
@@ -225,15 +287,19 @@ Task<> TableMerger::commit_step(std::unique_ptr<Step> step, std::optional<uint64
 
 Task<std::vector<Block>> TableMerger::read_old_blocks(Channels& channels, RegionMerge& merge) {
   Context& context = array_.context;
-  const WriteVersion write_version = table_.get_region_write_version(merge.region);
+  const bool is_stored = !table_.get_region_write_version(merge.region).is_empty();
+  const std::vector<WriteVersion> write_versions = table_.list_row_write_versions(merge.region);
   std::vector<Block> blocks(geometry_.get_region_block_count(layout_));
-  if (write_version.is_empty()) {
-    for (Block& block : blocks) block = Block::copy_from(Block::get_zero_block().data());
-    co_return blocks;
-  }
   std::vector<TableBlockId> ids;
-  while (ids.size() < blocks.size())
-    ids.push_back(table_.get_block_id(merge.region * blocks.size() + ids.size(), write_version));
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const size_t row_index = index / layout_.data_count;
+    if (is_stored && !merge.skips_row(row_index)) {
+      ids.push_back(table_.get_block_id(merge.region * blocks.size() + index, write_versions[row_index]));
+    } else {
+      blocks[index] = Block::copy_from(Block::get_zero_block().data());
+    }
+  }
+  if (!is_stored) co_return blocks;
   TableBlocks stored;
   while (!co_await read_table_blocks(array_, channels, ids,
                                      {.deadline = context.get_io_deadline(), .waits_for_members = true}, stored)) {
@@ -270,11 +336,14 @@ Task<> TableMerger::merge_region(Channels& channels, RegionMerge& merge) {
   table_.apply_frozen_changes(region, new_blocks);
 
   std::vector<RowUpdate> updates;
-  for (const uint64_t row : list_copy_rows(region, merge.write_version.get_copy())) {
+  for (size_t index = 0; index < geometry_.region_row_count; ++index) {
+    if (merge.skips_row(index)) continue;
+    const WriteVersion write_version = merge.row_write_versions[index];
+    const uint64_t row = get_copy_row(region, write_version.get_copy(), index);
     // A disk may share this thread's CPU.
     co_await yield_execution();
-    const auto row_blocks = std::span(new_blocks).subspan(updates.size() * layout_.data_count, layout_.data_count);
-    updates.push_back(complete_table_row(context, row, merge.write_version, table_.get_header_masks(), row_blocks));
+    const auto row_blocks = std::span(new_blocks).subspan(index * layout_.data_count, layout_.data_count);
+    updates.push_back(complete_table_row(context, row, write_version, table_.get_header_masks(), row_blocks));
   }
   if (context.scope.is_stopped()) co_return;
   mark_region_allocated(region);

@@ -1,6 +1,7 @@
 // Frees the checksum log by visiting the table's regions in a cycle, at the pace at which the log grows.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <map>
 
@@ -10,7 +11,8 @@
 namespace ecvol {
 
 // Belongs to the executor of its log. A region with many changes is merged into its other copy. One with few has them
-// logged again, so that a light load does not rewrite the table.
+// logged again, so that a light load does not rewrite the table. The same applies to an undecodable row, which
+// keeps its copy while the rest of its region is merged (K7).
 class TableMerger {
  public:
   // Regions are merged on the executors of `channels`.
@@ -27,8 +29,11 @@ class TableMerger {
  private:
   struct RegionMerge {
     RegionMerge(Array& array, uint64_t region_index) : region(region_index), writes(array) {}
+    bool skips_row(size_t index) const { return std::ranges::count(skipped_row_indexes, index) != 0; }
     const uint64_t region;
-    WriteVersion write_version;  // Of the new copy.
+    WriteVersion write_version;                    // Of the new copy.
+    std::vector<WriteVersion> row_write_versions;  // After the merge.
+    std::vector<uint32_t> skipped_row_indexes;     // Their changes are logged again.
     TableWrites writes;
     bool may_read_rows = false;           // To recompute the entries of an unreadable block.
     std::vector<uint64_t> blocking_rows;  // Of the old copy. If there are any, nothing is written.
@@ -38,11 +43,13 @@ class TableMerger {
     uint64_t end_region = 0;
     MergeStep records;
     std::list<RegionMerge> merges;
+    size_t max_location_count = 0;    // What the write versions leave of the step's records.
     bool needs_further_pass = false;  // A region that must be rewritten has kept its copy.
   };
 
   uint64_t get_step_end(uint64_t first_region) const;
-  std::vector<uint64_t> list_copy_rows(uint64_t region, uint32_t copy) const;
+  uint64_t get_copy_row(uint64_t region, uint32_t copy, size_t row_index) const;
+  size_t compute_max_location_count(const Step& step) const;
   void mark_region_allocated(uint64_t region);
   // Takes the step's regions one by one. Several of these run together while the merge is behind.
   Task<> visit_regions(Step& step);
@@ -52,6 +59,11 @@ class TableMerger {
   // The log rows that one more region may take beyond the share of its step.
   uint64_t count_available_extra_rows() const;
   Task<bool> try_relog_changes(Step& step, uint64_t region, uint64_t max_extra_row_count);
+  // Logs the changes of the blocking rows again, so that the merge no longer needs those rows.
+  Task<bool> try_skip_blocking_rows(Step& step, RegionMerge& merge);
+  size_t count_available_records(const Step& step, uint64_t extra_row_count) const;
+  // Adds `locations` to the step, and logs those that exceed it in extra rows.
+  Task<> relog_locations(Step& step, uint64_t region, std::vector<BlockLocation> locations);
   // Returns the blocks of the current copy, unshared. One of a discarded row may be null. Returns none if the scope
   // stops or `merge` has blocking rows.
   Task<std::vector<Block>> read_old_blocks(Channels& channels, RegionMerge& merge);
