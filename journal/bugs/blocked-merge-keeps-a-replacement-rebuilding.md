@@ -22,4 +22,4 @@ Beyond that limit, or if more than 16 such rows meet a full log, the merge still
 
 **Cost.** The log has up to 48 rows less for a merge that is behind.
 
-**Tests.** `UnmergedRegionTest.*`. `BlockedMergeTest.*` sets the limit to 0, because its small set cannot reach it otherwise. `BlockedMergeTest.RebuildEndsWithAFullJournal` is the expected failure.
+**Tests.** `UnmergedRegionTest.*`, and `SkippedTableRowTest.*`, which failed with one unreadable row before the second fix. `BlockedMergeTest.*` sets the limit to 0, because its small set cannot reach it otherwise. `BlockedMergeTest.RebuildEndsWithAFullJournal` is the expected failure.

@@ -46,5 +46,5 @@ Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had
 | 63029736, of 79bfeab | A first write fails at once. | [The only free extent had an undetermined row](undetermined-row-fails-an-allocation.md). | Fixed |
 | 63022530, of 79bfeab | A write is aborted 0.007 s late by a clean stop. | It had waited in an outage, and then beside disks that held requests. It resembles 61006551, and is not traced further. | Open |
 | 63007232, of 79bfeab | A write fails beside one faulty disk. | [It waited for a block that it only compares](held-spare-block-fails-a-read.md). | Fixed |
-| 62002034, 62004337, of d66fa2e | A request times out while a takeover loads the checksum log, although the monitor expects service. The data is intact. | Not traced to a cause. | Open, without a test |
+| 62002034, 62004337, of d66fa2e | A request times out while a takeover loads the checksum log, although the monitor expects service. The data is intact. | The load was not slow. [The timeout expired while the controller was paused](resumed-controller-fails-requests.md). | Fixed |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
