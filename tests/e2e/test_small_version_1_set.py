@@ -1,4 +1,4 @@
-"""A set of format version 1 on disks below 512 MiB gets the backup of its superblock at the cost of journal segments."""
+"""A set of format version 1 on disks below 512 MiB gives up journal segments for the backup of its superblock."""
 
 from pathlib import Path
 
