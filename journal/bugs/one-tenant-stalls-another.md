@@ -23,7 +23,7 @@ While that is full, it returns the part that it has not received, and is suspend
 The tests are `test_slow_writer_that_holds_all_memory_*` and `test_slow_writers_beyond_both_memory_limits_*`.
 
 **What remains.** Slow readers still delay each other's large reads of one volume, and slow senders delay each other. Bytes that have arrived must be kept, so senders that each deliver most of a payload
-quickly and the rest slowly can still fill both budgets, with about 1.7 GiB between them.
+quickly and the rest slowly can still fill both budgets, with about 1.7 GiB between them. `test_almost_complete_payloads_*` is the expected failure.
 
 **Cost.** A volume can hold three times `max_bytes_per_export`, and the server 640 MiB more. The speed is not measured.
 

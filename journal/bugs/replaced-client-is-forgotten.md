@@ -12,6 +12,7 @@
 | Three later clients displaced its entry. | The hash of its name is stored instead, and the next controller turns it into a fence. | Such a client needs `volume readmit` after a change of controller, even if nobody has replaced it. |
 | 64 later clients displaced it from memory too. | The displaced candidate is fenced. Clients with a `tmp-` label do not count, and are dropped once they have no connection. | Such a client needs `volume readmit` or a start notification before it writes. |
 | The commit of its entry took over three quarters of `io_timeout`, and the handshake succeeded without it. | The handshake waits, and fails after 10 s. | A guest does not start while a commit takes that long. |
+| That fix failed a start beside short-lived readers, as an independent tester (a model) showed: it waited until the whole record was unchanged. | A start, an eviction and a readmission wait for the first commit that follows their change (`test_guest_starts_while_other_clients_keep_changing_the_record`). | None |
 
 **Rejected.** Keeping all names would fill the attributes after some tens of fences, and then refuse migrations too. A Bloom filter cannot end one fence, and refuses clients by chance.
 

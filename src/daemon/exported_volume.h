@@ -53,6 +53,7 @@ struct AccessGrant {
   std::string held_name;              // The volume's name, if the export name has no identity (V6).
   uint32_t claim_node_id = 0;         // `node_id` when it became the writer.
   bool is_name_lost = false;          // It held the name, and ended without the client's knowledge.
+  bool may_reconnect = false;         // It held the name, and ended without NBD_CMD_DISC.
   bool is_open = false;               // It has finished its handshake, and may send requests.
   bool is_writer = false;             // It has begun to write for the volume's writer.
   bool has_start = false;             // A start notification has followed it.
@@ -189,6 +190,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static Task<> store_record(std::shared_ptr<ExportedVolume> self);
   // `is_stored` runs with the mutex held. The wait also ends, without an error, if the record cannot be stored at all.
   Task<Status> wait_for_record(std::function<bool()> is_stored, AccessGrant* grant = nullptr);
+  // For wait_for_record(): whether the changes so far are stored. Later ones may never cease.
+  std::function<bool()> make_store_predicate() const;
   // Fails at once in an outage.
   Task<Status> wait_for_handshake_record(std::string client_name, std::function<bool()> is_stored);
   static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
@@ -223,6 +226,8 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   WriterRecord stored_record_;
   WriterRecord submitted_record_;
   bool is_storing_ = false;
+  uint64_t submission_count_ = 0;  // Of records.
+  uint64_t stored_submission_count_ = 0;
   Status store_error_;        // Why the catalog refuses the record.
   uint64_t reset_count_ = 0;  // Of reset_record().
   Notifier record_changed_;

@@ -80,6 +80,7 @@ Task<> ExportedVolume::store_record(std::shared_ptr<ExportedVolume> self) {
     const std::lock_guard lock(self->mutex_);
     self->load_record(info.attributes);
     self->submitted_record_ = self->record_;
+    ++self->submission_count_;
     self->record_.store(info.attributes);
     return Status();
   };
@@ -94,6 +95,7 @@ Task<> ExportedVolume::store_record(std::shared_ptr<ExportedVolume> self) {
     self->record_changed_.notify_all();
     if (status.ok()) {
       self->stored_record_ = self->submitted_record_;
+      self->stored_submission_count_ = self->submission_count_;
       self->store_error_ = {};
       if (!self->is_record_stored()) continue;
       self->evicted_clients_.clear();
@@ -120,6 +122,11 @@ std::optional<std::string> ExportedVolume::find_unstored_fence() const {
     if (store_error_.ok() || !evicted_clients_.contains(name)) return name;
   }
   return std::nullopt;
+}
+
+std::function<bool()> ExportedVolume::make_store_predicate() const {
+  const std::lock_guard lock(mutex_);
+  return [this, count = submission_count_] { return is_record_stored() || stored_submission_count_ > count; };
 }
 
 // Like every request, it fails only in an outage, after three quarters of the I/O timeout (S4).
@@ -248,7 +255,9 @@ Task<Status> ExportedVolume::hold_name(std::shared_ptr<AccessGrant> grant, std::
 
 void ExportedVolume::release_name(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
                                   std::shared_ptr<Volume> handle) {
-  grant->is_name_lost = cause && cause != NbdCloseCause::kClientClose && cause != NbdCloseCause::kDisconnectCommand;
+  grant->may_reconnect = cause && cause != NbdCloseCause::kDisconnectCommand;
+  grant->is_name_lost =
+      grant->may_reconnect && (cause != NbdCloseCause::kClientClose || info_.name != grant->held_name);
   if (grant->is_name_lost) {
     observed_name_holders_.erase({grant->held_name, grant->client_name});
   } else {
@@ -267,7 +276,7 @@ Status ExportedVolume::edit_name_holder(const AccessGrant& grant, VolumeInfo& in
   const NameHolder holder{grant.held_name, grant.client_name};
   const bool is_renamed = info.name != grant.held_name;
   const bool is_connected = std::ranges::any_of(grants_, [&](const auto& other) { return other.get() == &grant; });
-  if (is_renamed && (is_connected || grant.is_name_lost))
+  if (is_renamed && (is_connected || grant.may_reconnect))
     return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", grant.held_name);
   const bool is_held = std::ranges::any_of(grants_, [&](const auto& other) {
     return other->held_name == grant.held_name && other->client_name == grant.client_name;
@@ -281,7 +290,7 @@ Status ExportedVolume::edit_name_holder(const AccessGrant& grant, VolumeInfo& in
     removed_name_holders_.insert(holder);
     std::erase(info.retired_name_holders, holder);
     if (!is_renamed) set_name_holder(info.attributes, grant.client_name, false);
-  } else if (std::ranges::count(list_name_holders(info.attributes), grant.client_name) == 0) {
+  } else if (!is_renamed && std::ranges::count(list_name_holders(info.attributes), grant.client_name) == 0) {
     // A volume that was renamed back may have a retired entry, with which the next rename merges this one.
     if (std::ranges::count(info.retired_name_holders, holder) == 0) observed_name_holders_.insert(holder);
     set_name_holder(info.attributes, grant.client_name, true);

@@ -630,7 +630,7 @@ Task<Status> ExportedVolume::handle_guest_start(std::shared_ptr<AccessGrant> gra
     apply_record();
     if (grant->may_write) co_return Status();  // The entry matters only once the volume is no longer shared.
   }
-  co_return co_await wait_for_handshake_record(name, [this] { return is_record_stored(); });
+  co_return co_await wait_for_handshake_record(name, make_store_predicate());
 }
 
 Task<bool> ExportedVolume::detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity) {
@@ -744,7 +744,7 @@ Task<Result<std::string>> ExportedVolume::evict_client(std::string client_name) 
     record_event(EventSeverity::kWarning, "client_evicted", fmt::format("{} is fenced", client_name));
     apply_record();
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_record([this] { return is_record_stored(); }));
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_record(make_store_predicate()));
   co_return client_name;
 }
 
@@ -797,7 +797,7 @@ Task<Status> ExportedVolume::readmit_client(std::string client_name) {
       return Status();
     }));
   }
-  co_return co_await wait_for_record([this] { return is_record_stored(); });
+  co_return co_await wait_for_record(make_store_predicate());
 }
 
 }  // namespace ecvol

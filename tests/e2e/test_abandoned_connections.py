@@ -17,6 +17,7 @@ from daemon_support import run_json
 from harness import BIN_DIRECTORY, MIB, REPOSITORY, find_free_port, run_program, wait_until
 from raw_client import READ, RawClient, encode_request
 from relay import Relay
+from test_single_writer import SO_DETACH_FILTER, drop_incoming_packets
 
 SO_MAX_PACING_RATE = 47
 SYS_PIDFD_GETFD = 438
@@ -81,6 +82,21 @@ def test_direct_writer_keeps_its_connection_beside_a_reader_of_its_blocks(cluste
     run_program("fio", "--ioengine=nbd", "--size=64k", "--iodepth=8", "--time_based", "--runtime=2",
                 "--name=writer", f"--uri={uri}+vm1", "--rw=randwrite",
                 "--name=reader", f"--uri={uri}+backup", "--rw=randread")
+
+
+def test_direct_write_beside_a_reader_succeeds_once_acknowledgements_resume(cluster):
+    uri = cluster.create_volume("db", "4MiB")
+    writer, reader = RawClient(f"{uri}+vm1"), RawClient(f"{uri}+backup")
+    writer.write_range(0, b"\1" * 4096)
+    drop_incoming_packets(writer)
+    reader.read_range(0, 4096)
+    writer.send_write(0, b"\2" * 4096)
+    for _ in range(30):
+        assert reader.read_range(0, 4096) == b"\1" * 4096
+        time.sleep(0.1)
+    writer.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    assert writer.receive_error() == 0
+    assert reader.read_range(0, 4096) == b"\2" * 4096
 
 
 def test_read_after_a_lost_connection_waits_for_its_running_write(cluster):

@@ -117,6 +117,30 @@ def test_slow_writers_beyond_both_memory_limits_finish_and_hold_up_no_other_volu
     assert all(writer.read_range(0, len(data)) == data for writer in writers)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the received part of a payload must stay in memory")
+def test_almost_complete_payloads_do_not_hold_up_another_volume(start_cluster, work_directory):
+    cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
+                                       "nbd.max_total_bytes = '32MiB'\nnbd.transfer_timeout = '10m'")
+    first, second, other = (RawClient(cluster.create_volume(f"db{index}", "32MiB")) for index in range(3))
+    partial_write = encode_request(WRITE, 0, 32 * MIB) + bytes(31 * MIB)
+
+    def send_one_byte(*writers):
+        for writer in writers:
+            with suppress(BlockingIOError):  # The server does not read a suspended payload.
+                os.write(writer.socket.fileno(), b"\0")
+        time.sleep(0.05)
+
+    first.socket.sendall(partial_write)
+    with ThreadPoolExecutor() as pool:
+        transfer = pool.submit(second.socket.sendall, partial_write)
+        while not transfer.done():
+            send_one_byte(first)
+    other.socket.sendall(encode_request(READ, 0, 32 * MIB))
+    for _ in range(20):
+        send_one_byte(first, second)
+    assert select.select([other.socket], [], [], 0)[0]
+
+
 def test_blocked_log_does_not_hold_up_a_volume(cluster, work_directory):
     cluster.create_volume("db", "4MiB")
     cluster.run_verb("stop", "controller0")

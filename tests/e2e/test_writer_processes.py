@@ -1,6 +1,9 @@
 """How the controller tells apart the processes of one guest, and what it keeps of one that has not written."""
 
 import errno
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from urllib.parse import urlsplit
 
@@ -374,6 +377,28 @@ def test_handshake_waits_for_its_entry_on_slow_disks(start_cluster, work_directo
     with pytest.raises(TimeoutError):
         RawClient(identity_uri + suffix, timeout=3)
     set_disk_latency(cluster, "0")
+    RawClient(identity_uri + suffix).close()
+
+
+def test_guest_starts_while_other_clients_keep_changing_the_record(cluster, uri):
+    identity_uri = show_volume(cluster)["uri"].partition("+")[0]
+    set_disk_latency(cluster, "50ms")
+    has_started = threading.Event()
+
+    def open_repeatedly(thread_index):
+        for index in itertools.count():
+            RawClient(f"{identity_uri}+reader{thread_index}-{index}").disconnect()
+            if has_started.is_set():
+                return
+
+    with ThreadPoolExecutor(4) as pool:
+        readers = pool.map(open_repeatedly, range(4))
+        try:
+            guest = start_guest(f"{identity_uri}+vm1", HOSTS[0])
+        finally:
+            has_started.set()
+        list(readers)
+    assert write_value(guest, 1) == 0
 
 
 def test_outage_refuses_a_client_that_the_next_controller_would_not_know(cluster, uri):
@@ -415,20 +440,38 @@ def test_proper_disconnect_after_a_rename_frees_the_name(cluster):
     RawClient(cluster.create_volume("staging", "4MiB")).close()
 
 
-def test_former_name_is_held_until_the_last_disconnect(cluster):
+@pytest.mark.parametrize("new_holders", [[], ["127.0.0.1"]])
+def test_former_name_is_held_until_the_last_disconnect(cluster, new_holders):
     uri = cluster.create_volume("staging", "4MiB")
     programs = [RawClient(uri) for _ in range(2)]
     cluster.run_admin("volume", "rename", "staging", "db")
     cluster.create_volume("staging", "4MiB")
-    client_of_new_name = RawClient(f"{cluster.uri}/db")
-    for program, connection_count in zip(programs, (2, 1)):
+    clients_of_new_name = [RawClient(f"{cluster.uri}/db") for _ in new_holders]
+    for program, connection_count in zip(programs, (1, 0)):
         with pytest.raises(ConnectionError):
             RawClient(uri)
         program.disconnect()
-        wait_for_connection_count(cluster, connection_count)
+        wait_for_connection_count(cluster, connection_count + len(clients_of_new_name))
     wait_until(lambda: not run_json(cluster, "volume", "show", "staging")["former_name_holders"], "the removal")
-    assert show_volume(cluster)["name_holders"] == ["127.0.0.1"]
-    client_of_new_name.close()
+    assert show_volume(cluster)["name_holders"] == new_holders
+
+
+def check_that_name_stays_held(cluster):
+    """The volume `db` has been renamed to `old`, and its connections are ending."""
+    wait_until(lambda: run_json(cluster, "volume", "show", "old")["open_count"] == 0, "the closes")
+    cluster.run_admin("volume", "delete", "old")
+    with pytest.raises(ConnectionError):
+        RawClient(cluster.create_volume("db", "4MiB"))
+
+
+@pytest.mark.parametrize("disconnect_count", [0, 1])
+def test_close_without_a_disconnect_command_keeps_the_former_name(cluster, uri, disconnect_count):
+    guest, *programs = (RawClient(uri) for _ in range(1 + disconnect_count))
+    cluster.run_admin("volume", "rename", "db", "old")
+    guest.close()
+    for program in programs:
+        program.disconnect()
+    check_that_name_stays_held(cluster)
 
 
 @pytest.mark.parametrize("is_renamed_back", [False, True])
@@ -441,7 +484,4 @@ def test_disconnect_after_a_rename_keeps_a_holder_that_lost_its_connection(clust
     program = RawClient(uri)
     cluster.run_admin("volume", "rename", "db", "old")
     program.disconnect()
-    cluster.run_admin("volume", "delete", "old")
-    cluster.create_volume("db", "4MiB")
-    with pytest.raises(ConnectionError):
-        RawClient(uri)
+    check_that_name_stays_held(cluster)
