@@ -178,6 +178,36 @@ def test_incremental_backup_into_a_new_copy_is_refused(clusters, guide):
         assert not run_with_fault(guide, guide.sections["Incremental backups"], 1000)[0]
 
 
+def test_incremental_backup_after_a_full_one_to_another_copy_is_refused(guide):
+    commands = guide.sections["Back up to another set"]
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_commands(commands)
+        guide.run_requests(guide.guest_disk, "write -P 1 0 1M")
+        guide.run_commands("OTHER_SOCKET=$ECVOL_SOCKET\n" + commands)
+        assert not run_with_fault(guide, guide.sections["Incremental backups"], 1000)[0]
+
+
+@pytest.mark.parametrize("has_later_snapshot", [True, False])
+def test_incremental_backup_of_a_restored_volume_is_complete_or_refused(clusters, guide, has_later_snapshot):
+    commands = guide.sections["Incremental backups"]
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_commands(guide.sections["Back up to another set"])
+    guide.run_commands('run_qemu_img convert -f raw -O raw "$(get_image data)" older.img')
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_requests(guide.guest_disk, "write -P 1 0 1M")
+        fault = "" if has_later_snapshot else 'start_step() { [[ $* != *"-c tuesday"* ]]; }\n'
+        assert run_with_fault(guide, fault + commands, 1000)[0] == has_later_snapshot
+    wait_until(lambda: not run_json(clusters[0], "volume", "show", "data")["connections"], "the closes")
+    guide.run_commands('run_qemu_img convert -n -f raw -O raw older.img "$(get_image data)"')
+    with guide.run_guest(*guide.read_block_devices("data")):
+        assert run_with_fault(guide, commands.replace("tuesday", "last"), 1000)[0] != has_later_snapshot
+    if not has_later_snapshot:
+        uri = run_json(clusters[1], "volume", "show", "data-backup")["uri"]
+        assert read_image(guide, "-f", "qcow2", "-l", "snapshot.name=last", uri).count(0) == 64 * MIB
+
+
 def test_guest_writes_while_the_set_of_its_backup_hangs(clusters, guide):
     process_id = clusters[1].controllers[0]["process_id"]
     guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
