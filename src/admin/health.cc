@@ -244,6 +244,13 @@ HealthReport assess_health(const SetStatus& status) {
           "and "
           "restore them from a backup";
       report.command_arguments = "bad-block list";
+      for (const MemberStatus& member : status.members) {
+        if (member.former_address.empty()) continue;
+        report.action = fmt::format(
+            "Attach the former disk of member {}, which may restore them, at {}, or name its new address with `disk "
+            "online {} DISK`. {}",
+            member.index, member.former_address, member.index, report.action);
+      }
     }
   }
   if (status.checksums.has_unverifiable_rows) {

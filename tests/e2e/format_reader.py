@@ -132,6 +132,8 @@ def parse_superblock(body, version):
     superblock.previous_disks = reader.read_list(lambda: reader.read_struct(
         "member disk_uuid address confirmed serial_number", disk_uuid=read_pair, address=reader.read_bytes,
         confirmed=read_pair, serial_number=reader.read_bytes)) if reader.tell() < len(body) else []
+    for alternate in superblock.alternates:
+        alternate.slot_offset = reader.read_int() if reader.tell() < len(body) else 0
     assert reader.read() == b""
     return superblock
 

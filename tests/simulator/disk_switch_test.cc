@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -288,9 +287,8 @@ class ReplacedDiskTest : public testing::Test {
  protected:
   Controller& get_controller() { return set_.get_controller(); }
 
-  // A block of the volume's first rows that `member` stores.
-  std::pair<uint64_t, Home> find_block(uint32_t member) {
-    uint64_t block = 0;
+  // The first block of the volume from `block` on that `member` stores.
+  std::pair<uint64_t, Home> find_block(uint32_t member, uint64_t block = 0) {
     while (set_.find_home(volume_, block).member_index != member) ++block;
     return {block, set_.find_home(volume_, block)};
   }
@@ -385,25 +383,26 @@ TEST_F(ReplacedDiskTest, WaitingReplacementContinuesWhileItsMemberIsOffline) {
   set_.verify_set();
 }
 
-TEST_F(ReplacedDiskTest, NoSpareReplacesAMemberWhoseTwoDisksAreBothNeeded) {
-  const auto [block, home] = find_block(0);
-  const uint64_t next_disk_block = set_.find_home(volume_, block + 1).disk_block;
-  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
-  set_.remove_member(0);
-  set_.replace_member(0);
-  set_.wait_for_member_state(0, MemberState::kInSync);
-  set_.require_ok(set_.write_blocks(volume_, block + 1));
-  set_.wait_until_destaged();
-  set_.remove_member(0);
-  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(next_disk_block);
-  set_.read_blocks(volume_, block + 1).IgnoreError();
+TEST_F(ReplacedDiskTest, NoSpareReplacesAMemberWhoseFiveDisksAreAllNeeded) {
+  std::vector<std::pair<uint64_t, Home>> blocks{find_block(0)};
+  while (blocks.size() <= kMaxAlternateCount) blocks.push_back(find_block(0, blocks.back().first + 1));
+  std::vector<SimulatedDisk*> disks;
+  for (const auto& [block, home] : blocks) {
+    if (!disks.empty()) set_.replace_member(0);
+    set_.wait_for_member_state(0, MemberState::kInSync);
+    set_.require_ok(set_.write_blocks(volume_, block));
+    set_.wait_until_destaged();
+    disks.push_back(&set_.get_disk(0));
+    set_.remove_member(0);
+    for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
+    set_.read_blocks(volume_, block).IgnoreError();
+  }
   set_.require_ok(set_.call(get_controller().add_spare(cluster_.add_disk())));
   set_.run_for(2 * cluster_.get_options().engine.spare_timeout + 1s);
   EXPECT_EQ(set_.get_status().spare_addresses.size(), 1);
   EXPECT_THAT(get_message(set_.call(get_controller().replace_disk(0, cluster_.add_disk(), {}))),
               HasSubstr("damaged rows need"));
-  original_.power_on();
-  set_.get_disk(0).power_on();
+  for (SimulatedDisk* disk : disks) disk->power_on();
   set_.wait_for_state(SetState::kHealthy);
   set_.run_for(3s);
   set_.verify_volumes();
@@ -422,7 +421,6 @@ TEST_F(ReplacedDiskTest, SecondReplacementKeepsTheFirstInPlaceOfTheDeadOriginal)
   EXPECT_GE(set_.get_status().members[0].rebuild->checkpoint_bytes, checkpoint_bytes);
 }
 
-// journal/bugs/rebuilds-restarted-needlessly.md
 TEST_F(ReplacedDiskTest, OriginalReturnsAfterASecondReplacement) {
   set_.remove_member(0);
   set_.replace_member(0);
@@ -432,8 +430,76 @@ TEST_F(ReplacedDiskTest, OriginalReturnsAfterASecondReplacement) {
   set_.replace_member(0);
   original_.power_on();
   set_.run_for(2s);
-  expect_known_bug("the original is forgotten",
-                   [this] { EXPECT_TRUE(has_member_disk(set_, 0, original_)) << "the original is forgotten"; });
+  EXPECT_TRUE(has_member_disk(set_, 0, original_));
+}
+
+TEST(SecondSpareTest, EitherEarlierDiskReturnsAfterWritesAndARestart) {
+  for (const bool does_original_return : {true, false}) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 2s));
+    VolumeModel& volume = set.create_volume("small", 64 * kBlockSize);
+    set.fill_volume(volume);
+    set.create_full_volume();
+    SimulatedDisk& original = set.get_disk(0);
+    set.remove_member(0);
+    SimulatedDisk& first = set.replace_member(0);
+    wait_for_quarter(set, 0, does_original_return ? 3 : 1);
+    set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+    set.remove_member(0);
+    const std::string spare = set.get_cluster().add_disk();
+    set.require_ok(set.call(set.get_controller().add_spare(spare)));
+    set.wait_until([&](const SetStatus& status) { return status.members[0].address == spare; });
+    set.require_ok(set.write_blocks(volume, 0, 32));
+    set.restart_controller();
+    set.require_ok(set.write_blocks(volume, 32, 32));
+    set.wait_until_destaged();
+    SimulatedDisk& returned = does_original_return ? original : first;
+    returned.power_on();
+    set.run_for(2s);
+    ASSERT_EQ(set.get_status().members[0].address, set.get_cluster().get_address(returned));
+    set.verify_volumes();
+    EXPECT_EQ(set.get_status().members[0].checksum_error_count, 0);
+    (does_original_return ? first : original).power_on();
+    set.start_load();
+    set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+    set.wait_until([&](const SetStatus&) { return has_member_disk(set, 0, set.get_cluster().get_disk(spare)); });
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    set.wait_for_state(SetState::kHealthy);
+    EXPECT_EQ(set.get_status().members[0].former_address, "");
+    for (const uint32_t member : {1, 2}) set.remove_member(member);
+    set.verify_volumes();
+  }
+}
+
+TEST_F(ReplacedDiskTest, FormerDiskAtAnotherAddressRestoresBadBlocks) {
+  const auto [block, home] = find_block(0);
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.wait_for_member_state(0, MemberState::kInSync);
+  cluster_.swap_addresses(original_, cluster_.get_disk(cluster_.add_disk()));
+  original_.power_on();
+  ASSERT_FALSE(set_.read_blocks(volume_, block).ok());
+  ASSERT_EQ(set_.call(get_controller().set_disk_online(0, cluster_.get_address(original_))), Status());
+  set_.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
+  set_.verify_set();
+}
+
+TEST_F(ReplacedDiskTest, DiskThatIsGivenUpWhilePOthersCatchUpIsKept) {
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  for (const uint32_t member : {1, 2}) set_.remove_member(member);
+  set_.require_ok(set_.write_blocks(volume_, 0, 32));
+  set_.wait_until_destaged();
+  original_.power_off();
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).power_on();
+  set_.run_for(1s);
+  set_.replace_member(0, {.accept_data_loss = true});
+  set_.run_for(2s);
+  ASSERT_EQ(set_.get_status().members[0].former_address, cluster_.get_address(original_));
+  original_.power_on();
+  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  set_.wait_until(
+      [](const SetStatus& status) { return status.state == SetState::kHealthy && status.bad_block_count == 0; });
+  set_.verify_set();
 }
 
 TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {

@@ -26,7 +26,7 @@ Task<std::vector<Block>> read_other_disk_blocks(Array& array, Channels& channels
   std::vector<Block> blocks(rows.size());
   if (rows.empty() || !std::ranges::all_of(rows, is_current)) co_return blocks;
   if (!is_incoming) {
-    blocks = co_await read_alternate(member, rows);
+    blocks = co_await read_alternate(member, slot, rows);
   } else if (session_id != kNoSession && array.sessions.incoming_copy.load().member == member) {
     std::vector<Task<Block>> reads;
     reads.reserve(rows.size());

@@ -191,13 +191,13 @@ class LogLoader {
   bool may_row_return(uint64_t row) const {
     const Validity& validity = array_.validity;
     const IncomingCopy copy = array_.sessions.incoming_copy;
+    const auto has_block = [&](uint32_t slot) { return has_current_block(validity, slot, row); };
     uint32_t missed_count = 0;
     bool may_return = false;
     for (const uint32_t member : layout_.get_all_members()) {
-      if ((copy.serial != 0 && copy.member == member &&
-           has_current_block(validity, layout_.get_incoming_slot(), row)) ||
+      if ((copy.serial != 0 && copy.member == member && has_block(layout_.get_incoming_slot())) ||
           (validity.has_mark(member, RowMark::kDirty, row) &&
-           has_current_block(validity, layout_.get_alternate_slot(member), row))) {
+           std::ranges::any_of(validity.list_alternate_slots(member), has_block))) {
         may_return = true;
         continue;
       }

@@ -56,7 +56,9 @@ Task<bool> try_decode_with_other_disks(Array& array, Channels& channels, const A
   RowBlocks blocks;
   for (const uint32_t member : layout.get_all_members() - valid_members) {
     Block& block = blocks[layout.get_position(row.row, member)];
-    for (const uint32_t slot : {layout.get_incoming_slot(), layout.get_alternate_slot(member)}) {
+    std::vector<uint32_t> slots = array.validity.list_alternate_slots(member);
+    slots.insert(slots.begin(), layout.get_incoming_slot());
+    for (const uint32_t slot : slots) {
       if (!block) block = (co_await read_other_disk_blocks(array, channels, read_alternate, member, slot, rows))[0];
     }
   }

@@ -93,7 +93,8 @@ SetStatus ActiveSet::get_status() const {
       member.reason = state.get_reason();
       if (state.is_in_state(ConnectionState::kFailed)) member.state = MemberState::kFailed;
     }
-    const bool is_copy_waiting = !member.incoming_address.empty() && checkpoint.find_alternate(index) != nullptr;
+    const bool is_copy_waiting =
+        !member.incoming_address.empty() && checkpoint.find_waiting_replacement(index) != nullptr;
     if (!member.rebuild || is_copy_waiting) continue;
     const uint32_t slot = member.incoming_address.empty() ? index : layout.get_incoming_slot();
     RebuildStatus& rebuild = *member.rebuild;

@@ -51,13 +51,13 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
     member.incoming_disk_uuid = std::exchange(member.disk_uuid, entry.outgoing_disk.disk_uuid.to_string());
     set_rebuild({.cursor = layout.get_row_count()});
   }
-  const AlternateRecord* const alternate = checkpoint.find_alternate(index);
-  if (alternate != nullptr && alternate->is_replacement) {
+  if (const AlternateRecord* const alternate = checkpoint.find_waiting_replacement(index)) {
     member.incoming_address = alternate->disk.address;
     member.incoming_disk_uuid = alternate->disk.disk_uuid.to_string();
     if (!member.incoming_address.empty()) set_rebuild(alternate->disk);
-  } else if (alternate != nullptr) {
-    member.former_address = alternate->disk.address;
+  }
+  for (const AlternateRecord& alternate : checkpoint.list_alternates(index)) {
+    if (!alternate.is_replacement && member.former_address.empty()) member.former_address = alternate.disk.address;
   }
   return member;
 }

@@ -69,8 +69,8 @@ struct Layout {
   // A slot is a member, or the disk that receives a copy of a working member.
   uint32_t get_incoming_slot() const { return get_member_count(); }
   uint32_t get_slot_count() const { return get_member_count() + 1; }
-  // A member's alternate disk gets no I/O. Its slot only records the rows that it lacks.
-  uint32_t get_alternate_slot(uint32_t member) const { return get_slot_count() + member; }
+  // An alternate disk gets no I/O. Its slot, one of n, only records the rows that it lacks.
+  uint32_t get_alternate_slot(uint32_t index) const { return get_slot_count() + index % get_member_count(); }
   uint32_t get_tracked_slot_count() const { return get_slot_count() + get_member_count(); }
   BitMask get_all_members() const { return BitMask::make_prefix(get_member_count()); }
   BitMask get_data_positions() const { return BitMask::make_prefix(data_count); }

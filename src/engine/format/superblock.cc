@@ -38,11 +38,12 @@ bool are_addresses_valid(const Checkpoint& checkpoint) {
 bool are_alternates_valid(const Checkpoint& checkpoint, const Layout& layout) {
   std::vector<uint8_t> slots(checkpoint.log_indexes.empty() ? 0 : layout.get_tracked_slot_count());
   std::iota(slots.begin(), slots.end(), 0);
+  const auto get_slot = [&](const AlternateRecord& alternate) { return alternate.get_slot(layout); };
   return std::ranges::is_permutation(checkpoint.log_indexes, slots) &&
          checkpoint.alternates.size() <= kMaxAlternateCount &&
          std::ranges::all_of(checkpoint.alternates, [&](const AlternateRecord& alternate) {
-           return alternate.member < layout.get_member_count() &&
-                  checkpoint.find_alternate(alternate.member) == &alternate &&
+           return alternate.member < layout.get_member_count() && alternate.slot_offset < layout.get_member_count() &&
+                  std::ranges::count(checkpoint.alternates, get_slot(alternate), get_slot) == 1 &&
                   alternate.disk.address.size() <= kMaxAddressLength && alternate.disk.cursor <= layout.get_row_count();
          });
 }
@@ -183,8 +184,16 @@ Bytes Checkpoint::ensure_hash_secret() {
   return hash_secret;
 }
 
-const AlternateRecord* Checkpoint::find_alternate(uint32_t member) const {
-  const auto found = std::ranges::find(alternates, member, &AlternateRecord::member);
+std::vector<AlternateRecord> Checkpoint::list_alternates(uint32_t member) const {
+  std::vector<AlternateRecord> records = alternates;
+  std::erase_if(records, [&](const AlternateRecord& alternate) { return alternate.member != member; });
+  return records;
+}
+
+const AlternateRecord* Checkpoint::find_waiting_replacement(uint32_t member) const {
+  const auto found = std::ranges::find_if(alternates, [&](const AlternateRecord& alternate) {
+    return alternate.member == member && alternate.is_replacement;
+  });
   return found != alternates.end() ? &*found : nullptr;
 }
 

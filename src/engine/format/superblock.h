@@ -61,12 +61,14 @@ struct MemberRecord {
   }
 };
 
-// A second disk that holds rows of a member, and gets no writes. The state log has the rows that it lacks (M13).
+// A further disk that holds rows of a member, and gets no writes. The state log has the rows that it lacks (M13).
 struct AlternateRecord {
   uint32_t member = 0;
   bool is_replacement = false;  // It waits for the incoming slot. Otherwise it is the member's former disk.
   MemberRecord disk;
+  uint32_t slot_offset = 0;  // Superblock::visit_fields() stores it.
 
+  uint32_t get_slot(const Layout& layout) const { return layout.get_alternate_slot(member + slot_offset); }
   static void visit_fields(auto& self, auto& archive) { archive(self.member, self.is_replacement, self.disk); }
 };
 
@@ -173,7 +175,7 @@ struct Checkpoint {
   Lineage lineage;
   std::vector<DriveRecord> former_drives{};   // The last replaced ones, oldest first.
   std::vector<DriveRecord> spare_drives{};    // As of each spare's last reservation.
-  std::vector<AlternateRecord> alternates{};  // At most one for each member.
+  std::vector<AlternateRecord> alternates{};  // At most one of a member's is a replacement.
   // By tracked slot, the index of its dirty and repairable marks in the state log. Empty if that is the slot.
   std::vector<uint8_t> log_indexes{};
   std::vector<uint8_t> hash_secret;              // Empty until a controller of format version 3 takes the set over.
@@ -193,7 +195,8 @@ struct Checkpoint {
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();
-  const AlternateRecord* find_alternate(uint32_t member) const;
+  std::vector<AlternateRecord> list_alternates(uint32_t member) const;
+  const AlternateRecord* find_waiting_replacement(uint32_t member) const;
   // Also finds the outgoing disk of a pending switch.
   std::optional<AlternateRecord> find_alternate_disk(const Uuid& disk_uuid) const;
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
@@ -224,6 +227,9 @@ struct Superblock {
     if (archive.has_version(2)) archive(self.has_backup, self.promise_nonce);
     if (archive.has_version(4)) archive(self.is_backup_copy, self.device_path);
     if (has_optional_field(archive)) archive(self.checkpoint.previous_disks);
+    for (auto& alternate : self.checkpoint.alternates) {
+      if (has_optional_field(archive)) archive(alternate.slot_offset);
+    }
   }
   // A body of format version 4 may end before each optional field.
   static bool has_optional_field(const Encoder&) { return true; }

@@ -13,13 +13,27 @@ void AlternateDisks::start() {
   for (const uint32_t member : table_.layout.get_all_members()) context_.scope.get_tasks().spawn(watch_member(member));
 }
 
-bool AlternateDisks::is_preferred(uint32_t member) const {
-  const AlternateRecord* const alternate = table_.state.find_alternate(member);
+bool AlternateDisks::is_preferred(const Uuid& disk_uuid) const {
+  const AlternateRecord* const alternate = table_.find_alternate(disk_uuid);
+  if (alternate == nullptr) return false;
+  const uint32_t member = alternate->member;
   const MemberRecord& record = table_.state.slots[member];
-  if (alternate == nullptr || alternate->disk.is_offline || record.is_offline || !record.is_out_of_sync) return false;
+  if (alternate->disk.is_offline || record.is_offline || !record.is_out_of_sync) return false;
   if (table_.has_absence_expired(member, context_.options.absence_timeout)) return true;
-  return !alternate->is_replacement && table_.validity.count_current_rows(table_.layout.get_alternate_slot(member)) >
+  return !alternate->is_replacement && table_.validity.count_current_rows(alternate->get_slot(table_.layout)) >
                                            table_.validity.count_current_rows(member);
+}
+
+Task<std::optional<AlternateRecord>> AlternateDisks::find_candidate(uint32_t member) {
+  std::multimap<uint64_t, AlternateRecord, std::greater<>> alternates;
+  for (const AlternateRecord& alternate : table_.state.list_alternates(member))
+    alternates.emplace(table_.validity.count_current_rows(alternate.get_slot(table_.layout)), alternate);
+  for (const auto& [row_count, alternate] : alternates) {
+    if (!is_preferred(alternate.disk.disk_uuid)) continue;
+    const Result<std::string> address = co_await find_disk(member, alternate.disk, "");
+    if (address.ok() && is_preferred(alternate.disk.disk_uuid)) co_return alternate;
+  }
+  co_return std::nullopt;
 }
 
 // The alternate must have answered for an absence timeout. That time grows with each return of a former disk that has
@@ -28,32 +42,26 @@ Task<> AlternateDisks::watch_member(uint32_t member) {
   const Duration min_delay = context_.options.absence_timeout;
   const Duration retry_delay = std::max(min_delay, context_.options.spare_timeout);
   std::map<Uuid, Duration> delays;
-  TimePoint answer_time = kNoDeadline;  // Of the first of the consecutive answers.
+  Uuid answering_uuid;
+  TimePoint answer_time = kNoDeadline;  // Of the first of its consecutive answers.
   while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
     table_.release_former_disk(member);
-    bool is_candidate = is_preferred(member);
-    if (is_candidate) is_candidate = (co_await find_alternate(member, "")).ok();
-    if (!is_candidate || !is_preferred(member)) {
+    const std::optional<AlternateRecord> candidate = co_await find_candidate(member);
+    if (!candidate) {
       answer_time = kNoDeadline;
       continue;
     }
-    answer_time = std::min(answer_time, get_time());
-    const AlternateRecord alternate = *table_.state.find_alternate(member);
+    const AlternateRecord& alternate = *candidate;
+    const bool is_same_disk = std::exchange(answering_uuid, alternate.disk.disk_uuid) == alternate.disk.disk_uuid;
+    answer_time = is_same_disk ? std::min(answer_time, get_time()) : get_time();
     Duration& delay = delays.try_emplace(alternate.disk.disk_uuid, min_delay).first->second;
     if (get_time() - answer_time < (table_.sessions.has_excess_loss() ? min_delay : delay)) continue;
     const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
-    if (!lock.ok() || !is_preferred(member)) continue;
-    if (!(co_await restore_disk(member)).ok()) continue;
+    if (!lock.ok() || !is_preferred(alternate.disk.disk_uuid)) continue;
+    if (!(co_await restore_disk(alternate)).ok()) continue;
     answer_time = kNoDeadline;
     if (!alternate.is_replacement) delay = std::clamp(2 * delay, retry_delay, kMaxDelayFactor * retry_delay);
   }
-}
-
-Task<Result<std::string>> AlternateDisks::find_alternate(uint32_t member, std::string named_address) {
-  const AlternateRecord* const alternate = table_.state.find_alternate(member);
-  if (alternate == nullptr)
-    co_return make_error(ErrorCode::kFailedPrecondition, "member {} has no former disk", member);
-  co_return co_await find_disk(member, alternate->disk, std::move(named_address));
 }
 
 // The former disk may also have been put back in place of its replacement. No other address is searched, because a
@@ -76,11 +84,11 @@ Task<Result<std::string>> AlternateDisks::find_disk(uint32_t member, MemberRecor
   co_return status;
 }
 
-Task<Result<DiskHandle>> AlternateDisks::open_disk(uint32_t member) {
-  const AlternateRecord* const alternate = table_.state.find_alternate(member);
-  if (alternate == nullptr)
-    co_return make_error(ErrorCode::kFailedPrecondition, "member {} has no former disk", member);
-  co_return co_await open_recorded_disk(member, alternate->disk);
+Task<Result<DiskHandle>> AlternateDisks::open_disk(uint32_t member, uint32_t slot) {
+  for (const AlternateRecord& alternate : table_.state.list_alternates(member)) {
+    if (alternate.get_slot(table_.layout) == slot) co_return co_await open_recorded_disk(member, alternate.disk);
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition, "member {} has no former disk in slot {}", member, slot);
 }
 
 // The record of the incoming slot follows its disk to another address.
@@ -102,9 +110,10 @@ Task<Result<DiskHandle>> AlternateDisks::open_recorded_disk(uint32_t member, Mem
   co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is not the alternate of member {}", *address, member);
 }
 
-Task<Status> AlternateDisks::restore_disk(uint32_t member, std::string address) {
+Task<Status> AlternateDisks::restore_disk(AlternateRecord alternate, std::string address) {
+  const uint32_t member = alternate.member;
   ECVOL_CHECK(table_.is_changing(), member);
-  const Result<std::string> found_address = co_await find_alternate(member, address);
+  const Result<std::string> found_address = co_await find_disk(member, alternate.disk, address);
   if (!found_address.ok()) co_return found_address.status();
   co_await table_.confirm_sessions();
   if (!table_.sessions.has_quorum() || context_.scope.is_stopped()) {
@@ -113,10 +122,20 @@ Task<Status> AlternateDisks::restore_disk(uint32_t member, std::string address) 
   }
   if (!table_.can_switch())
     co_return make_error(ErrorCode::kUnavailable, "another change of disks is not committed yet; repeat the command");
-  if (table_.state.find_alternate(member) == nullptr || !table_.state.slots[member].is_out_of_sync)
+  AlternateRecord* const current = table_.find_alternate(alternate.disk.disk_uuid);
+  const bool is_out_of_sync = table_.state.slots[member].is_out_of_sync;
+  if (current != nullptr && !is_out_of_sync && !address.empty()) {
+    current->disk.address = address;
+    current->disk.serial_number.clear();
+    // The walker then verifies the rows with bad blocks.
+    table_.sessions.session_changed.notify_all();
+    table_.sessions.changed.notify_all();
+    co_return co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline());
+  }
+  if (current == nullptr || !is_out_of_sync)
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} is not being rebuilt", member);
 
-  const uint64_t sequence = table_.exchange_with_alternate(member, *found_address);
+  const uint64_t sequence = table_.exchange_with_alternate(alternate.disk.disk_uuid, *found_address);
   if (!address.empty()) table_.get_member(member).forget_drive_identity();
   copier_.start_confirmation(sequence);
   context_.emit_event(EventSeverity::kInfo, "disk_restored", "member {} uses disk {} again, which lacks {} rows",

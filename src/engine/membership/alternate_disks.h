@@ -16,20 +16,22 @@ class AlternateDisks {
 
   // Must follow the journal replay.
   void start();
-  // Makes the member's alternate its disk. That is searched at `address` alone if the operator has named one. The
-  // caller holds the change lock.
-  Task<Status> restore_disk(uint32_t member, std::string address = "");
-  // Opens the member's alternate for reading, which disturbs no reservation.
-  Task<Result<DiskHandle>> open_disk(uint32_t member);
+  // Makes an alternate its member's disk. It is searched at `address` alone if the operator has named one. If the
+  // member is in sync, that only records the address, at which the windows read the disk. The caller holds the change
+  // lock.
+  Task<Status> restore_disk(AlternateRecord alternate, std::string address = "");
+  // Opens the member's alternate in `slot` for reading, which disturbs no reservation.
+  Task<Result<DiskHandle>> open_disk(uint32_t member, uint32_t slot);
   // The same for an entry of Checkpoint::previous_disks.
   Task<Result<DiskHandle>> open_previous_disk(const PreviousDiskRecord& entry);
 
  private:
   Task<> watch_member(uint32_t member);
-  bool is_preferred(uint32_t member) const;
+  bool is_preferred(const Uuid& disk_uuid) const;
+  // Of the preferred alternates that answer, the one that lacks the fewest rows.
+  Task<std::optional<AlternateRecord>> find_candidate(uint32_t member);
   // Returns the address at which the disk of `record` answers, which is another disk of `member`.
   Task<Result<std::string>> find_disk(uint32_t member, MemberRecord record, std::string named_address);
-  Task<Result<std::string>> find_alternate(uint32_t member, std::string named_address);
   Task<Result<DiskHandle>> open_recorded_disk(uint32_t member, MemberRecord record);
 
   MemberTable& table_;

@@ -88,7 +88,7 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
         co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as a second disk of member {}",
                              disk.get_address(), member);
       }
-      if (table.has_required_blocks(member, layout.get_alternate_slot(member), member)) {
+      if (table.has_required_blocks(member, alternate->get_slot(layout), {member})) {
         co_return make_error(ErrorCode::kFailedPrecondition,
                              "disk {} is the former disk of member {}, and has blocks that damaged rows need",
                              disk.get_address(), member);

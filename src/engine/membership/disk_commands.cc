@@ -23,11 +23,11 @@ Task<> DiskCommands::wait_for_session(uint32_t slot) {
 
 // Fails if the member's incoming or waiting disk has required blocks. `option` overrides the refusal.
 Status DiskCommands::check_copy_unneeded(uint32_t member, std::string_view option) const {
-  const AlternateRecord* const alternate = table_.state.find_alternate(member);
-  const bool is_waiting = alternate != nullptr && alternate->is_replacement;
+  const AlternateRecord* const alternate = table_.state.find_waiting_replacement(member);
+  const bool is_waiting = alternate != nullptr;
   if (!is_waiting && !table_.is_being_copied(member)) return {};
-  const uint32_t slot = is_waiting ? table_.layout.get_alternate_slot(member) : table_.layout.get_incoming_slot();
-  if (!table_.has_required_blocks(member, slot, member)) return {};
+  const uint32_t slot = is_waiting ? alternate->get_slot(table_.layout) : table_.layout.get_incoming_slot();
+  if (!table_.has_required_blocks(member, slot, {member})) return {};
   return make_error(
       ErrorCode::kFailedPrecondition,
       "the copy of member {} has blocks that its source lacks and damaged rows need; give them up with {}", member,
@@ -142,12 +142,11 @@ Task<Status> DiskCommands::cancel_replacement(uint32_t member, bool needs_confir
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   const MemberRecord& record = table_.state.slots[member];
-  if (const AlternateRecord* const alternate = table_.state.find_alternate(member);
-      alternate != nullptr && alternate->is_replacement) {
+  if (const AlternateRecord* const alternate = table_.state.find_waiting_replacement(member)) {
     ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
     context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
                         member, alternate->disk.address);
-    table_.drop_alternate(member);
+    table_.drop_alternate(alternate->disk.disk_uuid);
     decline_copy(member);
   } else if (table_.is_being_copied(member)) {
     ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
@@ -159,7 +158,8 @@ Task<Status> DiskCommands::cancel_replacement(uint32_t member, bool needs_confir
     // The rebuilt rows may be what keeps the set readable without a member that died a moment ago.
     co_await table_.confirm_sessions();
     ECVOL_CO_RETURN_IF_ERROR(table_.check_failure_budget(member));
-    if (needs_confirmation && !table_.check_retention(member).ok()) {
+    if (needs_confirmation &&
+        table_.has_required_blocks(member, member, table_.validity.list_alternate_slots(member))) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "disk {} has blocks that damaged rows need; give them up with --yes", record.address);
     }
@@ -196,26 +196,26 @@ Task<Status> DiskCommands::set_offline(uint32_t member, bool needs_confirmation)
   co_return co_await commit_change();
 }
 
-Task<Status> DiskCommands::restore_alternate(uint32_t member, std::string address) {
+Task<Status> DiskCommands::restore_alternate(AlternateRecord alternate, std::string address) {
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
-  ECVOL_CO_RETURN_IF_ERROR(co_await alternates_.restore_disk(member, std::move(address)));
-  co_await wait_for_session(member);
+  ECVOL_CO_RETURN_IF_ERROR(co_await alternates_.restore_disk(alternate, std::move(address)));
+  co_await wait_for_session(alternate.member);
   co_return Status{};
 }
 
 Task<Status> DiskCommands::set_online(uint32_t member, std::string address) {
   ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
-  if (const AlternateRecord* const alternate = table_.state.find_alternate(member);
-      address.empty() && alternate != nullptr && alternate->disk.is_offline && !table_.state.slots[member].is_offline) {
-    co_return co_await restore_alternate(member, "");
+  for (const AlternateRecord& alternate : table_.state.list_alternates(member)) {
+    if (address.empty() && alternate.disk.is_offline && !table_.state.slots[member].is_offline)
+      co_return co_await restore_alternate(alternate, "");
   }
   if (!address.empty()) {
     const DiskProbe probe = co_await probe_disk(table_, address);
     if (!probe.superblock.ok()) co_return probe.superblock.status();
-    if (const AlternateRecord* const alternate = table_.state.find_alternate(member);
-        alternate != nullptr && alternate->disk.disk_uuid == probe.superblock->disk_uuid) {
-      co_return co_await restore_alternate(member, address);
+    for (const AlternateRecord& alternate : table_.state.list_alternates(member)) {
+      if (alternate.disk.disk_uuid == probe.superblock->disk_uuid)
+        co_return co_await restore_alternate(alternate, address);
     }
     if (table_.find_slot(*probe.superblock) != member)
       co_return make_error(ErrorCode::kInvalidArgument, "disk {} is not member {}", address, member);

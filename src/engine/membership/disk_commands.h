@@ -30,7 +30,7 @@ class DiskCommands {
   Status check_copy_unneeded(uint32_t member, std::string_view option) const;
   void decline_copy(uint32_t member);
   Status check_cancellation(uint32_t member, bool needs_confirmation) const;
-  Task<Status> restore_alternate(uint32_t member, std::string address);
+  Task<Status> restore_alternate(AlternateRecord alternate, std::string address);
   Task<Status> commit_change() { return table_.checkpointer.commit_checkpoint(context_.get_io_deadline()); }
   // So that the next status shows the disk at work.
   Task<> wait_for_session(uint32_t slot);

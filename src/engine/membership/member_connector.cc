@@ -237,7 +237,7 @@ Task<Status> MemberConnector::reclaim_disk(const Search& search, bool is_stale) 
   const auto check_slot = [&]() -> Status {
     if (is_void(search)) return make_void_attempt_error(slot);
     if (slot == table_.layout.get_incoming_slot()) {
-      if (!table_.has_required_blocks(table_.state.copied_member, slot, table_.state.copied_member)) return {};
+      if (!table_.has_required_blocks(table_.state.copied_member, slot, {table_.state.copied_member})) return {};
       return make_error(ErrorCode::kFailedPrecondition,
                         "disk {} is not the copy, which has blocks that its source lacks", record.address);
     }

@@ -42,19 +42,20 @@ void MemberCopier::resume_copy() {
   if (alternate == alternates.end()) return;
   const uint32_t member = table_.state.copied_member = alternate->member;
   MemberRecord& record = table_.state.slots.emplace_back(alternate->disk);
+  const uint32_t alternate_slot = alternate->get_slot(table_.layout);
   alternates.erase(alternate);
   record.is_rebuilding = true;
   record.is_out_of_sync = record.is_offline = record.has_lost_fragments = false;
   sessions_.incoming_copy = IncomingCopy{++copy_serial_, member};
   sessions_.get_pending_writes(member).start_epoch();
-  validity_.exchange_disks(table_.layout.get_alternate_slot(member), incoming_slot_);
+  validity_.exchange_disks(alternate_slot, incoming_slot_);
   table_.adopt_record(incoming_slot_, UINT64_MAX);
   table_.record_out_of_sync(incoming_slot_);
   is_resuming_ = true;
 }
 
 void MemberCopier::cancel_copy() {
-  if (std::exchange(is_resuming_, false)) validity_.set_tracking_slot(table_.state.copied_member, std::nullopt);
+  if (std::exchange(is_resuming_, false)) validity_.remove_tracking_slot(table_.state.copied_member, incoming_slot_);
   table_.end_session(incoming_slot_, "the copy has ended");
   sessions_.incoming_copy = IncomingCopy{};
   table_.journals.hold_writes(TimePoint::min());
@@ -121,8 +122,7 @@ void MemberCopier::drain_source() {
 bool MemberCopier::should_switch_in_outage() const {
   const uint32_t member = table_.state.copied_member;
   return outage_start_time_ <= get_time() - context_.options.absence_timeout &&
-         table_.state.slots[member].is_out_of_sync && table_.state.find_alternate(member) == nullptr &&
-         table_.state.alternates.size() < kMaxAlternateCount &&
+         table_.state.slots[member].is_out_of_sync && table_.has_vacant_alternate_slot() &&
          validity_.get_cursor(incoming_slot_) == table_.layout.get_row_count() &&
          validity_.count_current_rows(incoming_slot_) > validity_.count_current_rows(member);
 }
@@ -139,7 +139,7 @@ void MemberCopier::update_copy(bool may_switch) {
   const uint32_t member = table_.state.copied_member;
   if (is_resuming_ && sessions_.get_pending_writes(member).is_previous_epoch_settled()) {
     is_resuming_ = false;
-    validity_.set_tracking_slot(member, std::nullopt);
+    validity_.remove_tracking_slot(member, incoming_slot_);
     table_.adopt_record(incoming_slot_, checkpointer_.request_checkpoint(Urgency::kNow));
   }
   const Member& target = table_.get_member(incoming_slot_);
@@ -150,7 +150,7 @@ void MemberCopier::update_copy(bool may_switch) {
   }
   if (table_.has_absence_expired(incoming_slot_, context_.timeouts.copy_target_timeout) &&
       !(sessions_.has_excess_loss() && table_.state.slots[member].is_out_of_sync) &&
-      !table_.has_required_blocks(member, incoming_slot_, member)) {
+      !table_.has_required_blocks(member, incoming_slot_, {member})) {
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
                         member, table_.state.slots[incoming_slot_].address, target.get_reason());
     table_.state.slots[member].has_abandoned_copy = true;

@@ -124,10 +124,11 @@ bool MemberTable::is_replaceable(uint32_t member) const {
 }
 
 // A row without a damage mark has k other blocks, as long as at most p members are lost.
-bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, uint32_t kept_slot) const {
+bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, const std::vector<uint32_t>& kept_slots) const {
   const auto is_required = [&](uint64_t row) {
+    const auto is_valid = [&](uint32_t kept_slot) { return validity.is_block_valid(kept_slot, row); };
     return has_current_block(validity, slot, row) &&
-           (!validity.is_block_valid(kept_slot, row) || validity.has_mark(member, RowMark::kLost, row));
+           (std::ranges::none_of(kept_slots, is_valid) || validity.has_mark(member, RowMark::kLost, row));
   };
   for (const uint32_t marked_member : layout.get_all_members()) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
@@ -145,11 +146,10 @@ bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, uint32_t k
 }
 
 Status MemberTable::check_retention(uint32_t member) const {
-  const uint32_t alternate_slot = layout.get_alternate_slot(member);
-  const bool is_slot_taken = state.find_alternate(member) != nullptr
-                                 ? has_required_blocks(member, alternate_slot, member)
-                                 : state.alternates.size() == kMaxAlternateCount;
-  if (!is_slot_taken || !has_required_blocks(member, member, alternate_slot)) return {};
+  if (has_vacant_alternate_slot() || find_redundant_alternate(member, member) != nullptr ||
+      !has_required_blocks(member, member, validity.list_alternate_slots(member))) {
+    return {};
+  }
   return make_error(
       ErrorCode::kFailedPrecondition,
       "disk {} has blocks that damaged rows need, and the set cannot keep another former disk for member {}; "
@@ -252,40 +252,67 @@ void MemberTable::clear_lost_fragments(uint32_t member) {
   std::erase_if(state.previous_disks, [&](const PreviousDiskRecord& entry) { return entry.member == member; });
 }
 
-// The disk that has served last is the likelier one to answer again.
-bool MemberTable::should_retain_disk(uint32_t member, uint32_t slot) const {
-  const uint32_t alternate_slot = layout.get_alternate_slot(member);
-  if (has_required_blocks(member, alternate_slot, slot)) return false;
-  return has_required_blocks(member, slot, alternate_slot) ||
-         2 * validity.count_current_rows(slot) > validity.count_current_rows(alternate_slot);
+// The alternate with the fewest rows that the set can do without, if `member` keeps the disk in `outgoing_slot`. No
+// other member loses its only alternate or its waiting replacement.
+const AlternateRecord* MemberTable::find_redundant_alternate(uint32_t member, uint32_t outgoing_slot) const {
+  const AlternateRecord* found = nullptr;
+  for (const AlternateRecord& alternate : state.alternates) {
+    const uint32_t slot = alternate.get_slot(layout);
+    std::vector<uint32_t> kept_slots = validity.list_alternate_slots(alternate.member);
+    std::erase(kept_slots, slot);
+    if (alternate.member != member && (kept_slots.empty() || alternate.is_replacement)) continue;
+    kept_slots.push_back(alternate.member == member ? outgoing_slot : alternate.member);
+    if (has_required_blocks(alternate.member, slot, kept_slots)) continue;
+    if (found == nullptr || validity.count_current_rows(slot) < validity.count_current_rows(found->get_slot(layout)))
+      found = &alternate;
+  }
+  return found;
 }
 
 // The writes that the disk has not settled are repeated after the end of its session, and so become its dirty rows.
 void MemberTable::retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record) {
-  const uint32_t alternate_slot = layout.get_alternate_slot(member);
-  if (!should_retain_disk(member, slot)) {
-    for (AlternateRecord& alternate : state.alternates) alternate.is_replacement &= alternate.member != member;
-    return;
+  for (AlternateRecord& alternate : state.alternates) alternate.is_replacement &= alternate.member != member;
+  const uint64_t row_count = validity.count_current_rows(slot);
+  if (row_count == 0) return;
+  if (!has_vacant_alternate_slot()) {
+    const AlternateRecord* const redundant = find_redundant_alternate(member, slot);
+    if (redundant == nullptr) return;
+    // The disk that has served last is the likelier one to answer again.
+    if (redundant->member == member && 2 * row_count <= validity.count_current_rows(redundant->get_slot(layout)) &&
+        !has_required_blocks(member, slot, validity.list_alternate_slots(member))) {
+      return;
+    }
+    drop_alternate(redundant->disk.disk_uuid);
   }
-  drop_alternate(member);
-  if (state.alternates.size() == kMaxAlternateCount) return;
-  state.alternates.push_back({.member = member, .disk = record});
-  validity.set_tracking_slot(member, alternate_slot);
-  validity.exchange_disks(slot, alternate_slot);
+  AlternateRecord added{.member = member, .disk = record};
+  const auto has_same_slot = [&](const AlternateRecord& other) {
+    return other.get_slot(layout) == added.get_slot(layout);
+  };
+  while (std::ranges::any_of(state.alternates, has_same_slot)) ++added.slot_offset;
+  state.alternates.push_back(added);
+  validity.add_tracking_slot(member, added.get_slot(layout));
+  validity.exchange_disks(slot, added.get_slot(layout));
 }
 
-void MemberTable::drop_alternate(uint32_t member) {
-  if (std::erase_if(state.alternates, [&](const AlternateRecord& entry) { return entry.member == member; }) == 0)
-    return;
-  validity.set_tracking_slot(member, std::nullopt);
-  validity.reset_slot(layout.get_alternate_slot(member), 0);
+AlternateRecord* MemberTable::find_alternate(const Uuid& disk_uuid) {
+  const auto found = std::ranges::find_if(
+      state.alternates, [&](const AlternateRecord& alternate) { return alternate.disk.disk_uuid == disk_uuid; });
+  return found != state.alternates.end() ? &*found : nullptr;
 }
 
+void MemberTable::drop_alternate(Uuid disk_uuid) {
+  const AlternateRecord* const alternate = find_alternate(disk_uuid);
+  validity.remove_tracking_slot(alternate->member, alternate->get_slot(layout));
+  validity.reset_slot(alternate->get_slot(layout), 0);
+  state.alternates.erase(state.alternates.begin() + (alternate - state.alternates.data()));
+}
+
+// A member that was given up while p others were out of sync is rebuilding, and not recorded as out of sync (M3).
 void MemberTable::release_former_disk(uint32_t member) {
-  const AlternateRecord* const alternate = state.find_alternate(member);
-  if (alternate != nullptr && !alternate->is_replacement && !state.slots[member].is_out_of_sync &&
-      !has_required_blocks(member, layout.get_alternate_slot(member), member)) {
-    drop_alternate(member);
+  if (state.slots[member].is_out_of_sync || state.slots[member].is_rebuilding) return;
+  for (const AlternateRecord& alternate : state.list_alternates(member)) {
+    if (!alternate.is_replacement && !has_required_blocks(member, alternate.get_slot(layout), {member}))
+      drop_alternate(alternate.disk.disk_uuid);
   }
 }
 
@@ -301,21 +328,22 @@ void MemberTable::end_committed_switch(const Checkpoint& committed) {
   switch_end_sequence_ = checkpointer.request_checkpoint(Urgency::kNow);
 }
 
-uint64_t MemberTable::exchange_with_alternate(uint32_t member, const std::string& address) {
-  AlternateRecord& alternate = *std::ranges::find(state.alternates, member, &AlternateRecord::member);
+uint64_t MemberTable::exchange_with_alternate(Uuid disk_uuid, const std::string& address) {
+  AlternateRecord& alternate = *find_alternate(disk_uuid);
+  const uint32_t member = alternate.member;
   MemberRecord& record = state.slots[member];
   ECVOL_CHECK(is_changing_ && record.is_out_of_sync, member);
   end_session(member, "the member's other disk has returned");
   record_previous_disk(member);
   std::swap(record, alternate.disk);
-  alternate.is_replacement = !alternate.is_replacement;
+  alternate.is_replacement = state.find_waiting_replacement(member) == nullptr && !is_being_copied(member);
   state.move_slot(member, address);
   const uint64_t sequence = begin_switch(member, alternate.disk);
-  validity.exchange_disks(member, layout.get_alternate_slot(member));
+  validity.exchange_disks(member, alternate.get_slot(layout));
   record.is_out_of_sync = record.has_lost_fragments = true;
   record.is_rebuilding = validity.get_cursor(member) < layout.get_row_count();
   record.is_offline = false;
-  if (alternate.disk.address.empty()) drop_alternate(member);
+  if (alternate.disk.address.empty()) drop_alternate(alternate.disk.disk_uuid);
   adopt_record(member, sequence);
   return sequence;
 }

@@ -77,10 +77,13 @@ class MemberTable {
   bool has_absence_expired(uint32_t slot, Duration timeout) const;
   // Whether another disk may take the member over without the operator.
   bool is_replaceable(uint32_t member) const;
-  // Whether the disk in `slot` has a block of a damaged row that the member lacks with the disk in `kept_slot` (M13).
-  bool has_required_blocks(uint32_t member, uint32_t slot, uint32_t kept_slot) const;
+  // Whether the disk in `slot` has a block of a damaged row that the member lacks with the disks in `kept_slots` (M13).
+  bool has_required_blocks(uint32_t member, uint32_t slot, const std::vector<uint32_t>& kept_slots) const;
   // Fails if a new disk for `member` would make the set forget a disk that has such a block.
   Status check_retention(uint32_t member) const;
+  bool has_vacant_alternate_slot() const {
+    return state.alternates.size() < std::min<size_t>(kMaxAlternateCount, layout.get_member_count());
+  }
   // One switch is pending at most, and it ends with the commit of a checkpoint that no longer records it (M15).
   bool can_switch() const { return state.pending_switches.empty() && checkpointer.is_committed(switch_end_sequence_); }
 
@@ -99,17 +102,18 @@ class MemberTable {
   // The member's current disk is about to leave it, and may hold fragments of untrimmed records (J7).
   void record_previous_disk(uint32_t member);
   void clear_lost_fragments(uint32_t member);
-  // Keeps the disk of `record`, whose marks are in `slot`, as the member's alternate, unless that is more useful.
+  // Keeps the disk of `record`, whose marks are in `slot`, as an alternate, unless more useful disks fill all slots.
   void retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record);
-  // Does nothing if the member has no alternate.
-  void drop_alternate(uint32_t member);
-  // Drops the former disk of a member that is in sync, unless it has required blocks.
+  void drop_alternate(Uuid disk_uuid);
+  // Drops the former disks of a member that is complete and in sync, unless they have required blocks.
   void release_former_disk(uint32_t member);
   // Returns the checkpoint that records the switch from `outgoing_disk`.
   uint64_t begin_switch(uint32_t member, const MemberRecord& outgoing_disk);
   void end_committed_switch(const Checkpoint& committed);
+  // Null if the disk is no alternate.
+  AlternateRecord* find_alternate(const Uuid& disk_uuid);
   // The alternate is at `address`. Returns the checkpoint that names it as the member.
-  uint64_t exchange_with_alternate(uint32_t member, const std::string& address);
+  uint64_t exchange_with_alternate(Uuid disk_uuid, const std::string& address);
   // The slot's record and marks are those of a disk that it did not have, and checkpoint `sequence` names that disk.
   void adopt_record(uint32_t slot, uint64_t sequence);
   // Lets every assigned disk connect that may. Returns whether there was one.
@@ -138,7 +142,7 @@ class MemberTable {
 
   bool has_higher_promise(const Superblock& superblock) const;
   void publish_out_of_sync_members();
-  bool should_retain_disk(uint32_t member, uint32_t slot) const;
+  const AlternateRecord* find_redundant_alternate(uint32_t member, uint32_t outgoing_slot) const;
 
   std::map<Uuid, ExaminedPromise> examined_promises_;  // The last one of each disk.
   uint64_t switch_end_sequence_ = 0;

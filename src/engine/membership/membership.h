@@ -37,7 +37,9 @@ class Membership {
   std::shared_ptr<const MembershipView> get_view() const;
   DiskCommands& get_commands() { return commands_; }
   SparePool& get_spares() { return spares_; }
-  Task<Result<DiskHandle>> open_alternate(uint32_t member) { return alternates_.open_disk(member); }
+  Task<Result<DiskHandle>> open_alternate(uint32_t member, uint32_t slot) {
+    return alternates_.open_disk(member, slot);
+  }
   const std::vector<PreviousDiskRecord>& get_previous_disks() const { return table_.state.previous_disks; }
   Task<Result<DiskHandle>> open_previous_disk(const PreviousDiskRecord& entry) {
     return alternates_.open_previous_disk(entry);

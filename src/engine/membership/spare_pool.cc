@@ -201,9 +201,9 @@ bool SparePool::needs_spare(uint32_t member) const {
 bool SparePool::needs_copy(uint32_t member) const {
   const MemberRecord& record = table_.state.slots[member];
   const MemberTable::SlotEntry& slot = table_.slots[member];
-  const AlternateRecord* const alternate = table_.state.find_alternate(member);
   if (!slot.failure_detector.get_diagnosis(record.disk_uuid) || record.is_copy_declined || table_.has_copy() ||
-      (alternate != nullptr && (alternate->is_replacement || record.is_out_of_sync)) || record.is_rebuilding ||
+      table_.state.find_waiting_replacement(member) != nullptr ||
+      (record.is_out_of_sync && !table_.state.list_alternates(member).empty()) || record.is_rebuilding ||
       !table_.has_session(member) || table_.sessions.has_excess_loss()) {
     return false;
   }

@@ -115,7 +115,7 @@ void Validity::clear_damage(uint32_t slot, RowRange range) {
 
 bool Validity::try_omit(uint32_t slot, RowRange range) {
   SlotValidity& state = slots_[slot];
-  if (!state.is_omittable && state.tracking_slot == kNoSlot) return false;
+  if (!state.is_omittable && state.tracking_slots == 0) return false;
   const std::lock_guard lock(mutex_);
   track_write(slot, range);
   if (!state.is_omittable) return false;
@@ -147,8 +147,8 @@ void Validity::mark_dirty(uint32_t slot, RowRange range) {
 }
 
 void Validity::track_write(uint32_t slot, RowRange range) {
-  if (const uint32_t tracking_slot = slots_[slot].tracking_slot; tracking_slot != kNoSlot)
-    mark_dirty(tracking_slot, range);
+  for (const uint32_t bit : BitMask{slots_[slot].tracking_slots.load()})
+    mark_dirty(layout_.get_incoming_slot() + bit, range);
 }
 
 // Whether the row has a damaged block, and fewer than k usable ones without that of `member`.
@@ -231,7 +231,7 @@ std::vector<uint64_t> Validity::list_suspected_rows() {
 void Validity::trust_scrubbed_members() {
   const std::lock_guard lock(mutex_);
   for (const uint32_t member : layout_.get_all_members()) {
-    if (slots_[member].is_scrub_outdated || slots_[member].tracking_slot != kNoSlot ||
+    if (slots_[member].is_scrub_outdated || slots_[member].tracking_slots != 0 ||
         count_marks(member, RowMark::kRepairable) != count_marks(member, RowMark::kUnreadable)) {
       continue;
     }
@@ -279,7 +279,7 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
 
 // A former disk still supplies blocks, and a row with bad blocks may encode the bytes of a disk that is gone (K5).
 void Validity::end_inherited_distrust(uint32_t slot) {
-  if (slots_[slot].has_clean_disk && slots_[slot].tracking_slot == kNoSlot && count_bad_blocks() == 0)
+  if (slots_[slot].has_clean_disk && slots_[slot].tracking_slots == 0 && count_bad_blocks() == 0)
     distrusted_members_ &= ~BitMask::make_single(slot).bits;
 }
 
@@ -296,16 +296,35 @@ void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
   for (const RowMark mark : kDiskMarks)
     first.mark_sets[to_index(mark)] = second.mark_sets[to_index(mark)].exchange(first.mark_sets[to_index(mark)]);
   for (SlotValidity& tracked : slots_) {
-    if (tracked.tracking_slot == first_slot) tracked.tracking_slot = second_slot;
+    if (first_slot < layout_.get_incoming_slot() ||
+        !BitMask{tracked.tracking_slots.load()}.contains(get_tracking_bit(first_slot))) {
+      continue;
+    }
+    // try_omit() tests the mask without the lock, so it must not be empty in between.
+    assign_bit(tracked.tracking_slots, get_tracking_bit(second_slot), true);
+    assign_bit(tracked.tracking_slots, get_tracking_bit(first_slot), false);
   }
   std::swap(first.suspected_row, second.suspected_row);
   for (const uint32_t slot : {first_slot, second_slot}) update_summary(slot);
 }
 
-void Validity::set_tracking_slot(uint32_t member, std::optional<uint32_t> tracking_slot) {
+void Validity::add_tracking_slot(uint32_t member, uint32_t tracking_slot) {
   const std::lock_guard lock(mutex_);
-  slots_[member].tracking_slot = tracking_slot.value_or(kNoSlot);
+  assign_bit(slots_[member].tracking_slots, get_tracking_bit(tracking_slot), true);
+}
+
+void Validity::remove_tracking_slot(uint32_t member, uint32_t tracking_slot) {
+  const std::lock_guard lock(mutex_);
+  assign_bit(slots_[member].tracking_slots, get_tracking_bit(tracking_slot), false);
   end_inherited_distrust(member);
+}
+
+std::vector<uint32_t> Validity::list_alternate_slots(uint32_t member) const {
+  std::vector<uint32_t> slots;
+  for (const uint32_t bit : BitMask{slots_[member].tracking_slots.load()}) {
+    if (bit != 0) slots.push_back(layout_.get_incoming_slot() + bit);
+  }
+  return slots;
 }
 
 void Validity::record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion) {
@@ -366,7 +385,7 @@ std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
     checkpoint.has_bad_blocks = count_damage_marks() != 0;
     for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) checkpoint.slots[slot].cursor = get_cursor(slot);
     for (AlternateRecord& alternate : checkpoint.alternates)
-      alternate.disk.cursor = get_cursor(layout_.get_alternate_slot(alternate.member));
+      alternate.disk.cursor = get_cursor(alternate.get_slot(layout_));
     checkpoint.log_indexes.clear();
     for (uint32_t slot = 0; slot < slots_.size(); ++slot)
       checkpoint.log_indexes.push_back(get_mark_set(slot, RowMark::kDirty).log_index);
@@ -466,9 +485,9 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     update_summary(slot);
   }
   for (const AlternateRecord& alternate : checkpoint.alternates) {
-    const uint32_t slot = layout_.get_alternate_slot(alternate.member);
+    const uint32_t slot = alternate.get_slot(layout_);
     slots_[slot].cursor = alternate.disk.cursor;
-    slots_[alternate.member].tracking_slot = slot;
+    add_tracking_slot(alternate.member, slot);
   }
   distrusted_members_ = checkpoint.checksums.distrusted_members.bits;
   for (const uint32_t member : get_distrusted_members() & layout_.get_all_members())

@@ -124,7 +124,9 @@ class Validity {
   // with each slot. If `first_slot` was a tracking slot, `second_slot` is one afterwards.
   void exchange_disks(uint32_t first_slot, uint32_t second_slot);
   // From now on, each write to `member` makes its rows dirty in `tracking_slot`, whose disk does not get it (M13).
-  void set_tracking_slot(uint32_t member, std::optional<uint32_t> tracking_slot);
+  void add_tracking_slot(uint32_t member, uint32_t tracking_slot);
+  void remove_tracking_slot(uint32_t member, uint32_t tracking_slot);
+  std::vector<uint32_t> list_alternate_slots(uint32_t member) const;
 
   // For the state log.
   // Stores the cursors, the log indexes and the distrusted members in `checkpoint`, and returns the encoded changes
@@ -155,7 +157,7 @@ class Validity {
     std::atomic<uint64_t> generation = 0;
     std::array<std::atomic<MarkSet*>, kRowMarkCount> mark_sets{};
     std::atomic<bool> is_omittable = false;
-    std::atomic<uint32_t> tracking_slot = kNoSlot;
+    std::atomic<uint64_t> tracking_slots = 0;  // Bit 0 is the incoming slot.
     bool is_connected = false;
     bool is_invalidatable = false;
     // The disk entered this slot empty, so it is no copy, and it has not returned wrong bytes in two rows.
@@ -163,10 +165,10 @@ class Validity {
     std::optional<uint64_t> suspected_row;
     bool is_scrub_outdated = false;  // The disk may have wrong blocks below `scrub_cursor_`.
   };
-  static constexpr uint32_t kNoSlot = UINT32_MAX;
 
   static size_t to_index(RowMark mark) { return static_cast<size_t>(mark); }
   MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
+  uint32_t get_tracking_bit(uint32_t slot) const { return slot - layout_.get_incoming_slot(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
   // The mutex is held for these nine.

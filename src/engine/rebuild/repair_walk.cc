@@ -271,11 +271,12 @@ Task<bool> Walker::verify_lost_rows() {
   co_return false;
 }
 
-Task<std::vector<Block>> Walker::read_alternate_blocks(uint32_t member, std::vector<uint64_t> rows) {
+Task<std::vector<Block>> Walker::read_alternate_blocks(uint32_t member, uint32_t slot, std::vector<uint64_t> rows) {
   std::vector<Block> blocks(rows.size());
   const TimePoint start_time = get_time();
-  if (start_time < alternate_retry_times_[member]) co_return blocks;
-  Result<DiskHandle> disk = co_await membership_.open_alternate(member);
+  TimePoint& retry_time = alternate_retry_times_[slot - context_.layout.get_alternate_slot(0)];
+  if (start_time < retry_time) co_return blocks;
+  Result<DiskHandle> disk = co_await membership_.open_alternate(member, slot);
   Status status = disk.status();
   for (size_t index = 0; index < rows.size() && status.ok() && !context_.scope.is_stopped(); ++index) {
     const Block block = Block::allocate();
@@ -283,7 +284,7 @@ Task<std::vector<Block>> Walker::read_alternate_blocks(uint32_t member, std::vec
     if (status.ok()) blocks[index] = block;
     if (absl::IsDataLoss(status)) status = {};
   }
-  if (!status.ok()) alternate_retry_times_[member] = get_time() + kAlternateRetryFactor * (get_time() - start_time);
+  if (!status.ok()) retry_time = get_time() + kAlternateRetryFactor * (get_time() - start_time);
   co_return blocks;
 }
 

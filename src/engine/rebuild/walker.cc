@@ -41,8 +41,8 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
 }
 
 AlternateReader Walker::make_alternate_reader() {
-  return [this, &control = Executor::get_current()](uint32_t member, std::vector<uint64_t> rows) {
-    return run_on(control, read_alternate_blocks(member, std::move(rows)));
+  return [this, &control = Executor::get_current()](uint32_t member, uint32_t slot, std::vector<uint64_t> rows) {
+    return run_on(control, read_alternate_blocks(member, slot, std::move(rows)));
   };
 }
 

@@ -98,7 +98,7 @@ class Walker {
   Task<std::vector<uint64_t>> verify_unfenced_rows(std::vector<uint64_t> rows);
   // Verifies the rows with lost blocks that no repair visits, because a disk has returned with all of their blocks.
   Task<bool> verify_lost_rows();
-  Task<std::vector<Block>> read_alternate_blocks(uint32_t member, std::vector<uint64_t> rows);
+  Task<std::vector<Block>> read_alternate_blocks(uint32_t member, uint32_t slot, std::vector<uint64_t> rows);
 
   // discard_walk.cc
   // Ends their wait for unreadable blocks. Returns the number of rows that still wait for a member.
@@ -136,7 +136,7 @@ class Walker {
   BitMask advancing_slots_;
   BitMask write_bound_slots_;             // Their writes took most of the time of their last windows.
   std::deque<WaitingRows> waiting_rows_;  // By slot.
-  std::array<TimePoint, kMaxMemberCount> alternate_retry_times_{};
+  std::array<TimePoint, kMaxMemberCount> alternate_retry_times_{};  // By alternate slot.
   bool has_unverified_losses_ = true;  // A session has changed since verify_lost_rows() started.
   std::atomic<uint64_t> unreadable_block_count_ = 0;
   uint64_t parity_mismatch_count_ = 0;

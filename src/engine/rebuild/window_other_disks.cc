@@ -1,4 +1,4 @@
-// A general window's use of a member's other disks: the target of its copy, and its alternate (M13).
+// A general window's use of a member's other disks: the target of its copy, and its alternates (M13).
 #include <algorithm>
 #include <cstring>
 
@@ -14,8 +14,9 @@ Task<> Window::read_other_disks() {
   if (std::ranges::none_of(rows_, is_incomplete)) co_return;
   if (const IncomingCopy copy = array_.sessions.incoming_copy; copy.serial != 0)
     co_await read_other_disk(copy.member, layout_.get_incoming_slot());
-  for (const uint32_t member : layout_.get_all_members())
-    co_await read_other_disk(member, layout_.get_alternate_slot(member));
+  for (const uint32_t member : layout_.get_all_members()) {
+    for (const uint32_t slot : array_.validity.list_alternate_slots(member)) co_await read_other_disk(member, slot);
+  }
   for (Row& row : rows_) {
     if (!row.other_blocks.empty()) apply_other_blocks(row);
   }

@@ -64,14 +64,14 @@ TEST(ValidityTest, DistrustLastsWhileTheSetKeepsTheFormerDisk) {
     Validity validity(kLayout);
     const uint32_t alternate_slot = kLayout.get_alternate_slot(1);
     for (const uint64_t row : {10, 11}) validity.suspect_member(1, row);
-    validity.set_tracking_slot(1, alternate_slot);
+    validity.add_tracking_slot(1, alternate_slot);
     validity.exchange_disks(1, alternate_slot);
     validity.reset_slot(1, 0);
     validity.set_scrub_cursor(0);
     validity.trust_scrubbed_members();
     EXPECT_TRUE(validity.get_distrusted_members().contains(1));
     if (has_returned) validity.exchange_disks(1, alternate_slot);
-    validity.set_tracking_slot(1, std::nullopt);
+    validity.remove_tracking_slot(1, alternate_slot);
     EXPECT_EQ(validity.get_distrusted_members().contains(1), has_returned);
   }
 }
