@@ -3,6 +3,7 @@
 
 #include "simulator/monitor.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -92,9 +93,9 @@ TEST(FailoverTest, ControllerThatResumesAfterAFailedTakeoverKeepsItsTerm) {
   }
 }
 
-// The takeover may have its other promises on the two unreachable members.
-TEST(FailoverTest, PromiseEndsTheTermIfFewerThanKMembersCanRefuteIt) {
-  TestSet set(3, 2);
+// Returns the depositions after the controller has read one promise while two other members are dead.
+uint64_t count_depositions_beside_dead_members(uint32_t data_count) {
+  TestSet set(data_count, 2);
   set.create_full_volume();
   leave_promises(set, /*promise_count=*/1);
   const uint64_t promised_term = get_promised_term(set, 0);
@@ -102,9 +103,25 @@ TEST(FailoverTest, PromiseEndsTheTermIfFewerThanKMembersCanRefuteIt) {
   set.get_disk(0).set_link_state(set.get_node().host, LinkState::kOpen);
   set.run_for(set.get_cluster().get_reply_bound());
   EXPECT_TRUE(is_serving(set.get_status()));
-  EXPECT_GT(set.get_status().term, promised_term);
-  EXPECT_EQ(set.get_status().counters.at("depositions"), 1);
+  const uint64_t deposition_count = set.get_status().counters.at("depositions");
+  EXPECT_EQ(set.get_status().term > promised_term, deposition_count != 0);
   set.verify_volumes();
+  return deposition_count;
+}
+
+// The takeover may have its other promises on the two unreachable members.
+TEST(FailoverTest, PromiseEndsTheTermIfFewerThanKMembersCanRefuteIt) {
+  EXPECT_EQ(count_depositions_beside_dead_members(/*data_count=*/3), 1);
+}
+
+TEST(FailoverTest, PromiseDeposesNoControllerOfAWideSetWithPDeadMembers) {
+  for (const uint32_t data_count : {5, 10}) EXPECT_EQ(count_depositions_beside_dead_members(data_count), 0);
+}
+
+// journal/bugs/failed-takeover-costs-a-failover.md
+TEST(FailoverTest, PromiseDeposesNoControllerOfANarrowSetWithPDeadMembers) {
+  const uint64_t deposition_count = count_depositions_beside_dead_members(/*data_count=*/4);
+  expect_known_bug("the term has ended", [&] { EXPECT_EQ(deposition_count, 0) << "the term has ended"; });
 }
 
 TEST(FailoverDeathTest, MonitorDoesNotExcuseThePromisesOfASuccessfulTakeover) {

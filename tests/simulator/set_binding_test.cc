@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -135,6 +136,18 @@ TEST_F(SetBindingTest, FirstStartDoesNotFollowOneOfTwoListedDisks) {
   set_.get_disk(0).set_paused(true);
   set_.select_node(cluster_.start_controller({members_[0], format_other_set()[0]}));
   expect_refusal(OutageCause::kOtherSet);
+}
+
+// journal/bugs/upgrade-waits-for-replaced-listed-disks.md
+TEST_F(SetBindingTest, FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced) {
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.wait_for_state(SetState::kHealthy);
+  stop_controller();
+  set_.select_node(cluster_.start_controller({members_[0], members_[1]}));
+  set_.run_for(1s);
+  expect_known_bug("unknown to that set",
+                   [this] { EXPECT_TRUE(is_serving(set_.get_status())) << set_.get_status().reason; });
 }
 
 TEST_F(SetBindingTest, SpareOfTheIntendedSetDoesNotCountForAReusedDisk) {

@@ -73,14 +73,22 @@ bool MemberTable::has_higher_promise(const Superblock& superblock) const {
 
 // A takeover makes all its reservations before its first promise. A member that confirms a checkpoint built after that
 // promise has been reserved by this controller since, and rejects the takeover's writes. It has no promise of the
-// takeover either, or its session would have needed this proof first. With k such members, the takeover has failed
-// (M5).
+// takeover either, or its session would have needed this proof first. With p + 1 such members, the takeover has failed
+// (M5). Short of a commit, p + 2 are required, because one disk may have been rolled back unnoticed.
 Task<> MemberTable::examine_promise(const Superblock& superblock) {
   if (!has_higher_promise(superblock) || superblock.checkpoint.id.term > context.term) co_return;
   const uint64_t sequence = checkpointer.request_checkpoint(Urgency::kNow);
   const TimePoint start_time = get_time();
   const Timeouts& timeouts = context.timeouts;
-  while (!checkpointer.is_committed(sequence)) {
+  const auto has_takeover_failed = [&] {
+    uint32_t confirmation_count = 0;
+    for (const uint32_t member : layout.get_all_members())
+      confirmation_count += checkpointer.is_settled(member, sessions.get_session_id(member), sequence) ? 1 : 0;
+    // With p members unreachable, the disk with the promise is the one that a commit lacks.
+    return checkpointer.is_committed(sequence) ||
+           confirmation_count >= std::max(layout.data_count - 1, layout.parity_count + 2);
+  };
+  while (!has_takeover_failed()) {
     // The takeover's reservations have ended the other sessions too.
     const Duration timeout =
         sessions.has_quorum() ? timeouts.first_checkpoint_timeout : timeouts.takeover_reconnect_timeout;
@@ -88,7 +96,7 @@ Task<> MemberTable::examine_promise(const Superblock& superblock) {
     if (!co_await context.scope.sleep_for(timeouts.min_reconnect_delay)) break;
   }
   examined_promises_[superblock.disk_uuid] = {superblock.promised_term, superblock.promise_nonce,
-                                              checkpointer.is_committed(sequence)};
+                                              has_takeover_failed()};
 }
 
 Status MemberTable::check_term(const Superblock& superblock) {
