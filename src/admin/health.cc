@@ -81,6 +81,11 @@ void advise_on_lost_members(const SetStatus& status, HealthReport& report) {
   // A full disk has a session between its failures.
   if (faults.empty()) report.action = "See why the members lost their sessions, and do not format them";
   if (faults.empty()) report.command_arguments = "events";
+  for (const MemberStatus& member : status.members) {
+    if (member.former_address.empty() || !is_out_of_sync(member)) continue;
+    report.action += fmt::format(". The former disk of member {0} may also end the outage: `disk online {0} {1}`",
+                                 member.index, member.former_address);
+  }
 }
 
 HealthReport assess_outage(const SetStatus& status) {

@@ -130,7 +130,7 @@ def parse_superblock(body, version):
     superblock.is_backup_copy = reader.read_int() if version >= 4 else None
     superblock.device_path = reader.read_bytes() if version >= 4 else b""
     superblock.previous_disks = reader.read_list(lambda: reader.read_struct(
-        "member disk_uuid address confirmed serial_number", disk_uuid=read_pair, address=reader.read_bytes,
+        "member disk_uuid address confirmed serial_number term", disk_uuid=read_pair, address=reader.read_bytes,
         confirmed=read_pair, serial_number=reader.read_bytes)) if reader.tell() < len(body) else []
     for alternate in superblock.alternates:
         alternate.slot_offset = reader.read_int() if reader.tell() < len(body) else 0

@@ -22,6 +22,14 @@ void wait_for_quarter(TestSet& set, uint32_t member, uint64_t quarter_count) {
   });
 }
 
+void accept_journal_loss_until_serving(TestSet& set) {
+  for (int count = 0; count < 40 && !is_serving(set.get_status()); ++count) {
+    set.run_for(500ms);
+    if (set.get_status().reason.find("ecvol recover") != std::string::npos)
+      set.require_ok(set.call(set.get_controller().accept_journal_loss()));
+  }
+}
+
 // The checkpoint of the switch of member 0 has reached only member 1, and the controller has crashed.
 class InterruptedSwitchTest : public testing::Test {
  protected:
@@ -86,11 +94,7 @@ TEST_F(InterruptedSwitchTest, AdoptionReturnsToThePreviousDiskWithoutTheNewOne) 
   const std::vector addresses = {cluster_.get_address(source_), cluster_.get_address(set_.get_disk(1))};
   set_.require_ok(set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses)).status());
   set_.select_node(cluster_.start_controller(addresses));
-  for (int count = 0; count < 40 && !is_serving(set_.get_status()); ++count) {
-    set_.run_for(500ms);
-    if (set_.get_status().outage_cause == OutageCause::kRecoveryBlocked)
-      set_.require_ok(set_.call(set_.get_controller().accept_journal_loss()));
-  }
+  accept_journal_loss_until_serving(set_);
   ASSERT_EQ(set_.get_status().state, SetState::kDegraded) << describe_status(set_.get_status());
   set_.verify_volumes();
 }
@@ -291,6 +295,16 @@ class ReplacedDiskTest : public testing::Test {
   std::pair<uint64_t, Home> find_block(uint32_t member, uint64_t block = 0) {
     while (set_.find_home(volume_, block).member_index != member) ++block;
     return {block, set_.find_home(volume_, block)};
+  }
+
+  void adopt_with_original(const std::vector<uint32_t>& members) {
+    std::vector addresses = {cluster_.get_address(original_)};
+    for (const uint32_t member : members) addresses.push_back(cluster_.get_address(set_.get_disk(member)));
+    set_.require_ok(set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses)).status());
+    set_.select_node(cluster_.start_controller(addresses));
+    accept_journal_loss_until_serving(set_);
+    set_.wait_for_member_state(0, MemberState::kInSync);
+    set_.verify_volumes();
   }
 
   TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
@@ -500,6 +514,63 @@ TEST_F(ReplacedDiskTest, DiskThatIsGivenUpWhilePOthersCatchUpIsKept) {
   set_.wait_until(
       [](const SetStatus& status) { return status.state == SetState::kHealthy && status.bad_block_count == 0; });
   set_.verify_set();
+}
+
+TEST_F(ReplacedDiskTest, UnwritableFormerDiskDoesNotBecomeTheMemberInAnOutage) {
+  set_.remove_member(0);
+  SimulatedDisk& replacement = set_.replace_member(0);
+  wait_for_quarter(set_, 0, 1);
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
+  original_.set_full(true, /*tears_writes=*/false);
+  original_.power_on();
+  set_.run_for(3s);
+  ASSERT_EQ(set_.get_status().members[0].address, cluster_.get_address(replacement))
+      << describe_status(set_.get_status());
+  EXPECT_EQ(set_.read_blocks(volume_, 0, 32), Status());
+  original_.set_full(false);
+  set_.wait_until(is_serving);
+  set_.verify_volumes();
+}
+
+TEST_F(ReplacedDiskTest, ForceDoesNotOverwriteTheFormerDiskInAnOutage) {
+  set_.require_ok(set_.call(get_controller().set_disk_offline(0)));
+  set_.replace_member(0);
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
+  set_.wait_for_state(SetState::kUnavailable);
+  ASSERT_THAT(get_message(set_.call(get_controller().add_spare(cluster_.get_address(original_), /*force=*/true))),
+              HasSubstr("is the former disk of member 0"));
+  set_.require_ok(set_.call(get_controller().set_disk_online(0, "")));
+  set_.wait_until(is_serving);
+  set_.verify_volumes();
+}
+
+TEST_F(ReplacedDiskTest, AdoptionAcceptsTheFormerDiskAndKnowsItsDirtyRows) {
+  const uint64_t block = find_block(0).first;
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.require_ok(set_.write_blocks(volume_, block));
+  set_.wait_until_destaged();
+  set_.require_ok(set_.call(get_controller().cancel_replacement(0)));
+  set_.crash_controller();
+  set_.run_for(10ms);
+  set_.get_disk(1).power_off();
+  original_.power_on();
+  adopt_with_original({2, 3, 4});
+  EXPECT_EQ(set_.get_status().members[0].checksum_error_count, 0);
+}
+
+TEST_F(ReplacedDiskTest, AdoptionAcceptsTheFormerDiskAsOneOfKDisks) {
+  set_.remove_member(0);
+  set_.replace_member(0);
+  set_.require_ok(set_.call(get_controller().cancel_replacement(0)));
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
+  set_.run_for(1s);
+  original_.power_on();
+  EXPECT_THAT(get_message(set_.call(get_controller().set_disk_online(0, cluster_.get_address(original_)))),
+              HasSubstr("ecvol adopt"));
+  set_.crash_controller();
+  set_.run_for(10ms);
+  adopt_with_original({3, 4});
 }
 
 TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {

@@ -77,6 +77,19 @@ TEST_F(OtherDiskJournalTest, TakeoverWaitsForAnAbsentReplacement) {
   verify_takeover();
 }
 
+TEST_F(OtherDiskJournalTest, ConsentToTheLossOfTheReplacementOutlastsARestart) {
+  replacement->power_off();
+  expect_waiting_takeover();
+  // The outage goes on, so the command's wait for the trim times out.
+  set.call(set.get_controller().accept_journal_loss()).IgnoreError();
+  set.crash_controller();
+  ASSERT_TRUE(read_superblock(set.get_disk(3))->checkpoint.slots[0].has_lost_fragments);
+  set.start_controller();
+  set.run_for(1s);
+  EXPECT_TRUE(set.get_status().is_active);
+  EXPECT_EQ(set.get_status().counters.at("recovery_waits"), 0) << describe_status(set.get_status());
+}
+
 TEST_F(OtherDiskJournalTest, BlankReplacementProvesNothing) {
   replacement->get_media().restore_image({});
   expect_waiting_takeover();

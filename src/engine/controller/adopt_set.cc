@@ -61,6 +61,30 @@ void undo_switch(Checkpoint& checkpoint, const std::map<Uuid, std::string>& addr
   }
 }
 
+// Gives a member that is out of sync, and whose disk is not listed, a listed alternate or the target of its copy (M13).
+void restore_listed_disks(Superblock& superblock, const std::map<Uuid, std::string>& address_by_uuid) {
+  const Layout& layout = superblock.layout;
+  Checkpoint& checkpoint = superblock.checkpoint;
+  const auto restore_disk = [&](uint32_t member, uint32_t slot, MemberRecord& other_disk) {
+    MemberRecord& record = checkpoint.slots[member];
+    if (!record.is_out_of_sync || address_by_uuid.contains(record.disk_uuid) ||
+        !address_by_uuid.contains(other_disk.disk_uuid)) {
+      return;
+    }
+    std::swap(record, other_disk);
+    record.is_out_of_sync = record.has_lost_fragments = true;
+    record.is_rebuilding = record.cursor < layout.get_row_count();
+    record.is_offline = false;
+    std::vector<uint8_t>& log_indexes = checkpoint.log_indexes;
+    while (log_indexes.size() < layout.get_tracked_slot_count()) log_indexes.push_back(log_indexes.size());
+    std::swap(log_indexes[member], log_indexes[slot]);
+  };
+  for (AlternateRecord& alternate : checkpoint.alternates)
+    restore_disk(alternate.member, alternate.get_slot(layout), alternate.disk);
+  if (checkpoint.slots.size() > layout.get_incoming_slot())
+    restore_disk(checkpoint.copied_member, layout.get_incoming_slot(), checkpoint.slots.back());
+}
+
 // `superblock` was read from the disk before, and has its new UUID and addresses.
 Task<Status> rewrite_disk(DiskConnector& connector, std::string address, Superblock superblock) {
   const auto check_unchanged = [&](const Superblock& current) {
@@ -93,7 +117,10 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     disks.push_back({addresses[index], &*superblocks[index]});
     address_by_uuid[superblocks[index]->disk_uuid] = addresses[index];
   }
-  for (Result<Superblock>& superblock : superblocks) undo_switch(superblock->checkpoint, address_by_uuid);
+  for (Result<Superblock>& superblock : superblocks) {
+    undo_switch(superblock->checkpoint, address_by_uuid);
+    restore_listed_disks(*superblock, address_by_uuid);
+  }
   const Assembly assembly = assemble_set(disks);
   ECVOL_CO_RETURN_IF_ERROR(check_assembly(assembly, disks));
 

@@ -84,9 +84,11 @@ struct SwitchRecord {
 struct PreviousDiskRecord {
   uint32_t member = 0;
   MemberRecord disk;
+  uint64_t term = 0;  // In which it left. It holds no fragment of a later one.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.member, self.disk.disk_uuid, self.disk.address, self.disk.confirmed, self.disk.serial_number);
+    archive(self.member, self.disk.disk_uuid, self.disk.address, self.disk.confirmed, self.disk.serial_number,
+            self.term);
   }
 };
 

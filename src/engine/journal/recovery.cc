@@ -31,7 +31,9 @@ bool JournalRecovery::Findings::may_hide_record(uint32_t member, uint32_t journa
   for (const PreviousDiskScan& previous : previous_disks) {
     if (previous.record.member != member) continue;
     has_unknown_disk = false;
-    if (previous.record.disk.disk_uuid == sessions[member].disk_uuid) continue;
+    // The journal's state proves where the records of earlier terms end.
+    if (previous.record.disk.disk_uuid == sessions[member].disk_uuid || previous.record.term < states[journal].term)
+      continue;
     if (!previous.scan || previous.scan->may_hide_record(journal, sequence)) return true;
   }
   return has_unknown_disk;
@@ -230,7 +232,7 @@ Result<std::vector<FoundRecords::Prefix>> JournalRecovery::select_records(const 
       message += fmt::format("; records are also missing in {}", fmt::join(std::span(locations).subspan(1), ", "));
     if (has_catalog_loss) message += "; journals 0 and 1 hold the catalog";
     for (const PreviousDiskScan& previous : findings.previous_disks) {
-      const auto& [member, disk] = previous.record;
+      const auto& [member, disk, term] = previous.record;
       if (!previous.scan && !disk.address.empty() && disk.address != findings.sessions[member].address)
         message += fmt::format("; the previous disk {} of member {} may have fragments", disk.address, member);
     }

@@ -58,8 +58,9 @@ Task<> AlternateDisks::watch_member(uint32_t member) {
     if (get_time() - answer_time < (table_.sessions.has_excess_loss() ? min_delay : delay)) continue;
     const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
     if (!lock.ok() || !is_preferred(alternate.disk.disk_uuid)) continue;
-    if (!(co_await restore_disk(alternate)).ok()) continue;
+    // A failed attempt holds the change lock, so the next one waits for further answers.
     answer_time = kNoDeadline;
+    if (!(co_await restore_disk(alternate)).ok()) continue;
     if (!alternate.is_replacement) delay = std::clamp(2 * delay, retry_delay, kMaxDelayFactor * retry_delay);
   }
 }
@@ -115,6 +116,15 @@ Task<Status> AlternateDisks::restore_disk(AlternateRecord alternate, std::string
   ECVOL_CHECK(table_.is_changing(), member);
   const Result<std::string> found_address = co_await find_disk(member, alternate.disk, address);
   if (!found_address.ok()) co_return found_address.status();
+  const bool needs_switch = table_.state.slots[member].is_out_of_sync;
+  if (needs_switch) {
+    // A switch to a disk that accepts no write could neither commit nor be undone with only k - 1 other members (M15).
+    alternate.disk.address = *found_address;
+    Result<ReservedDisk> reserved = co_await reserve_recorded_disk(table_, alternate.disk);
+    ECVOL_CO_RETURN_IF_ERROR(reserved.status());
+    ECVOL_CO_RETURN_IF_ERROR(
+        co_await table_.checkpointer.write_committed_checkpoint(reserved->disk, reserved->superblock));
+  }
   co_await table_.confirm_sessions();
   if (!table_.sessions.has_quorum() || context_.scope.is_stopped()) {
     co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of member {} needs {}",
@@ -132,7 +142,7 @@ Task<Status> AlternateDisks::restore_disk(AlternateRecord alternate, std::string
     table_.sessions.changed.notify_all();
     co_return co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline());
   }
-  if (current == nullptr || !is_out_of_sync)
+  if (current == nullptr || !is_out_of_sync || !needs_switch)
     co_return make_error(ErrorCode::kFailedPrecondition, "member {} is not being rebuilt", member);
 
   const uint64_t sequence = table_.exchange_with_alternate(alternate.disk.disk_uuid, *found_address);

@@ -198,6 +198,12 @@ Task<Status> DiskCommands::set_offline(uint32_t member, bool needs_confirmation)
 
 Task<Status> DiskCommands::restore_alternate(AlternateRecord alternate, std::string address) {
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
+  if (!lock.ok() && table_.sessions.get_connected_members().get_count() + 1 == table_.layout.data_count &&
+      !table_.has_session(alternate.member)) {
+    co_return make_error(lock.status().code(),
+                         "{}; if none will return, stop the controllers and run ecvol adopt on those and this disk",
+                         get_message(lock.status()));
+  }
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   ECVOL_CO_RETURN_IF_ERROR(co_await alternates_.restore_disk(alternate, std::move(address)));
   co_await wait_for_session(alternate.member);

@@ -32,6 +32,26 @@ Task<DiskProbe> probe_disk(MemberTable& table, std::string address) {
   co_return DiskProbe{address, std::move(superblock), std::move(identity)};
 }
 
+Task<Result<ReservedDisk>> reserve_recorded_disk(MemberTable& table, MemberRecord record,
+                                                 std::function<bool()> is_cancelled) {
+  const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
+    ECVOL_RETURN_IF_ERROR(superblock.status());
+    ECVOL_RETURN_IF_ERROR(table.check_term(*superblock));
+    if (table.is_current_disk(record, *superblock)) return {};
+    return make_error(ErrorCode::kUnavailable, "disk {} is not a disk of the switch", record.address);
+  };
+  // The first check comes before the reservation, which would disturb the disk's owner.
+  const DiskProbe probe = co_await probe_disk(table, record.address);
+  ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
+  if (is_cancelled && is_cancelled())
+    co_return make_error(ErrorCode::kCancelled, "the reservation of disk {} is no longer needed", record.address);
+  Result<ReservedDisk> reserved =
+      co_await reserve_checked_disk(table.connector, record.address, table.context.options.absence_timeout, check_disk);
+  if (!reserved.ok()) co_return reserved.status();
+  ECVOL_CO_RETURN_IF_ERROR(co_await reserved->disk.write_promise(reserved->superblock, table.context.term));
+  co_return reserved;
+}
+
 MemberConnector::MemberConnector(MemberTable& table, std::vector<std::string> addresses)
     : table_(table),
       context_(table.context),

@@ -14,6 +14,10 @@ struct DiskProbe {
 };
 // Reads a superblock without a reservation. Every failure to open the disk is kUnavailable.
 Task<DiskProbe> probe_disk(MemberTable& table, std::string address);
+// Reserves the disk of `record`, which has no session, and stores the promise of this term on it. Fails without a
+// reservation if `is_cancelled` returns true after the probe.
+Task<Result<ReservedDisk>> reserve_recorded_disk(MemberTable& table, MemberRecord record,
+                                                 std::function<bool()> is_cancelled = nullptr);
 
 // Belongs to the control thread.
 class MemberConnector {

@@ -266,20 +266,9 @@ Task<Status> MemberCopier::attempt_confirmation(uint32_t member, const MemberRec
 }
 
 Task<Status> MemberCopier::confirm_switch(const MemberRecord& record, uint64_t sequence) {
-  const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
-    ECVOL_RETURN_IF_ERROR(superblock.status());
-    ECVOL_RETURN_IF_ERROR(table_.check_term(*superblock));
-    if (table_.is_current_disk(record, *superblock)) return {};
-    return make_error(ErrorCode::kUnavailable, "disk {} is not a disk of the pending switch", record.address);
-  };
-  // The first check comes before the reservation, which would disturb the disk's owner.
-  const DiskProbe probe = co_await probe_disk(table_, record.address);
-  ECVOL_CO_RETURN_IF_ERROR(check_disk(probe.superblock));
-  if (checkpointer_.is_committed(sequence)) co_return Status{};
   Result<ReservedDisk> reserved =
-      co_await reserve_checked_disk(table_.connector, record.address, context_.options.absence_timeout, check_disk);
+      co_await reserve_recorded_disk(table_, record, [&] { return checkpointer_.is_committed(sequence); });
   if (!reserved.ok()) co_return reserved.status();
-  ECVOL_CO_RETURN_IF_ERROR(co_await reserved->disk.write_promise(reserved->superblock, context_.term));
   co_return co_await checkpointer_.write_switch_checkpoint(sequence, reserved->disk, std::move(reserved->superblock));
 }
 

@@ -133,6 +133,13 @@ bool MemberTable::is_replaceable(uint32_t member) const {
 
 // A row without a damage mark has k other blocks, as long as at most p members are lost.
 bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, const std::vector<uint32_t>& kept_slots) const {
+  const auto is_complete = [&](uint32_t kept_slot) {
+    return validity.count_current_rows(kept_slot) == layout.get_row_count();
+  };
+  if (!check_failure_budget(member).ok() && validity.count_current_rows(slot) != 0 &&
+      std::ranges::none_of(kept_slots, is_complete)) {
+    return true;
+  }
   const auto is_required = [&](uint64_t row) {
     const auto is_valid = [&](uint32_t kept_slot) { return validity.is_block_valid(kept_slot, row); };
     return has_current_block(validity, slot, row) &&
@@ -251,7 +258,7 @@ void MemberTable::record_previous_disk(uint32_t member) {
   // A recovery takes a member's list as complete, so one that lacks a disk stays empty.
   if (record.has_lost_fragments && std::ranges::none_of(disks, is_of_member)) return;
   std::erase_if(disks, [&](const PreviousDiskRecord& entry) { return entry.disk.disk_uuid == record.disk_uuid; });
-  disks.push_back({member, record});
+  disks.push_back({member, record, context.term});
   if (disks.size() > kMaxPreviousDiskCount) std::erase_if(disks, is_of_member);
 }
 
