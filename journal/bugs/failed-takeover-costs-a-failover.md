@@ -12,8 +12,11 @@ shows that the takeover has failed. The verdict belongs to one disk, term and no
 
 **Rejected.** p + 1 confirmations also leave the takeover fewer than k disks. But one disk that was rolled back unnoticed would then falsify the proof for any k.
 
-**What remains.** With p other members unreachable, the controller still steps down. With k = p + 1 the takeover may indeed have its other promises on them.
+**Second fix.** With p other members unreachable, a commit lacks the very disk that has the promise. So k − 1 confirmations suffice too, if they are at least p + 2, which tolerates one such disk.
+
+**What remains.** With k ≤ p + 2 and p other members unreachable, the controller still steps down. With k = p + 1 the takeover may indeed have its other promises on them, and with k = p + 2 the rejected proof would be needed.
 
 **Cost.** A deposed controller that reads only promises stops a quarter of a lease later, or up to two absence timeouts later while its sessions look alive. It answers no read without a lease meanwhile.
 
 **Tests.** `FailoverTest.PromiseOfAFailedTakeoverDeposesNoController` and `FailoverTest.ControllerThatResumes*`. `FailoverTest.OnePromiseOf*` and `FailoverTest.PromiseEndsTheTerm*` guard the safety.
+`FailoverTest.PromiseDeposesNoControllerOfAWideSet*` shows the second fix, and `FailoverTest.PromiseDeposesNoControllerOfANarrowSet*` is the expected failure.

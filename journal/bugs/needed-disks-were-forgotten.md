@@ -14,7 +14,7 @@ Turning an absent copy into an alternate, to free the incoming slot, was rejecte
 
 **What remains.** Damage that nothing has found yet keeps no disk.
 
-**Cost.** An absent copy that is needed holds the incoming slot. A member whose two disks are both needed and both absent waits for the operator.
+**Cost.** An absent copy that is needed holds the incoming slot. A member whose absent disk is needed, and finds no alternate slot, waits for the operator.
 
 **Tests.** `ReplacedDiskTest.FormerDiskIsKeptWhileADamagedRowNeedsIt`, `ReplacedDiskTest.AbsentCopyIsKeptWhileItHasABlockThatItsSourceHasLost` and
-`ReplacedDiskTest.NoSpareReplacesAMemberWhoseTwoDisksAreBothNeeded`.
+`ReplacedDiskTest.NoSpareReplacesAMemberWhoseFiveDisksAreAllNeeded`.

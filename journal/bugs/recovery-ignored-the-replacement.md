@@ -9,6 +9,8 @@
 **Fix (J7).** The checkpoint lists every disk that has left a member since the tails last passed, whatever role it has now. Recovery reads them without a session
 if the members leave a journal's end in doubt. A disk that becomes the member again keeps its used segments. `copy_finished` calls the source removable only once it has left that list.
 
+A disk that left in an earlier term hides no record of the current one, so a restart after `recover` does not ask for it again.
+
 **Failed attempt.** The first fix scanned only the incoming slot, whose `has_lost_fragments` then had the opposite meaning of a member's. An independent tester (a model) of that fix showed three gaps:
 a crash at `disk_restored`, a copy of another member that kept the replacement waiting, and a crash within 100 ms of `copy_finished`. In the last, the copy had overtaken the catch-up of its source, which was therefore not drained.
 

@@ -10,4 +10,5 @@
 
 **Failed attempt.** Trusting the stored addresses of the members changed nothing, because 1.0.0 has none.
 
-**Test.** `SetBindingTest.FirstStartDoesNotFollowOneOfTwoListedDisks` requires the refusal.
+**Test.** `SetBindingTest.FirstStartDoesNotFollowOneOfTwoListedDisks` requires the refusal. `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` is the expected failure.
+In both, the controller sees one silent address and one disk of a set that does not record it, so no rule passes both.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -566,6 +567,10 @@ TEST_F(ReplacedDiskTest, AdoptionAcceptsTheFormerDiskAsOneOfKDisks) {
   for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
   set_.run_for(1s);
   original_.power_on();
+  set_.run_for(3s);
+  // journal/bugs/former-disk-is-no-part-of-a-quorum.md
+  expect_known_bug("the former disk is unused",
+                   [this] { EXPECT_TRUE(is_serving(set_.get_status())) << "the former disk is unused"; });
   EXPECT_THAT(get_message(set_.call(get_controller().set_disk_online(0, cluster_.get_address(original_)))),
               HasSubstr("ecvol adopt"));
   set_.crash_controller();
