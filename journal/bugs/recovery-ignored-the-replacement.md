@@ -14,6 +14,8 @@ A disk that left in an earlier term hides no record of the current one, so a res
 **Failed attempt.** The first fix scanned only the incoming slot, whose `has_lost_fragments` then had the opposite meaning of a member's. An independent tester (a model) of that fix showed three gaps:
 a crash at `disk_restored`, a copy of another member that kept the replacement waiting, and a crash within 100 ms of `copy_finished`. In the last, the copy had overtaken the catch-up of its source, which was therefore not drained.
 
-**Cost.** Up to eight more scans, in a recovery that would otherwise wait. A ninth change of disks before the tails pass makes its member count as a loss until they do.
+The second fix at first logged `copy_finished` when a former disk returned after `disk cancel`, which another tester (a model) found. `ReplacedDiskTest.SecondReplacementKeeps*` checks that.
+
+**Cost.** A failover before the tails pass omits that event. Up to eight more scans, in a recovery that would otherwise wait. A ninth change of disks before the tails pass makes its member count as a loss until they do.
 
 **Tests.** `UnscannedDiskJournalTest.*` and `FinishedCopyJournalTest.*` failed with the first fix alone. Of `OtherDiskJournalTest.*`, `ReplacementSuppliesTheFragments` failed without the fix.

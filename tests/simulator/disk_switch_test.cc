@@ -434,6 +434,7 @@ TEST_F(ReplacedDiskTest, SecondReplacementKeepsTheFirstInPlaceOfTheDeadOriginal)
   set_.run_for(2s);
   ASSERT_EQ(set_.get_status().members[0].address, cluster_.get_address(first));
   EXPECT_GE(set_.get_status().members[0].rebuild->checkpoint_bytes, checkpoint_bytes);
+  EXPECT_EQ(set_.get_scheduler().get_counters()["event.copy_finished"], 0);
 }
 
 TEST_F(ReplacedDiskTest, OriginalReturnsAfterASecondReplacement) {

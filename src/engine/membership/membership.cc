@@ -249,8 +249,10 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
 void Membership::report_finished_copies(const Checkpoint& previous) {
   for (const SwitchRecord& entry : previous.pending_switches) {
     const Uuid& disk_uuid = entry.outgoing_disk.disk_uuid;
-    if (!committed_.find_slot(disk_uuid) && !committed_.find_alternate_disk(disk_uuid))
+    if (committed_.pending_switches.empty() && !committed_.find_slot(disk_uuid) &&
+        !committed_.find_alternate_disk(disk_uuid) && !entry.outgoing_disk.address.empty()) {
       unreported_copies_.push_back(entry);
+    }
   }
   std::erase_if(unreported_copies_, [this](const SwitchRecord& copy) {
     const auto is_source = [&](const PreviousDiskRecord& entry) {
