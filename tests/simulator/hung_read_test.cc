@@ -36,6 +36,29 @@ TEST(HungSectorTest, DoubleRebuildDelaysWritesForOneAbsenceTimeout) {
   }
 }
 
+// The destage defers the row while its reads hang, and the other writes move the journal's tail.
+TEST(HungSectorTest, WriteToADeferredRowSurvivesACrashAtAnyTime) {
+  for (Duration crash_delay = 80ms; crash_delay < 800ms; crash_delay += 30ms) {
+    TestSet set(4, 2, crash_delay / 1ms);
+    VolumeModel& volume = set.create_full_volume();
+    const Home home = set.find_home(volume, 0);
+    for (const uint32_t distance : {0, 1, 2}) {
+      set.get_disk((home.member_index + distance) % 6)
+          .add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
+    }
+    const TimePoint crash_time = set.get_scheduler().get_time() + crash_delay;
+    for (uint64_t index = 0; set.get_scheduler().get_time() < crash_time; ++index) {
+      set.require_ok(set.write_blocks(volume, index % 90 == 0 ? 0 : 64 + index % 128));
+      set.run_for(2ms);
+    }
+    set.crash_and_discard_caches();
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+    set.restart_controller();
+    set.run_for(3s);
+    set.verify_set();
+  }
+}
+
 class HungReadTest : public testing::TestWithParam<uint64_t> {
  protected:
   HungReadTest() {
