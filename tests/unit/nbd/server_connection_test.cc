@@ -181,16 +181,21 @@ TEST_F(ServerConnectionTest, SlowReplyFreesEachMebibyteThatItsClientHasReceived)
   add_export("slow", kNbdMaxPayloadSize);
   MemoryExport& other = add_export("other");
   other.set_held(true);
+  // Accepted sockets inherit this size. With the default buffers, the server would be several MiB ahead of the client.
+  constexpr int kBufferSize = 128 * kKiB;
+  Listener listener = listen_on("127.0.0.1:0", /*allow_remote=*/false).value();
+  ASSERT_EQ(setsockopt(listener.socket.get(), SOL_SOCKET, SO_SNDBUF, &kBufferSize, sizeof(kBufferSize)), 0);
+  address = listener.address;
+  server->add_listener(std::move(listener));
   const RawPeer slow_client = open_export("slow");
+  slow_client.set_receive_buffer_size(kBufferSize);
   slow_client.send_bytes(encode_request(Command::kRead, 0, kNbdMaxPayloadSize));
   ASSERT_EQ(slow_client.receive_error(), 0);
   const RawPeer other_client = open_export("other");
   other_client.send_bytes(repeat_bytes(encode_request(Command::kRead, 0, kMiB), kNbdMaxPayloadSize / kMiB));
   std::this_thread::sleep_for(3 * kSettleTime);  // The reply is now older than kSlowReplyTime.
-  // The first release follows a send, so the client first takes more than the socket buffers hold.
-  constexpr size_t kFirstLength = 16 * kMiB;
-  ASSERT_EQ(slow_client.receive_bytes(kFirstLength).size(), kFirstLength);
-  for (size_t length = kFirstLength; length < kNbdMaxPayloadSize; length += kMiB) {
+  for (size_t length = 0; length < kNbdMaxPayloadSize; length += kMiB) {
+    ASSERT_LE(other.started_count, length / kMiB + 2);
     ASSERT_EQ(slow_client.receive_bytes(kMiB).size(), kMiB);
     ASSERT_TRUE(wait_until([&] { return other.started_count >= length / kMiB; })) << length;
   }

@@ -70,6 +70,9 @@ class RawPeer {
     const ssize_t result = recv(socket_.get(), &byte, 1, 0);
     return result == 0 || (result < 0 && errno == ECONNRESET);
   }
+  void set_receive_buffer_size(int size) const {
+    ASSERT_EQ(setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &size, sizeof(size)), 0);
+  }
   void close_output() const { shutdown(socket_.get(), SHUT_WR); }
 
  private:
