@@ -2,25 +2,8 @@
 
 ## Weakened tests
 
-Five independent reviewers (models) read the changes to existing tests from d8a6cdf to 9a779e4. These findings are not repaired:
-
-| Test | Weakness |
-|---|---|
-| `ChecksumMergeTest.TailAdvances*` | With the default layout, it accepts 763 to 1,523 merged regions, where it required 1,025 to 3,072. |
-| `test_writer_model.py` | It checks that a free volume admits another label in 9 of 15 cases, because an idle guest may now keep it. |
-| `test_slow_reader_that_holds_all_memory_*` | It would pass if memory were freed in steps of 16 MiB. |
-| `OmittedMarkTrimTest` | It runs only with `stores_trim_entries` off. |
-
-No test covers the rule for pending reads beside a hung sector, or a backup's content while the guest zeroes blocks.
-
-[The run of the mutations](tests-that-could-not-fail.md) left four undetected, so `scripts/mutate` fails. Another guard seems to duplicate each:
-
-| Mutation | Other guard |
-|---|---|
-| `A4-copy` | Only a discard invalidates the tested row, and it waits for the outstanding write. |
-| `K2-loading` | No volume opens before the checksum log is loaded. |
-| `S6-hung-row` | The reader has already asked the other members when a sector counts as hung. |
-| `V2-undestageable` | The zeroing also waits until the catalog's journal is trimmed. |
+Five independent reviewers (models) read the changes to existing tests from d8a6cdf to 9a779e4, and found four weakened tests. Four mutations were undetected.
+[All eight are repaired](tests-that-could-not-fail.md). Only those four mutations have run since, and not all of `scripts/mutate`.
 
 ## Not run
 
@@ -39,7 +22,7 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 ## Leads
 
 - The simulator's seeds 1084 (at 0417cbf) and 45000075 (at 097950f) timed out in a scrub. With shifted timing, `DistrustMakesNoLossFinal` once found 56 corrupt rows, which 350 runs with other seeds, latencies, caps and delays did not repeat.
-- `test_many_volumes_trim_at_once_*` failed once at a load average of about 100.
+- `test_many_volumes_trim_at_once_*` failed once at a load average of about 100, and eight runs at that load did not repeat it. Its final `ecvol check` reads 24 GiB, takes most of the test's 45 to 85 s, and has a timeout of 300 s. The trims take under a second.
 - In one of about 700 fault episodes of a 4+1 set, a block stayed bad after a refused write, media errors on two members, a stripe write and two crashes. 227 directed rounds and 2,429 simulated runs did not repeat it.
 - One QEMU with TLS hung for 60 s across restarts of the controller, and three reruns did not. On a 28+4 set with p members lost, 539 requests failed once around a pause of the controller.
 - A restart after a successful `recover` twice asked for consent again, for another record, while p disks were dead and the media errors persisted.
