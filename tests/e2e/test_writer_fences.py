@@ -377,14 +377,18 @@ def test_abandoned_grow_does_not_release_the_volume_of_an_idle_guest(cluster, ur
     assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
 
 
-def test_exit_releases_the_volume_after_a_cancelled_second_start(cluster, uri):
-    guest = start_guest(f"{uri}+vm1", HOSTS[0])
+@pytest.mark.parametrize("start_process, second_host, end_connection", [
+    (start_guest, HOSTS[0], RawClient.disconnect), (start_proxied_guest, HOSTS[1], RawClient.close)])
+def test_exit_releases_the_volume_after_a_cancelled_second_start(cluster, uri, start_process, second_host,
+                                                                 end_connection):
+    guest = start_process(f"{uri}+vm1", HOSTS[0])
     assert write_value(guest, 1) == 0
-    start_guest(f"{uri}+vm1", HOSTS[0]).disconnect()
+    end_connection(start_process(f"{uri}+vm1", second_host))
     wait_for_connection_count(cluster, 1)
     guest.disconnect()
     wait_for_connection_count(cluster, 0)
     assert show_volume(cluster)["writer"] is None
+    assert write_value(RawClient(f"{uri}+other"), 2) == 0
 
 
 def test_half_open_connection_does_not_keep_a_returning_guest_fenced(cluster, uri):

@@ -331,16 +331,6 @@ def test_restart_fences_no_guest_of_a_shared_volume(cluster, uri):
         assert write_value(RawClient(f"{uri}+vm{index}", source_host=HOSTS[0]), 1) == 0
 
 
-def test_cancelled_migration_behind_a_proxy_does_not_keep_the_volume(cluster, uri):
-    source = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
-    assert write_value(source, 1) == 0
-    start_proxied_guest(f"{uri}+vm1", HOSTS[1]).close()
-    wait_for_connection_count(cluster, 1)
-    source.disconnect()
-    wait_for_connection_count(cluster, 0)
-    assert write_value(RawClient(f"{uri}+other"), 2) == 0
-
-
 def test_guest_that_precedes_ten_other_clients_stays_replaced_after_a_restart(cluster, uri):
     clients = [RawClient(f"{uri}+vm{index}", source_host=HOSTS[0]) for index in range(11)]
     restart_controller(cluster)
