@@ -29,6 +29,9 @@ A row without entries is judged by its marks alone, which no test covers.
 A takeover compares that with the current entries, and needs neither block. The trim still waits if an entry is unknown too, because nothing then records the outcome.
 It blocks only requests to its range and further trims that need the catalog.
 
+**Open.** A takeover could commit such a trim, because nothing has read its range, and zero the partial block when it returns. The catalog would need two further states
+for that, before and after the whole blocks are zeroed. This was not built. `UndecidedTrimTest.WholeBlocksAreReadable` is the expected failure.
+
 **Cost.** A long trim inside one extent takes two changes of the catalog more, and one with partial blocks a further one, during which reads of its range wait.
 Later writes to a long trim's range wait for all of it. None of this is measured.
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/discard_bad_blocks.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -166,6 +167,12 @@ TEST_P(UndecidedTrimTest, WaitsForThePartialBlock) {
   set.restart_controller();
   clear_read_faults();
   set.verify_set();
+}
+
+// journal/bugs/long-trim-is-not-atomic.md
+TEST_P(UndecidedTrimTest, WholeBlocksAreReadable) {
+  expect_known_bug("the whole block is unreadable",
+                   [this] { EXPECT_EQ(set.read_blocks(volume, 0), Status()) << "the whole block is unreadable"; });
 }
 
 TEST_P(UndecidedTrimTest, DiscardOfThePartialBlockEndsTheWait) {
