@@ -6,10 +6,11 @@
 
 **Cause.** The destage leaves a row with lost blocks alone while any member has a repair mark there, because those bytes may restore a block. It reads marks, not the checksum entries that record a discard, and the dead member kept its mark.
 
-**Fix.** A discard beside an absent member also sets the row's `discarded` mark, which the destage now respects. A repeated discard sets it on rows that were given up earlier, in case a member dies later or the state log omits the mark.
+**Fix.** Every discard sets the row's `discarded` mark, which the destage now respects. A repeated discard sets it on rows that were given up earlier, in case the state log has omitted the mark, or a later loss in the row has removed it.
 
-**Not chosen.** Setting the mark at every discard is simpler, but a full state log drops it together with the `unreadable` marks, which keep other losses reversible.
+**Failed attempt.** The first fix set the mark only beside an absent member, to save space in the state log. Another independent tester (a model) let the disk fail after the discard, with the same symptom.
+A full state log now drops these marks before the `unreadable` marks, which keep other losses reversible.
 
-**Cost.** One entry of the state log for each such row.
+**Cost.** One entry of the state log for each discarded row.
 
-**Tests.** `HeldWriteTest.*DiscardReleasesARow*`.
+**Tests.** `*.DiscardReleasesARow*`. The order in which a full state log drops the two marks has no test.

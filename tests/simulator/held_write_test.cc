@@ -112,20 +112,29 @@ TEST_F(HeldWriteTest, DiscardReleasesARowWhoseDamagedMemberIsDead) {
   expect_no_loss();
 }
 
-TEST_F(HeldWriteTest, RepeatedDiscardReleasesARowWhoseMemberDiesBeforeItsRepair) {
+// The parameter says whether a later loss in the row removes its discarded mark.
+class DiscardedRowTest : public HeldWriteTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(LaterLoss, DiscardedRowTest, testing::Bool());
+
+TEST_P(DiscardedRowTest, DiscardReleasesARowWhoseMemberDiesBeforeItsRepair) {
   for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
   set.complete_scrub();
   ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  if (GetParam()) {
+    add_media_errors({3, 4, 5});
+    set.complete_scrub();
+    ASSERT_EQ(set.get_status().bad_block_count, 4);
+    clear_media_errors({3, 4, 5});
+    set.run_for(kLongFaultDuration);
+  }
   get_disk(3).get_media().set_media_error(disk_block);
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
   ASSERT_EQ(read_block(3), Status());
   set.remove_member(get_member(3));
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  if (GetParam()) discard_bad_blocks(set);
   ASSERT_EQ(write_block(0), Status());
   set.run_for(1s);
-  ASSERT_EQ(set.get_status().undestageable_bytes, kBlockSize);
-  discard_bad_blocks(set);
-  set.run_for(kLongFaultDuration);
   EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
   for (const uint32_t position : {0, 3}) EXPECT_EQ(read_block(position), Status());
 }

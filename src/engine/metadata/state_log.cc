@@ -203,6 +203,10 @@ uint64_t SnapshotBuilder::get_damage_length() {
 }
 
 bool SnapshotBuilder::shrink_largest_set() {
+  // The entries record a discard too, so a repeated discard restores these marks.
+  if (has_checksums_ &&
+      std::erase_if(sets_, [](const EncodedSet& set) { return set.mark == RowMark::kDiscarded; }) != 0)
+    return true;
   const auto is_dropped_first = [](const EncodedSet& set) {
     return set.mark == RowMark::kUnreadable || set.mark == RowMark::kDiscarded;
   };

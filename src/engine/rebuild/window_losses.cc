@@ -15,14 +15,6 @@ bool may_crcs_return(const ChecksumTable& table, const RowChecksums& checksums, 
   return !contains_row(coverage.uncovered_rows) && std::ranges::none_of(coverage.later_uncovered_rows, contains_row);
 }
 
-// Keyed entries record a discard too, but the destage reads only marks, and an absent member keeps its repair mark.
-void mark_discarded(Array& array, const RowChecksums& checksums, uint64_t row) {
-  if (!can_restore_lost_blocks(checksums) ||
-      array.sessions.get_connected_members() != array.context.layout.get_all_members()) {
-    array.validity.add_mark(0, RowMark::kDiscarded, row);
-  }
-}
-
 }  // namespace
 
 void Window::handle_unknown_blocks(Row& row) {
@@ -79,7 +71,7 @@ void Window::handle_unknown_blocks(Row& row) {
     row.writable = row.writable | (layout_.get_all_members() - kept);
     row.copyable = row.copyable & verdict.contradicted;
     if (job_.is_discard && (verdict.contradicted | row.evidence.contradicted).is_empty())
-      mark_discarded(array_, checksums, row.row);
+      array_.validity.add_mark(0, RowMark::kDiscarded, row.row);
   } else if (job_.is_discard && job_.distrusted_choice == DistrustedBlockChoice::kKeep &&
              depends_on_distrusted_member(row)) {
     ++result_.distrusted_row_count;
@@ -217,7 +209,8 @@ void Window::discard_unknown_blocks(Row& row) {
   const RowVerdict& verdict = row.verdict.value();
   Validity& validity = array_.validity;
   validity.set_codeword_intact(row.row, false);
-  mark_discarded(array_, row.checksums.value(), row.row);
+  // Keyed entries record the discard too, but the destage reads only marks.
+  validity.add_mark(0, RowMark::kDiscarded, row.row);
   for (const uint32_t member : layout_.get_all_members()) {
     validity.remove_mark(member, RowMark::kUnreadable, row.row);
     // With placeholders, the other blocks no longer imply a second value of a contradicted block.
