@@ -1,6 +1,6 @@
 # One disk that held requests failed a read of a row without keyed checksums
 
-**Found by** the simulator's seed 63007232 at 79bfeab, run by a model.
+**Found by** the simulator's seeds 63007232 and 63018634 at 79bfeab, run by a model.
 
 **Symptom.** In a 2+1 set with one disk that held some of its requests, a partial write failed with a timeout. That breaks P7.
 

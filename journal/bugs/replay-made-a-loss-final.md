@@ -6,12 +6,18 @@
 In a volume, `bad-block discard` gave such a block up instead of accepting it.
 
 **Cause.** Without entries and a spare block, a window gave the block a lost mark, and recorded its row as intact. The row still had an untrimmed intent.
-Every replay clears the intact mark, because an intent may encode placeholders. Nothing could confirm the block after that.
+Every replay cleared the intact mark, because an intent may encode placeholders. Nothing could confirm the block after that.
 
 **Fix (A7).** A window adds no first lost mark to a row that is in the overlay and has neither keyed entries nor a spare block. The row waits, and gets its marks after the intent is trimmed.
 
-**Rejected.** Keeping the intact mark in a replay: the intents of 3.0.0, and those after an uncommitted discard, can encode unverified bytes, which their parity would then confirm.
+**Second fix.** An independent tester (a model) of the history showed the same loss if the row had entries when it was marked, and `recover` gave the checksum log up after the crash. Transient media errors then cost all
+data blocks of each row with an untrimmed intent. A recovery now clears the mark only for an intent that committed after the loaded checkpoint was built. For an earlier intent, the state log already has every change of the mark
+that preceded its destage. A rejournaled row changes no block, and clears nothing. The marks are cleared before the recovery's own checkpoint, so a second crash changes nothing. The tester's script passes, also with its late crash.
+
+After a crash of an earlier release or a lost record of the catalog, every intent still clears the mark. One flag of the checkpoint stands for both.
+
+**Rejected.** Keeping the intact mark in every replay: the intents of 3.0.0, and those after an uncommitted discard, can encode unverified bytes, which their parity would then confirm.
 
 **Cost.** Such a block is listed as bad one repair pass later.
 
-**Test.** `TableMediaErrorTest.ReplayMakesNoLossFinal`, which failed without the fix.
+**Test.** `TableMediaErrorTest.ReplayMakesNoLossFinal`, which failed without the first fix, and `ReplayedBadRowTest.*`, which fails without the second.

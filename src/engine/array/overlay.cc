@@ -48,8 +48,6 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
   node->progress = std::move(progress);
   node->held_positions = {};
   auto& entries = node->entries;
-  // The intent may be newer than the state log, and may have placeholders in its parity or omit a parity.
-  if (is_replayed) validity_.set_codeword_intact(update.row, false);
   for (const PositionBlock& content : update.blocks) {
     if (is_replayed) {
       const uint32_t member = layout_.get_member(update.row, content.position);

@@ -191,9 +191,9 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
 }
 
 Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
+  std::vector<JournalState> stored = space_.get_states();
   // An extent is used only after a checkpoint has recorded the commit of its allocation (V1).
-  if (const std::vector<JournalState> stored = space_.get_states();
-      !stored.empty() && journals.front().state.complete_sequence < stored.front().complete_sequence) {
+  if (!stored.empty() && journals.front().state.complete_sequence < stored.front().complete_sequence) {
     space_.set_catalog_record_lost(true);
   }
   if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); })) {
@@ -201,6 +201,9 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
     const size_t lane_count = std::min<size_t>(1 + foreground_channels_.size(), context_.layout.get_max_lane_count());
     journals.resize(2 * lane_count, {.state = {.term = context_.term, .oldest_term = context_.term}});
   }
+  // A crash of an earlier release sets this flag too, and any of its intents may have placeholders in its parity (A7).
+  if (space_.get_region_state().has_lost_catalog_record) stored.clear();
+  stored.resize(journals.size());
   std::vector<JournalState> states;
   for (const RecoveredJournal& journal : journals) {
     space_.set_head(states.size(), journal.state.complete_sequence);
@@ -227,7 +230,8 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(
-        run_on(lane.get_executor(), lane.recover(std::move(journals[2 * index]), std::move(journals[2 * index + 1]))));
+        run_on(lane.get_executor(), lane.recover(std::move(journals[2 * index]), std::move(journals[2 * index + 1]),
+                                                 stored[2 * index + 1].complete_sequence)));
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(recoveries)));
   // The checkpoint that cuts the catalog's journals also says that its entries are outdated (J16).

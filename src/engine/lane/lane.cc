@@ -52,7 +52,7 @@ Task<bool> Lane::copy_records(Journal& journal, const RecoveredJournal& recovere
   co_return (co_await journal.commit_record(copies.back(), kOptions)).has_value();
 }
 
-Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
+Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents, uint64_t checkpointed_intent_end) {
   if (!co_await copy_records(data_journal_, data) ||
       !co_await run_on(intent_journal_.get_executor(), copy_records(intent_journal_, intents))) {
     co_return context_.make_wait_error("the journal");
@@ -67,6 +67,11 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
   Result<LaneReplay> replay = prepare_replay(context_, std::move(data), std::move(intents));
   if (!replay.ok()) co_return replay.status();
   replay_ = *std::move(replay);
+  // An intent that is newer than the state log may have placeholders in its parity (A7).
+  // This precedes the recovery's checkpoint, after which every intent counts as older.
+  for (const auto& [row, sequence] : std::exchange(replay_.destage_sequences, {})) {
+    if (sequence >= checkpointed_intent_end) array_.validity.set_codeword_intact(row, false);
+  }
   // Their entries may describe another version. As bad blocks they are not checked, so they still decode the others.
   for (const auto& [row, positions] : replay_.uncertain_positions) {
     for (const uint32_t position : positions)

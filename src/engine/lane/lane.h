@@ -37,7 +37,8 @@ class Lane {
   Executor& get_executor() const { return channels_.get_executor(); }
 
   // Makes the recovered records fully redundant (J5), restores the parity that they lack, and keeps them for start().
-  Task<Status> recover(RecoveredJournal data, RecoveredJournal intents);
+  // The intents before `checkpointed_intent_end` had committed when the loaded checkpoint was built.
+  Task<Status> recover(RecoveredJournal data, RecoveredJournal intents, uint64_t checkpointed_intent_end);
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
   // After start(): whether the destage waits for repair_half_written_rows(). That call follows the load of the

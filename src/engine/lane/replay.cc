@@ -142,6 +142,7 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
       WitnessedRow& merged = rows[update.row];
       merged.changed = {};
       merged.intent_sequence = intents.state.tail + index;
+      replay.destage_sequences.emplace_back(update.row, update.is_rejournaled ? 0 : merged.intent_sequence);
       if (!intents.lost_sequences.empty()) data_sequences[update.row] = intent->data_sequence;
       for (auto& [position, block] : update.blocks) {
         if (position >= layout.data_count) continue;

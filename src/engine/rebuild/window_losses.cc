@@ -46,7 +46,7 @@ void Window::handle_unknown_blocks(Row& row) {
   if (checksums.check == RowCheck::kWriteVersion || checksums.check == RowCheck::kUnused) return handle_table_row(row);
   if (!new_losses.is_empty() && !can_restore_lost_blocks(checksums) && delay_step(row, LossStep::kLostMarks)) return;
   // A CRC removes no lost mark of a valid block (K9), and without a spare block there is no contradiction to record.
-  // The replay of an untrimmed intent would clear the row's intact mark, and without entries make the loss final (A7).
+  // The replay of an untrimmed intent may clear the row's intact mark, and without entries make the loss final (A7).
   const bool may_be_replayed = !row.evidence.published.is_empty() && !can_restore_lost_blocks(checksums);
   if (!job_.is_discard && row.marked_lost.is_empty() &&
       (row.evidence.available - row.evidence.doubtful).get_count() <= layout_.data_count &&
