@@ -208,6 +208,28 @@ def test_incremental_backup_of_a_restored_volume_is_complete_or_refused(clusters
         assert read_image(guide, "-f", "qcow2", "-l", "snapshot.name=last", uri).count(0) == 64 * MIB
 
 
+def test_backup_with_the_name_of_an_earlier_one_is_refused(guide):
+    commands = guide.sections["Incremental backups"]
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_commands(guide.sections["Back up to another set"])
+        for arguments in ("monday incremental", "monday full"):
+            assert not run_with_fault(guide, commands.replace("tuesday incremental", arguments), 1000)[0]
+        assert run_with_fault(guide, commands, 1000)[0]
+
+
+def test_backup_that_starts_during_another_one_changes_nothing(clusters, guide):
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_commands(guide.sections["Back up to another set"])
+        guide.run_requests(guide.guest_disk, "write -P 1 0 1M")
+        overlap = 'start_step() { [[ $* != *"-c tuesday"* ]] || back_up_disk other incremental || touch refused; }\n'
+        assert run_with_fault(guide, overlap + guide.sections["Incremental backups"], 1000)[0]
+    assert (guide.directory / "refused").exists()
+    uri = run_json(clusters[1], "volume", "show", "data-backup")["uri"]
+    assert read_image(guide, "-f", "qcow2", "-l", "snapshot.name=tuesday", uri).count(1) == MIB
+
+
 def test_guest_writes_while_the_set_of_its_backup_hangs(clusters, guide):
     process_id = clusters[1].controllers[0]["process_id"]
     guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
