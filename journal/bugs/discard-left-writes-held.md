@@ -11,6 +11,11 @@
 **Failed attempt.** The first fix set the mark only beside an absent member, to save space in the state log. Another independent tester (a model) let the disk fail after the discard, with the same symptom.
 A full state log now drops these marks before the `unreadable` marks, which keep other losses reversible.
 
+A later loss in the row removes the mark. The repair that restores those blocks sets it again if no suspect block is left.
+
+**Still open.** If the dead member is still a member then, its block is suspect, and the entries do not tell a discard from a conversion that met an unreadable block. Writes are held until the discard is repeated
+(`HeldWriteTest.DiscardBesideADeadMemberOutlastsALaterLoss`, expected to fail).
+
 **Cost.** One entry of the state log for each discarded row.
 
 **Tests.** `*.DiscardReleasesARow*`. The order in which a full state log drops the two marks has no test.

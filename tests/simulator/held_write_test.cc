@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/discard_bad_blocks.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -24,6 +25,23 @@ class HeldWriteTest : public testing::Test {
   }
   void clear_media_errors(std::initializer_list<uint32_t> positions) {
     for (const uint32_t position : positions) get_disk(position).clear_read_faults();
+  }
+
+  void discard_three_blocks(bool has_dead_member) {
+    for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
+    set.complete_scrub();
+    if (has_dead_member) {
+      set.remove_member(get_member(0));
+      set.run_for(kLongFaultDuration);
+    }
+    ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  }
+  void lose_fourth_block_temporarily() {
+    add_media_errors({3, 4, 5});
+    ASSERT_FALSE(read_block(3).ok());
+    set.wait_until([](const SetStatus& status) { return status.bad_block_count == 4; });
+    clear_media_errors({3, 4, 5});
+    set.run_for(kLongFaultDuration);
   }
 
   void expect_no_loss() {
@@ -96,11 +114,7 @@ TEST_F(HeldWriteTest, FailedDestageKeepsAnAbsentParity) {
 }
 
 TEST_F(HeldWriteTest, DiscardReleasesARowWhoseDamagedMemberIsDead) {
-  for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
-  set.complete_scrub();
-  set.remove_member(get_member(0));
-  set.run_for(kLongFaultDuration);
-  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  discard_three_blocks(/*has_dead_member=*/true);
   for (const uint32_t position : {3, 1, 0, 2}) {
     ASSERT_EQ(write_block(position), Status());
     set.run_for(1s);
@@ -112,27 +126,29 @@ TEST_F(HeldWriteTest, DiscardReleasesARowWhoseDamagedMemberIsDead) {
   expect_no_loss();
 }
 
+TEST_F(HeldWriteTest, DiscardBesideADeadMemberOutlastsALaterLoss) {
+  discard_three_blocks(/*has_dead_member=*/true);
+  lose_fourth_block_temporarily();
+  ASSERT_EQ(write_block(3), Status());
+  set.run_for(1s);
+  expect_known_bug("held write", [&] { EXPECT_EQ(set.get_status().destage_backlog_bytes, 0) << "held write"; });
+  discard_bad_blocks(set);
+  set.run_for(kLongFaultDuration);
+  EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
+}
+
 // The parameter says whether a later loss in the row removes its discarded mark.
 class DiscardedRowTest : public HeldWriteTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(LaterLoss, DiscardedRowTest, testing::Bool());
 
 TEST_P(DiscardedRowTest, DiscardReleasesARowWhoseMemberDiesBeforeItsRepair) {
-  for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
-  set.complete_scrub();
-  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
-  if (GetParam()) {
-    add_media_errors({3, 4, 5});
-    set.complete_scrub();
-    ASSERT_EQ(set.get_status().bad_block_count, 4);
-    clear_media_errors({3, 4, 5});
-    set.run_for(kLongFaultDuration);
-  }
+  discard_three_blocks(/*has_dead_member=*/false);
+  if (GetParam()) lose_fourth_block_temporarily();
   get_disk(3).get_media().set_media_error(disk_block);
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
   ASSERT_EQ(read_block(3), Status());
   set.remove_member(get_member(3));
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
-  if (GetParam()) discard_bad_blocks(set);
   ASSERT_EQ(write_block(0), Status());
   set.run_for(1s);
   EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);

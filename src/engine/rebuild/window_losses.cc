@@ -70,7 +70,7 @@ void Window::handle_unknown_blocks(Row& row) {
                              : (row.evidence.suspect - row.evidence.doubtful) & unknown;
     row.writable = row.writable | (layout_.get_all_members() - kept);
     row.copyable = row.copyable & verdict.contradicted;
-    if (job_.is_discard && (verdict.contradicted | row.evidence.contradicted).is_empty())
+    if (job_.is_discard ? (verdict.contradicted | row.evidence.contradicted).is_empty() : should_repeat_discard(row))
       array_.validity.add_mark(0, RowMark::kDiscarded, row.row);
   } else if (job_.is_discard && job_.distrusted_choice == DistrustedBlockChoice::kKeep &&
              depends_on_distrusted_member(row)) {
