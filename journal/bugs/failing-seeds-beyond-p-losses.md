@@ -17,8 +17,11 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | 3aed74f, with that injector | 3,000 | 2 |
 | 5ad7614, whose monitor excuses fewer errors | 10,789 | 3 |
 | d66fa2e | 8,424 | 2 |
+| 79bfeab, from seed 63000000 | 50,001 | 16 |
+| 4dbee0c, from seed 64000000 | 13,991 | 2 |
 
 Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had intact data and parity. The other three were faults of the simulated operator.
+At 79bfeab, 63001154 was a hang, and the other 15 were errors or late replies with intact data and parity. Both failures at 4dbee0c were late replies with intact data and parity.
 
 | Seeds | Violation | What the traces suggest | State |
 |---|---|---|---|
@@ -45,6 +48,22 @@ Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had
 | 63029455, of 79bfeab | A write is late by 0.6 s. | [It waited for a slow trim](undestageable-zeros-delay-a-trim.md). | Fixed |
 | 63029736, of 79bfeab | A first write fails at once. | [The only free extent had an undetermined row](undetermined-row-fails-an-allocation.md). | Fixed |
 | 63022530, of 79bfeab | A write is aborted 0.007 s late by a clean stop. | It had waited in an outage, and then beside disks that held requests. It resembles 61006551, and is not traced further. | Open |
-| 63007232, of 79bfeab | A write fails beside one faulty disk. | [It waited for a block that it only compares](held-spare-block-fails-a-read.md). | Fixed |
+| 63007232, 63018634, of 79bfeab | A write fails beside one faulty disk. | [It waited for a block that it only compares](held-spare-block-fails-a-read.md). | Fixed |
 | 62002034, 62004337, of d66fa2e | A request times out while a takeover loads the checksum log, although the monitor expects service. The data is intact. | The load was not slow. [The timeout expired while the controller was paused](resumed-controller-fails-requests.md). | Fixed |
+| 64006380, of 4dbee0c | A write gets its error 0.017 s late. | A write of partial blocks had waited for 0.11 s beside bad blocks when, with p members lost, another disk began to hold some requests. The write then waited for the lease, and was not blocked until that disk lost its session 0.4 s later. | [Open](late-replies-during-long-media-errors.md), like 61006551 |
+| 64010892, of 4dbee0c | A write succeeds 0.106 s late, beside one slow disk of a healthy set. | The set had no free space, and a trim had just released the write's extent. The write waited for its zeroing, and ended 0.016 s after the slow disk was left out, which took 0.59 s. | Open; see below |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
+
+**Seed 64010892.** P4 does not bound a reply beside a slow disk, but the monitor does if that disk can be left out. With the default timeouts, the write would take about 6 s.
+Directed runs without other load showed the same wait: 0.1 to 0.26 s with 28 patterns of delay, and 0.1 ms if the trim released no extent. None exceeded the bound of 0.5 s, so there is no expected failure.
+Why the seed's disk was left out only at a lag of 0.4 s is not traced.
+
+**Not traced.** These seeds of 79bfeab are known only by their messages, so no later fix is known to cover them.
+
+| Seeds | Message |
+|---|---|
+| 63007648, 63016412, 63020577, 63045258 | A request times out during a recovery, like 62002034. |
+| 63011853 | A write times out on the journal after 0.45 s. |
+| 63019593, 63033438 | A write fails at once with a timeout of the journal. |
+| 63038282, 63041694 | The allocation of an extent times out early, like 63029736. |
+| 63045821 | A request is late by 0.019 s. |

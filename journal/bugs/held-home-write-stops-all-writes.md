@@ -13,7 +13,10 @@ It repeats this whenever the new intent holds the tail. The home writer omits th
 
 **Rejected.** Moving the block back into the cache. Decoding uses only the overlay, so the row would lose one of its known blocks, and a parity has no address in the cache.
 
-**What remains.** A held row of the checksum table, an undetermined row, and a row with more overlay blocks than one record holds are not rejournaled. Writes then fail within the bound, as before.
+**What remains.** An undetermined row and a row with more overlay blocks than one record holds are not rejournaled. Writes then fail within the bound, as before.
+
+**Rows of the checksum table.** They are not rejournaled either, and were listed as a known issue, but a directed test holds no such write. A write to such a row publishes all its blocks, which clears their damage marks,
+and a media error marks no published block. `TableMediaErrorTest.DiskFailureDuringAWriteToAnUnreadableRowFailsNoWrite` passes without a fix, and its writes fail if publishing keeps the marks.
 
 **Overload.** An independent tester (a model) of trims showed that a rejournaled row still made every waiting write count as blocked, so that writes to intact volumes failed after 3.4 s.
 A held write now blocks requests only once its lane's intent tail has not advanced for half of `io_timeout`.

@@ -20,4 +20,5 @@ After a crash of an earlier release or a lost record of the catalog, every inten
 
 **Cost.** Such a block is listed as bad one repair pass later.
 
-**Test.** `TableMediaErrorTest.ReplayMakesNoLossFinal`, which failed without the first fix, and `ReplayedBadRowTest.*`, which fails without the second.
+**Test.** `TableMediaErrorTest.ReplayMakesNoLossFinal`, which failed without the first fix, and `ReplayedBadRowTest.ParityRestoresTheBlocks`, which fails without the second.
+`ReplayedBadRowTest.ParityRestoresTheBlocksAfterALostCatalogRecord` is the expected failure: all four data blocks stay bad, and none does if the record is intact. The crash of an earlier release has no test of its own.

@@ -1,6 +1,7 @@
 // An unreadable block of the checksum table keeps its entries until it returns or the operator gives it up (K7).
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/crc_entries.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
@@ -199,6 +200,36 @@ TEST_F(TableMediaErrorTest, EntriesOfRowsWithASpareBlockAreRecomputed) {
   set.wait_until([&](const SetStatus& status) { return status.counters.at("merged_regions") > merged_count; });
   EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
   clear_read_faults();
+  expect_no_loss();
+}
+
+// The merge publishes all blocks of a row, which ends its damage, so the write to member 1 may be omitted (A12).
+TEST_F(TableMediaErrorTest, DiskFailureDuringAWriteToAnUnreadableRowFailsNoWrite) {
+  const VolumeArea area(set.get_cluster());
+  for (const uint32_t member : {0, 2}) {
+    set.get_disk(member).add_read_fault(area.get_first_region_block(), area.get_region_block_count(),
+                                        {.is_cleared_by_write = false});
+  }
+  bool is_merge_writing = false;
+  set.get_disk(1).set_delay_function([&](const OperationInfo& operation) {
+    const bool is_merge_write = operation.is_write() && operation.traffic_class == TrafficClass::kDestage &&
+                                area.is_region_block(operation.first_block);
+    is_merge_writing |= is_merge_write;
+    return is_merge_write ? 1min : 0min;
+  });
+  set.require_ok(set.call(set.get_controller().start_scrub(1)));
+  set.wait_until([](const SetStatus& status) { return status.members[0].repairable_bytes != 0; });
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_merge_writing; }, 30s));
+  set.start_request(volume, {RequestType::kRead, 128 * kBlockSize, kBlockSize});
+  set.run_for(20ms);
+  set.get_disk(1).discard_pending_writes();
+  set.get_disk(1).set_delay_function(nullptr);
+  set.remove_member(1);
+  turn_over_log();
+  turn_over_log();
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.journal_held"], 0);
+  clear_read_faults();
+  set.replace_member(1);
   expect_no_loss();
 }
 
