@@ -21,3 +21,4 @@ A `tmp-` label is the client's own statement that it does not reconnect. Program
 
 **Tests.** `test_idle_writer_without_a_start_notification_keeps_an_unprotected_volume` in `tests/e2e/test_writer_fences.py`. `test_writer_that_is_idle_since_a_restart_keeps_a_protected_volume` required the loss
 for the label `vm1`, and now requires it for the printed URI.
+`tests/e2e/test_writer_known_issues.py` has expected failures for the remaining cases.

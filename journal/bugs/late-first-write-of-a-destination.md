@@ -27,3 +27,4 @@ It now inherits that (`test_duplicate_stays_refused_when_a_busy_successor_migrat
 | Behind an undeclared proxy, any other client's write still overwrites the newer one (an expected failure). | It has the same bytes and acknowledgements as the first write of a direct destination, which may be unable to reconnect. |
 
 **Tests.** `test_late_first_write_of_a_killed_destination_*` and `test_first_write_of_an_unreachable_direct_destination_fences_nobody` in `tests/e2e/test_writer_fences.py`. The model in `test_writer_model.py` now expects that reconnection behind a proxy.
+`tests/e2e/test_writer_known_issues.py` has expected failures for the remaining cases.

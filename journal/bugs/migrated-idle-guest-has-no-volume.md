@@ -20,7 +20,11 @@ The test is `test_guest_that_has_lost_its_connection_before_its_first_write_keep
 An independent tester (a model) of the guests found two more losses at a reload of HAProxy. An evicted guest or a killed destination made the next guest count as a destination; now only one that may be running does
 (`test_ended_guest_does_not_make_the_next_one_a_destination`). And a guest that had started on a shared volume was not marked as possibly idle; now every guest is (`test_idle_guest_keeps_a_volume_that_was_shared_at_its_start`).
 
-**What remains.** A close by a proxy counts as the end of a guest whose label the writer or an earlier running guest has, until it reconnects. "Start notification, close, silence" is also what the destination of every cancelled migration
+An independent tester (a model) of those fixes found that a killed writer still made the next guest a destination (`test_killed_writer_does_not_make_*`), and that a guest which was killed behind HAProxy while the volume was shared
+refused the running one after the switch. The switch now moves the labels that are connected and have written to the front (`test_connected_guest_precedes_an_idle_one_*`). Clearing the older mark would expose an idle guest again.
+
+**What remains.** A close by a proxy counts as the end of a guest whose label a running writer or an earlier running guest has, until it reconnects. "Start notification, close, silence" is also what the destination of every cancelled migration
 sends. Honoring it would refuse `qemu-img` after the real guest's proper exit, on a volume that no process uses. A direct guest that is reset or times out counts as ended, as a writer does.
 
 **Tests.** `test_destination_has_the_volume_*`, `test_connected_guest_has_the_volume_before_its_first_write` and `test_guest_that_has_ended_without_a_write_refuses_nobody` in `tests/e2e/test_writer_fences.py`.
+`tests/e2e/test_writer_known_issues.py` has expected failures for the remaining cases.

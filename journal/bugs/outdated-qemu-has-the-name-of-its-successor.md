@@ -15,9 +15,10 @@ A later grow can also reuse an address, so without a start notification a node w
 **A close by the server.** An independent tester (a model) of the guests showed the same overwrite with one fault: the source of a migration exited, and C6 closed the destination's connection at its first write.
 The reconnection inherited the knowledge of a predecessor only after a refused claim. It now does after every close by C6, which needs no cookie.
 
-**A grow after the last write.** An independent tester (a model) of the guests found that the new node was unknown, and so took the volume back. A write under the writer's name is now refused if its node is within 1 GiB
+**A grow after the last write.** An independent tester (a model) of the guests found that the new node was unknown, and so took the volume back. A write under the guest's label is now refused if its node is within 1 GiB
 of a replaced one and not of the writer's (`test_outdated_guest_is_refused_although_it_has_grown_its_disk`). By computation, one in 500 pairs of processes have heaps that close.
-So the rule is off for other names, and while a guest of that name has started and not written, because it would refuse running guests by chance (`test_guest_writes_although_its_heap_is_near_*`).
+So the rule is off for other labels, and while a guest of that name has started and not written, because it would refuse running guests by chance (`test_guest_writes_although_its_heap_is_near_*`).
+At first it held only under the writer's name, and so ended when the successor migrated or exited, as an independent tester (a model) showed (`test_outdated_guest_with_a_new_node_*`).
 
 **What remains.** Later versions of QEMU use the index plus 1 as the cookie (`INDEX_TO_COOKIE`). For them no fix is possible, as the two other files show. A process that has never written
 has no stored node either. Storing that of its first read would not suffice, because an online grow gives the running process a new node too.

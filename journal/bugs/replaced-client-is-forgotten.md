@@ -23,3 +23,4 @@ guest that sends start notifications. It may be that guest at its address for th
 `test_full_list_of_fences_admits_only_the_writer_and_new_guests`, `test_guest_without_start_notification_or_write_stays_replaced_after_a_restart` and
 `test_address_at_which_a_guest_has_only_read_is_not_fenced_by_its_next_start`. In `tests/e2e/test_writer_processes.py`: `test_outage_refuses_*`, `test_guest_that_precedes_*`,
 `test_programs_with_temporary_labels_*` and `test_handshake_waits_for_its_entry_*`.
+`tests/e2e/test_writer_known_issues.py` has expected failures for the remaining cases.

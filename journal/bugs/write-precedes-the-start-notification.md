@@ -8,9 +8,13 @@
 
 **Fix.** A notification belongs to the writer's connection if that has had none, and is the only one of its name. The recipe also opens the qcow2 node after the notification, so that it can end a fence first.
 
-**What remains.** With the arguments of 3.0.0, the first write has the same bytes as a replaced guest's, and QEMU sends nothing until it is answered. So a fence of its label can refuse it, and on the fenced host its exit counts as that guest's.
+**What remains.** With the arguments of 3.0.0, the first write has the same bytes as a replaced guest's, and QEMU sends nothing until it is answered. So a fence of its label can refuse it.
 `test_guest_without_start_notifications_migrates_back_after_a_restart` is the expected failure for that refusal.
 
-**Cost.** None.
+**The failed start ended the fence.** Its exit counted as the replaced guest's, which then overwrote its successor's data. A new process must read the image's header before it writes.
+So the exit of a refused connection that has read offset 0, and has no known node, now leaves a provisional fence (`test_start_that_fails_before_its_notification_ends_no_fence`).
+A process that loses its connection between that read and its write is still taken for the replaced guest.
+
+**Cost.** With the arguments of 3.0.0, a second start on the fenced host fails too, until `volume readmit`.
 
 **Tests.** `test_guest_that_writes_before_its_start_notification_*` in `tests/e2e/test_writer_processes.py`, and `test_guest_with_a_bitmap_starts_on_a_host_where_it_was_replaced` in `tests/e2e/test_recipe_failures.py`.

@@ -73,6 +73,7 @@ void ExportedVolume::update_grants() {
       grant->is_revoked = has_revoked_grant = true;
     }
   }
+  if (policy.is_single_writer) prioritize_shared_writers();
   update_write_access();
   if (has_revoked_grant) services_.close_revoked_connections();
 }

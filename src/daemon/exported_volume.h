@@ -40,11 +40,13 @@ struct AccessGrant {
   Executor* executor = nullptr;
   std::atomic<bool> is_revoked = false;  // The connection must be closed.
   std::atomic<bool> may_write = false;   // Otherwise a write needs acquire_write_access().
+  std::atomic<bool> has_written = false;
   // Used on `executor`.
   PeerTransport* transport = nullptr;  // Null unless the connection is open.
   uint32_t node_id = 0;        // compute_node_id() of its first write, or of its last request once it is closed.
   bool has_no_cookie = false;  // It is closed, and has sent no request or only cookies of zero, which QEMU never uses.
   bool is_admission_cancelled = false;
+  bool has_read_header = false;              // It has read offset 0, as QEMU does when it opens an image.
   bool needs_probe = false;                  // Its next write needs acquire_write_access(), even with `may_write`.
   bool needs_record = false;                 // The replies to its writes wait for record_writer().
   Duration expired_wait_time{};              // Of its last wait for the record, if that has failed.
@@ -63,6 +65,7 @@ struct AccessGrant {
   bool is_earlier_process = false;    // A start notification has followed another connection of its name.
   bool was_only_process = false;      // Until that notification, `may_have_predecessor` was false.
   bool is_superseded = false;         // Its writes fail, and its NBD_CMD_DISC ends the fence of its name.
+  bool may_be_new_process = false;    // It is superseded, but its NBD_CMD_DISC only makes that fence provisional.
   bool has_replaced_writer = false;   // An older connection of its name has begun to write, so C3 closes that one.
   bool is_readmitted = false;         // It outlasted a fence, so its write may be a dead process's, and closes it.
   bool has_closed_writer = false;     // The server has closed the writer's connection while this one was open.
@@ -176,6 +179,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void add_grant_candidate(const AccessGrant& grant);
   void add_candidate(const std::string& client_name, bool is_guest);
   void limit_candidates();
+  void prioritize_shared_writers();
   void set_candidate_idle(const std::string& client_name, bool may_be_idle);
   bool may_be_destination(const std::string& client_name) const;
   void keep_guest_identified(const std::string& client_name);

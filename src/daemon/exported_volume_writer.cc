@@ -141,6 +141,9 @@ Status ExportedVolume::check_fence(AccessGrant& grant) {
   const std::string& name = grant.client_name;
   if (record_.has_provisional_fence(name)) {
     record_.fence_client(name, /*is_provisional=*/false);
+    // A new QEMU can write while it opens an image, before its start notification, and exits if that fails.
+    grant.may_be_new_process =
+        grant.has_read_header && !grant.has_start && !grant.is_superseded && record_.has_guest_label(name);
     if (grant.has_label && (!is_started_guest(name) || grant.is_earlier_process)) grant.is_superseded = true;
     apply_record();
   }
@@ -163,7 +166,7 @@ Status ExportedVolume::check_fence(AccessGrant& grant) {
 // A guest that has started and not written has no known node, so it could be near a replaced one by chance.
 bool ExportedVolume::has_replaced_node(const AccessGrant& grant) const {
   return std::ranges::count(record_.replaced_node_ids, grant.node_id) != 0 ||
-         (grant.client_name == record_.writer && !is_started_guest(grant.client_name) &&
+         (record_.has_guest_label(grant.client_name) && !is_started_guest(grant.client_name) &&
           record_.is_near_replaced_node(grant.node_id));
 }
 
@@ -413,6 +416,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   if (grant.is_superseded) {
     supersede_other_connections(grant);
     if (!has_open_grant(name, is_superseded)) record_.remove_fence(name);
+    if (grant.may_be_new_process && !is_outdated) fence_client(name, /*is_provisional=*/true);
   } else if (is_last) {
     if (name == record_.writer || !grant.may_have_predecessor) remove_candidate(name);
     if (is_of_writer) release_writer();
@@ -505,12 +509,12 @@ void ExportedVolume::set_candidate_idle(const std::string& client_name, bool may
   }
 }
 
-// Whether the writer or an earlier guest that may be running has the client's label.
+// Whether the writer or an earlier guest has the client's label, and may be running.
 bool ExportedVolume::may_be_destination(const std::string& client_name) const {
   const auto first_guest = std::ranges::find_if(candidates_, [&](const WriterCandidate& candidate) {
     return candidate.may_be_idle && have_same_label(candidate.client_name, client_name);
   });
-  return have_same_label(record_.writer, client_name) ||
+  return (have_same_label(record_.writer, client_name) && record_.writer != ended_writer_) ||
          (first_guest != candidates_.end() && first_guest->client_name != client_name);
 }
 
@@ -539,6 +543,23 @@ void ExportedVolume::limit_candidates() {
   const std::string name = removed_candidate->client_name;
   candidates_.erase(removed_candidate);
   if (!is_shared() && name != record_.writer) fence_client(name, /*is_provisional=*/true);
+}
+
+// When a shared volume gets a single writer, the labels that are connected and have written precede the others, whose
+// guests may have been killed behind a proxy. The order within a label decides the fences, and stays.
+void ExportedVolume::prioritize_shared_writers() {
+  std::set<std::string> labels;
+  for (const std::shared_ptr<AccessGrant>& grant : grants_) {
+    if (grant->has_label && grant->has_written && grant->may_write && !grant->is_writer)
+      labels.insert(get_client_label(grant->client_name));
+  }
+  if (labels.empty()) return;
+  ptrdiff_t writer_count = 0;
+  for (const WriterCandidate& candidate : std::exchange(candidates_, {})) {
+    const bool has_written = labels.contains(get_client_label(candidate.client_name));
+    candidates_.insert(has_written ? candidates_.begin() + writer_count++ : candidates_.end(), candidate);
+  }
+  apply_record();
 }
 
 // For a guest that may write again after a readmission. It precedes every guest that has started meanwhile.

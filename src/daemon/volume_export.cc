@@ -68,6 +68,7 @@ Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
 }
 
 Task<Status> VolumeExport::run_write(RequestDemand demand, Task<Status> write) {
+  grant_->has_written.store(true, std::memory_order_relaxed);
   return run_request(demand, grant_->needs_record ? run_first_write(std::move(write)) : std::move(write));
 }
 
@@ -77,6 +78,7 @@ Task<Status> VolumeExport::run_first_write(Task<Status> write) {
 }
 
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {
+  if (offset == 0) grant_->has_read_header = true;
   return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer, queue_duration_));
 }
 

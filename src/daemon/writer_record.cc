@@ -232,7 +232,7 @@ void WriterRecord::fence_unlisted_candidates() {
 
 bool WriterRecord::is_near_replaced_node(uint32_t node_id) const {
   // One in 500 pairs of processes have heaps that close, so the writer's own must be excluded.
-  return writer_node_id != 0 && !may_share_process(node_id, writer_node_id) &&
+  return (writer_node_id != 0 || writer.empty()) && !may_share_process(node_id, writer_node_id) &&
          std::ranges::any_of(replaced_node_ids, [&](uint32_t id) { return may_share_process(node_id, id); });
 }
 

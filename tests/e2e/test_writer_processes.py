@@ -95,6 +95,20 @@ def test_outdated_guest_is_refused_although_it_has_grown_its_disk(cluster, uri, 
         assert write_from_node(reconnect_guest(uri), node_index) == expected_error
 
 
+@pytest.mark.parametrize("has_migrated", [False, True])
+def test_outdated_guest_with_a_new_node_stays_refused_after_its_successor_has_exited(cluster, uri, has_migrated):
+    for node_index in (1, OTHER_HEAP_INDEX):
+        assert write_from_node(start_proxied_guest(f"{uri}+vm1"), node_index) == 0
+        wait_for_connection_count(cluster, 0)
+    successor = reconnect_guest(uri)
+    assert write_from_node(successor, OTHER_HEAP_INDEX) == 0
+    if has_migrated:
+        assert write_from_node(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 2 * OTHER_HEAP_INDEX) == 0
+    successor.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert write_from_node(reconnect_guest(uri), 2) == errno.EPERM
+
+
 def test_guest_writes_although_its_heap_is_near_that_of_a_replaced_one(cluster, uri):
     for node_index in (1, OTHER_HEAP_INDEX):
         assert write_from_node(start_proxied_guest(f"{uri}+vm1"), node_index) == 0
@@ -249,6 +263,35 @@ def test_guest_that_writes_before_its_start_notification_keeps_the_volume_until_
         assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [])
 
 
+def test_start_that_fails_before_its_notification_ends_no_fence(cluster, uri):
+    start_proxied_guest(f"{uri}+vm1").read_range(0, 4096)
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    new_process = reconnect_guest(uri)
+    new_process.read_range(0, 512)
+    assert write_value(new_process, 2) == errno.EPERM
+    new_process.disconnect()
+    wait_for_connection_count(cluster, 0)
+    outdated_process = reconnect_guest(uri)
+    assert write_value(outdated_process, 3) == errno.EPERM
+    outdated_process.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert show_volume(cluster)["fenced_clients"] == []
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_connected_guest_precedes_an_idle_one_if_it_wrote_while_the_volume_was_shared(cluster, uri, has_written):
+    cluster.run_admin("volume", "set", "db", "--shared")
+    assert write_from_node(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    guest = start_proxied_guest(f"{uri}+vm2")
+    if has_written:
+        assert write_value(guest, 2) == 0
+    cluster.run_admin("volume", "set", "db", "--single-writer")
+    errors = [write_value(guest, 3), write_from_node(reconnect_guest(uri), 1)]
+    assert errors == ([0, errno.EPERM] if has_written else [errno.EPERM, 0])
+
+
 def test_idle_guest_keeps_a_volume_that_was_shared_at_its_start(cluster, uri):
     cluster.run_admin("volume", "set", "db", "--shared")
     assert write_from_node(start_proxied_guest(f"{uri}+vm1"), 1) == 0
@@ -300,6 +343,13 @@ def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_vol
     assert write_value(program if is_evicted else reconnect_guest(uri), 2) == 0
 
 
+def check_that_idle_guest_keeps_volume(cluster, uri):
+    read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    assert write_from_node(reconnect_guest(uri), 1) == 0
+
+
 @pytest.mark.parametrize("cause", ["eviction", "cancelled_migration"])
 def test_ended_guest_does_not_make_the_next_one_a_destination(cluster, uri, cause):
     source = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
@@ -311,10 +361,13 @@ def test_ended_guest_does_not_make_the_next_one_a_destination(cluster, uri, caus
         wait_for_connection_count(cluster, 1)
         source.disconnect()
     wait_for_connection_count(cluster, 0)
-    read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
+    check_that_idle_guest_keeps_volume(cluster, uri)
+
+
+def test_killed_writer_does_not_make_the_next_guest_a_destination(cluster, uri):
+    assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
     wait_for_connection_count(cluster, 0)
-    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
-    assert write_from_node(reconnect_guest(uri), 1) == 0
+    check_that_idle_guest_keeps_volume(cluster, uri)
 
 
 def test_failed_start_behind_a_proxy_does_not_keep_the_volume(cluster, uri):

@@ -1,0 +1,105 @@
+"""Expected failures for the README's known issues of the writer rule. A failed assertion is a real failure."""
+
+import pytest
+
+from daemon_support import run_json
+from raw_client import RawClient
+from stored_set import load_images, start_on_images
+from test_single_writer import HOSTS, restart_controller, write_value
+from test_writer_fences import (MAX_REPLACED_CLIENT_COUNT, deliver_late_first_write, start_proxied_guest,
+                                wait_for_connection_count)
+from test_writer_processes import check_write_access, read_from_node, reconnect_guest
+
+
+@pytest.fixture
+def uri(cluster):
+    return cluster.create_volume("db", "4MiB")
+
+
+def expect_wrong_refusal(reason):
+    return pytest.mark.xfail(strict=True, raises=PermissionError, reason=reason)
+
+
+def expect_wrong_admission(reason):
+    return pytest.mark.xfail(strict=True, raises=UnexpectedWriteError, reason=reason)
+
+
+class UnexpectedWriteError(Exception):
+    pass
+
+
+def check_write_refusal(client):
+    if write_value(client, 2) == 0:
+        raise UnexpectedWriteError
+
+
+@expect_wrong_admission("it looks like the destination of a cancelled migration")
+def test_destination_keeps_the_volume_after_a_proxy_has_closed_its_first_connection(cluster, uri):
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    read_from_node(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 1)
+    wait_for_connection_count(cluster, 1)
+    source.disconnect()
+    wait_for_connection_count(cluster, 0)
+    check_write_refusal(RawClient(f"{uri}+other"))
+
+
+@expect_wrong_admission("its label declares that it does not reconnect")
+def test_idle_writer_with_a_temporary_label_keeps_the_volume(cluster, uri):
+    writer = RawClient(f"{uri}+tmp-1")
+    assert write_value(writer, 1) == 0
+    restart_controller(cluster)
+    check_write_refusal(RawClient(f"{uri}+other"))
+
+
+@expect_wrong_admission("release 3.0.0 stored the same record for an idle writer and an ended one")
+def test_writer_from_before_the_upgrade_keeps_the_volume(start_cluster):
+    cluster = start_on_images(start_cluster, load_images("3_guest"))
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("healthy")
+    assert run_json(cluster, "volume", "show", "first")["writer"] == "127.0.0.1"
+    check_write_refusal(RawClient(f"{cluster.uri}/first+other"))
+
+
+@expect_wrong_admission("it looks like a second connection of the writer")
+def test_second_program_without_a_label_is_refused(uri):
+    writer = RawClient(uri)
+    assert write_value(writer, 1) == 0
+    check_write_refusal(RawClient(uri))
+
+
+@expect_wrong_refusal("a candidate that leaves the bounded list must be fenced")
+def test_guest_writes_after_64_later_clients(uri):
+    guest, *_readers = (RawClient(f"{uri}+vm{index}") for index in range(65))
+    check_write_access(guest)
+
+
+@expect_wrong_refusal("it may be a client whose fence was dropped")
+def test_guest_without_start_notifications_writes_after_many_killed_programs(uri):
+    for index in range(MAX_REPLACED_CLIENT_COUNT + 2):
+        assert write_value(RawClient(f"{uri}+job{index}"), 1) == 0
+    check_write_access(RawClient(f"{uri}+vm1"))
+
+
+@expect_wrong_refusal("it looks like the first write of a live destination")
+def test_source_writes_after_the_late_first_write_of_its_killed_destination(cluster, uri):
+    check_write_access(deliver_late_first_write(cluster, uri, proxy_header=b""))
+
+
+@expect_wrong_refusal("it looks like an idle guest after a proxy's reload")
+def test_guest_that_is_killed_behind_a_proxy_after_a_read_releases_the_volume(cluster, uri):
+    read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
+    wait_for_connection_count(cluster, 0)
+    check_write_access(RawClient(f"{uri}+other"))
+
+
+@expect_wrong_refusal("an earlier process or a new node of the guest may be idle")
+@pytest.mark.parametrize("cause", ["restart", "resize"])
+def test_proper_exit_after_a_proxy_close_releases_the_volume(cluster, uri, cause):
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    if cause == "resize":
+        cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    (reconnect_guest(uri) if cause == "resize" else start_proxied_guest(f"{uri}+vm1")).disconnect()
+    wait_for_connection_count(cluster, 0)
+    check_write_access(RawClient(f"{uri}+other"))
