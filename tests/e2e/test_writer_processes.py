@@ -235,7 +235,7 @@ def test_close_of_a_reader_with_the_label_of_an_ended_writer_frees_the_volume(cl
 def test_killed_guest_keeps_its_volume_only_while_its_restarted_process_may_run(cluster, uri, end, expected_error):
     assert write_value(start_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
     wait_for_connection_count(cluster, 0)
-    guest = (start_proxied_guest if end == "proxy_close" else start_guest)(f"{uri}+vm1", HOSTS[0])
+    guest = start_proxied_guest(f"{uri}+vm1", HOSTS[0]) if end == "proxy_close" else start_guest(f"{uri}+vm1", HOSTS[0])
     program = RawClient(f"{uri}+other")
     assert write_value(program, 2) == errno.EPERM
     guest.disconnect() if end == "exit" else guest.close()
