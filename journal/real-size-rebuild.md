@@ -72,6 +72,25 @@ ecvol-bench real-size --distributions uniform --disk-size 1920GB --profile none 
 No request failed, and the longest took 2.6 s. None of 7.3 million checked blocks was wrong; 5.6 million of them were read back with two other members offline. The controller took at most 1.4 GiB beside its cache.
 The rates and latencies show little: builds and tests ran beside it, and the hypervisor withheld up to 11 cores. From 50% on, its processes could use 12 shared CPUs instead of 4, and reached 0.70 GB/s.
 
+## A whole rebuild of 7.68 TB
+
+This ran once at 79bfeab, on 10 CPUs of its own, while builds and tests used the other 22:
+
+```
+ecvol-bench real-size --distributions uniform --profile none --writes-per-second 1000 --interval 1m --threads 1 \
+    --phases healthy:5s,rebuilding:30%,controller_restart:60%,replacement_restart \
+    --set pacer.min_bytes_per_second=4GB --set engine.checksum_cache_size=8GiB
+```
+
+| Phase | Seconds | GB/s | Write p99, ms | Write p99, worst minute, ms | Longest request, ms |
+|---|---|---|---|---|---|
+| Up to 30% | 1,897 | 1.21 | 6.4 | 14.7 | 55 |
+| From a kill of the controller to 60% | 1,776 | 1.30 | 6.0 | 1,409, at the restart | 1,988 |
+| From a restart of the replacement to the end | 2,217 | 1.39 | 4.9 | 6.3 | 37 |
+
+The rebuild resumed from its checkpoint both times, and no request failed. None of 8.7 million checked blocks was wrong; 6.7 million of them were read back with two other members offline.
+The controller took at most 1.5 GiB beside its cache. The disks were compact stores, so most rebuilt blocks held zeros, and the read-back covers only the written ones.
+
 ## The share on a backlog
 
 [The pacer](pacer.md) doubled the rebuild's guaranteed share when the destage was behind, which gave a saturated set 0.61 GB/s in place of 0.30. But the controller

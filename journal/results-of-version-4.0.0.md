@@ -61,6 +61,15 @@ The same command compared d66fa2e with 3.0.0. Every run took the whole load, and
 | Write p99 before it, ms | 2.8, 1.2, 1.2 | 1.9, 1.3, 1.4 |
 | Bytes written per tenant byte | 6.4, 6.6, 6.6 | 7.3, 7.6, 7.6 |
 
+With 0106be8, every run again took the whole load, and no block of 49 million was wrong. The virtual CPUs waited 8 to 17 s for the host's in the runs of 3.0.0, and 14 to 25 s in the others.
+
+| Uniform load | 3.0.0 | 0106be8 |
+|---|---|---|
+| Rebuild, GB/s | 0.74, 0.75, 0.69 | 0.64, 0.69, 0.73 |
+| Write p99 in the rebuild, ms | 5.2, 3.8, 4.9 | 6.0, 6.3, 5.2 |
+| Write p99 before it, ms | 2.0, 2.9, 2.9 | 7.0, 5.5, 3.3 |
+| Bytes written per tenant byte | 6.4, 6.2, 6.3 | 6.8, 6.9, 7.1 |
+
 ## The real size
 
 ```

@@ -3,17 +3,20 @@
 ## Weakened tests
 
 Five independent reviewers (models) read the changes to existing tests from d8a6cdf to 9a779e4, and found four weakened tests. Four mutations were undetected.
-[All eight are repaired](tests-that-could-not-fail.md). Only those four mutations have run since, and not all of `scripts/mutate`.
+[All eight are repaired](tests-that-could-not-fail.md). Only nine mutations have run since, and not all of `scripts/mutate`.
+A sixth reviewer (a model) read the changes up to 1d1234d. `test_documented_request_counts` is slightly weaker: it opens its qcow2 image by URI, not with the guide's arguments.
 
 ## Not run
 
-- 50,000 seeds without a failure. The [latest sweep](bugs/failing-seeds-beyond-p-losses.md) at d66fa2e passed 8,422 of 8,424, and the other two lost nothing.
+- 50,000 seeds without a failure. In the [latest sweeps](bugs/failing-seeds-beyond-p-losses.md), 16 of 50,001 failed at 79bfeab, and 2 of 13,991 at 4dbee0c. One hung, and the others lost nothing.
 - Campaigns with `--media-error-overlap` on an idle machine. [33 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 24 of them passed whole.
-- A whole rebuild of 7.68 TB. [One of 1.92 TB](real-size-rebuild.md#a-whole-rebuild-of-192-tb) lost nothing.
+- A whole rebuild of 7.68 TB under the main load. [One under a light load](real-size-rebuild.md#a-whole-rebuild-of-768-tb) lost nothing.
 - The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
-- An independent test of the writers' fixes after 5ad7614, and of 4245280, 7a3f060, 487a5bc and 863e549.
+- An independent test of 1d1234d and of the fixes after 0106be8. The decoding from a torn parity had only random coverage.
+- The three-node qcow2 arguments under libvirt or in a live migration, and previous disks on local drives.
 
-Most open seeds, the crash after a copy's switch, the late replies of the campaigns, the two refusals after an upgrade and several remaining cases of the writer rule have no expected-failure test.
+The untraced seeds have no expected-failure test. No test fails without `JournalSpace::previous_segments`, or without the order in which a full state log drops its optional marks.
+`HeldWideRowTest` asserts an [open failure of writes](bugs/held-home-write-stops-all-writes.md) as if it were right.
 
 At fe2c86c, 98 of the 108 scripts that the independent testers wrote for 3.0.0 passed. Five others stop in their set-up, because they lack format version 4 or expect what the product now refuses.
 An independent tester's adapted copies of them pass, one of them only apart from a hang that was fixed afterwards. One timed out on a busy machine and then passed twice, and one needs libvirt. The scripts for late writes, the unproved record
@@ -31,3 +34,10 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - After `disk replace --accept-data-loss` and a restart, a replacement without a fault got 4 checksum errors, in rows of the checksum table that had just been given up.
 - A guest with three cancelled migrations before its first write may be fenced by the next change of controller.
 - A double rebuild beside 40 slow sectors once took 23 s, and 14 s before 002eecc, on a busy machine. A replacement once stayed at 4 KiB to catch up during an outage.
+- A failover drops a pending `copy_finished` event. `rebuild wait` may allow the old disk's removal before the journals' tails have passed it.
+- Discarded rows of the checksum table are known only in memory, so their placeholders may count as checksum errors after a restart.
+- `bad-block discard` twice timed out just as a copy finished. A discard leaves a former disk's `unreadable` marks, so a second one may believe its stale block.
+- `disk online INDEX` tries only the first offline former disk, and `disk replace` during a copy forgets the target's rows. A renamed spare was not followed to an offline member's address.
+- A guest that was moved to another set has sent no start notification there. A failed open of a LUKS or qcow2 image may release an idle writer of the same name.
+- Killed backups leak clusters in the copy: 76 MiB after 60 kills.
+- Pauses less than `absence_timeout` apart may delay the errors of a deep queue beyond 5 s.
