@@ -137,6 +137,29 @@ TEST_F(HeldWriteTest, DiscardBesideADeadMemberOutlastsALaterLoss) {
   EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
 }
 
+// The discard stores zeros at position 0, and decoded, non-zero placeholders at positions 1 and 2.
+TEST_F(HeldWriteTest, RepairKeepsThePlaceholderThatDecodesADeadMembersBlock) {
+  discard_three_blocks(/*has_dead_member=*/false);
+  set.run_for(kLongFaultDuration);
+  set.remove_member(get_member(3));
+  set.run_for(kLongFaultDuration);
+  ASSERT_EQ(read_block(3), Status());
+  add_media_errors({2, 4, 5});
+  ASSERT_FALSE(read_block(3).ok());
+  set.run_for(2s);
+  clear_media_errors({2, 4, 5});
+  set.run_for(kLongFaultDuration);
+  ASSERT_EQ(read_block(3), Status());
+  for (const uint32_t position : {0, 1, 2}) {
+    EXPECT_FALSE(read_block(position).ok()) << "position=" << position;
+    ASSERT_EQ(write_block(position), Status());
+    set.run_for(1s);
+    EXPECT_EQ(set.get_status().destage_backlog_bytes, 0) << "position=" << position;
+  }
+  set.replace_member(get_member(3));
+  expect_no_loss();
+}
+
 // The parameter says whether a later loss in the row removes its discarded mark.
 class DiscardedRowTest : public HeldWriteTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(LaterLoss, DiscardedRowTest, testing::Bool());

@@ -109,6 +109,7 @@ class RowVerifier {
     }
     // A keyed hash confirms a block by itself. That recovers a lost block after a write to another one of its row.
     if (matching == decoded || !checksums_.is_unconverted) add_candidates(codeword, matching);
+    if (!checksums_.is_unconverted && !matching.is_empty() && has_values(codeword)) confirmed_codeword_ = codeword;
     return !checksums_.is_unconverted && matching == decoded && agreeing_count > layout_.data_count &&
            with_candidate_.contains_all(get_open_positions());
   }
@@ -145,11 +146,23 @@ class RowVerifier {
     return true;
   }
 
+  bool are_unknown_blocks_discarded() const {
+    for (const uint32_t position : data_ - verdict_.known) {
+      if (checksums_.entries[position] != kLostEntry) return false;
+    }
+    return true;
+  }
+
   // Any k blocks define a codeword, which protects the known blocks and later writes whatever the other blocks are.
   Codeword complete_codeword() {
     const BitMask fixed = verdict_.known | verdict_.contradicted;
     BitMask valid = usable_ - evidence_.suspect - fixed;
     const uint32_t missing_count = layout_.data_count - fixed.get_count();
+    // New placeholders would overwrite the suspect sources of a decoded block, which no member may have stored (A7).
+    if (valid.get_count() < missing_count && confirmed_codeword_ && confirmed_codeword_->agreeing.contains_all(valid) &&
+        has_values(*confirmed_codeword_) && are_unknown_blocks_discarded()) {
+      return *confirmed_codeword_;
+    }
     // A later term may use a discarded row of the table again. It excuses zeros there, but would distrust a member for
     // a block that was decoded from a placeholder (K5).
     const bool is_table_row = checksums_.check == RowCheck::kWriteVersion || checksums_.check == RowCheck::kUnused;
@@ -178,6 +191,7 @@ class RowVerifier {
   BitMask ambiguous_;
   CodewordBuffers values_{};  // One candidate of each block. That of an ambiguous block is not its stored value.
   bool has_passing_codeword_ = false;
+  std::optional<Codeword> confirmed_codeword_;  // One of its decoded blocks matches a keyed entry.
   RowVerdict verdict_;
 };
 
