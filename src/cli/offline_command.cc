@@ -20,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 struct OfflineOptions {
   std::vector<std::string> addresses;
   FormatOptions format;
+  bool accepts_data_loss = false;
 };
 
 // Prints to standard error: one line that is redrawn on a terminal, and otherwise a line every 5 s.
@@ -125,8 +126,8 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
 
 Status run_adopt(const CommandContext& context, const OfflineOptions& options) {
   const Result<AdoptionReport> report = run_disk_operation<AdoptionReport>(
-      context, options.addresses, [](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
-        return adopt_set(connector, addresses);
+      context, options.addresses, [&](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
+        return adopt_set(connector, addresses, options.accepts_data_loss);
       });
   ECVOL_RETURN_IF_ERROR(report.status());
   context.print_result({{"set_uuid", report->set_uuid},
@@ -255,9 +256,12 @@ void add_offline_commands(CLI::App& app, CommandContext& context) {
       app, context,
       {"check", "Verify all parity and checksums, read-only, after a clean stop", "ecvol check /dev/nvme{1..12}n1"},
       [&context, options] { return run_check(context, *options); }));
-  add_disk_arguments(add_command(
+  CLI::App& adopt = add_command(
       app, context, {"adopt", "Make copies of a set's disks a set of their own", "ecvol adopt /dev/nvme{13..24}n1"},
-      [&context, options] { return run_adopt(context, *options); }));
+      [&context, options] { return run_adopt(context, *options); });
+  add_disk_arguments(adopt);
+  adopt.add_flag("--accept-data-loss", options->accepts_data_loss,
+                 "Give up the rows that a listed former disk or replacement lacks");
   add_disk_arguments(
       add_command(app, context,
                   {"examine", "Print one disk's superblock, or name what else it holds", "ecvol examine /dev/nvme1n1"},

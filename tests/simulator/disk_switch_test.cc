@@ -579,6 +579,26 @@ TEST_F(ReplacedDiskTest, AdoptionAcceptsTheFormerDiskAsOneOfKDisks) {
   adopt_with_original({3, 4});
 }
 
+TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfOneOfKDisksIsAFormerDiskWithDirtyRows) {
+  const uint64_t block = find_block(0).first;
+  set_.remove_member(0);
+  SimulatedDisk& replacement = set_.replace_member(0);
+  set_.require_ok(set_.write_blocks(volume_, block));
+  set_.wait_until_destaged();
+  set_.crash_controller();
+  set_.run_for(10ms);
+  original_.power_on();
+  const std::vector addresses = {cluster_.get_address(original_), cluster_.get_address(set_.get_disk(3)),
+                                 cluster_.get_address(set_.get_disk(4))};
+  const auto adopt_disks = [&](bool accepts_data_loss) {
+    return set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses, accepts_data_loss)).status();
+  };
+  EXPECT_THAT(get_message(adopt_disks(false)), HasSubstr("only its disk " + cluster_.get_address(replacement)));
+  EXPECT_EQ(read_superblock(original_)->set_uuid, read_superblock(replacement)->set_uuid);
+  EXPECT_EQ(adopt_disks(true), Status());
+  EXPECT_NE(read_superblock(original_)->set_uuid, read_superblock(replacement)->set_uuid);
+}
+
 TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {
   set_.remove_member(0);
   SimulatedDisk& replacement = set_.replace_member(0);

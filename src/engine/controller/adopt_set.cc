@@ -3,6 +3,7 @@
 
 #include "base/task_group.h"
 #include "engine/controller/offline.h"
+#include "engine/controller/stored_marks.h"
 #include "engine/takeover/assembly.h"
 #include "engine/takeover/disk_usage.h"
 
@@ -62,15 +63,19 @@ void undo_switch(Checkpoint& checkpoint, const std::map<Uuid, std::string>& addr
 }
 
 // Gives a member that is out of sync, and whose disk is not listed, a listed alternate or the target of its copy (M13).
-void restore_listed_disks(Superblock& superblock, const std::map<Uuid, std::string>& address_by_uuid) {
+// Returns the addresses of the disks that those members had.
+std::map<uint32_t, std::string> restore_listed_disks(Superblock& superblock,
+                                                     const std::map<Uuid, std::string>& address_by_uuid) {
   const Layout& layout = superblock.layout;
   Checkpoint& checkpoint = superblock.checkpoint;
+  std::map<uint32_t, std::string> unlisted_addresses;
   const auto restore_disk = [&](uint32_t member, uint32_t slot, MemberRecord& other_disk) {
     MemberRecord& record = checkpoint.slots[member];
     if (!record.is_out_of_sync || address_by_uuid.contains(record.disk_uuid) ||
         !address_by_uuid.contains(other_disk.disk_uuid)) {
       return;
     }
+    unlisted_addresses[member] = record.address;
     std::swap(record, other_disk);
     record.is_out_of_sync = record.has_lost_fragments = true;
     record.is_rebuilding = record.cursor < layout.get_row_count();
@@ -83,6 +88,44 @@ void restore_listed_disks(Superblock& superblock, const std::map<Uuid, std::stri
     restore_disk(alternate.member, alternate.get_slot(layout), alternate.disk);
   if (checkpoint.slots.size() > layout.get_incoming_slot())
     restore_disk(checkpoint.copied_member, layout.get_incoming_slot(), checkpoint.slots.back());
+  return unlisted_addresses;
+}
+
+// The unlisted disks cannot join the adopted set, so the loss of a row with fewer than k listed blocks would be final.
+Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assembly, const std::vector<FoundDisk>& disks,
+                                const std::map<uint32_t, std::string>& unlisted_addresses) {
+  if (unlisted_addresses.empty()) co_return Status{};
+  const Layout& layout = assembly.newest->layout;
+  Validity validity(layout);
+  bool has_marks = false;
+  for (size_t index = 0; index < disks.size() && !has_marks; ++index) {
+    Result<DiskHandle> disk =
+        co_await DiskHandle::open_read_only(connector, disks[index].address, kOfflineConnectTimeout);
+    if (!disk.ok()) co_return disk.status();
+    has_marks = co_await try_load_marks(*disk, *disks[index].superblock, assembly.newest->checkpoint, validity);
+  }
+  if (!has_marks) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "no listed disk has a valid state log, so member {} may lack rows; --accept-data-loss adopts "
+                         "the disks regardless",
+                         unlisted_addresses.begin()->first);
+  }
+  const auto count_missing_rows = [&](uint32_t member) {
+    return layout.get_row_count() - validity.count_current_rows(member);
+  };
+  const auto is_complete = [&](const auto& entry) { return count_missing_rows(entry.first) == 0; };
+  const auto incomplete = std::ranges::find_if_not(unlisted_addresses, is_complete);
+  if (incomplete == unlisted_addresses.end() ||
+      std::ranges::count_if(assembly.disk_by_member, is_complete) >= layout.data_count) {
+    co_return Status{};
+  }
+  const auto& [member, address] = *incomplete;
+  const std::string other_disk = address.empty() ? "" : fmt::format("its disk {} or ", address);
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the listed disk of member {} lacks {} rows, which only {}the unlisted members can supply, and "
+                       "no unlisted disk can join the adopted set; list further members, or give those rows up with "
+                       "--accept-data-loss",
+                       member, count_missing_rows(member), other_disk);
 }
 
 // `superblock` was read from the disk before, and has its new UUID and addresses.
@@ -101,7 +144,8 @@ Task<Status> rewrite_disk(DiskConnector& connector, std::string address, Superbl
 
 }  // namespace
 
-Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std::string> addresses) {
+Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std::string> addresses,
+                                       bool accepts_data_loss) {
   std::vector<Task<Result<Superblock>>> reads;
   reads.reserve(addresses.size());
   for (const std::string& address : addresses) reads.push_back(read_unused_disk(connector, address));
@@ -117,12 +161,17 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     disks.push_back({addresses[index], &*superblocks[index]});
     address_by_uuid[superblocks[index]->disk_uuid] = addresses[index];
   }
+  std::map<const Superblock*, std::map<uint32_t, std::string>> unlisted_addresses;
   for (Result<Superblock>& superblock : superblocks) {
     undo_switch(superblock->checkpoint, address_by_uuid);
-    restore_listed_disks(*superblock, address_by_uuid);
+    unlisted_addresses[&*superblock] = restore_listed_disks(*superblock, address_by_uuid);
   }
   const Assembly assembly = assemble_set(disks);
   ECVOL_CO_RETURN_IF_ERROR(check_assembly(assembly, disks));
+  if (!accepts_data_loss) {
+    ECVOL_CO_RETURN_IF_ERROR(
+        co_await check_missing_rows(connector, assembly, disks, unlisted_addresses.at(assembly.newest)));
+  }
 
   std::vector<Task<Status>> writes;
   for (size_t index = 0; index < addresses.size(); ++index) {

@@ -5,6 +5,7 @@
 #include "engine/controller/offline.h"
 #include "engine/controller/status_report.h"
 #include "engine/controller/stored_checksums.h"
+#include "engine/controller/stored_marks.h"
 #include "engine/takeover/takeover.h"
 
 namespace ecvol {
@@ -167,15 +168,11 @@ class RowChecker {
 };
 
 Task<Status> load_marks(std::vector<OpenDisk>& members, const Checkpoint& checkpoint, Validity& validity) {
-  const AlignedBuffer buffer(round_up(checkpoint.state_log_length + 1, kBlockSize));
-  const MutableBytes blocks = buffer.get_bytes().first(round_up(checkpoint.state_log_length, kBlockSize));
-  const Bytes log = blocks.first(checkpoint.state_log_length);
   for (OpenDisk& member : members) {
-    if ((co_await member.disk.read_bytes(member.superblock.get_state_log_offset(), blocks)).ok() &&
-        compute_crc32c(log) == checkpoint.state_log_crc && validity.decode_state(checkpoint, log))
-      co_return Status{};
+    if (co_await try_load_marks(member.disk, member.superblock, checkpoint, validity)) co_return Status{};
   }
-  co_return make_error(ErrorCode::kDataLoss, "no member has a valid state log of {} bytes", log.size());
+  co_return make_error(ErrorCode::kDataLoss, "no member has a valid state log of {} bytes",
+                       checkpoint.state_log_length);
 }
 
 // The superblocks of the same set at the addresses that `superblock` records, except those of its own disk.

@@ -44,8 +44,10 @@ struct AdoptionReport {
 };
 
 // Gives the disks, which are copies of at least k members of a stopped set, a new set UUID and makes them forget every
-// other address. It writes to no other disk, and can be repeated after an interruption.
-Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std::string> addresses);
+// other address. It writes to no other disk, and can be repeated after an interruption. A member's other disk that
+// lacks rows needs `accepts_data_loss`, unless k listed members are complete.
+Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std::string> addresses,
+                                       bool accepts_data_loss = false);
 
 enum class DiskRole : uint8_t {
   kMember,
