@@ -1,7 +1,9 @@
 // A takeover finds the journal fragments that a member has left on its replacement (J7, M13).
 #include <gtest/gtest.h>
 
+#include "engine/checkpoint/disk_handle.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -93,6 +95,48 @@ TEST_F(OtherDiskJournalTest, ConsentToTheLossOfTheReplacementOutlastsARestart) {
 TEST_F(OtherDiskJournalTest, BlankReplacementProvesNothing) {
   replacement->get_media().restore_image({});
   expect_waiting_takeover();
+}
+
+// The checkpoint lists no previous disks, like one of format version 3.
+class UnlistedDiskJournalTest : public OtherDiskJournalTest {
+ protected:
+  void SetUp() override {
+    OtherDiskJournalTest::SetUp();
+    set.run_for(10ms);
+    for (SimulatedDisk* const disk : {&original, replacement, &set.get_disk(3), &set.get_disk(4), &set.get_disk(5)})
+      set.require_ok(set.get_scheduler().run_task(clear_previous_disks(set.get_cluster().get_address(*disk))));
+  }
+
+  Task<Status> clear_previous_disks(std::string address) {
+    Result<ReservedDisk> reserved = co_await reserve_checked_disk(set.get_cluster().get_connector(), address, 1s,
+                                                                  [](const Superblock&) { return Status{}; });
+    if (!reserved.ok()) co_return reserved.status();
+    reserved->superblock.checkpoint.previous_disks.clear();
+    co_return co_await reserved->disk.write_superblock(reserved->superblock);
+  }
+};
+
+// journal/bugs/upgrade-during-a-catch-up-needs-consent.md
+TEST_F(UnlistedDiskJournalTest, TakeoverNeedsNoConsent) {
+  set.start_controller();
+  set.run_for(1s);
+  expect_known_bug("may have a committed record", [this] {
+    EXPECT_EQ(set.get_status().reason.find("ecvol recover"), std::string::npos) << set.get_status().reason;
+  });
+}
+
+TEST_F(UnlistedDiskJournalTest, StatusNamesTheReplacementUntilItIsScanned) {
+  const auto names_replacement = [this](const SetStatus& status) {
+    return status.reason.find("the previous disk " + set.get_cluster().get_address(*replacement)) != std::string::npos;
+  };
+  replacement->power_off();
+  expect_waiting_takeover();
+  ASSERT_TRUE(names_replacement(set.get_status())) << set.get_status().reason;
+  replacement->power_on();
+  set.wait_until(std::not_fn(names_replacement));
+  // The outage goes on, so the command's wait for the trim times out.
+  set.call(set.get_controller().accept_journal_loss()).IgnoreError();
+  verify_takeover();
 }
 
 // The controller crashes while the replacement is still an alternate.

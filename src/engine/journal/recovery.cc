@@ -25,11 +25,22 @@ BitMask JournalRecovery::Findings::get_scanned_members() const {
   return members;
 }
 
+// A checkpoint of format version 3 lists no previous disks, but a member's other disks may still have its fragments.
+void JournalRecovery::Findings::add_unlisted_disks(const Checkpoint& checkpoint, const Layout& layout) {
+  BitMask members = members_with_lost_fragments;
+  for (const PreviousDiskScan& previous : previous_disks) members.erase(previous.record.member);
+  const auto add_disk = [&](uint32_t member, const MemberRecord& disk) {
+    if (members.contains(member)) previous_disks.push_back({.record = {member, disk}, .is_listed = false});
+  };
+  for (const AlternateRecord& alternate : checkpoint.alternates) add_disk(alternate.member, alternate.disk);
+  if (checkpoint.slots.size() > layout.get_incoming_slot()) add_disk(checkpoint.copied_member, checkpoint.slots.back());
+}
+
 bool JournalRecovery::Findings::may_hide_record(uint32_t member, uint32_t journal, uint64_t sequence) const {
   if (!scans[member] || scans[member]->may_hide_record(journal, sequence)) return true;
   bool has_unknown_disk = members_with_lost_fragments.contains(member);
   for (const PreviousDiskScan& previous : previous_disks) {
-    if (previous.record.member != member) continue;
+    if (previous.record.member != member || !previous.is_listed) continue;
     has_unknown_disk = false;
     // The journal's state proves where the records of earlier terms end.
     if (previous.record.disk.disk_uuid == sessions[member].disk_uuid || previous.record.term < states[journal].term)
@@ -146,6 +157,7 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(Membe
   findings.scans.resize(layout.get_member_count());
   findings.members_with_lost_fragments = membership.get_members_with_lost_fragments();
   for (const PreviousDiskRecord& record : membership.get_previous_disks()) findings.previous_disks.push_back({record});
+  findings.add_unlisted_disks(membership.get_view()->current, layout);
   for (const uint32_t member : layout.get_all_members()) findings.sessions.push_back(sessions_.get_session(member));
   if (!is_clean_stop_) {
     TaskGroup scans;

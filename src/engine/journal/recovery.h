@@ -32,12 +32,14 @@ class JournalRecovery {
  private:
   struct PreviousDiskScan {
     PreviousDiskRecord record;
+    bool is_listed = true;  // In Checkpoint::previous_disks. Otherwise its member may have had further disks.
     Result<DiskHandle> disk{};
     std::unique_ptr<SegmentScan> scan{};  // Null unless the scan succeeded.
   };
   struct Findings {
     Findings(Context& context, std::vector<JournalState> old_states)
         : states(std::move(old_states)), records(context, states) {}
+    void add_unlisted_disks(const Checkpoint& checkpoint, const Layout& layout);
     BitMask get_scanned_members() const;
     bool may_hide_record(uint32_t member, uint32_t journal, uint64_t sequence) const;
 
