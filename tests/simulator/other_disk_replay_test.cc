@@ -1,0 +1,126 @@
+// A replay in an outage keeps a block that only the other disk of its member has (M13).
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// Member 0 is being rebuilt. The row of `block_` is behind its cursor, with parity on it and on member 1, and with
+// unchanged data on members 3 and 4.
+class OtherDiskReplayTest : public testing::Test {
+ protected:
+  OtherDiskReplayTest() {
+    const Layout layout = read_superblock(original_)->layout;
+    const auto is_suitable = [&](Home home) {
+      const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+      return home.member_index == 2 && layout.get_position(row, 0) == layout.data_count;
+    };
+    while (!is_suitable(set_.find_home(volume_, block_))) ++block_;
+    set_.remove_member(0);
+    set_.replace_member(0);
+    set_.wait_until([](const SetStatus& status) {
+      const auto& rebuild = status.members[0].rebuild;
+      return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes * 3 / 4;
+    });
+    set_rebuild_paused(true);
+    set_.require_ok(set_.write_blocks(volume_, block_));
+    set_.wait_until_destaged();
+  }
+
+  void set_rebuild_paused(bool is_paused) {
+    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(is_paused)));
+  }
+
+  void delay_home_writes(SimulatedDisk& disk) {
+    disk.set_delay_function([this](const OperationInfo& operation) {
+      return operation.is_write() && set_.is_in_stripe_area(operation) ? Duration(500ms) : 0ns;
+    });
+  }
+
+  // Members 3 and 4 die `delay` after the destage of `block_` begins, and the former disk of member 0 returns.
+  void restore_disk_in_outage(Duration delay = {}) {
+    set_.get_disk(1).set_delay_function([this](const OperationInfo& operation) {
+      has_written_parity_ |= operation.is_write() && set_.is_in_volume_area(operation);
+      return Duration::zero();
+    });
+    set_.require_ok(set_.write_blocks(volume_, block_));
+    ASSERT_TRUE(set_.get_scheduler().run_until([this] { return has_written_parity_; }, 5s));
+    set_.run_for(delay);
+    for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
+    // The catch-up cannot finish before verify_catch_up().
+    delay_home_writes(original_);
+    original_.power_on();
+    const auto is_restored = [this] { return set_.get_scheduler().get_counters()["event.disk_restored"] == 1; };
+    ASSERT_TRUE(set_.get_scheduler().run_until(is_restored, 5s));
+    const auto is_stored = [this] {
+      return read_superblock(set_.get_disk(1))->checkpoint.slots[0].disk_uuid == read_superblock(original_)->disk_uuid;
+    };
+    ASSERT_TRUE(set_.get_scheduler().run_until(is_stored, 5s));
+  }
+
+  void replay_journal() {
+    set_.crash_controller();
+    set_.start_controller();
+    set_.wait_until([](const SetStatus& status) { return status.counters.at("recovered_witnessed_rows") != 0; });
+    set_.run_for(30ms);
+  }
+
+  void verify_catch_up() {
+    original_.set_delay_function({});
+    set_rebuild_paused(false);
+    set_.run_for(5s);
+    ASSERT_TRUE(is_serving(set_.get_status())) << describe_status(set_.get_status());
+    set_.verify_volumes();
+  }
+
+  TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 4s)};
+  VolumeModel& volume_ = set_.create_full_volume();
+  SimulatedDisk& original_ = set_.get_disk(0);
+  uint64_t block_ = 0;
+  bool has_written_parity_ = false;
+};
+
+TEST_F(OtherDiskReplayTest, AlternateSuppliesAWitnessedParity) {
+  restore_disk_in_outage();
+  replay_journal();
+  verify_catch_up();
+}
+
+TEST_F(OtherDiskReplayTest, CopyTargetSuppliesAWitnessedParity) {
+  restore_disk_in_outage();
+  const auto is_copy_stored = [this] { return read_superblock(set_.get_disk(1))->checkpoint.alternates.empty(); };
+  ASSERT_TRUE(set_.get_scheduler().run_until(is_copy_stored, 5s));
+  replay_journal();
+  verify_catch_up();
+}
+
+TEST_F(OtherDiskReplayTest, SecondReplayFindsTheParityThatTheFirstMadeDirty) {
+  restore_disk_in_outage();
+  replay_journal();
+  replay_journal();
+  verify_catch_up();
+}
+
+TEST_F(OtherDiskReplayTest, FormerDiskGetsAWriteThatTheReplacementHadNotSettled) {
+  delay_home_writes(set_.get_disk(0));
+  restore_disk_in_outage(25ms);
+  set_.run_for(200ms);
+  verify_catch_up();
+}
+
+// journal/bugs/write-in-a-switch-reaches-neither-disk.md
+TEST_F(OtherDiskReplayTest, WriteDuringTheSwitchReachesOneOfTheDisks) {
+  original_.power_on();
+  for (int count = 0; set_.get_status().members[0].incoming_address.empty(); ++count) {
+    ASSERT_LT(count, 10'000);
+    set_.require_ok(set_.write_blocks(volume_, count % 16));
+  }
+  set_.wait_until_destaged();
+  for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
+  expect_known_bug("catching_up reachable=true dirty=[1-9]", [this] { verify_catch_up(); });
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
