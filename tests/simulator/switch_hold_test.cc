@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -25,6 +26,21 @@ TEST(SwitchHoldTest, CopyBecomesTheMemberUnderOverload) {
 
 TEST(SwitchHoldTest, CopyBecomesTheMemberIfTheDrainAndTheSwitchOutlastARequest) {
   verify_switch_with_latency(15ms, /*client_count=*/2);
+}
+
+// journal/bugs/slow-copy-target-does-not-switch.md
+TEST(SwitchHoldTest, SlowTargetBecomesTheMemberUnderLoad) {
+  expect_known_bug("the copy has not switched", [] {
+    TestSet set(3, 2);
+    set.create_full_volume();
+    SimulatedDisk& target = set.replace_member(0);
+    target.set_delay_function([](const OperationInfo&) { return Duration(20ms); });
+    set.start_load();
+    set.run_for(15s);
+    EXPECT_EQ(set.get_status().members[0].address, set.get_cluster().get_address(target))
+        << "the copy has not switched";
+    set.stop_load();
+  });
 }
 
 // The parameter is the data count. Member 0 is being copied, and members 1 and 2 are dead.
