@@ -14,3 +14,6 @@ Keeping them always would hold the journal tails for the whole catch-up. A full 
 By the code, that fix also leaves this case: the replacement still had the old parity at a crash, the replay has written the new data, and a second crash precedes the catch-up. It was not reproduced.
 
 **Test.** `OtherDiskReplayTest.WriteDuringTheSwitchReachesOneOfTheDisks` is an expected failure.
+
+**Real processes.** With deaths just after the switch, rows stayed dirty in 5 of 15 runs of an earlier build and in 3 of 15 with that fix. The former served again after `disk online`, and the latter did not.
+Two of those waited for the checksum log, as the earlier build did with another seed. The difference is unexplained.
