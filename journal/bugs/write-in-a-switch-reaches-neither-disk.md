@@ -8,12 +8,9 @@
 **Cause.** The replacement gets no writes between the switch and the resumption of its copy, and the former disk omits those to its dirty rows. The member counts as lost until
 it has caught up, so p further losses exceed P7. By the code, the loader of the checksum log waits for the dead members because their blocks are valid. No test covers that wait.
 
-**Attempt.** [The fix for an outage](returned-disk-lost-rows-in-an-outage.md) keeps such blocks in the overlay, but only if the members have died before the write is settled.
+**Attempt.** [The reverted fix for an outage](returned-disk-lost-rows-in-an-outage.md) kept such blocks in the overlay, but only if the members had died before the write was settled.
 Keeping them always would hold the journal tails for the whole catch-up. A full fix has to write to both disks throughout the switch, and was not tried.
 
 By the code, that fix also leaves this case: the replacement still had the old parity at a crash, the replay has written the new data, and a second crash precedes the catch-up. It was not reproduced.
 
 **Test.** `OtherDiskReplayTest.WriteDuringTheSwitchReachesOneOfTheDisks` is an expected failure.
-
-**Real processes.** With deaths just after the switch, rows stayed dirty in 5 of 15 runs of an earlier build and in 3 of 15 with that fix. The former served again after `disk online`, and the latter did not.
-Two of those waited for the checksum log, as the earlier build did with another seed. The difference is unexplained.

@@ -75,6 +75,10 @@ class OtherDiskReplayTest : public testing::Test {
     set_.verify_volumes();
   }
 
+  void expect_dirty_rows_to_remain() {
+    expect_known_bug("catching_up reachable=true dirty=[1-9]", [this] { verify_catch_up(); });
+  }
+
   TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 4s)};
   VolumeModel& volume_ = set_.create_full_volume();
   SimulatedDisk& original_ = set_.get_disk(0);
@@ -82,10 +86,11 @@ class OtherDiskReplayTest : public testing::Test {
   bool has_written_parity_ = false;
 };
 
+// journal/bugs/returned-disk-lost-rows-in-an-outage.md
 TEST_F(OtherDiskReplayTest, AlternateSuppliesAWitnessedParity) {
   restore_disk_in_outage();
   replay_journal();
-  verify_catch_up();
+  expect_dirty_rows_to_remain();
 }
 
 TEST_F(OtherDiskReplayTest, CopyTargetSuppliesAWitnessedParity) {
@@ -100,14 +105,14 @@ TEST_F(OtherDiskReplayTest, SecondReplayFindsTheParityThatTheFirstMadeDirty) {
   restore_disk_in_outage();
   replay_journal();
   replay_journal();
-  verify_catch_up();
+  expect_dirty_rows_to_remain();
 }
 
 TEST_F(OtherDiskReplayTest, FormerDiskGetsAWriteThatTheReplacementHadNotSettled) {
   delay_home_writes(set_.get_disk(0));
   restore_disk_in_outage(25ms);
   set_.run_for(200ms);
-  verify_catch_up();
+  expect_dirty_rows_to_remain();
 }
 
 // journal/bugs/write-in-a-switch-reaches-neither-disk.md
@@ -119,7 +124,7 @@ TEST_F(OtherDiskReplayTest, WriteDuringTheSwitchReachesOneOfTheDisks) {
   }
   set_.wait_until_destaged();
   for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
-  expect_known_bug("catching_up reachable=true dirty=[1-9]", [this] { verify_catch_up(); });
+  expect_dirty_rows_to_remain();
 }
 
 }  // namespace

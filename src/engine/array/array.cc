@@ -60,40 +60,10 @@ bool Array::try_omit_parity(uint64_t row, uint32_t member) {
   return !is_being_copied(member) && validity.try_omit(member, {row, row + 1}) && !is_being_copied(member);
 }
 
-// Whether the row is undecodable without a block of `update` that a member with several disks has omitted.
-bool Array::has_required_omitted_block(const RowUpdate& update) const {
-  const BitMask available = sessions.get_connected_members() - validity.get_invalid_members(update.row);
-  return available.get_count() < context.layout.data_count &&
-         std::ranges::any_of(
-             update.blocks,
-             [&](const PositionBlock& content) {
-               const uint32_t member = context.layout.get_member(update.row, content.position);
-               return content.block && validity.has_mark(member, RowMark::kDirty, update.row) &&
-                      (!validity.list_alternate_slots(member).empty() || is_being_copied(member));
-             });
-}
-
-// A write that is repeated after a switch makes its row dirty on both disks of the member. In an outage only the
-// overlay has that block, so it stays there until the catch-up has written it (M13).
-Task<> Array::settle_after_catch_up(const std::vector<RowUpdate>& updates, Callback on_settled) {
-  while (sessions.has_excess_loss() &&
-         std::ranges::any_of(updates, [this](const RowUpdate& update) { return has_required_omitted_block(update); })) {
-    if (!co_await context.scope.sleep_for(context.timeouts.lag_check_interval)) co_return;
-  }
-  on_settled();
-}
-
-Array::BatchPointer Array::make_batch(const std::vector<RowUpdate>& updates, Callback on_settled) {
-  return std::make_shared<WriteBatch>(++last_batch_id_, [this, &updates, callback = std::move(on_settled)]() mutable {
-    if (!sessions.has_excess_loss()) return callback();
-    context.scope.get_tasks().spawn(settle_after_catch_up(updates, std::move(callback)));
-  });
-}
-
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled,
                              std::function<bool()> on_held) {
   ECVOL_CHECK(std::ranges::is_sorted(updates, {}, &RowUpdate::row), updates.size());
-  const BatchPointer batch = make_batch(updates, std::move(on_settled));
+  const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
   batch->on_held = std::move(on_held);
   for (const RowUpdate& update : updates) {
     if (checksums.exists() && !update.blocks.empty()) checksums.prefetch_entry({update.row, update.blocks[0].position});
@@ -118,7 +88,7 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
 }
 
 uint64_t Array::publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled) {
-  const BatchPointer batch = make_batch(updates, std::move(on_settled));
+  const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
   publish_blocks(updates, /*is_replayed=*/false, *batch);
   start_batch(batch, {});
   return batch->id;

@@ -19,10 +19,6 @@ enum class ExtentState : uint8_t {
   kFreeing,    // Its content does not matter and its parity may be wrong.
 };
 
-// Reads `rows` from the alternate of `member` in `slot`, on any executor. A block that could not be read is null.
-using AlternateReader =
-    std::function<Task<std::vector<Block>>(uint32_t member, uint32_t slot, std::vector<uint64_t> rows)>;
-
 // Thread-safe.
 class Array {
  public:
@@ -41,7 +37,6 @@ class Array {
     __builtin_prefetch(&extent_states_[row / context.layout.get_extent_row_count()]);
   }
 
-  bool is_being_copied(uint32_t member) const;
   // Whether a destage may leave out the member's block of `row`. If so, the block is invalid afterwards.
   bool try_omit_parity(uint64_t row, uint32_t member);
   // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.
@@ -80,16 +75,13 @@ class Array {
   // When a reader last waited for a row that the connected members cannot supply.
   std::atomic<TimePoint> blocked_read_time = TimePoint::min();
   Notifier checksums_loaded;
-  AlternateReader read_alternate;  // Is set before the replay.
 
  private:
   struct WriteBatch;
   using BatchPointer = std::shared_ptr<WriteBatch>;
 
   void publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch);
-  BatchPointer make_batch(const std::vector<RowUpdate>& updates, Callback on_settled);
-  bool has_required_omitted_block(const RowUpdate& update) const;
-  Task<> settle_after_catch_up(const std::vector<RowUpdate>& updates, Callback on_settled);
+  bool is_being_copied(uint32_t member) const;
   void clear_incoming_damage(const std::vector<RowUpdate>& updates);
   void start_batch(const BatchPointer& batch, std::vector<LogRecord> records);
   void distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts);

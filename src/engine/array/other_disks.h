@@ -1,11 +1,16 @@
 // Unverified reads of a member's other disks: the target of its copy, and its alternates (M13).
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "engine/array/array.h"
 
 namespace ecvol {
+
+// Reads `rows` from the alternate of `member` in `slot`, on any executor. A block that could not be read is null.
+using AlternateReader =
+    std::function<Task<std::vector<Block>>(uint32_t member, uint32_t slot, std::vector<uint64_t> rows)>;
 
 // Returns null if the block could not be read.
 Task<Block> read_slot_block(Channels& channels, uint32_t slot, SessionId session_id, uint64_t offset);

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <map>
-
-#include "engine/array/other_disks.h"
 
 namespace ecvol {
 namespace {
@@ -24,13 +21,7 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
     for (std::span rest(rows); !rest.empty(); ++chunk_index_) {
       const std::span<WitnessedRow> chunk = rest.first(std::min(rest.size(), kMaxChunkRowCount));
       rest = rest.subspan(chunk.size());
-      std::vector<OtherParities> other_parities(chunk.size());
-      for (const uint32_t member : array_.sessions.has_excess_loss() ? layout_.get_all_members() : BitMask{}) {
-        std::vector<uint32_t> slots = array_.validity.list_alternate_slots(member);
-        if (array_.is_being_copied(member)) slots.push_back(layout_.get_incoming_slot());
-        for (const uint32_t slot : slots) co_await read_other_parities(member, slot, chunk, other_parities);
-      }
-      for (size_t index = 0; index < chunk.size(); ++index) add_row(chunk[index], other_parities[index]);
+      for (WitnessedRow& row : chunk) add_row(row);
       while (!context_.scope.is_stopped() && start_round()) co_await wait_for_round();
       for (Row& row : rows_) results.push_back(finish_row(row));
       rows_.clear();
@@ -40,12 +31,6 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
 
  private:
   struct Row {
-    void add_stored_block(uint32_t position, Block block) {
-      solver.add_stored_block(position, std::move(block));
-      received.insert(position);
-      has_new_blocks = true;
-    }
-
     WitnessedRow& content;
     ParitySolver solver;
     BitMask received{};  // Both hold positions.
@@ -54,49 +39,12 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
     bool has_new_blocks = false;
   };
 
-  using OtherParities = std::map<uint32_t, Block>;  // Of one row, by position.
-
-  // In an outage no window can compute a parity that is invalid on its member, so it is solved from the member's other
-  // disk in `slot` (M13). An earlier replay may have made it dirty there too, and then only its witness confirms it.
-  Task<> read_other_parities(uint32_t member, uint32_t slot, std::span<const WitnessedRow> chunk,
-                             std::vector<OtherParities>& other_parities) {
-    std::vector<size_t> indexes;
-    std::vector<uint64_t> rows;
-    for (size_t index = 0; index < chunk.size(); ++index) {
-      const RowUpdate& update = chunk[index].update;
-      if (!update.witnessed_parities.contains(layout_.get_position(update.row, member)) ||
-          array_.validity.is_block_valid(member, update.row)) {
-        continue;
-      }
-      indexes.push_back(index);
-      rows.push_back(update.row);
-    }
-    if (rows.empty()) co_return;
-    std::vector<Block> blocks;
-    if (slot != layout_.get_incoming_slot()) {
-      blocks = co_await array_.read_alternate(member, slot, rows);
-    } else if (const SessionId session_id = array_.sessions.get_session_id(slot); session_id != kNoSession) {
-      for (const uint64_t row : rows)
-        blocks.push_back(co_await read_slot_block(channels_, slot, session_id, layout_.get_row_offset(row)));
-    }
-    for (size_t index = 0; index < blocks.size(); ++index) {
-      const Block& block = blocks[index];
-      const uint32_t position = layout_.get_position(rows[index], member);
-      const ParityWitness& witness = chunk[indexes[index]].witnesses[position - layout_.data_count];
-      if (block &&
-          (array_.validity.is_block_valid(slot, rows[index]) || witness.matches_block(context_.hash, block.data())))
-        other_parities[indexes[index]][position] = block;
-    }
-  }
-
-  void add_row(WitnessedRow& row, const OtherParities& other_parities) {
-    // A window writes any other invalid parity from the row's other blocks.
+  void add_row(WitnessedRow& row) {
+    // A window writes an invalid parity from the row's other blocks.
     RowUpdate& update = row.update;
     update.witnessed_parities =
         update.witnessed_parities - layout_.get_positions(update.row, array_.validity.get_invalid_members(update.row));
-    for (const auto& [position, block] : other_parities) update.witnessed_parities.insert(position);
     rows_.push_back({row, ParitySolver(layout_, context_.code, context_.hash, row)});
-    for (const auto& [position, block] : other_parities) rows_.back().add_stored_block(position, block);
   }
 
   // Returns false if no further answer can help.
@@ -193,7 +141,9 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
         row.error_session_ids[position] = session_id;
       }
       if (!status.ok()) continue;
-      row.add_stored_block(position, std::move(io.blocks[index]));
+      row.solver.add_stored_block(position, std::move(io.blocks[index]));
+      row.received.insert(position);
+      row.has_new_blocks = true;
     }
   }
 
