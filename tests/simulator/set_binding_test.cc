@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "engine/takeover/disk_usage.h"
 #include "simulator/test_set.h"
 #include "unit/base/known_bug.h"
 
@@ -210,6 +211,42 @@ TEST_F(SetBindingTest, StandbyKeepsItsCheckpointWhileAnotherControllerRunsAnOlde
   set_.crash_controller();
   set_.select_node(standby);
   expect_refusal(OutageCause::kCopiedSet);
+}
+
+TEST_F(SetBindingTest, ForceOverwritesACopyOfAMemberThatHasNotConfirmedTheStartYet) {
+  stop_controller();
+  const std::vector<std::string> copies = add_copies(copy_images());
+  SimulatedDisk& original = cluster_.get_disk(members_[0]);
+  original.power_off();
+  set_.select_node(cluster_.start_controller(members_));
+  set_.run_for(1s);
+  original.power_on();
+  set_.wait_until([](const SetStatus& status) { return status.members[0].is_reachable; });
+  FormatOptions options = cluster_.get_options().format;
+  options.force = true;
+  EXPECT_EQ(set_.get_scheduler().run_task(format_set(cluster_.get_connector(), copies, options, nullptr)).status(),
+            Status());
+  set_.verify_volumes();
+}
+
+TEST_F(SetBindingTest, MemberThatJoinsDuringTheCheckIsInUse) {
+  stop_controller();
+  SimulatedDisk& original = cluster_.get_disk(members_[0]);
+  original.power_off();
+  set_.restart_controller();
+  set_.run_for(1s);
+  original.power_on();
+  const uint64_t term = set_.get_status().term;
+  ASSERT_TRUE(set_.get_scheduler().run_until([&] { return read_superblock(original)->promised_term == term; }, 5s));
+  original.set_delay_function(
+      [](const OperationInfo& operation) { return operation.is_write() ? Duration(5ms) : 0ns; });
+  ASSERT_TRUE(read_superblock(original)->checkpoint.is_stopped);
+  const auto check_member = [this]() -> Task<Status> {
+    Result<DiskHandle> disk = co_await DiskHandle::open_read_only(cluster_.get_connector(), members_[0], 1s);
+    if (!disk.ok()) co_return disk.status();
+    co_return co_await check_disk_unused(cluster_.get_connector(), *disk, 1s);
+  };
+  EXPECT_THAT(get_message(set_.get_scheduler().run_task(check_member())), HasSubstr("is in use"));
 }
 
 TEST_F(SetBindingTest, CopiesThatAreRefreshedDoNotLeadToTheOriginals) {

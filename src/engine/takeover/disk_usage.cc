@@ -12,6 +12,13 @@ constexpr Duration kMaxWatchDuration = 60s;
 // A controller writes five superblocks in a lease.
 constexpr int kReadCountPerLease = 5;
 
+bool is_listed(const Checkpoint& checkpoint, const Superblock& superblock) {
+  const std::optional<uint32_t> slot = checkpoint.find_slot(superblock.disk_uuid);
+  const std::optional<AlternateRecord> alternate = checkpoint.find_alternate_disk(superblock.disk_uuid);
+  if (slot) return checkpoint.slots[*slot].confirmed <= superblock.checkpoint.id;
+  return alternate && alternate->disk.confirmed <= superblock.checkpoint.id;
+}
+
 // Whether the disk at `peer_address` shows a running controller that still counts on `superblock`'s disk. It does not
 // count on a disk whose replacement is complete, or on a copy of a member that it has written since.
 Task<bool> is_listed_by_running_peer(DiskConnector& connector, std::string peer_address, const Superblock& superblock,
@@ -20,11 +27,12 @@ Task<bool> is_listed_by_running_peer(DiskConnector& connector, std::string peer_
   if (!disk.ok()) co_return false;
   const Result<Superblock> peer = co_await disk->read_superblock();
   if (!peer.ok() || peer->set_uuid != superblock.set_uuid || peer->checkpoint.is_stopped) co_return false;
-  const std::optional<uint32_t> slot = peer->checkpoint.find_slot(superblock.disk_uuid);
-  const std::optional<AlternateRecord> alternate = peer->checkpoint.find_alternate_disk(superblock.disk_uuid);
-  if (!slot && !alternate) co_return false;
-  if ((slot ? peer->checkpoint.slots[*slot] : alternate->disk).confirmed > superblock.checkpoint.id) co_return false;
-  co_return (co_await is_superblock_changing(*disk, lease_duration)).value_or(false);
+  if (!is_listed(peer->checkpoint, superblock)) co_return false;
+  if (!(co_await is_superblock_changing(*disk, lease_duration)).value_or(false)) co_return false;
+  // A member that has just joined confirms that checkpoint, and only the next one records it.
+  if (!(co_await is_superblock_changing(*disk, lease_duration)).ok()) co_return true;
+  const Result<Superblock> later = co_await disk->read_superblock();
+  co_return !later.ok() || is_listed(later->checkpoint, superblock);
 }
 
 }  // namespace
@@ -69,6 +77,11 @@ Task<Status> check_disk_unused(DiskConnector& connector, DiskHandle& disk, Durat
     is_in_use = *is_changing;
   }
   if (!is_in_use) is_in_use = std::ranges::count(co_await run_all(std::move(peer_checks)), true) != 0;
+  // A member that joins after the first read looks like an older copy to its peers.
+  if (!is_in_use) {
+    const Result<Superblock> later = co_await disk.read_superblock();
+    is_in_use = superblock.ok() && later.ok() && later->checkpoint.id > checkpoint.id;
+  }
   if (!is_in_use) co_return Status{};
   co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use by a running controller of {}",
                        disk.get_address(),
