@@ -241,12 +241,13 @@ TEST_F(SetBindingTest, MemberThatJoinsDuringTheCheckIsInUse) {
   original.set_delay_function(
       [](const OperationInfo& operation) { return operation.is_write() ? Duration(5ms) : 0ns; });
   ASSERT_TRUE(read_superblock(original)->checkpoint.is_stopped);
-  const auto check_member = [this]() -> Task<Status> {
-    Result<DiskHandle> disk = co_await DiskHandle::open_read_only(cluster_.get_connector(), members_[0], 1s);
+  const auto check_member = [](DiskConnector& connector, std::string address) -> Task<Status> {
+    Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, address, 1s);
     if (!disk.ok()) co_return disk.status();
-    co_return co_await check_disk_unused(cluster_.get_connector(), *disk, 1s);
+    co_return co_await check_disk_unused(connector, *disk, 1s);
   };
-  EXPECT_THAT(get_message(set_.get_scheduler().run_task(check_member())), HasSubstr("is in use"));
+  EXPECT_THAT(get_message(set_.get_scheduler().run_task(check_member(cluster_.get_connector(), members_[0]))),
+              HasSubstr("is in use"));
 }
 
 TEST_F(SetBindingTest, CopiesThatAreRefreshedDoNotLeadToTheOriginals) {
