@@ -12,7 +12,7 @@ A sixth reviewer (a model) read the changes up to 1d1234d. `test_documented_requ
 - Campaigns with `--media-error-overlap` on an idle machine. [33 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 24 of them passed whole.
 - A whole rebuild of 7.68 TB under the main load. [One under a light load](real-size-rebuild.md#a-whole-rebuild-of-768-tb) lost nothing.
 - The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
-- An independent test of 1d1234d and of the fixes after 0106be8. The decoding from a torn parity had only random coverage.
+- A directed independent test of the decoding from a torn parity.
 - The three-node qcow2 arguments under libvirt or in a live migration, and previous disks on local drives.
 
 The untraced seeds have no expected-failure test. No test fails without `JournalSpace::previous_segments`, or without the order in which a full state log drops its optional marks.

@@ -599,6 +599,19 @@ TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfOneOfKDisksIsAFormerDiskWithDirty
   EXPECT_NE(read_superblock(original_)->set_uuid, read_superblock(replacement)->set_uuid);
 }
 
+// journal/bugs/adoption-gave-rows-up-without-consent.md
+TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfOneOfKDisksIsAPartlyRebuiltReplacement) {
+  set_.remove_member(0);
+  SimulatedDisk& replacement = set_.replace_member(0);
+  wait_for_quarter(set_, 0, 1);
+  set_.crash_controller();
+  set_.run_for(10ms);
+  const std::vector addresses = {cluster_.get_address(replacement), cluster_.get_address(set_.get_disk(3)),
+                                 cluster_.get_address(set_.get_disk(4))};
+  const Status status = set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses, false)).status();
+  expect_known_bug("adopted without consent", [&] { EXPECT_FALSE(status.ok()) << "adopted without consent"; });
+}
+
 TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {
   set_.remove_member(0);
   SimulatedDisk& replacement = set_.replace_member(0);
