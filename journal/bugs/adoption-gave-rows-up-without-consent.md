@@ -6,12 +6,12 @@
 
 **Cause.** The change that let `adopt` accept a member's other disk counted disks and not rows.
 
-**Fix.** `adopt` reads the state log. If such a disk lacks rows and fewer than k listed disks are complete, it writes nothing, names the unlisted disk and requires `--accept-data-loss`.
+**First fix, too narrow.** It examined only the members whose disks `adopt` had exchanged. Another independent tester (a model) showed that a partly rebuilt replacement
+was still accepted without consent. So was a member with dirty rows.
 
-**Cost.** It also asks if several incomplete disks lack different rows.
+**Fix.** If any disk of the set is not listed, `adopt` reads the state log and counts each row's valid blocks on the listed disks. At the first row with fewer than k, it writes nothing,
+names the unlisted disks and requires `--accept-data-loss`.
 
-**Test.** `ReplacedDiskTest.AdoptionNeedsConsentIfOneOfKDisksIsAFormerDiskWithDirtyRows`.
+**Cost.** One pass over the rows in memory, not measured at the real size. It also asks if the unlisted disks lack that row too.
 
-**Still open.** Another independent tester (a model) showed that a partly rebuilt replacement is accepted without consent, because `check_missing_rows` examines only the members whose disks `adopt` has exchanged.
-By the code, the same holds for a member with dirty rows. The fix is to examine every listed member that is out of sync; it was not tried.
-`ReplacedDiskTest.AdoptionNeedsConsentIfOneOfKDisksIsAPartlyRebuiltReplacement` is an expected failure.
+**Tests.** `ReplacedDiskTest.AdoptionNeedsConsentIfOneOfKDisksIs*`; those of the replacement and of the member fail without the second fix. `AdoptionNeedsNoConsentIfKOtherDisksHaveTheDirtyRows` is the control.

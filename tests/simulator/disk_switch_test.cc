@@ -308,6 +308,31 @@ class ReplacedDiskTest : public testing::Test {
     set_.verify_volumes();
   }
 
+  // Stops the set while member 0 has a dirty row.
+  void stop_after_missed_write() {
+    const uint64_t block = find_block(0).first;
+    set_.remove_member(0);
+    set_.require_ok(set_.write_blocks(volume_, block));
+    set_.wait_until_destaged();
+    set_.crash_controller();
+    set_.run_for(10ms);
+    original_.power_on();
+  }
+
+  // Adopts `listed_disk` as member 0, with members 3 and 4.
+  void expect_adoption_to_need_consent(SimulatedDisk& listed_disk, SimulatedDisk& unlisted_disk) {
+    const std::vector addresses = {cluster_.get_address(listed_disk), cluster_.get_address(set_.get_disk(3)),
+                                   cluster_.get_address(set_.get_disk(4))};
+    const auto adopt_disks = [&](bool accepts_data_loss) {
+      return set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses, accepts_data_loss)).status();
+    };
+    EXPECT_THAT(get_message(adopt_disks(false)),
+                testing::AllOf(HasSubstr("member 0 lacks"), HasSubstr(cluster_.get_address(unlisted_disk))));
+    EXPECT_EQ(read_superblock(listed_disk)->set_uuid, read_superblock(unlisted_disk)->set_uuid);
+    EXPECT_EQ(adopt_disks(true), Status());
+    EXPECT_NE(read_superblock(listed_disk)->set_uuid, read_superblock(unlisted_disk)->set_uuid);
+  }
+
   TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
   Cluster& cluster_ = set_.get_cluster();
   VolumeModel& volume_ = set_.create_full_volume();
@@ -588,28 +613,26 @@ TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfOneOfKDisksIsAFormerDiskWithDirty
   set_.crash_controller();
   set_.run_for(10ms);
   original_.power_on();
-  const std::vector addresses = {cluster_.get_address(original_), cluster_.get_address(set_.get_disk(3)),
-                                 cluster_.get_address(set_.get_disk(4))};
-  const auto adopt_disks = [&](bool accepts_data_loss) {
-    return set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses, accepts_data_loss)).status();
-  };
-  EXPECT_THAT(get_message(adopt_disks(false)), HasSubstr("only its disk " + cluster_.get_address(replacement)));
-  EXPECT_EQ(read_superblock(original_)->set_uuid, read_superblock(replacement)->set_uuid);
-  EXPECT_EQ(adopt_disks(true), Status());
-  EXPECT_NE(read_superblock(original_)->set_uuid, read_superblock(replacement)->set_uuid);
+  expect_adoption_to_need_consent(original_, replacement);
 }
 
-// journal/bugs/adoption-gave-rows-up-without-consent.md
 TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfOneOfKDisksIsAPartlyRebuiltReplacement) {
   set_.remove_member(0);
   SimulatedDisk& replacement = set_.replace_member(0);
   wait_for_quarter(set_, 0, 1);
   set_.crash_controller();
   set_.run_for(10ms);
-  const std::vector addresses = {cluster_.get_address(replacement), cluster_.get_address(set_.get_disk(3)),
-                                 cluster_.get_address(set_.get_disk(4))};
-  const Status status = set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), addresses, false)).status();
-  expect_known_bug("adopted without consent", [&] { EXPECT_FALSE(status.ok()) << "adopted without consent"; });
+  expect_adoption_to_need_consent(replacement, set_.get_disk(1));
+}
+
+TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfOneOfKDisksIsAMemberWithDirtyRows) {
+  stop_after_missed_write();
+  expect_adoption_to_need_consent(original_, set_.get_disk(1));
+}
+
+TEST_F(ReplacedDiskTest, AdoptionNeedsNoConsentIfKOtherDisksHaveTheDirtyRows) {
+  stop_after_missed_write();
+  adopt_with_original({2, 3, 4});
 }
 
 TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {

@@ -1,4 +1,6 @@
 // Makes copied disks a set of their own.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/task_group.h"
@@ -63,19 +65,15 @@ void undo_switch(Checkpoint& checkpoint, const std::map<Uuid, std::string>& addr
 }
 
 // Gives a member that is out of sync, and whose disk is not listed, a listed alternate or the target of its copy (M13).
-// Returns the addresses of the disks that those members had.
-std::map<uint32_t, std::string> restore_listed_disks(Superblock& superblock,
-                                                     const std::map<Uuid, std::string>& address_by_uuid) {
+void restore_listed_disks(Superblock& superblock, const std::map<Uuid, std::string>& address_by_uuid) {
   const Layout& layout = superblock.layout;
   Checkpoint& checkpoint = superblock.checkpoint;
-  std::map<uint32_t, std::string> unlisted_addresses;
   const auto restore_disk = [&](uint32_t member, uint32_t slot, MemberRecord& other_disk) {
     MemberRecord& record = checkpoint.slots[member];
     if (!record.is_out_of_sync || address_by_uuid.contains(record.disk_uuid) ||
         !address_by_uuid.contains(other_disk.disk_uuid)) {
       return;
     }
-    unlisted_addresses[member] = record.address;
     std::swap(record, other_disk);
     record.is_out_of_sync = record.has_lost_fragments = true;
     record.is_rebuilding = record.cursor < layout.get_row_count();
@@ -88,13 +86,29 @@ std::map<uint32_t, std::string> restore_listed_disks(Superblock& superblock,
     restore_disk(alternate.member, alternate.get_slot(layout), alternate.disk);
   if (checkpoint.slots.size() > layout.get_incoming_slot())
     restore_disk(checkpoint.copied_member, layout.get_incoming_slot(), checkpoint.slots.back());
-  return unlisted_addresses;
+}
+
+// The addresses of the disks that may hold rows of the set, and are not listed. An address can be empty.
+std::vector<std::string> list_unlisted_disks(const Checkpoint& checkpoint,
+                                             const std::map<Uuid, std::string>& address_by_uuid) {
+  std::vector<std::string> addresses;
+  const auto add_if_unlisted = [&](const MemberRecord& record) {
+    if (!address_by_uuid.contains(record.disk_uuid)) addresses.push_back(record.address);
+  };
+  std::ranges::for_each(checkpoint.slots, add_if_unlisted);
+  std::ranges::for_each(checkpoint.alternates, add_if_unlisted, &AlternateRecord::disk);
+  return addresses;
 }
 
 // The unlisted disks cannot join the adopted set, so the loss of a row with fewer than k listed blocks would be final.
 Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assembly, const std::vector<FoundDisk>& disks,
-                                const std::map<uint32_t, std::string>& unlisted_addresses) {
+                                std::vector<std::string> unlisted_addresses) {
   if (unlisted_addresses.empty()) co_return Status{};
+  std::erase(unlisted_addresses, "");
+  const std::string advice = fmt::format(
+      "the unlisted disks [{}] cannot join the adopted set; list further disks, or give up what only they hold with "
+      "--accept-data-loss",
+      fmt::join(unlisted_addresses, ", "));
   const Layout& layout = assembly.newest->layout;
   Validity validity(layout);
   bool has_marks = false;
@@ -104,28 +118,20 @@ Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assemb
     if (!disk.ok()) co_return disk.status();
     has_marks = co_await try_load_marks(*disk, *disks[index].superblock, assembly.newest->checkpoint, validity);
   }
-  if (!has_marks) {
+  if (!has_marks)
+    co_return make_error(ErrorCode::kFailedPrecondition, "no listed disk has a valid state log, and {}", advice);
+  BitMask listed_members;
+  for (const auto& entry : assembly.disk_by_member) listed_members.insert(entry.first);
+  const uint64_t row_count = layout.get_row_count();
+  for (uint64_t row = 0; row < row_count; ++row) {
+    const BitMask invalid_members = listed_members & validity.get_invalid_members(row);
+    if ((listed_members - invalid_members).get_count() >= layout.data_count) continue;
     co_return make_error(ErrorCode::kFailedPrecondition,
-                         "no listed disk has a valid state log, so member {} may lack rows; --accept-data-loss adopts "
-                         "the disks regardless",
-                         unlisted_addresses.begin()->first);
+                         "row {} has fewer than {} valid blocks on the listed disks, because that of member {} lacks "
+                         "it, and {}",
+                         row, layout.data_count, *invalid_members.begin(), advice);
   }
-  const auto count_missing_rows = [&](uint32_t member) {
-    return layout.get_row_count() - validity.count_current_rows(member);
-  };
-  const auto is_complete = [&](const auto& entry) { return count_missing_rows(entry.first) == 0; };
-  const auto incomplete = std::ranges::find_if_not(unlisted_addresses, is_complete);
-  if (incomplete == unlisted_addresses.end() ||
-      std::ranges::count_if(assembly.disk_by_member, is_complete) >= layout.data_count) {
-    co_return Status{};
-  }
-  const auto& [member, address] = *incomplete;
-  const std::string other_disk = address.empty() ? "" : fmt::format("its disk {} or ", address);
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "the listed disk of member {} lacks {} rows, which only {}the unlisted members can supply, and "
-                       "no unlisted disk can join the adopted set; list further members, or give those rows up with "
-                       "--accept-data-loss",
-                       member, count_missing_rows(member), other_disk);
+  co_return Status{};
 }
 
 // `superblock` was read from the disk before, and has its new UUID and addresses.
@@ -161,16 +167,15 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     disks.push_back({addresses[index], &*superblocks[index]});
     address_by_uuid[superblocks[index]->disk_uuid] = addresses[index];
   }
-  std::map<const Superblock*, std::map<uint32_t, std::string>> unlisted_addresses;
   for (Result<Superblock>& superblock : superblocks) {
     undo_switch(superblock->checkpoint, address_by_uuid);
-    unlisted_addresses[&*superblock] = restore_listed_disks(*superblock, address_by_uuid);
+    restore_listed_disks(*superblock, address_by_uuid);
   }
   const Assembly assembly = assemble_set(disks);
   ECVOL_CO_RETURN_IF_ERROR(check_assembly(assembly, disks));
   if (!accepts_data_loss) {
-    ECVOL_CO_RETURN_IF_ERROR(
-        co_await check_missing_rows(connector, assembly, disks, unlisted_addresses.at(assembly.newest)));
+    ECVOL_CO_RETURN_IF_ERROR(co_await check_missing_rows(
+        connector, assembly, disks, list_unlisted_disks(assembly.newest->checkpoint, address_by_uuid)));
   }
 
   std::vector<Task<Status>> writes;
