@@ -29,12 +29,16 @@ class ChecksumReader:
     def read_block(self, row, position):
         return self.set_reader.read_block(self.get_address(row, position))
 
+    def compute_entry(self, block, row, position):
+        secret = self.state.hash_secret
+        address_hash = hash_integers(secret, compute_hash(secret, block), self.get_address(row, position))
+        return 0 if block == ZERO_BLOCK else 1 + address_hash % (2**32 - 2)
+
     def compute_matching_entries(self, row, position):
         """Yields each entry that the stored block matches."""
         block, secret = self.read_block(row, position), self.state.hash_secret
         if secret:
-            address_hash = hash_integers(secret, compute_hash(secret, block), self.get_address(row, position))
-            yield 0 if block == ZERO_BLOCK else 1 + address_hash % (2**32 - 2)
+            yield self.compute_entry(block, row, position)
         if not secret or row >= self.state.extent_count * self.extent_row_count - self.table.unconverted_row_count:
             yield compute_crc(block) ^ ZERO_CRC
 

@@ -298,6 +298,16 @@ class ReplacedDiskTest : public testing::Test {
     return {block, set_.find_home(volume_, block)};
   }
 
+  // Returns a block of the volume that only the original disk of member 0 can supply afterwards.
+  uint64_t rebuild_beside_media_errors() {
+    const auto [block, home] = find_block(0);
+    for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
+    set_.remove_member(0);
+    set_.replace_member(0);
+    set_.wait_for_member_state(0, MemberState::kInSync);
+    return block;
+  }
+
   void adopt_with_original(const std::vector<uint32_t>& members) {
     std::vector addresses = {cluster_.get_address(original_)};
     for (const uint32_t member : members) addresses.push_back(cluster_.get_address(set_.get_disk(member)));
@@ -358,11 +368,7 @@ TEST_F(ReplacedDiskTest, FormerDiskReturnsWhilePOthersAreDead) {
 }
 
 TEST_F(ReplacedDiskTest, FormerDiskIsKeptWhileADamagedRowNeedsIt) {
-  const auto [block, home] = find_block(0);
-  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
-  set_.remove_member(0);
-  set_.replace_member(0);
-  set_.wait_for_member_state(0, MemberState::kInSync);
+  rebuild_beside_media_errors();
   set_.restart_controller();
   set_.run_for(1s);
   EXPECT_EQ(set_.get_status().members[0].former_address, cluster_.get_address(original_));
@@ -512,11 +518,7 @@ TEST(SecondSpareTest, EitherEarlierDiskReturnsAfterWritesAndARestart) {
 }
 
 TEST_F(ReplacedDiskTest, FormerDiskAtAnotherAddressRestoresBadBlocks) {
-  const auto [block, home] = find_block(0);
-  for (const uint32_t member : {1, 2}) set_.get_disk(member).get_media().set_media_error(home.disk_block);
-  set_.remove_member(0);
-  set_.replace_member(0);
-  set_.wait_for_member_state(0, MemberState::kInSync);
+  const uint64_t block = rebuild_beside_media_errors();
   cluster_.swap_addresses(original_, cluster_.get_disk(cluster_.add_disk()));
   original_.power_on();
   ASSERT_FALSE(set_.read_blocks(volume_, block).ok());

@@ -398,12 +398,25 @@ TEST_P(HeldRowOverwriteTest, RejournalingUndoesNoWrite) {
 class HeldWideRowTest : public HeldHomeWriteTest {
  protected:
   HeldWideRowTest() : HeldHomeWriteTest(/*data_count=*/10) {}
+
+  // Returns the first error.
+  Status write_intact_rows_repeatedly() {
+    Status status;
+    for (int count = 0; count < 5 && status.ok(); ++count) status = write_intact_rows();
+    return status;
+  }
 };
+
+// journal/bugs/held-home-write-stops-all-writes.md
+TEST_F(HeldWideRowTest, IntactRowsStayWritable) {
+  expect_known_bug("a write to intact rows has failed", [this] {
+    EXPECT_EQ(write_intact_rows_repeatedly(), Status()) << "a write to intact rows has failed";
+  });
+}
 
 TEST_F(HeldWideRowTest, WritesFailWithinTheBoundUntilTheMemberReturns) {
   ASSERT_LT(layout.get_max_record_block_count(), 9);
-  Status status;
-  for (int count = 0; count < 5 && status.ok(); ++count) status = write_intact_rows();
+  const Status status = write_intact_rows_repeatedly();
   EXPECT_EQ(status.code(), ErrorCode::kUnavailable) << status;
   EXPECT_EQ(set.get_scheduler().get_counters()["event.journal_held"], 1);
   get_disk(0).power_on();
