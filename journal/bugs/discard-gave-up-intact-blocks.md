@@ -15,7 +15,7 @@ corrupted these rows too, so the operator chooses with `--distrusted believe` or
 
 The same tester found that a restart ended the distrust unless checksums were lost already, after which a discard served 928 wrong blocks. Every checkpoint now stores it (`DistrustTest.OutlastsARestart*`).
 
-**Still open.** The list omits the blocks that fail because their table block is unreadable beside p lost members, since their rows are not uncovered. A copy of a distrusted member ends its distrust, although it copies unverified blocks.
+**Fixed later.** [The list omitted the blocks whose table block is unreadable](list-omits-blocks-with-unreadable-checksums.md), and [a copy of a distrusted member ended its distrust](replacement-ended-the-distrust.md).
 
 **Cost.** A second command for such rows. The time of the longer list was not measured.
 

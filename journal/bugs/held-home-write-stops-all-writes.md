@@ -23,4 +23,4 @@ A held write now blocks requests only once its lane's intent tail has not advanc
 
 **Cost.** Eight times a second, an intent and home writes for the held rows. Format version 4 gains one combination of an intent's flags.
 
-**Tests.** `HeldHomeWriteTest.*`. `IntactRowsStayWritable` and `OverloadFailsNoWriteToIntactRows` failed before their fixes. `HeldWideRowTest.*` has a row that cannot be rejournaled.
+**Tests.** `HeldHomeWriteTest.*`. `IntactRowsStayWritable` and `OverloadFailsNoWriteToIntactRows` failed before their fixes. `HeldWideRowTest.*` has a row that cannot be rejournaled, and its `IntactRowsStayWritable` is the expected failure.
