@@ -38,7 +38,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A discard may have to be repeated](discard-left-writes-held.md) | `HeldWriteTest.DiscardBesideADeadMemberOutlastsALaterLoss` |
 | [The whole range of an interrupted trim fails](long-trim-is-not-atomic.md) | `UndecidedTrimTest.WholeBlocksAreReadable` |
 | [A former disk that fails at its return stops reads of rebuilt rows too](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch` |
-| [The most complete former disk can be forgotten](copy-timeout-forgets-the-most-complete-disk.md) | `FormerDiskFailureTest.CopyTimeoutKeepsATargetWithMoreRowsThanItsSource` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |
 | [A copy to a much slower disk is cancelled](slow-copy-target-does-not-switch.md) | `SwitchHoldTest.SlowTargetBecomesTheMemberUnderLoad` |
 | [A standby interrupts the controller several times](slow-disks-starve-the-lease.md) | `SlowWriteStandbyTest.NeverPreemptsTheController` |

@@ -47,10 +47,7 @@ TEST_F(FormerDiskFailureTest, CopyTimeoutKeepsATargetWithMoreRowsThanItsSource) 
   for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
   original_.power_on();
   set_.run_for(3s);
-  const Status status = set_.read_blocks(volume_, volume_.size / kBlockSize - 32, 32);
-  // journal/bugs/copy-timeout-forgets-the-most-complete-disk.md
-  expect_known_bug("the original disk is unused",
-                   [&] { EXPECT_EQ(status, Status()) << "the original disk is unused"; });
+  EXPECT_EQ(set_.read_blocks(volume_, volume_.size / kBlockSize - 32, 32), Status());
 }
 
 TEST_F(FormerDiskFailureTest, RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch) {

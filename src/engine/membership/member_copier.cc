@@ -154,6 +154,11 @@ void MemberCopier::update_copy(bool may_switch) {
     context_.emit_event(EventSeverity::kWarning, "copy_cancelled", "the copy of member {} to {} is cancelled: {}",
                         member, table_.state.slots[incoming_slot_].address, target.get_reason());
     table_.state.slots[member].has_abandoned_copy = true;
+    // The target may have rows that its source lacks (M13). Its unsettled writes are repeated on the member.
+    if (table_.state.slots[member].is_out_of_sync) {
+      validity_.set_omittable(incoming_slot_, false);
+      table_.retain_disk(member, incoming_slot_, table_.state.slots[incoming_slot_]);
+    }
     cancel_copy();
     return;
   }
