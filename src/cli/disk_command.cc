@@ -71,7 +71,8 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
       add_disk_command({"cancel", "Cancel a member's copy or rebuild, and release the new disk", "ecvol disk cancel 3"},
                        "Cancelled the replacement of member {index}.");
   add_index_argument(cancel, arguments);
-  add_request_flag(cancel, "--yes", arguments, "is_confirmed", "End a rebuild although the set has no redundancy");
+  add_request_flag(cancel, "--yes", arguments, "is_confirmed",
+                   "End a rebuild although the set has no redundancy, or release a disk that a damaged row needs");
 
   CLI::App& offline = add_disk_command({"offline", "Stop using a member, for maintenance", "ecvol disk offline 3"},
                                        "Member {index} is offline.");

@@ -116,12 +116,13 @@ void add_rebuild_commands(CLI::App& app, CommandContext& context) {
   const std::shared_ptr<Json> arguments = make_arguments();
   add_request_command(
       app, context,
-      {"recover", "Start a set whose recovery waits for lost journal records", "ecvol recover --accept-data-loss"},
+      {"recover", "Start a set whose recovery waits for lost journal records, metadata or checksums",
+       "ecvol recover --accept-data-loss"},
       "recover", arguments,
-      [](const Json&) { return "The recovery continues without the lost records. Run a scrub afterwards."; })
+      [](const Json&) { return "The recovery continues without what was lost. Run a scrub afterwards."; })
       .add_flag_callback(
           "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
-          "Undo the lost writes, and the later ones of the same journal")
+          "Give up the losses that `ecvol status` names, which may undo writes")
       ->required();
 }
 
