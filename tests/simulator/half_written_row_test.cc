@@ -8,6 +8,8 @@ namespace {
 
 class HalfWrittenRowTest : public testing::Test {
  protected:
+  explicit HalfWrittenRowTest(uint32_t parity_count = 2) : set(4, parity_count) {}
+
   // The volume's block at the data `position` of the row.
   uint64_t get_block(uint32_t position) const { return uint64_t{position} * layout.strip_block_count; }
   uint32_t get_member(uint32_t position) const { return (home.member_index + position) % layout.get_member_count(); }
@@ -41,6 +43,24 @@ class HalfWrittenRowTest : public testing::Test {
     }
   }
 
+  Block copy_stored_block(uint32_t position) {
+    return Block::copy_from(get_content(set.get_disk(get_member(position)).get_media().get_block(home.disk_block)));
+  }
+
+  // Crashes in a destage of block 0 that has written only the `new_sectors` of each parity, and no data.
+  void crash_with_torn_parities(const std::vector<BitMask>& new_sectors) {
+    std::vector<Block> parities;
+    for (const uint32_t position : layout.get_parity_positions()) parities.push_back(copy_stored_block(position));
+    crash_during_destage(/*changed_count=*/1, /*old_positions=*/{0});
+    for (uint32_t index = 0; index < layout.parity_count; ++index) {
+      const Block new_parity = copy_stored_block(layout.data_count + index);
+      for (const size_t sector : new_sectors.at(index))
+        std::copy_n(new_parity.data() + sector * 512, 512, parities[index].data() + sector * 512);
+      set.get_disk(get_member(layout.data_count + index)).get_media().overwrite_block(home.disk_block, parities[index]);
+    }
+    corrupt_first_record(/*is_intent=*/true);
+  }
+
   void recover_without(const std::vector<uint32_t>& dead_positions) {
     for (const uint32_t position : dead_positions) set.get_disk(get_member(position)).power_off();
     set.start_controller();
@@ -63,7 +83,7 @@ class HalfWrittenRowTest : public testing::Test {
     set.verify_set();
   }
 
-  TestSet set{4, 2};
+  TestSet set;
   VolumeModel& volume = set.create_full_volume();
   const Home home = set.find_home(volume, 0);
   const Layout layout = read_superblock(set.get_disk(0))->layout;
@@ -108,13 +128,27 @@ TEST_F(HalfWrittenRowTest, DataOfALostIntentDecodesFromAnOldAndANewParity) {
 }
 
 TEST_F(HalfWrittenRowTest, DataOfALostIntentDecodesFromATornParity) {
-  DiskMedia& media = set.get_disk(get_member(5)).get_media();
-  const Block torn_parity = Block::copy_from(get_content(media.get_block(home.disk_block)));
-  crash_during_destage(/*changed_count=*/1, /*old_positions=*/{0});
-  for (const size_t offset : {0, 1536, 2048})
-    std::copy_n(get_content(media.get_block(home.disk_block)) + offset, 512, torn_parity.data() + offset);
-  media.overwrite_block(home.disk_block, torn_parity);
-  corrupt_first_record(/*is_intent=*/true);
+  crash_with_torn_parities({BitMask{0b1111'1111}, BitMask{0b0001'1001}});
+  verify_recovery_without({2, 3});
+}
+
+TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeADeadMember) {
+  crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}});
+  verify_recovery_without({3});
+}
+
+TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeTwoDeadMembers) {
+  crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}});
+  verify_recovery_without({2, 3});
+}
+
+class TripleParityRowTest : public HalfWrittenRowTest {
+ protected:
+  TripleParityRowTest() : HalfWrittenRowTest(/*parity_count=*/3) {}
+};
+
+TEST_F(TripleParityRowTest, ThreeTornParitiesDecodeTwoDeadMembers) {
+  crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}, BitMask{0b0110'1101}});
   verify_recovery_without({2, 3});
 }
 

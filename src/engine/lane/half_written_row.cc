@@ -1,5 +1,7 @@
 #include "engine/lane/half_written_row.h"
 
+#include <cstring>
+
 #include "engine/array/other_disks.h"
 #include "engine/array/row_reader.h"
 #include "engine/checksum/row_solver.h"
@@ -7,6 +9,9 @@
 
 namespace ecvol {
 namespace {
+
+// Two torn parities have four candidates in each of eight sectors.
+constexpr uint64_t kMaxMixtureCount = 65536;
 
 // By position. A missing block is null.
 using RowBlocks = std::array<Block, kMaxMemberCount>;
@@ -80,37 +85,78 @@ std::optional<RowBlocks> decode_with_journal(const Context& context, const Store
   return std::nullopt;
 }
 
-// Tries each mixture of old and new sectors in one of two parities, beside an old or a new other one.
-std::optional<RowBlocks> decode_torn_parity(const Context& context, const StoredRow& stored, const RowUpdate& state) {
-  const BitMask parities = context.layout.get_parity_positions();
-  for (const uint32_t torn_position : parities) {
-    const BitMask torn = BitMask::make_single(torn_position);
-    const Block& old_parity = stored.blocks[torn_position];
-    const Block new_parity = make_sources(context, stored, state, torn)[torn_position];
-    if (!old_parity || std::equal(old_parity.data(), old_parity.data() + kBlockSize, new_parity.data())) continue;
-    for (const BitMask new_parities : {parities - torn, BitMask{}}) {
-      RowBlocks sources = make_sources(context, stored, state, new_parities);
-      sources[torn_position] = Block::allocate();
-      for (BitMask new_sectors{1}; new_sectors != BitMask::make_prefix(kBlockSectorCount); ++new_sectors.bits) {
-        for (uint32_t sector = 0; sector < kBlockSectorCount; ++sector) {
-          const size_t offset = sector * kWitnessedSectorSize;
-          std::copy_n((new_sectors.contains(sector) ? new_parity : old_parity).data() + offset, kWitnessedSectorSize,
-                      sources[torn_position].data() + offset);
-        }
-        if (std::optional<RowBlocks> codeword = decode_codeword(context, stored, sources)) return codeword;
-      }
-    }
-  }
-  return std::nullopt;
+// For each sector, the codewords that may be right in it.
+using SectorCandidates = std::array<std::vector<RowBlocks>, kBlockSectorCount>;
+
+// Compares the positions that `blocks` has.
+bool is_sector_equal(const RowBlocks& blocks, const RowBlocks& codeword, size_t sector) {
+  const size_t offset = sector * kWitnessedSectorSize;
+  return std::ranges::equal(blocks, codeword, [offset](const Block& block, const Block& expected) {
+    return !block || std::memcmp(block.data() + offset, expected.data() + offset, kWitnessedSectorSize) == 0;
+  });
 }
 
-// A thousand attempts would pass a single entry a thousand times as often as one corrupt block does.
-bool can_verify_torn_parity(const Layout& layout, const StoredRow& stored) {
+// Decodes k of `sources`, and adds the codeword to each sector in which the remaining ones agree with it.
+void add_sector_candidates(const Context& context, const RowBlocks& sources, SectorCandidates& candidates) {
+  const Layout& layout = context.layout;
+  RowBlocks codeword;
+  BitMask chosen;
+  for (const uint32_t position : layout.get_all_members()) {
+    if (sources[position] && chosen.get_count() < layout.data_count) chosen.insert(position);
+    codeword[position] = chosen.contains(position) ? sources[position] : Block::allocate();
+  }
+  if (chosen.get_count() < layout.data_count) return;
+  const CodewordBuffers buffers = get_buffers(codeword);
+  context.code.compute_positions(kBlockSize, chosen, buffers, layout.get_all_members() - chosen, buffers);
+  for (size_t sector = 0; sector < kBlockSectorCount; ++sector) {
+    const auto is_equal = [&](const RowBlocks& blocks) { return is_sector_equal(blocks, codeword, sector); };
+    if (is_equal(sources) && std::ranges::none_of(candidates[sector], is_equal)) candidates[sector].push_back(codeword);
+  }
+}
+
+// Each digit of `mixture_index` selects the candidate of one sector.
+void copy_mixture(const SectorCandidates& candidates, uint32_t mixture_index, uint32_t position, uint8_t* output) {
+  for (size_t sector = 0; sector < kBlockSectorCount; ++sector) {
+    const size_t offset = sector * kWitnessedSectorSize;
+    const uint32_t count = candidates[sector].size();
+    std::memcpy(output + offset, candidates[sector][mixture_index % count][position].data() + offset,
+                kWitnessedSectorSize);
+    mixture_index /= count;
+  }
+}
+
+// Each sector of a torn parity is old or new, and sectors decode independently. A spare parity decides between the
+// candidates of a sector. Without one, the entries of the decoded blocks decide between their mixtures.
+std::optional<RowBlocks> decode_torn_parities(const Context& context, const StoredRow& stored, const RowUpdate& state) {
+  const Layout& layout = context.layout;
+  SectorCandidates candidates;
+  for (uint64_t bits = 0; bits <= BitMask::make_prefix(layout.parity_count).bits; ++bits)
+    add_sector_candidates(context, make_sources(context, stored, state, BitMask{bits << layout.data_count}),
+                          candidates);
+  uint64_t mixture_count = 1;
+  for (const std::vector<RowBlocks>& codewords : candidates) mixture_count *= codewords.size();
   BitMask checked = layout.get_data_positions() - stored.uncertain_positions;
   for (const uint32_t position : layout.get_data_positions()) {
     if (stored.blocks[position]) checked.erase(position);
   }
-  return layout.parity_count == 2 && checked.get_count() == 2;
+  // Each further attempt would pass a single entry as often as one corrupt block does.
+  if (checked.is_empty() || mixture_count > (checked.get_count() == 1 ? 1 : kMaxMixtureCount)) return std::nullopt;
+
+  RowBlocks codeword;
+  for (const uint32_t position : layout.get_all_members()) codeword[position] = Block::allocate();
+  for (uint32_t mixture_index = 0; mixture_index < mixture_count; ++mixture_index) {
+    BitMask verified;
+    for (const uint32_t position : checked) {
+      copy_mixture(candidates, mixture_index, position, codeword[position].data());
+      if (!stored.checksums.verify_block({stored.row, position}, codeword[position].data())) break;
+      verified.insert(position);
+    }
+    if (verified != checked) continue;
+    for (const uint32_t position : layout.get_all_members() - checked)
+      copy_mixture(candidates, mixture_index, position, codeword[position].data());
+    return codeword;
+  }
+  return std::nullopt;
 }
 
 Task<> write_parity(Array& array, Channels& channels, BlockLocation location, SessionId session_id, Block block) {
@@ -165,8 +211,8 @@ Task<> repair_half_written_row(Array& array, Channels& channels, uint64_t row, B
   if (decode_codeword(array.context, stored, stored.blocks)) co_return;
   std::optional<RowBlocks> codeword = decode_with_journal(array.context, stored, journaled_states);
   for (const RowUpdate& state : journaled_states) {
-    if (codeword || !can_verify_torn_parity(layout, stored)) break;
-    codeword = decode_torn_parity(array.context, stored, state);
+    if (codeword) break;
+    codeword = decode_torn_parities(array.context, stored, state);
     co_await yield_execution();
   }
   if (!codeword) co_return;
