@@ -85,6 +85,35 @@ TEST(PausedCommandTest, PauseDuringARecoveryFailsNoRequest) {
   EXPECT_EQ(*result, Status());
 }
 
+// The controller resumes before the request's deadline, finds itself deposed, and is in its next recovery at that
+// deadline.
+TEST(PausedCommandTest, PauseInAnEarlierTermFailsNoRequest) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  set.crash_controller();
+  set.set_delay_function([](const OperationInfo&) { return 2ms; });
+  set.start_controller();
+  set.wait_for_state(SetState::kRecovering);
+  Node& paused_node = set.get_node();
+  const TimePoint deadline = set.get_scheduler().get_time() + set.get_cluster().get_options().engine.io_timeout;
+  const auto result = set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+  set.run_for(1ms);
+  set.get_cluster().set_controller_paused(paused_node, true);
+  set.start_controller();
+  set.wait_for_state(SetState::kRecovering);
+  const uint64_t successor_term = set.get_status().term;
+  set.crash_controller();
+  set.select_node(paused_node);
+  set.run_for(deadline - 135ms - set.get_scheduler().get_time());
+  set.get_cluster().set_controller_paused(paused_node, false);
+  set.run_for(134ms);
+  ASSERT_EQ(set.get_status().state, SetState::kRecovering);
+  ASSERT_GT(set.get_status().term, successor_term);
+  ASSERT_FALSE(result->has_value());
+  set.run_for(1s);
+  EXPECT_EQ(*result, Status());
+}
+
 // Member 0 of a 2+1 set is absent, and member 1 has the fault.
 class PausedOutageTest : public testing::Test {
  protected:

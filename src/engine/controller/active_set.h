@@ -47,7 +47,6 @@ class ActiveSet {
   bool try_accept_losses();
   // Succeeds once no later takeover needs the consent that this controller has received.
   Task<Status> commit_accepted_losses(TimePoint deadline);
-  TimePoint postpone_deadline(TimePoint deadline) const { return sessions_.postpone_deadline(deadline); }
   Task<Status> wait_for_lease(TimePoint deadline) { return checkpointer_.wait_for_lease(deadline); }
   SetStatus get_status() const;
 

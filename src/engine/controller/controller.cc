@@ -124,8 +124,10 @@ class Controller::Implementation {
              (requirement == Requirement::kMembership || active_->is_serving());
     };
     const auto has_result = [&] { return is_ready() || is_stopping_ || (!active_ && is_other_controller_active_); };
-    for (TimePoint end_time = deadline; get_time() < end_time && !co_await changed_.wait_until(has_result, end_time);) {
-      if (active_) end_time = active_->postpone_deadline(deadline);
+    // A step that ends late counts with its planned duration, so a pause in any term postpones the timeout.
+    const Duration step = Timeouts(resources.options).supervision_interval;
+    for (Duration remaining = resources.options.io_timeout; remaining > Duration::zero(); remaining -= step) {
+      if (co_await changed_.wait_until(has_result, get_time() + std::min(step, remaining))) break;
     }
     if (!is_ready() || is_stopping_) {
       const SetStatus status = get_status();
