@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -228,6 +229,50 @@ TEST(AtomicTrimTest, ChangeOfTheVolumeDuringATrimKeepsIt) {
     set.restart_controller();
     set.verify_volumes();
   }
+}
+
+// The set is full, so a write to a trimmed extent waits until every member has zeroed it or is left out.
+class SlowZeroingTest : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(2, 1);
+    options.format.segment_count = 512;  // A half-full journal would evict the slow disk sooner.
+    return options;
+  }
+
+  void run_load(Duration duration) {
+    for (uint64_t index = 0; index < static_cast<uint64_t>(duration / 4ms); ++index) {
+      set_.start_request(busy_volume_, {RequestType::kWrite, index * 37 * kBlockSize % busy_volume_.size, kBlockSize});
+      set_.run_for(4ms);
+    }
+  }
+
+  // Disk 0 has `earlier_delay` until 100 ms before disk 2 becomes slow. The tenant fails the run at a late reply.
+  void write_trimmed_extent(Duration earlier_delay) {
+    set_.fill_volume(busy_volume_);
+    VolumeModel& volume = set_.create_full_volume();
+    set_.get_disk(0).set_delay_function([=](const OperationInfo&) { return earlier_delay; });
+    run_load(500ms);
+    set_.get_disk(0).set_delay_function(nullptr);
+    run_load(100ms);
+    set_.get_disk(2).set_delay_function([](const OperationInfo&) { return 90ms; });
+    set_.require_ok(trim_range(set_, volume, 0, read_superblock(set_.get_disk(0))->layout.get_extent_size()));
+    const auto result = set_.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+    run_load(1s);
+    EXPECT_EQ(*result, Status());
+  }
+
+  TestSet set_{make_options()};
+  VolumeModel& busy_volume_ = set_.create_volume("busy", 512 * kKiB);
+};
+
+TEST_F(SlowZeroingTest, WriteMeetsTheBoundBesideOneSlowDisk) {
+  write_trimmed_extent(/*earlier_delay=*/0ms);
+}
+
+// journal/bugs/earlier-slowness-delays-an-eviction.md
+TEST_F(SlowZeroingTest, WriteMeetsTheBoundAfterAnotherDiskWasSlow) {
+  expect_known_bug("P4: a request to host 1 took", [this] { write_trimmed_extent(/*earlier_delay=*/20ms); });
 }
 
 }  // namespace

@@ -121,6 +121,26 @@ TEST(HeldComparisonTest, ReadOutlastsOneDiskThatHoldsItsSpareBlock) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
+// journal/bugs/late-answer-delays-a-hung-read.md
+TEST(LateAnswerTest, HungRowGetsItsErrorInTime) {
+  TestSet set(2, 1);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  for (const uint32_t distance : {0, 2}) {
+    set.get_disk((home.member_index + distance) % 3)
+        .add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout});
+  }
+  // Each disk answers an earlier read late, while the read of the hung row is pending.
+  set.set_delay_function([](const OperationInfo&) { return 20ms; });
+  set.start_request(volume, {RequestType::kRead, 8 * kBlockSize, 16 * kBlockSize});
+  set.run_for(15ms);
+  set.set_delay_function(nullptr);
+  expect_known_bug("P4: a request to host 1 took",
+                   [&] { EXPECT_TRUE(absl::IsUnavailable(set.read_blocks(volume, 0))); });
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  set.run_for(1s);
+}
+
 // journal/bugs/late-replies-during-long-media-errors.md
 TEST(HeldRecordTest, WriteThatADiskHoldsAfterAnOutageMeetsTheBound) {
   expect_known_bug("P4: a request to host 1 took", [] {
