@@ -15,7 +15,7 @@ A sixth reviewer (a model) read the changes up to 1d1234d. `test_documented_requ
 - A directed independent test of the decoding from a torn parity.
 - The three-node qcow2 arguments under libvirt or in a live migration, and previous disks on local drives.
 
-The untraced seeds have no expected-failure test. No test fails without `JournalSpace::previous_segments`, or without the order in which a full state log drops its optional marks.
+No test fails without the order in which a full state log drops its optional marks.
 
 At fe2c86c, 98 of the 108 scripts that the independent testers wrote for 3.0.0 passed. Five others stop in their set-up, because they lack format version 4 or expect what the product now refuses.
 An independent tester's adapted copies of them pass, one of them only apart from a hang that was fixed afterwards. One timed out on a busy machine and then passed twice, and one needs libvirt. The scripts for late writes, the unproved record

@@ -35,6 +35,8 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A disk failure during a write to a damaged row can fail all writes](held-home-write-stops-all-writes.md) | `HeldWideRowTest.IntactRowsStayWritable` |
 | [Writes to intact rows can fail](late-replies-during-long-media-errors.md) | `FaultyRowWriteTest.BurstToManyHungRowsFailsNoWriteToAnIntactRow` |
 | [A reply can take more than 5 s](late-replies-during-long-media-errors.md) | `HeldRecordTest.WriteThatADiskHoldsAfterAnOutageMeetsTheBound` |
+| [A read of a row with hung sectors can take more than 5 s](late-answer-delays-a-hung-read.md) | `LateAnswerTest.HungRowGetsItsErrorInTime` |
+| [A slow disk can delay writes for more than 5 s](earlier-slowness-delays-an-eviction.md) | `SlowZeroingTest.WriteMeetsTheBoundAfterAnotherDiskWasSlow` |
 | [A discard may have to be repeated](discard-left-writes-held.md) | `HeldWriteTest.DiscardBesideADeadMemberOutlastsALaterLoss` |
 | [The whole range of an interrupted trim fails](long-trim-is-not-atomic.md) | `UndecidedTrimTest.WholeBlocksAreReadable` |
 | [A former disk that fails at its return stops reads of rebuilt rows too](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch` |

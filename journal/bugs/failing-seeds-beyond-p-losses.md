@@ -51,19 +51,16 @@ At 79bfeab, 63001154 was a hang, and the other 15 were errors or late replies wi
 | 63007232, 63018634, of 79bfeab | A write fails beside one faulty disk. | [It waited for a block that it only compares](held-spare-block-fails-a-read.md). | Fixed |
 | 62002034, 62004337, of d66fa2e | A request times out while a takeover loads the checksum log, although the monitor expects service. The data is intact. | The load was not slow. [The timeout expired while the controller was paused](resumed-controller-fails-requests.md). | Fixed |
 | 64006380, of 4dbee0c | A write gets its error 0.017 s late. | A write of partial blocks had waited for 0.11 s beside bad blocks when, with p members lost, another disk began to hold some requests. The write then waited for the lease, and was not blocked until that disk lost its session 0.4 s later. | [Open](late-replies-during-long-media-errors.md), like 61006551 |
-| 64010892, of 4dbee0c | A write succeeds 0.106 s late, beside one slow disk of a healthy set. | The set had no free space, and a trim had just released the write's extent. The write waited for its zeroing, and ended 0.016 s after the slow disk was left out, which took 0.59 s. | Open; see below |
+| 63011853, 63016412, 63020577, 63045258, of 79bfeab | A request or a command times out as a paused controller resumes. | [Its deadline included the pause](resumed-controller-fails-requests.md). | Fixed; they pass with that fix |
+| 63019593, 63033438, of 79bfeab | A write fails at once, within a millisecond after a pause. | [An outage's state outlasted the pause](resumed-controller-fails-requests.md). | Fixed; they pass with that fix |
+| 63038282, 63041694, of 79bfeab | The allocation of an extent fails early. | [The same as 63029736](undetermined-row-fails-an-allocation.md). | Fixed; they pass with that fix |
+| 63007648, of 79bfeab | A request times out during a recovery. | [The controller had been paused in its previous term](resumed-controller-fails-requests.md). | Fixed |
+| 63045821, of 79bfeab | A read succeeds 0.019 s late. | It waited for a spare block that hung, [just after its disk had answered late](late-answer-delays-a-hung-read.md). | Open |
+| 64010892, of 4dbee0c | A write succeeds 0.106 s late, beside one slow disk of a healthy set. | It waited for the zeroing of a trimmed extent, and [the disk was left out late](earlier-slowness-delays-an-eviction.md). | Open |
+| 70010361, of 894355b | A write succeeds 0.004 s late. | The journal was full for 0.6 s, under a load of first writes, while disks were interrupted in turn and then one died. The destage kept running. | An overload; see below |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
-**Seed 64010892.** P4 does not bound a reply beside a slow disk, but the monitor does if that disk can be left out. With the default timeouts, the write would take about 6 s.
-Directed runs without other load showed the same wait: 0.1 to 0.26 s with 28 patterns of delay, and 0.1 ms if the trim released no extent. None exceeded the bound of 0.5 s, so there is no expected failure.
-Why the seed's disk was left out only at a lag of 0.4 s is not traced.
+**How the seeds of 79bfeab were attributed.** That build was run again with only the fixes 114b640, 8c34811 and 10d46cb applied. For the eight seeds that the table lists as passing with them,
+the trace is identical up to the last millisecond before the violation, so the same run meets the fix.
 
-**Not traced.** These seeds of 79bfeab are known only by their messages, so no later fix is known to cover them.
-
-| Seeds | Message |
-|---|---|
-| 63007648, 63016412, 63020577, 63045258 | A request times out during a recovery, like 62002034. |
-| 63011853 | A write times out on the journal after 0.45 s. |
-| 63019593, 63033438 | A write fails at once with a timeout of the journal. |
-| 63038282, 63041694 | The allocation of an extent times out early, like 63029736. |
-| 63045821 | A request is late by 0.019 s. |
+**Seed 70010361.** P4 bounds no reply in an overload, but the monitor does. The monitor is unchanged, so such a run still fails.

@@ -20,12 +20,16 @@ Any lost record might have overwritten the block, so its surviving version was n
 **Fourth fix.** With two dead data members and p = 2, one torn parity lost both blocks although the data record survived. The repair now tries the 254 mixtures of old and new sectors in each parity, beside an old or a new other one.
 Two entries verify the result. That takes up to 1,016 decodings for each state of a row that nothing else has solved.
 
+**Fifth fix.** Two torn parities still lost the row, even beside a single dead member, and so did torn parities with p above 2. Sectors decode independently, so the repair now decodes each combination of old and new
+parities once, and keeps for each sector the results that the spare parities confirm. With fewer than p missing blocks that leaves one mixture, which the entries verify. With two missing blocks and p = 2,
+it leaves up to 65,536, each of which costs one hash, and two entries verify the result. This replaces the search of the fourth fix.
+
 **Open: no fix is possible.** Suppose that p data members are dead, and the crash left new parities beside the old block of the lost record.
 The p parities are then equations in p + 1 unknown blocks: those of the dead members, and the new value, which only the lost record held. Each of the 2^32768 new values gives another solution with the same surviving bytes,
 and the entries and witnesses hold only a few hundred bits. Writing the data first exchanges the old value for the new one in that argument. Only a further copy of each write would prevent it, and that copy could be lost in the same way.
 
-**Not built.** With one missing block, that search would pass a wrong block in one of about 2^23 rows, because a single entry checks it. Two torn parities need 65,536 decodings.
+**Not built.** With p = 1, a search of the 256 mixtures would pass a wrong block in one of about 2^24 rows, because a single entry checks it. Three missing blocks with p = 3 have 2^24 mixtures.
 The witnesses would avoid both problems, but only if the intent survives. The repair does not use a member that connects after it. A crash between its parity writes can leave the row as undecodable as it was.
 
-**Tests.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the first fix, `HalfWrittenRowTest.RecordBeforeALostOne*` fails without the third, `*TornParity` without the fourth, and their six siblings without the second.
+**Tests.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the first fix, `HalfWrittenRowTest.RecordBeforeALostOne*` fails without the third, `*TornParity` without the fourth, `*TornParities*` without the fifth, and their six siblings without the second.
 `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` is the expected failure.

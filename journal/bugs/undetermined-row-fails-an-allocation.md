@@ -1,6 +1,6 @@
 # A first write failed at once while a released extent had an undetermined row
 
-**Found by** the simulator's seed 63029736 at 79bfeab, run by a model. Seeds 63038282 and 63041694 have the same message, and were not traced.
+**Found by** the simulator's seed 63029736 at 79bfeab, run by a model. Seeds 63038282 and 63041694 have the same cause.
 
 **Symptom.** After a crash, a volume of a full set trimmed an extent and wrote to it again. The write failed within microseconds, and the extent was free 70 ms later. That breaks S4.
 
