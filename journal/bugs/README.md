@@ -12,7 +12,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [Rows that were just written can be lost](returned-disk-lost-rows-in-an-outage.md) | `OtherDiskReplayTest.AlternateSuppliesAWitnessedParity`, `OtherDiskReplayTest.SecondReplayFindsTheParityThatTheFirstMadeDirty`, `OtherDiskReplayTest.FormerDiskGetsAWriteThatTheReplacementHadNotSettled` |
 | [`recover` can cost the blocks of dead members](recover-decodes-half-written-rows.md) | `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` |
 | [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterALostCatalogRecord` |
-| [Blocks beside a discarded one stay bad](earlier-discard-makes-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksBesideADiscardedBlock` |
 | [One lost row of the checksum log costs all checksums](lost-log-row-fails-unrelated-blocks.md) | `LogDamageTest.LostFullRowFailsNoBlockThatItDoesNotDescribe` |
 | [A read can return a corrupt block](limits-of-the-checksums.md) | `UnconvertedReadTest.*WithPDeadMembers`, `test_corrupt_block_with_the_entry_of_the_written_one_is_not_answered` |
 | [Intact blocks read as errors after a restart](state-log-overflow-made-losses-final.md) | `WidenedMarkTest.BlocksBetweenCorruptOnesAreReadableAfterARestart` |
@@ -37,7 +36,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A reply can take more than 5 s](late-replies-during-long-media-errors.md) | `HeldRecordTest.WriteThatADiskHoldsAfterAnOutageMeetsTheBound` |
 | [A read of a row with hung sectors can take more than 5 s](late-answer-delays-a-hung-read.md) | `LateAnswerTest.HungRowGetsItsErrorInTime` |
 | [A slow disk can delay writes for more than 5 s](earlier-slowness-delays-an-eviction.md) | `SlowZeroingTest.WriteMeetsTheBoundAfterAnotherDiskWasSlow` |
-| [A discard may have to be repeated](discard-left-writes-held.md) | `HeldWriteTest.DiscardBesideADeadMemberOutlastsALaterLoss` |
 | [The whole range of an interrupted trim fails](long-trim-is-not-atomic.md) | `UndecidedTrimTest.WholeBlocksAreReadable` |
 | [A former disk that fails at its return stops reads of rebuilt rows too](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |

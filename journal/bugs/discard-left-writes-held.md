@@ -6,16 +6,16 @@
 
 **Cause.** The destage leaves a row with lost blocks alone while any member has a repair mark there, because those bytes may restore a block. It reads marks, not the checksum entries that record a discard, and the dead member kept its mark.
 
-**Fix.** Every discard sets the row's `discarded` mark, which the destage now respects. A repeated discard sets it on rows that were given up earlier, in case the state log has omitted the mark, or a later loss in the row has removed it.
+**Fix.** Every discard sets `discarded` marks, which the destage now respects. A repeated discard sets them on rows that were given up earlier, in case the state log has omitted them.
 
 **Failed attempt.** The first fix set the mark only beside an absent member, to save space in the state log. Another independent tester (a model) let the disk fail after the discard, with the same symptom.
 A full state log now drops these marks before the `unreadable` marks, which keep other losses reversible.
 
-A later loss in the row removes the mark. The repair that restores those blocks sets it again if no suspect block is left.
+**Second fix.** The mark first stood for the whole row, so a later loss removed it. A repair that set it again failed beside the dead member, whose block stayed suspect. Each block now has its own mark.
 
-**Still open.** If the dead member is still a member then, its block is suspect, and the entries do not tell a discard from a conversion that met an unreadable block. Writes are held until the discard is repeated
-(`HeldWriteTest.DiscardBesideADeadMemberOutlastsALaterLoss`, expected to fail).
+That alone left the writes held: the row's parities had been unreadable too, and nothing made them valid again while the dead member's placeholder was missing. If a discarded row has fewer than k valid blocks,
+a window now takes the codeword of those and the returned ones, provided that it has the value of every known block, and makes the returned ones valid.
 
-**Cost.** One entry of the state log for each discarded row.
+**Cost.** One entry of the state log for each discarded block.
 
-**Tests.** `*.DiscardReleasesARow*`. The order in which a full state log drops the two marks has no test.
+**Tests.** `*.DiscardReleasesARow*`, `HeldWriteTest.Discard*Outlasts*`, which fail without the second fix, and `SnapshotBuilderTest.OverflowDrops*`.

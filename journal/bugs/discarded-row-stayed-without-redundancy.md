@@ -11,7 +11,7 @@ valid blocks, and only a discard stored placeholders in such a row.
 **Fix.** A repair or rebuild stores the placeholders again if every unknown block of the row was already given up and no member has a media error in it. The verifier also decodes
 from invalid placeholders, because the entry of each decoded block confirms the result. That covers a disk that dies before the repair.
 
-A row without keyed entries has no entry that proves the discard, and at first needed the command again. It now gets the mark `kDiscarded`, which a new lost mark in the row removes.
+A row without keyed entries has no entry that proves the discard, and at first needed the command again. Its blocks now get the mark `kDiscarded`, which has [since](earlier-discard-makes-a-loss-final.md) become the only proof.
 
 **Not covered.** A discarded row with new media errors on more than p members needs the command again, for its new losses. So does a row whose `kDiscarded` an overflow of the state log has dropped.
 

@@ -1,6 +1,4 @@
-# An earlier discard makes the loss of a row's intact blocks final
-
-**Status.** Open. It loses data, and breaks A7. No fix was attempted for lack of time.
+# An earlier discard made the loss of a row's intact blocks final
 
 **Finder.** An independent tester (a model) of the discards, with real processes.
 
@@ -8,12 +6,17 @@
 and `recover --accept-data-loss` gave the log up. After all errors had ended, the 48 blocks stayed bad through a scrub in 3 of 3 runs, and `bad-block resolve --use stored` refused.
 In 2 of those runs, the controller had overwritten them on their disks without another discard. No fault had damaged their bytes. Nothing is lost without the earlier discard, the new media errors, or the log's errors.
 
-**Cause (from reading the code).** The discard clears the row's intact mark, and `Window::has_intact_codeword` never sets it while the row has a lost mark. Without entries, parity confirms a lost block only in an intact row,
-so it confirms none here, although all k + p blocks agree. `Window::set_entries` then gives the blocks `kLostEntry`. `are_unknown_blocks_given_up` takes that for the operator's discard, and `should_repeat_discard` stores placeholders.
+**Cause.** The discard cleared the row's intact mark, which no later loss set again. Without entries, parity confirmed a lost block only in an intact row, so it confirmed none here, although all k + p blocks agreed.
+The recomputation then gave the blocks `kLostEntry`. The repair took that for the operator's discard, and stored placeholders.
 
-**Most promising fix (untried).**
+**Fix (A7).** Both facts are now marks of a block.
 
-1. Record the consent for each block, separately from `kLostEntry`, and let `should_repeat_discard` and `can_extend_codeword` require it. This stops the overwrite. The row's `kDiscarded` mark, which a new loss clears, is close to that, but a full state log may omit it.
-2. When a row whose placeholders and parity are stored gets a new loss, record its codeword as intact. Let parity confirm only the blocks without that consent, because a confirmed placeholder would be a wrong answer.
+- A new loss in a row that is not intact gets `restorable`, under the conditions that would make a row intact. Parity confirms such a block, and never a placeholder. A discard removes the mark, and so does the replay of an intent that is newer than the state log.
+- A discard gives each unknown block `discarded`. A repair stores placeholders only if all unknown blocks have it.
 
-**Test.** `ReplayedBadRowTest.ParityRestoresTheBlocksBesideADiscardedBlock` is the expected failure: four blocks stay bad instead of the discarded one, which alone does if the log stays readable. It does not check the overwrite.
+**Rejected.** Calling the row intact and excepting its discarded blocks. A full state log could then omit no exception, because parity would confirm that placeholder.
+
+**Cost.** Format version 4 has one more optional mark, and a discarded row takes up to k entries of the state log instead of one. If an overflow has dropped `discarded`, a row with fewer than k valid blocks needs the discard again,
+although it has checksums. An overflow drops `restorable` just before it omits or widens damage marks, and those blocks then need their entries.
+
+**Tests.** `DiscardedNeighborTest.*`. All fail without the fix, except `ParityConfirmsNoBlockOfASecondDiscard`, which guards against a confirmed placeholder. The tester's script passes.

@@ -131,10 +131,25 @@ TEST_F(HeldWriteTest, DiscardBesideADeadMemberOutlastsALaterLoss) {
   lose_fourth_block_temporarily();
   ASSERT_EQ(write_block(3), Status());
   set.run_for(1s);
-  expect_known_bug("held write", [&] { EXPECT_EQ(set.get_status().destage_backlog_bytes, 0) << "held write"; });
-  discard_bad_blocks(set);
-  set.run_for(kLongFaultDuration);
   EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
+}
+
+// The dead member's placeholder is valid, so the row gets no further lost mark.
+TEST_F(HeldWriteTest, DiscardOutlastsMediaErrorsAfterAMemberHasDied) {
+  discard_three_blocks(/*has_dead_member=*/false);
+  set.run_for(kLongFaultDuration);
+  set.remove_member(get_member(0));
+  add_media_errors({3, 4, 5});
+  ASSERT_FALSE(read_block(3).ok());
+  set.run_for(2s);
+  clear_media_errors({3, 4, 5});
+  set.run_for(kLongFaultDuration);
+  ASSERT_EQ(write_block(1), Status());
+  set.run_for(1s);
+  EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
+  set.remove_member(get_member(3));
+  for (const uint32_t position : layout.get_data_positions())
+    EXPECT_EQ(read_block(position).ok(), position % 2 == 1) << "position=" << position;
 }
 
 // The discard stores zeros at position 0, and decoded, non-zero placeholders at positions 1 and 2.
@@ -160,7 +175,7 @@ TEST_F(HeldWriteTest, RepairKeepsThePlaceholderThatDecodesADeadMembersBlock) {
   expect_no_loss();
 }
 
-// The parameter says whether a later loss in the row removes its discarded mark.
+// The parameter says whether the row has a later, temporary loss.
 class DiscardedRowTest : public HeldWriteTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(LaterLoss, DiscardedRowTest, testing::Bool());
 

@@ -21,7 +21,7 @@ class ReplayedBadRowTest : public testing::Test {
     set.require_ok(set.write_blocks(volume, 0));
     set.run_for(20ms);
     if (changes_catalog) set.require_ok(set.call(set.get_controller().rename_volume(volume.name, "renamed")));
-    start_read_with_media_errors();
+    start_read_with_media_errors({1, 2, 3});
     set.wait_until([](const SetStatus& status) { return status.bad_block_count == 3; });
     set.run_for(10ms);
     ASSERT_NE(set.get_status().destage_backlog_bytes, 0);
@@ -31,8 +31,8 @@ class ReplayedBadRowTest : public testing::Test {
   SimulatedDisk& get_row_disk(uint32_t position) {
     return set.get_disk((home.member_index + position) % layout.get_member_count());
   }
-  void start_read_with_media_errors() {
-    for (const uint32_t position : {1, 2, 3}) get_row_disk(position).add_read_fault(home.disk_block, 1, {});
+  void start_read_with_media_errors(std::initializer_list<uint32_t> positions) {
+    for (const uint32_t position : positions) get_row_disk(position).add_read_fault(home.disk_block, 1, {});
     set.start_request(volume, {RequestType::kRead, layout.strip_block_count * kBlockSize, kBlockSize});
   }
   void crash_with_unreadable_checksums() {
@@ -80,22 +80,97 @@ TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterALostCatalogRecord) {
                    [this] { EXPECT_EQ(set.get_status().bad_block_count, 0) << "the blocks stay bad"; });
 }
 
-// journal/bugs/earlier-discard-makes-a-loss-final.md
-TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksBesideADiscardedBlock) {
-  for (const uint32_t position : {0, 4, 5}) get_row_disk(position).get_media().set_media_error(home.disk_block);
+// The block at position 0 is discarded, and its placeholder is stored.
+class DiscardedNeighborTest : public ReplayedBadRowTest {
+ protected:
+  void SetUp() override {
+    for (const uint32_t position : {0, 4, 5}) get_row_disk(position).get_media().set_media_error(home.disk_block);
+    set.complete_scrub();
+    ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+    set.complete_scrub();
+    ASSERT_EQ(set.get_status().bad_block_count, 1);
+  }
+  void lose_checksums_during_media_errors(std::initializer_list<uint32_t> positions) {
+    start_read_with_media_errors(positions);
+    set.wait_until([](const SetStatus& status) { return status.bad_block_count > 1; });
+    set.run_for(2s);
+    crash_with_unreadable_checksums();
+    set.restart_and_accept_checksum_loss();
+  }
+  void expect_only_discarded_block_lost() {
+    EXPECT_EQ(set.get_status().bad_block_count, 1);
+    for (const uint32_t position : layout.get_data_positions())
+      EXPECT_EQ(set.read_blocks(volume, position * layout.strip_block_count).ok(), position != 0) << position;
+  }
+  void overwrite_discarded_block_and_verify_set() {
+    set.require_ok(set.write_blocks(volume, 0));
+    set.wait_until_destaged();
+    set.complete_scrub();
+    set.verify_set();
+  }
+};
+
+TEST_F(DiscardedNeighborTest, ParityRestoresTheOtherBlocks) {
+  lose_checksums_during_media_errors({1, 2, 3});
+  end_media_errors();
+  expect_only_discarded_block_lost();
+  overwrite_discarded_block_and_verify_set();
+}
+
+TEST_F(DiscardedNeighborTest, ParityRestoresTheOtherBlocksAfterTheRecomputationAndARestart) {
+  lose_checksums_during_media_errors({1, 2, 3});
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  start_read_with_media_errors({1, 2, 3});
+  set.wait_until([](const SetStatus& status) { return status.checksums.uncovered_bytes == 0; });
+  set.restart_controller();
+  end_media_errors();
   set.complete_scrub();
-  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  expect_only_discarded_block_lost();
+  overwrite_discarded_block_and_verify_set();
+}
+
+TEST_F(DiscardedNeighborTest, ParityRestoresTheOtherBlocksBesideAnUnreadablePlaceholder) {
+  lose_checksums_during_media_errors({0, 1, 4});
+  end_media_errors();
   set.complete_scrub();
-  ASSERT_EQ(set.get_status().bad_block_count, 1);
-  start_read_with_media_errors();
+  expect_only_discarded_block_lost();
+  overwrite_discarded_block_and_verify_set();
+}
+
+TEST_F(DiscardedNeighborTest, ParityDecodesABlockThatStaysUnreadable) {
+  get_row_disk(1).get_media().set_media_error(home.disk_block);
+  lose_checksums_during_media_errors({4, 5});
+  end_media_errors();
+  set.complete_scrub();
+  expect_only_discarded_block_lost();
+  overwrite_discarded_block_and_verify_set();
+}
+
+TEST_F(DiscardedNeighborTest, ParityConfirmsNoBlockOfASecondDiscard) {
+  start_read_with_media_errors({1, 2, 3});
   set.wait_until([](const SetStatus& status) { return status.bad_block_count == 4; });
-  set.run_for(2s);
+  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
   crash_with_unreadable_checksums();
   set.restart_and_accept_checksum_loss();
   end_media_errors();
   set.complete_scrub();
-  expect_known_bug("the blocks stay bad",
-                   [this] { EXPECT_EQ(set.get_status().bad_block_count, 1) << "the blocks stay bad"; });
+  EXPECT_EQ(set.get_status().bad_block_count, 4);
+}
+
+// Nothing tells which of the three blocks is wrong, and the recomputation gives each of them kLostEntry.
+TEST_F(DiscardedNeighborTest, RepairOverwritesNoBlockWithoutConsent) {
+  lose_checksums_during_media_errors({1, 2, 3});
+  for (const uint32_t position : {2, 3}) get_row_disk(position).get_media().flip_bits(home.disk_block);
+  const auto read_stored_block = [this] {
+    const uint8_t* const content = get_content(get_row_disk(1).get_media().get_block(home.disk_block));
+    return std::vector(content, content + kBlockSize);
+  };
+  const std::vector<uint8_t> expected_block = read_stored_block();
+  end_media_errors();
+  set.complete_scrub();
+  set.run_for(40s);
+  EXPECT_EQ(set.get_status().bad_block_count, 4);
+  EXPECT_TRUE(read_stored_block() == expected_block);
 }
 
 }  // namespace

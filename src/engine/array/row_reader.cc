@@ -253,7 +253,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.verification = array_.verification_queue.add_row(row.row);
       row.next_verification_time = find_next_retry_time(row.row, now);
     }
-    if (!array_.validity.is_codeword_intact(row.row) &&
+    if (!array_.validity.has_restorable_marks(row.row) &&
         array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable).is_empty()) {
       return false;
     }

@@ -19,6 +19,8 @@ struct RowVerdict {
   BitMask corrupt;       // Available data blocks that fail their check, and are not lost.
   BitMask differing;     // Available blocks that differ from `codeword`, except the corrupt ones.
   BitMask placeholders;  // Data blocks that are zeros in `codeword`, because fewer than k blocks define it.
+  // `codeword` is the stored one although some blocks stay unknown, so it validates the blocks that have returned.
+  bool is_codeword_confirmed = false;
 };
 
 // Whether a block that passes its check is right even if it has a lost mark.

@@ -70,7 +70,7 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents, uint
   // An intent that is newer than the state log may have placeholders in its parity (A7).
   // This precedes the recovery's checkpoint, after which every intent counts as older.
   for (const auto& [row, sequence] : std::exchange(replay_.destage_sequences, {})) {
-    if (sequence >= checkpointed_intent_end) array_.validity.set_codeword_intact(row, false);
+    if (sequence >= checkpointed_intent_end) array_.validity.remove_restorable_marks(row);
   }
   // Their entries may describe another version. As bad blocks they are not checked, so they still decode the others.
   for (const auto& [row, positions] : replay_.uncertain_positions) {
@@ -325,7 +325,8 @@ Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimeP
   }
   // The bytes of any other bad block have failed their check, or are a placeholder (A8).
   const bool has_stored_candidate =
-      array_.validity.is_codeword_intact(row) && array_.validity.is_block_valid(member, row);
+      (array_.validity.is_codeword_intact(row) || array_.validity.has_mark(member, RowMark::kRestorable, row)) &&
+      array_.validity.is_block_valid(member, row);
   if (!array_.validity.has_mark(member, RowMark::kContradicted, row) && !(is_stored && has_stored_candidate)) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,

@@ -135,10 +135,11 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
 
 bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed) {
   const Layout& layout = array.context.layout;
-  return !array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost).is_empty() &&
-         array.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kFreeing &&
+  const BitMask lost = array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost);
+  return !lost.is_empty() && array.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kFreeing &&
          (array.validity.is_codeword_intact(row) ||
-          (!array.validity.has_mark(0, RowMark::kDiscarded, row) &&
+          !array.get_marked_positions(row, lost, RowMark::kRestorable).is_empty() ||
+          (array.get_marked_positions(row, lost, RowMark::kDiscarded) != lost &&
            !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty()));
 }
 

@@ -203,14 +203,12 @@ uint64_t SnapshotBuilder::get_damage_length() {
 }
 
 bool SnapshotBuilder::shrink_largest_set() {
-  // The entries record a discard too, so a repeated discard restores these marks.
-  if (has_checksums_ &&
-      std::erase_if(sets_, [](const EncodedSet& set) { return set.mark == RowMark::kDiscarded; }) != 0)
-    return true;
-  const auto is_dropped_first = [](const EncodedSet& set) {
-    return set.mark == RowMark::kUnreadable || set.mark == RowMark::kDiscarded;
+  const auto drop_sets = [this](RowMark mark) {
+    return std::erase_if(sets_, [mark](const EncodedSet& set) { return set.mark == mark; }) != 0;
   };
-  if (std::erase_if(sets_, is_dropped_first) != 0) {
+  // A repeated discard restores these marks. Without checksums, the same step omits the redundant marks.
+  if (drop_sets(RowMark::kDiscarded) && has_checksums_) return true;
+  if (drop_sets(RowMark::kUnreadable)) {
     // Without kUnreadable, a repair mark would say that the block may be stale.
     omits_redundant_marks_ = !has_checksums_;
     for (EncodedSet& set : sets_) {
@@ -223,6 +221,8 @@ bool SnapshotBuilder::shrink_largest_set() {
     intact_rows = {.mark = RowMark::kIntact, .group_row_count = layout_.get_extent_row_count()};
     return true;
   }
+  // The next step would widen these marks to placeholders.
+  if (drop_sets(RowMark::kRestorable)) return true;
   EncodedSet* largest = nullptr;
   for (EncodedSet& set : sets_) {
     if (set.encoder.get_bytes().empty() || set.group_row_count >= layout_.get_row_count()) continue;

@@ -85,12 +85,27 @@ void Validity::set_codeword_intact(uint64_t row, bool is_intact) {
     repeat_mark(member, RowMark::kLost, row);
 }
 
+bool Validity::has_restorable_marks(uint64_t row) const {
+  for (const uint32_t member : layout_.get_all_members()) {
+    if (has_mark(member, RowMark::kRestorable, row)) return true;
+  }
+  return is_codeword_intact(row);
+}
+
+void Validity::remove_restorable_marks(uint64_t row) {
+  if (!has_restorable_marks(row)) return;
+  set_codeword_intact(row, false);
+  for (const uint32_t member : layout_.get_all_members()) remove_mark(member, RowMark::kRestorable, row);
+}
+
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
   // The state log may record the row as intact although it is not marked in memory.
   if (mark == RowMark::kLost && !is_codeword_intact(row))
     record_change(get_mark_set(0, RowMark::kIntact), RowMark::kIntact, {row, row + 1}, false);
-  if (mark == RowMark::kLost && !has_mark(slot, mark, row)) change_marks(0, RowMark::kDiscarded, {row, row + 1}, false);
+  if (mark == RowMark::kLost && !has_mark(slot, mark, row))
+    change_marks(slot, RowMark::kDiscarded, {row, row + 1}, false);
+  if (mark == RowMark::kLost) change_marks(slot, RowMark::kRestorable, {row, row + 1}, false);
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
   if (mark == RowMark::kUnreadable) {
     if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
@@ -349,7 +364,7 @@ void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is
   if (was_empty || rows.is_empty()) update_summary(slot);
   if (is_insertion) return;
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, range, false);
-  if (mark == RowMark::kLost) remove_unused_row_marks(range);
+  if (mark == RowMark::kLost) remove_unused_row_marks(slot, range);
   if (mark == RowMark::kUnreadable) repeat_mark(slot, RowMark::kRepairable, range.begin);
 }
 
@@ -358,13 +373,12 @@ void Validity::repeat_mark(uint32_t slot, RowMark mark, uint64_t row) {
   if (has_mark(slot, mark, row)) record_change(get_mark_set(slot, mark), mark, {row, row + 1}, true);
 }
 
-void Validity::remove_unused_row_marks(RowRange range) {
-  for (const RowMark mark : {RowMark::kIntact, RowMark::kDiscarded}) {
-    for (const uint64_t row : list_marks(0, mark, range, SIZE_MAX)) {
-      bool has_lost_block = false;
-      for (const uint32_t member : layout_.get_all_members()) has_lost_block |= has_mark(member, RowMark::kLost, row);
-      if (!has_lost_block) change_marks(0, mark, {row, row + 1}, false);
-    }
+void Validity::remove_unused_row_marks(uint32_t slot, RowRange range) {
+  for (const RowMark mark : {RowMark::kDiscarded, RowMark::kRestorable}) change_marks(slot, mark, range, false);
+  for (const uint64_t row : list_marks(0, RowMark::kIntact, range, SIZE_MAX)) {
+    bool has_lost_block = false;
+    for (const uint32_t member : layout_.get_all_members()) has_lost_block |= has_mark(member, RowMark::kLost, row);
+    if (!has_lost_block) change_marks(0, RowMark::kIntact, {row, row + 1}, false);
   }
 }
 

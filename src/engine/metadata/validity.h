@@ -20,11 +20,13 @@ enum class RowMark : uint8_t {
   // These two let a loss be undone without checksum entries (A7), so omitting them is always safe.
   kUnreadable,  // The block is repairable only for a media error. It was valid and not lost, and has failed no check.
   kIntact,      // On slot 0, for the whole row: it has lost blocks, and no placeholder has entered its codeword.
-  // On slot 0, for the whole row: the operator has given up all of its lost blocks. Omitting it is safe too.
-  kDiscarded,
+  // These two describe a lost block, and end with its lost mark. Omitting them is safe too.
+  kDiscarded,   // The operator has given it up.
+  kRestorable,  // Its row is not intact, but the codeword has its value and no placeholder for it.
 };
-inline constexpr size_t kRowMarkCount = 7;
-inline constexpr std::array kOptionalMarks = {RowMark::kUnreadable, RowMark::kIntact, RowMark::kDiscarded};
+inline constexpr size_t kRowMarkCount = 8;
+inline constexpr std::array kOptionalMarks = {RowMark::kUnreadable, RowMark::kIntact, RowMark::kDiscarded,
+                                              RowMark::kRestorable};
 inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 inline constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 
@@ -71,6 +73,10 @@ class Validity {
 
   bool is_codeword_intact(uint64_t row) const { return has_mark(0, RowMark::kIntact, row); }
   void set_codeword_intact(uint64_t row, bool is_intact);
+  // Whether `row` has kIntact or kRestorable, so that its parity can confirm a lost block.
+  bool has_restorable_marks(uint64_t row) const;
+  // Removes kIntact and kRestorable from `row`.
+  void remove_restorable_marks(uint64_t row);
   // kUnreadable adds kRepairable, and itself if the block is valid and not lost. kRepairable removes kUnreadable.
   void add_mark(uint32_t slot, RowMark mark, uint64_t row);
   void remove_mark(uint32_t slot, RowMark mark, uint64_t row);
@@ -175,7 +181,7 @@ class Validity {
   static void record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion);
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
   void repeat_mark(uint32_t slot, RowMark mark, uint64_t row);
-  void remove_unused_row_marks(RowRange range);
+  void remove_unused_row_marks(uint32_t slot, RowRange range);
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);
   bool is_last_redundancy(uint32_t member, uint64_t row) const;

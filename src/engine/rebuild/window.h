@@ -59,6 +59,9 @@ class Window {
   // Gives lost blocks their stored values although nothing checks them: in a row that has never had entries, or with
   // the operator's consent.
   void accept_returned_blocks(Row& row) const;
+  // In a row that is not intact, lets the parity confirm the unknown blocks that have kRestorable or no lost mark.
+  // A discarded row with fewer than k valid blocks gets the codeword of those and its returned ones.
+  void try_verify_restorable_blocks(Row& row) const;
 
   // window_other_disks.cc
   // Adds the blocks of the members' other disks to the rows that the members cannot complete (M13).
@@ -77,6 +80,10 @@ class Window {
   // Returns whether the row still waits for its unreadable blocks before it takes `step`.
   bool delay_step(const Row& row, LossStep step);
   void handle_table_row(Row& row);
+  // Those of `positions` that are no placeholders, unless the entries or the parity refute the row's stored blocks.
+  BitMask select_restorable_positions(const Row& row, BitMask positions) const;
+  // Whether the row is intact, or one of its unknown blocks has kRestorable.
+  bool has_restorable_block(const Row& row) const;
   // Whether the stored blocks of a row with unknown ones are free of placeholders, and of values that entries refute.
   bool has_intact_codeword(const Row& row) const;
   // Whether the valid blocks define a codeword whose unknown blocks were given up, or await the operator's choice.
@@ -87,6 +94,7 @@ class Window {
   bool are_unknown_blocks_given_up(const Row& row) const;
   // Whether the operator's consent would restore further blocks if no member were distrusted.
   bool depends_on_distrusted_member(const Row& row) const;
+  void add_marks(const Row& row, BitMask positions, RowMark mark);
   void mark_lost(const Row& row, BitMask positions);
   void discard_unknown_blocks(Row& row);
   // Returns false if the entries are not in the checksum log within the I/O timeout.

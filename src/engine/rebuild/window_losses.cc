@@ -57,11 +57,13 @@ void Window::handle_unknown_blocks(Row& row) {
   array_.validity.set_codeword_intact(row.row, has_intact_codeword(row));
   const bool is_intact = array_.validity.is_codeword_intact(row.row);
   mark_lost(row, new_losses);
+  if (!verdict.contradicted.is_empty()) array_.validity.remove_restorable_marks(row.row);
+  if (!is_intact) add_marks(row, select_restorable_positions(row, new_losses), RowMark::kRestorable);
   mark_invalid(row.row, verdict.contradicted, RowMark::kContradicted);
   row.has_deferred_marks = true;
   row.writable = verdict.known;
   // In an intact row, a block that differs is evidence for another value.
-  row.outdated = is_intact ? verdict.differing & verdict.known : verdict.differing;
+  row.outdated = has_restorable_block(row) ? verdict.differing & verdict.known : verdict.differing;
   needs_checkpoint_ |= !(row.outdated - row.evidence.suspect).is_empty();
   if (can_extend_codeword(row)) {
     // An unreadable block may still return, and so may the entries that would confirm a suspect one.
@@ -70,8 +72,8 @@ void Window::handle_unknown_blocks(Row& row) {
                              : (row.evidence.suspect - row.evidence.doubtful) & unknown;
     row.writable = row.writable | (layout_.get_all_members() - kept);
     row.copyable = row.copyable & verdict.contradicted;
-    if (job_.is_discard ? (verdict.contradicted | row.evidence.contradicted).is_empty() : should_repeat_discard(row))
-      array_.validity.add_mark(0, RowMark::kDiscarded, row.row);
+    if (job_.is_discard && (verdict.contradicted | row.evidence.contradicted).is_empty())
+      add_marks(row, unknown, RowMark::kDiscarded);
   } else if (job_.is_discard && job_.distrusted_choice == DistrustedBlockChoice::kKeep &&
              depends_on_distrusted_member(row)) {
     ++result_.distrusted_row_count;
@@ -137,18 +139,35 @@ void Window::handle_table_row(Row& row) {
   row.copyable = {};
 }
 
-bool Window::has_intact_codeword(const Row& row) const {
+BitMask Window::select_restorable_positions(const Row& row, BitMask positions) const {
   const RowVerdict& verdict = row.verdict.value();
   const RowChecksums& checksums = row.checksums.value();
-  if (!verdict.contradicted.is_empty()) return false;
-  if (!row.marked_lost.is_empty()) return array_.validity.is_codeword_intact(row.row);
-  if (!checksums.can_verify()) return true;
-  // The state log may have omitted the lost mark of a placeholder.
-  for (const uint32_t position : layout_.get_data_positions() - verdict.known) {
-    if (checksums.entries[position] == kLostEntry) return false;
+  if (!(verdict.contradicted | row.evidence.contradicted).is_empty()) return {};
+  if (!checksums.can_verify()) return positions;
+  if ((verdict.placeholders.is_empty() && !checksums.is_unconverted) ||
+      (!verdict.corrupt.is_empty() && row.unreadable.is_empty())) {
+    return {};
   }
-  return (!verdict.placeholders.is_empty() || checksums.is_unconverted) &&
-         (verdict.corrupt.is_empty() || !row.unreadable.is_empty());
+  // The state log may have omitted the lost mark of a placeholder.
+  BitMask restorable;
+  for (const uint32_t position : positions) {
+    if (checksums.entries[position] != kLostEntry) restorable.insert(position);
+  }
+  return restorable;
+}
+
+bool Window::has_restorable_block(const Row& row) const {
+  const BitMask unknown = layout_.get_data_positions() - row.verdict.value().known;
+  return array_.validity.is_codeword_intact(row.row) ||
+         !array_.get_marked_positions(row.row, unknown, RowMark::kRestorable).is_empty();
+}
+
+bool Window::has_intact_codeword(const Row& row) const {
+  const RowVerdict& verdict = row.verdict.value();
+  if (!row.marked_lost.is_empty())
+    return verdict.contradicted.is_empty() && array_.validity.is_codeword_intact(row.row);
+  const BitMask unknown = layout_.get_data_positions() - verdict.known;
+  return select_restorable_positions(row, unknown) == unknown;
 }
 
 bool Window::can_extend_codeword(const Row& row) const {
@@ -157,12 +176,11 @@ bool Window::can_extend_codeword(const Row& row) const {
 
 bool Window::should_repeat_discard(const Row& row) const {
   const RowVerdict& verdict = row.verdict.value();
-  const BitMask returned =
-      ((row.evidence.suspect - row.evidence.doubtful) & layout_.get_data_positions()) - verdict.known;
+  const BitMask unknown = layout_.get_data_positions() - verdict.known;
+  const BitMask returned = (row.evidence.suspect - row.evidence.doubtful) & unknown;
   // While blocks stay unreadable, each member's repair would invalidate the placeholder of the previous one.
-  return !job_.targets.empty() &&
-         (can_restore_lost_blocks(row.checksums.value()) ||
-          array_.validity.has_mark(0, RowMark::kDiscarded, row.row)) &&
+  // kLostEntry proves no consent, because a recomputation gives it to every unknown block (A7).
+  return !job_.targets.empty() && array_.get_marked_positions(row.row, unknown, RowMark::kDiscarded) == unknown &&
          (row.unreadable | returned | verdict.contradicted | row.evidence.contradicted).is_empty() &&
          are_unknown_blocks_given_up(row);
 }
@@ -172,7 +190,7 @@ bool Window::are_unknown_blocks_given_up(const Row& row) const {
   const BitMask given_up =
       layout_.get_data_positions() - verdict.known - verdict.contradicted - row.evidence.contradicted;
   if (!row.checksums || row.checksums->is_loading || row.checksums->check == RowCheck::kWriteVersion ||
-      !row.marked_lost.contains_all(given_up) || array_.validity.is_codeword_intact(row.row)) {
+      !row.marked_lost.contains_all(given_up) || has_restorable_block(row)) {
     return false;
   }
   for (const uint32_t position : row.checksums->can_verify() ? given_up : BitMask{}) {
@@ -190,10 +208,14 @@ bool Window::depends_on_distrusted_member(const Row& row) const {
   return !row.verdict.value().known.contains_all(trusting.verdict.value().known);
 }
 
+void Window::add_marks(const Row& row, BitMask positions, RowMark mark) {
+  for (const uint32_t position : positions)
+    array_.validity.add_mark(layout_.get_member(row.row, position), mark, row.row);
+}
+
 void Window::mark_lost(const Row& row, BitMask positions) {
   if (positions.is_empty()) return;
-  for (const uint32_t position : positions)
-    array_.validity.add_mark(layout_.get_member(row.row, position), RowMark::kLost, row.row);
+  add_marks(row, positions, RowMark::kLost);
   Counters& counters = array_.context.counters;
   (row.verdict.value().placeholders.is_empty() ? counters.corrupt_rows : counters.undecodable_rows).add();
   if (!std::exchange(has_reported_loss_, true)) {
@@ -208,9 +230,8 @@ void Window::mark_lost(const Row& row, BitMask positions) {
 void Window::discard_unknown_blocks(Row& row) {
   const RowVerdict& verdict = row.verdict.value();
   Validity& validity = array_.validity;
-  validity.set_codeword_intact(row.row, false);
-  // Keyed entries record the discard too, but the destage reads only marks.
-  validity.add_mark(0, RowMark::kDiscarded, row.row);
+  validity.remove_restorable_marks(row.row);
+  add_marks(row, layout_.get_data_positions() - verdict.known, RowMark::kDiscarded);
   for (const uint32_t member : layout_.get_all_members()) {
     validity.remove_mark(member, RowMark::kUnreadable, row.row);
     // With placeholders, the other blocks no longer imply a second value of a contradicted block.
@@ -285,6 +306,7 @@ void Window::publish_loss_change(const Row& row) {
 void Window::apply_deferred_marks(const Row& row) {
   const RowVerdict& verdict = row.verdict.value();
   mark_invalid(row.row, row.outdated, RowMark::kRepairable);
+  if (verdict.is_codeword_confirmed) validate_returned_blocks(row, layout_.get_all_members());
   const BitMask restored = verdict.known & row.marked_lost;
   if (restored.is_empty()) return;
   const bool is_complete = verdict.known == layout_.get_data_positions();

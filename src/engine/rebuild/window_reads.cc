@@ -1,5 +1,6 @@
 // Which blocks a general window reads, and for which members it waits.
 #include <algorithm>
+#include <cstring>
 
 #include "engine/array/row_reader.h"
 #include "engine/rebuild/window.h"
@@ -130,6 +131,7 @@ void Window::decide_row(Row& row) const {
   row.verdict = compute_verdict(row, row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), row.evidence);
   if (row.verdict->known != layout_.get_data_positions()) try_verify_lost_blocks(row);
   if (row.verdict->known != layout_.get_data_positions()) accept_returned_blocks(row);
+  if (row.verdict->known != layout_.get_data_positions()) try_verify_restorable_blocks(row);
 }
 
 bool Window::has_consent(const Row& row) const {
@@ -200,15 +202,52 @@ void Window::accept_returned_blocks(Row& row) const {
   RowEvidence evidence = row.evidence;
   const bool is_intact = array_.validity.is_codeword_intact(row.row);
   // A spare block would have confirmed them.
-  if (is_intact &&
-      (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count)
-    return;
-  const BitMask original = is_intact && has_consent(row) ? evidence.available : evidence.available & evidence.suspect;
+  const bool has_spare_block =
+      (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count;
+  if (is_intact && has_spare_block) return;
+  const BitMask restorable =
+      is_intact ? evidence.available : array_.get_marked_positions(row.row, row.marked_lost, RowMark::kRestorable);
+  const BitMask original =
+      evidence.available & (has_consent(row) && !has_spare_block ? evidence.suspect | restorable : evidence.suspect);
   for (const uint32_t position : (layout_.get_data_positions() & original) - evidence.doubtful - row.distrusted) {
     if (!row.checksums->can_verify() || row.checksums->entries[position] == kLostEntry)
       evidence.published.insert(position);
   }
   if (evidence.published != row.evidence.published) row.verdict = compute_verdict(row, *row.checksums, evidence);
+}
+
+void Window::try_verify_restorable_blocks(Row& row) const {
+  const RowVerdict& first_verdict = row.verdict.value();
+  if (!row.checksums || row.checksums->is_loading || row.evidence.lost.is_empty() ||
+      array_.validity.is_codeword_intact(row.row) ||
+      !(row.evidence.contradicted | first_verdict.contradicted | first_verdict.corrupt).is_empty()) {
+    return;
+  }
+  const bool has_entries = row.checksums->can_verify();
+  if (has_entries && (row.checksums->check != RowCheck::kEntries || row.checksums->is_unconverted)) return;
+  const BitMask unknown = layout_.get_data_positions() - first_verdict.known;
+  for (const uint32_t position : has_entries ? unknown : BitMask{}) {
+    if (row.checksums->entries[position] != kLostEntry) return;
+  }
+  const BitMask restorable = array_.get_marked_positions(row.row, unknown & row.marked_lost, RowMark::kRestorable) |
+                             (has_entries ? BitMask{} : unknown - row.marked_lost);
+  // Any k blocks define the codeword of a discarded row, so its returned blocks need no spare one.
+  const bool needs_codeword = !first_verdict.placeholders.is_empty() &&
+                              array_.get_marked_positions(row.row, unknown, RowMark::kDiscarded) == unknown;
+  if (restorable.is_empty() && !needs_codeword) return;
+  RowEvidence evidence = row.evidence;
+  evidence.lost = {};
+  RowVerdict verdict = restorable.is_empty()
+                           ? verify_row(layout_, array_.context.code, {.check = RowCheck::kNone}, evidence)
+                           : compute_verdict(row, {.check = RowCheck::kParity}, evidence);
+  if (verdict.known != layout_.get_data_positions()) return;
+  for (const uint32_t position : first_verdict.known) {
+    if (std::memcmp(first_verdict.codeword[position], verdict.codeword[position], kBlockSize) != 0) return;
+  }
+  // The parity confirms a placeholder too.
+  verdict.known = first_verdict.known | restorable;
+  verdict.is_codeword_confirmed = true;
+  row.verdict = std::move(verdict);
 }
 
 }  // namespace ecvol

@@ -200,6 +200,29 @@ TEST_F(SnapshotBuilderTest, OverflowOmitsTheMarksOfMediaErrorsOnlyWhileTheyAreRe
   EXPECT_EQ(list_marks(restored_, 0, RowMark::kLost), std::vector({4 * period}));
 }
 
+TEST_F(SnapshotBuilderTest, OverflowDropsDiscardedThenUnreadableThenRestorableMarksBeforeDamage) {
+  constexpr std::array kDropOrder = {RowMark::kDiscarded, RowMark::kUnreadable, RowMark::kRestorable, RowMark::kLost};
+  const uint64_t period = layout_.get_member_count() * layout_.strip_block_count;
+  for (uint64_t row = 0; row < 2000 * period; row += period) {
+    validity_.add_mark(0, RowMark::kUnreadable, row);
+    for (const uint32_t member : {0, 1}) validity_.add_mark(member, RowMark::kLost, row);
+    validity_.add_mark(0, RowMark::kRestorable, row);
+    validity_.add_mark(1, RowMark::kDiscarded, row);
+  }
+  uint64_t max_length = UINT64_MAX;
+  for (size_t dropped_count = 0; dropped_count < kDropOrder.size(); ++dropped_count) {
+    const StateLog log = make_snapshot(layout_, validity_, max_length, /*has_checksums=*/true);
+    Validity restored(layout_);
+    ASSERT_TRUE(restored.decode_state(checkpoint_, log.bytes));
+    for (size_t index = 0; index < kDropOrder.size(); ++index) {
+      const RowMark mark = kDropOrder[index];
+      EXPECT_EQ(restored.count_marks(mark == RowMark::kDiscarded ? 1 : 0, mark), index < dropped_count ? 0 : 2000)
+          << "dropped_count=" << dropped_count << " index=" << index;
+    }
+    max_length = log.bytes.size() - 1;
+  }
+}
+
 TEST_F(SnapshotBuilderTest, ChangesOfConsecutiveRowsAreMerged) {
   for (uint64_t row = 0; row < 10'000; ++row) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) validity_.add_mark(2, mark, row);
