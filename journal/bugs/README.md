@@ -26,7 +26,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A killed destination of a migration fences the running guest](late-first-write-of-a-destination.md) | `test_source_writes_after_the_late_first_write_of_its_killed_destination` |
 | [A guest without start notifications can be fenced](only-guest-is-fenced.md) | `test_guest_without_start_notifications_migrates_back_after_a_restart`, `test_guest_without_start_notifications_writes_after_many_killed_programs` |
 | [A guest that returns to a host stays fenced there](cancelled-migration-lifts-a-fence.md) | `test_guest_on_a_fenced_host_replaces_its_connection_before_its_first_write[False]`, `test_guest_returns_to_the_host_of_a_late_write` |
-| [`volume set --single-writer` can fence the running guest](switch-to-one-writer-fences-the-running-guest.md) | `test_running_guest_keeps_a_formerly_shared_volume_after_a_restart[3]` |
 | [A guest that has not written yet is fenced](replaced-client-is-forgotten.md) | `test_guest_writes_after_64_later_clients` |
 | [The upgrade fences a guest](ended-process-refuses-the-only-client.md) | `test_guest_that_grew_its_disk_beside_a_fence_writes_after_the_upgrade` |
 | [A guest whose qcow2 image has a backup's bitmap can fail to start](write-precedes-the-start-notification.md) | None |

@@ -179,6 +179,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void add_grant_candidate(const AccessGrant& grant);
   void add_candidate(const std::string& client_name, bool is_guest);
   void limit_candidates();
+  void drop_candidate(std::vector<WriterCandidate>::iterator position);
   void prioritize_shared_writers();
   void set_candidate_idle(const std::string& client_name, bool may_be_idle);
   bool may_be_destination(const std::string& client_name) const;

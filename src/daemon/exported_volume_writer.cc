@@ -540,8 +540,12 @@ void ExportedVolume::limit_candidates() {
   const auto removed_candidate = std::ranges::min_element(candidates_, {}, [&](const WriterCandidate& candidate) {
     return std::tuple(candidate.is_temporary(), candidate.is_guest, connected_names.contains(candidate.client_name));
   });
-  const std::string name = removed_candidate->client_name;
-  candidates_.erase(removed_candidate);
+  drop_candidate(removed_candidate);
+}
+
+void ExportedVolume::drop_candidate(std::vector<WriterCandidate>::iterator position) {
+  const std::string name = position->client_name;
+  candidates_.erase(position);
   if (!is_shared() && name != record_.writer) fence_client(name, /*is_provisional=*/true);
 }
 
@@ -558,6 +562,15 @@ void ExportedVolume::prioritize_shared_writers() {
   for (const WriterCandidate& candidate : std::exchange(candidates_, {})) {
     const bool has_written = labels.contains(get_client_label(candidate.client_name));
     candidates_.insert(has_written ? candidates_.begin() + writer_count++ : candidates_.end(), candidate);
+  }
+  // The record names only the last guests, and a takeover would fence the first ones. The others are fenced instead.
+  while (std::cmp_greater(std::ranges::count(candidates_, true, &WriterCandidate::is_guest),
+                          WriterRecord::kMaxCandidateCount)) {
+    const auto other_guest =
+        std::find_if(candidates_.begin() + writer_count, candidates_.end(),
+                     [&](const auto& other) { return other.is_guest && !record_.has_guest_label(other.client_name); });
+    if (other_guest == candidates_.end()) break;
+    drop_candidate(other_guest);
   }
   apply_record();
 }

@@ -103,19 +103,3 @@ def test_proper_exit_after_a_proxy_close_releases_the_volume(cluster, uri, cause
     (reconnect_guest(uri) if cause == "resize" else start_proxied_guest(f"{uri}+vm1")).disconnect()
     wait_for_connection_count(cluster, 0)
     check_write_access(RawClient(f"{uri}+other"))
-
-
-@pytest.mark.parametrize("killed_count", [
-    2, pytest.param(3, marks=expect_wrong_refusal("the record names only the last three guests"))])
-def test_running_guest_keeps_a_formerly_shared_volume_after_a_restart(cluster, uri, killed_count):
-    cluster.run_admin("volume", "set", "db", "--shared")
-    for index in range(killed_count):
-        read_from_node(start_proxied_guest(f"{uri}+killed{index}"), 1)
-    wait_for_connection_count(cluster, 0)
-    guest = start_proxied_guest(f"{uri}+vm1")
-    assert write_value(guest, 1) == 0
-    cluster.run_admin("volume", "set", "db", "--single-writer")
-    # This handshake waits until the changed record is stored.
-    RawClient(f"{uri}+reader")
-    restart_controller(cluster)
-    check_write_access(reconnect_guest(uri))

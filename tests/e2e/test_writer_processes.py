@@ -292,6 +292,24 @@ def test_connected_guest_precedes_an_idle_one_if_it_wrote_while_the_volume_was_s
     assert errors == ([0, errno.EPERM] if has_written else [errno.EPERM, 0])
 
 
+@pytest.mark.parametrize("killed_count", [2, 3, 5])
+@pytest.mark.parametrize("starts_first", [False, True])
+def test_running_guest_keeps_a_formerly_shared_volume_after_a_restart(cluster, uri, killed_count, starts_first):
+    cluster.run_admin("volume", "set", "db", "--shared")
+    guest = start_proxied_guest(f"{uri}+vm1") if starts_first else None
+    for index in range(killed_count):
+        read_from_node(start_proxied_guest(f"{uri}+killed{index}"), 1)
+    guest = guest or start_proxied_guest(f"{uri}+vm1")
+    wait_for_connection_count(cluster, 1)
+    assert write_value(guest, 1) == 0
+    cluster.run_admin("volume", "set", "db", "--single-writer")
+    # This handshake waits until the changed record is stored.
+    RawClient(f"{uri}+reader")
+    restart_controller(cluster)
+    assert write_value(RawClient(f"{uri}+killed0"), 2) == errno.EPERM
+    check_write_access(reconnect_guest(uri))
+
+
 def test_idle_guest_keeps_a_volume_that_was_shared_at_its_start(cluster, uri):
     cluster.run_admin("volume", "set", "db", "--shared")
     assert write_from_node(start_proxied_guest(f"{uri}+vm1"), 1) == 0
