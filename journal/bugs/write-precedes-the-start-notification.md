@@ -11,9 +11,10 @@
 **What remains.** With the arguments of 3.0.0, the first write has the same bytes as a replaced guest's, and QEMU sends nothing until it is answered. So a fence of its label can refuse it.
 `test_guest_without_start_notifications_migrates_back_after_a_restart` is the expected failure for that refusal.
 
-**The failed start ended the fence.** Its exit counted as the replaced guest's, which then overwrote its successor's data. A new process must read the image's header before it writes.
-So the exit of a refused connection that has read offset 0, and has no known node, now leaves a provisional fence (`test_start_that_fails_before_its_notification_ends_no_fence`).
-A process that loses its connection between that read and its write is still taken for the replaced guest.
+**The failed start ended the fence.** Its exit counted as the replaced guest's, which then overwrote its successor's data. So the exit of a refused connection that was opened under the fence now leaves a provisional fence,
+unless it has a replaced node and has not read the image's header (`test_start_that_fails_before_its_notification_ends_no_fence`, `test_exit_of_a_replaced_node_ends_its_fence_*`).
+At first that required a read of offset 0, which missed a process that lost its connection between that read and its write.
+The cost is that a replaced guest without a stored node, which reconnects, is refused and exits, leaves a fence until the next start on its host.
 
 **Cost.** With the arguments of 3.0.0, a second start on the fenced host fails too, until `volume readmit`.
 

@@ -142,8 +142,8 @@ Status ExportedVolume::check_fence(AccessGrant& grant) {
   if (record_.has_provisional_fence(name)) {
     record_.fence_client(name, /*is_provisional=*/false);
     // A new QEMU can write while it opens an image, before its start notification, and exits if that fails.
-    grant.may_be_new_process =
-        grant.has_read_header && !grant.has_start && !grant.is_superseded && record_.has_guest_label(name);
+    grant.may_be_new_process = !grant.has_start && !grant.is_superseded && record_.has_guest_label(name) &&
+                               (grant.has_read_header || !has_replaced_node(grant));
     if (grant.has_label && (!is_started_guest(name) || grant.is_earlier_process)) grant.is_superseded = true;
     apply_record();
   }
@@ -416,7 +416,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   if (grant.is_superseded) {
     supersede_other_connections(grant);
     if (!has_open_grant(name, is_superseded)) record_.remove_fence(name);
-    if (grant.may_be_new_process && !is_outdated) fence_client(name, /*is_provisional=*/true);
+    if (grant.may_be_new_process && !grant.is_earlier_process) fence_client(name, /*is_provisional=*/true);
   } else if (is_last) {
     if (name == record_.writer || !grant.may_have_predecessor) remove_candidate(name);
     if (is_of_writer) release_writer();

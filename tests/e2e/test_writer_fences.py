@@ -262,7 +262,11 @@ def test_unfinished_migration_to_its_host_does_not_admit_a_replaced_guest(cluste
         wait_for_connection_count(cluster, 2)
     assert [write_value(client, 3) for client in (replaced_guest, source)] == [errno.EPERM, 0]
     replaced_guest.disconnect()
-    wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the name")
+    wait_for_connection_count(cluster, 2 if migration == "running" else 1)
+    # A connection that was opened under the fence may be that of a failed start, so only a new start ends the fence.
+    assert show_volume(cluster)["fenced_clients"] == ([f"{HOSTS[0]}+vm1"] if migration == "cancelled" else [])
+    if migration == "cancelled":
+        assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 4) == 0
 
 
 @pytest.mark.parametrize("is_resized", [True, pytest.param(False, marks=pytest.mark.xfail(

@@ -18,6 +18,7 @@ from test_writer_fences import (PROXY_HEADER, StorageDaemon, set_disk_latency, s
                                 wait_for_connection_count)
 
 OTHER_HEAP_INDEX = 1 << 20  # The index of a node that is too far from the low ones to be of their process.
+QCOW2_HEADER_SIZE = 112  # The length of QEMU's first read.
 
 
 @pytest.fixture
@@ -263,12 +264,17 @@ def test_guest_that_writes_before_its_start_notification_keeps_the_volume_until_
         assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [])
 
 
-def test_start_that_fails_before_its_notification_ends_no_fence(cluster, uri):
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_start_that_fails_before_its_notification_ends_no_fence(cluster, uri, has_reconnected):
     start_proxied_guest(f"{uri}+vm1").read_range(0, 4096)
     assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 1) == 0
     wait_for_connection_count(cluster, 0)
     new_process = reconnect_guest(uri)
-    new_process.read_range(0, 512)
+    new_process.read_range(0, QCOW2_HEADER_SIZE)
+    if has_reconnected:
+        new_process.close()
+        wait_for_connection_count(cluster, 0)
+        new_process = reconnect_guest(uri)
     assert write_value(new_process, 2) == errno.EPERM
     new_process.disconnect()
     wait_for_connection_count(cluster, 0)
@@ -276,7 +282,21 @@ def test_start_that_fails_before_its_notification_ends_no_fence(cluster, uri):
     assert write_value(outdated_process, 3) == errno.EPERM
     outdated_process.disconnect()
     wait_for_connection_count(cluster, 0)
-    assert show_volume(cluster)["fenced_clients"] == []
+    assert write_value(start_proxied_guest(f"{uri}+vm1"), 4) == 0
+
+
+@pytest.mark.parametrize("has_read_header", [False, True])
+def test_exit_of_a_replaced_node_ends_its_fence_unless_it_has_read_the_header(cluster, uri, has_read_header):
+    for host, node_index in (("127.0.0.1", 1), (HOSTS[1], OTHER_HEAP_INDEX)):
+        assert write_from_node(start_proxied_guest(f"{uri}+vm1", host), node_index) == 0
+        wait_for_connection_count(cluster, 0)
+    process = reconnect_guest(uri)
+    if has_read_header:  # It may be a new process whose heap is near that of the replaced one.
+        process.read_range(0, QCOW2_HEADER_SIZE)
+    assert write_from_node(process, 2) == errno.EPERM
+    process.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert show_volume(cluster)["fenced_clients"] == (["127.0.0.1+vm1"] if has_read_header else [])
 
 
 @pytest.mark.parametrize("has_written", [False, True])
