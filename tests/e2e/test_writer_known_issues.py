@@ -8,7 +8,8 @@ from stored_set import load_images, start_on_images
 from test_single_writer import HOSTS, restart_controller, write_value
 from test_writer_fences import (MAX_REPLACED_CLIENT_COUNT, deliver_late_first_write, start_proxied_guest,
                                 wait_for_connection_count)
-from test_writer_processes import check_write_access, read_from_node, reconnect_guest
+from test_writer_processes import (OTHER_HEAP_INDEX, check_write_access, leave_fence_after_kill, open_qcow2_image,
+                                   read_from_node, reconnect_guest, write_from_node)
 
 
 @pytest.fixture
@@ -103,3 +104,16 @@ def test_proper_exit_after_a_proxy_close_releases_the_volume(cluster, uri, cause
     (reconnect_guest(uri) if cause == "resize" else start_proxied_guest(f"{uri}+vm1")).disconnect()
     wait_for_connection_count(cluster, 0)
     check_write_access(RawClient(f"{uri}+other"))
+
+
+@expect_wrong_refusal("it looks like a replaced guest that reads its header again after a migration")
+@pytest.mark.parametrize("cause", ["no_node", "killed_writer"])
+def test_guest_that_writes_before_its_start_notification_starts_on_a_fenced_host(cluster, uri, cause):
+    leave_fence_after_kill(cluster, uri)
+    if cause == "no_node":
+        check_write_access(open_qcow2_image(uri))
+        return
+    assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    if error := write_from_node(open_qcow2_image(uri), 2 * OTHER_HEAP_INDEX):
+        raise OSError(error, "the write failed")

@@ -269,8 +269,7 @@ def test_start_that_fails_before_its_notification_ends_no_fence(cluster, uri, ha
     start_proxied_guest(f"{uri}+vm1").read_range(0, 4096)
     assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 1) == 0
     wait_for_connection_count(cluster, 0)
-    new_process = reconnect_guest(uri)
-    new_process.read_range(0, QCOW2_HEADER_SIZE)
+    new_process = open_qcow2_image(uri)
     if has_reconnected:
         new_process.close()
         wait_for_connection_count(cluster, 0)
@@ -297,6 +296,54 @@ def test_exit_of_a_replaced_node_ends_its_fence_unless_it_has_read_the_header(cl
     process.disconnect()
     wait_for_connection_count(cluster, 0)
     assert show_volume(cluster)["fenced_clients"] == (["127.0.0.1+vm1"] if has_read_header else [])
+
+
+def open_qcow2_image(uri, host="127.0.0.1"):
+    client = reconnect_guest(uri, host)
+    client.read_range(0, QCOW2_HEADER_SIZE)
+    return client
+
+
+def leave_fence_after_kill(cluster, uri):
+    assert write_from_node(start_proxied_guest(f"{uri}+vm1"), 1) == 0
+    wait_for_connection_count(cluster, 0)
+    guest = start_proxied_guest(f"{uri}+vm1")
+    assert write_from_node(guest, OTHER_HEAP_INDEX) == 0
+    guest.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert show_volume(cluster)["fenced_clients"] == ["127.0.0.1+vm1"]
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", HOSTS[0]])
+@pytest.mark.parametrize("sends_start", [False, True])
+def test_guest_that_writes_before_its_start_notification_starts_after_a_kill(cluster, uri, host, sends_start):
+    leave_fence_after_kill(cluster, uri)
+    for node_index in (2 * OTHER_HEAP_INDEX, 3 * OTHER_HEAP_INDEX):
+        guest = open_qcow2_image(uri, host)
+        assert write_from_node(guest, node_index) == 0
+        if sends_start:
+            send_start_notification(f"{uri}+vm1", host)
+        assert [write_value(RawClient(f"{uri}+tmp-1"), 2), write_from_node(guest, node_index)] == [errno.EPERM, 0]
+        guest.disconnect()
+        wait_for_connection_count(cluster, 0)
+        assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, ["127.0.0.1+vm1"])
+
+
+@pytest.mark.parametrize("cause", ["sector_read", "replaced_node", "no_node", "later_writer", "idle_writer"])
+def test_read_of_the_header_does_not_admit_a_process_that_may_be_outdated(cluster, uri, cause):
+    leave_fence_after_kill(cluster, uri)
+    if cause == "idle_writer":
+        assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
+        wait_for_connection_count(cluster, 0)
+    process = reconnect_guest(uri)
+    process.read_range(0, 512 if cause == "sector_read" else QCOW2_HEADER_SIZE)
+    if cause == "later_writer":
+        successor = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+        assert write_value(successor, 1) == 0
+        successor.disconnect()
+        wait_for_connection_count(cluster, 1)
+    node_index = 1 if cause == "replaced_node" else 2 * OTHER_HEAP_INDEX
+    assert (write_value(process, 2) if cause == "no_node" else write_from_node(process, node_index)) == errno.EPERM
 
 
 @pytest.mark.parametrize("has_written", [False, True])
