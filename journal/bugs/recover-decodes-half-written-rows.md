@@ -29,7 +29,10 @@ The p parities are then equations in p + 1 unknown blocks: those of the dead mem
 and the entries and witnesses hold only a few hundred bits. Writing the data first exchanges the old value for the new one in that argument. Only a further copy of each write would prevent it, and that copy could be lost in the same way.
 
 **Not built.** With p = 1, a search of the 256 mixtures would pass a wrong block in one of about 2^24 rows, because a single entry checks it. Three missing blocks with p = 3 have 2^24 mixtures.
-The witnesses would avoid both problems, but only if the intent survives. The repair does not use a member that connects after it. A crash between its parity writes can leave the row as undecodable as it was.
+The witnesses would avoid both problems, but only if the intent survives. The repair does not use a member that connects after it.
+
+**A second crash.** The tails pass the lost record only after the repair, so the next recovery repeats it, and a rewritten parity counts as an old one. Ten directed crashes between the parity writes lost nothing.
+`CrashBetweenTheParityWritesOfTheRepairLosesNoBlock` is one of them.
 
 **Tests.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the first fix, `HalfWrittenRowTest.RecordBeforeALostOne*` fails without the third, `*TornParity` without the fourth, `*TornParities*` without the fifth, and their six siblings without the second.
 `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` is the expected failure.

@@ -61,11 +61,15 @@ class HalfWrittenRowTest : public testing::Test {
     corrupt_first_record(/*is_intent=*/true);
   }
 
-  void recover_without(const std::vector<uint32_t>& dead_positions) {
+  Status accept_loss_without(const std::vector<uint32_t>& dead_positions) {
     for (const uint32_t position : dead_positions) set.get_disk(get_member(position)).power_off();
     set.start_controller();
     set.wait_until([](const SetStatus& status) { return status.reason.find("ecvol recover") != std::string::npos; });
-    set.require_ok(set.call(set.get_controller().accept_journal_loss()));
+    return set.call(set.get_controller().accept_journal_loss());
+  }
+
+  void recover_without(const std::vector<uint32_t>& dead_positions) {
+    set.require_ok(accept_loss_without(dead_positions));
     set.wait_until(is_serving);
   }
 
@@ -139,6 +143,20 @@ TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeADeadMember) {
 
 TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeTwoDeadMembers) {
   crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}});
+  verify_recovery_without({2, 3});
+}
+
+TEST_F(HalfWrittenRowTest, CrashBetweenTheParityWritesOfTheRepairLosesNoBlock) {
+  crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}});
+  SimulatedDisk& disk = set.get_disk(get_member(5));
+  disk.set_delay_function([this](const OperationInfo& operation) {
+    if (!operation.is_write() || operation.first_block != home.disk_block) return 0min;
+    set.get_scheduler().schedule_event(20ms, [this] { set.crash_controller(); });
+    return 1min;
+  });
+  ASSERT_TRUE(absl::IsAborted(accept_loss_without({2, 3})));
+  disk.set_delay_function(nullptr);
+  disk.discard_pending_writes();
   verify_recovery_without({2, 3});
 }
 
