@@ -8,8 +8,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | Known issue and its file | Expected failures |
 |---|---|
 | [A write reads as its old content](unproved-record-looks-torn.md) | `LostRecordTest.RecordWithoutAProofIsNotReadAsOld` |
-| [A write can reach neither disk of a member](write-in-a-switch-reaches-neither-disk.md) | `OtherDiskReplayTest.WriteDuringTheSwitchReachesOneOfTheDisks` |
-| [Rows that were just written can be lost](returned-disk-lost-rows-in-an-outage.md) | `OtherDiskReplayTest.AlternateSuppliesAWitnessedParity`, `OtherDiskReplayTest.SecondReplayFindsTheParityThatTheFirstMadeDirty`, `OtherDiskReplayTest.FormerDiskGetsAWriteThatTheReplacementHadNotSettled` |
 | [`recover` can cost the blocks of dead members](recover-decodes-half-written-rows.md) | `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` |
 | [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterALostCatalogRecord` |
 | [One lost row of the checksum log costs all checksums](lost-log-row-fails-unrelated-blocks.md) | `LogDamageTest.LostFullRowFailsNoBlockThatItDoesNotDescribe` |

@@ -1,8 +1,7 @@
-// A replay in an outage keeps a block that only the other disk of its member has (M13).
+// Neither the switch back to a former disk nor a replay after it makes a block invalid on both disks (M13).
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -12,12 +11,6 @@ namespace {
 class OtherDiskReplayTest : public testing::Test {
  protected:
   OtherDiskReplayTest() {
-    const Layout layout = read_superblock(original_)->layout;
-    const auto is_suitable = [&](Home home) {
-      const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
-      return home.member_index == 2 && layout.get_position(row, 0) == layout.data_count;
-    };
-    while (!is_suitable(set_.find_home(volume_, block_))) ++block_;
     set_.remove_member(0);
     set_.replace_member(0);
     set_.wait_until([](const SetStatus& status) {
@@ -27,6 +20,17 @@ class OtherDiskReplayTest : public testing::Test {
     set_rebuild_paused(true);
     set_.require_ok(set_.write_blocks(volume_, block_));
     set_.wait_until_destaged();
+  }
+
+  // The first block that is on `home_member`, in a row whose first parity is on `parity_member`.
+  uint64_t find_block(uint32_t home_member, uint32_t parity_member) {
+    const Layout layout = read_superblock(set_.get_disk(1))->layout;
+    for (uint64_t block = 0;; ++block) {
+      const Home home = set_.find_home(volume_, block);
+      const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+      if (home.member_index == home_member && layout.get_position(row, parity_member) == layout.data_count)
+        return block;
+    }
   }
 
   void set_rebuild_paused(bool is_paused) {
@@ -75,22 +79,18 @@ class OtherDiskReplayTest : public testing::Test {
     set_.verify_volumes();
   }
 
-  void expect_dirty_rows_to_remain() {
-    expect_known_bug("catching_up reachable=true dirty=[1-9]", [this] { verify_catch_up(); });
-  }
-
   TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 4s)};
   VolumeModel& volume_ = set_.create_full_volume();
   SimulatedDisk& original_ = set_.get_disk(0);
-  uint64_t block_ = 0;
+  const uint64_t block_ = find_block(2, 0);
+  const uint64_t member_block_ = find_block(0, 3);  // Its row has parity on members 3 and 4.
   bool has_written_parity_ = false;
 };
 
-// journal/bugs/returned-disk-lost-rows-in-an-outage.md
 TEST_F(OtherDiskReplayTest, AlternateSuppliesAWitnessedParity) {
   restore_disk_in_outage();
   replay_journal();
-  expect_dirty_rows_to_remain();
+  verify_catch_up();
 }
 
 TEST_F(OtherDiskReplayTest, CopyTargetSuppliesAWitnessedParity) {
@@ -105,17 +105,38 @@ TEST_F(OtherDiskReplayTest, SecondReplayFindsTheParityThatTheFirstMadeDirty) {
   restore_disk_in_outage();
   replay_journal();
   replay_journal();
-  expect_dirty_rows_to_remain();
+  verify_catch_up();
 }
 
 TEST_F(OtherDiskReplayTest, FormerDiskGetsAWriteThatTheReplacementHadNotSettled) {
   delay_home_writes(set_.get_disk(0));
   restore_disk_in_outage(25ms);
   set_.run_for(200ms);
-  expect_dirty_rows_to_remain();
+  verify_catch_up();
 }
 
-// journal/bugs/write-in-a-switch-reaches-neither-disk.md
+TEST_F(OtherDiskReplayTest, ReplayUpdatesTheOldParityOfTheReplacement) {
+  SimulatedDisk& replacement = set_.get_disk(0);
+  delay_home_writes(replacement);
+  restore_disk_in_outage(25ms);
+  replacement.discard_pending_writes();
+  original_.discard_pending_writes();
+  replay_journal();
+  verify_catch_up();
+}
+
+// The data waits for a parity whose member can be left out only after the catch-up (M3, W1).
+TEST_F(OtherDiskReplayTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
+  set_.require_ok(set_.write_blocks(volume_, member_block_));
+  set_.wait_until_destaged();
+  for (const uint32_t member : {3, 4}) delay_home_writes(set_.get_disk(member));
+  set_.require_ok(set_.write_blocks(volume_, member_block_));
+  set_.run_for(25ms);
+  for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
+  original_.power_on();
+  verify_catch_up();
+}
+
 TEST_F(OtherDiskReplayTest, WriteDuringTheSwitchReachesOneOfTheDisks) {
   original_.power_on();
   for (int count = 0; set_.get_status().members[0].incoming_address.empty(); ++count) {
@@ -124,7 +145,7 @@ TEST_F(OtherDiskReplayTest, WriteDuringTheSwitchReachesOneOfTheDisks) {
   }
   set_.wait_until_destaged();
   for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
-  expect_dirty_rows_to_remain();
+  verify_catch_up();
 }
 
 }  // namespace

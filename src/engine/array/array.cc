@@ -41,7 +41,7 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
     post_writes(member, std::move(writes));
   };
   for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) {
-    writers_.push_back(std::make_unique<HomeWriter>(context, sessions, validity, checkpointer, overlay,
+    writers_.push_back(std::make_unique<HomeWriter>(context, sessions, validity, checkpointer, overlay, locks,
                                                     *writer_channels[slot % writer_channels.size()], slot, forward));
   }
 }
@@ -50,14 +50,12 @@ void Array::start() {
   for (const auto& writer : writers_) writer->start();
 }
 
-bool Array::is_being_copied(uint32_t member) const {
-  const IncomingCopy copy = sessions.incoming_copy;
-  return copy.serial != 0 && copy.member == member;
-}
-
 // A copy that resumes between the first two tests may not have tracked the omission (M13).
 bool Array::try_omit_parity(uint64_t row, uint32_t member) {
-  return !is_being_copied(member) && validity.try_omit(member, {row, row + 1}) && !is_being_copied(member);
+  if (validity.has_tracking_slot(member) && row < validity.get_cursor(member) && !validity.omits_all_writes(member))
+    return false;
+  return !is_being_copied(sessions, member) && overlay.try_omit_parity(row, member) &&
+         !is_being_copied(sessions, member);
 }
 
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled,
@@ -111,10 +109,13 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
         update.row, update.witnessed_parities.bits);
     overlay.publish_row(update, batch.id, is_replayed, batch.progress);
     for (const auto& [position, block] : update.blocks) {
-      if (!block && is_replayed) invalidate_other_disks(update.row, layout.get_member(update.row, position));
+      const uint32_t member = layout.get_member(update.row, position);
+      if (!block && is_replayed) invalidate_other_disks(update.row, member);
       if (!block) continue;
+      if (has_other_disk(sessions, validity, member))
+        validity.validate_pending_block(member, update.row, /*is_row_locked=*/true);
       const bool is_held = position < layout.data_count && !update.witnessed_parities.is_empty();
-      auto& writes = (is_held ? batch.held_parts : batch.parts)[layout.get_member(update.row, position)].writes;
+      auto& writes = (is_held ? batch.held_parts : batch.parts)[member].writes;
       if (writes.empty()) writes.reserve(3 * updates.size() / layout.get_member_count());
       writes.push_back(
           {update.row, block.is_zero_block() ? nullptr : block.data(), overlay.get_version(update.row, position)});
@@ -128,7 +129,7 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
 void Array::invalidate_other_disks(uint64_t row, uint32_t member) {
   validity.track_omission(member, row);
   const uint32_t incoming_slot = context.layout.get_incoming_slot();
-  if (is_being_copied(member) && row < validity.get_cursor(incoming_slot))
+  if (is_being_copied(sessions, member) && row < validity.get_cursor(incoming_slot))
     validity.add_mark(incoming_slot, RowMark::kRepairable, row);
 }
 

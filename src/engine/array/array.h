@@ -19,6 +19,11 @@ enum class ExtentState : uint8_t {
   kFreeing,    // Its content does not matter and its parity may be wrong.
 };
 
+// Reads `rows` without a session from the alternate or incoming disk of `member` in `slot`, on any executor. A block
+// that could not be read is null.
+using AlternateReader =
+    std::function<Task<std::vector<Block>>(uint32_t member, uint32_t slot, std::vector<uint64_t> rows)>;
+
 // Thread-safe.
 class Array {
  public:
@@ -75,13 +80,13 @@ class Array {
   // When a reader last waited for a row that the connected members cannot supply.
   std::atomic<TimePoint> blocked_read_time = TimePoint::min();
   Notifier checksums_loaded;
+  AlternateReader read_alternate;  // Is set before the replay.
 
  private:
   struct WriteBatch;
   using BatchPointer = std::shared_ptr<WriteBatch>;
 
   void publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch);
-  bool is_being_copied(uint32_t member) const;
   void clear_incoming_damage(const std::vector<RowUpdate>& updates);
   void start_batch(const BatchPointer& batch, std::vector<LogRecord> records);
   void distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts);

@@ -18,13 +18,24 @@ constexpr int kResponsiveIdleDivisor = 16;
 
 }  // namespace
 
+bool is_being_copied(const Sessions& sessions, uint32_t member) {
+  const IncomingCopy copy = sessions.incoming_copy;
+  return copy.serial != 0 && copy.member == member;
+}
+
+bool has_other_disk(const Sessions& sessions, const Validity& validity, uint32_t member) {
+  return validity.has_tracking_slot(member) || is_being_copied(sessions, member);
+}
+
 HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
-                       Overlay& overlay, Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward)
+                       Overlay& overlay, RowLocks& locks, Channels& channels, uint32_t slot,
+                       std::function<void(HomeWrites)> forward)
     : context_(context),
       sessions_(sessions),
       validity_(validity),
       checkpointer_(checkpointer),
       overlay_(overlay),
+      locks_(locks),
       channels_(channels),
       slot_(slot),
       forward_(std::move(forward)) {
@@ -43,6 +54,9 @@ void HomeWriter::start() {
 }
 
 void HomeWriter::enqueue_writes(HomeWrites writes) {
+  if (has_other_disk(sessions_, validity_, slot_)) {
+    for (const HomeWrites::Write& write : writes.writes) validate_block(write.row, writes.batch_id);
+  }
   queued_.push_back({.content = std::move(writes), .start_time = get_time()});
   publish_lag();
   wake_.notify_all();
@@ -63,6 +77,9 @@ Task<> HomeWriter::write_items() {
     if (context_.scope.is_stopped()) co_return;
     if (const SessionId session_id = sessions_.get_session_id(slot_); session_id != session_id_)
       restart_items(session_id);
+    if (const uint64_t generation = validity_.get_generation(slot_);
+        std::exchange(generation_, generation) != generation)
+      validate_pending_blocks();
     if (slot_ == context_.layout.get_incoming_slot()) forward_stale_items();
     update_tail_hold(session_id_ == kNoSession && omit_items());
     const bool is_flush_due = !written_.empty() && get_time() >= flush_time;
@@ -169,6 +186,24 @@ void HomeWriter::restart_items(SessionId session_id) {
     item.start_time = std::max(item.start_time, get_time() - context_.options.absence_timeout);
   }
   publish_lag();
+}
+
+void HomeWriter::validate_block(uint64_t row, uint64_t batch_id) {
+  if (!validity_.has_mark(slot_, RowMark::kDirty, row)) return;
+  std::vector<uint64_t> locked_rows = {row};
+  const RowLocks::BatchLock lock(locks_, locked_rows);
+  overlay_.validate_pending_block(row, slot_, batch_id, !locked_rows.empty());
+}
+
+// After a switch, the rows of the unsettled writes may be dirty on the member's new disk (M13).
+void HomeWriter::validate_pending_blocks() {
+  // The first call takes the validity's mutex, so the exchange that has changed the generation is complete afterwards.
+  if (validity_.omits_all_writes(slot_) || !has_other_disk(sessions_, validity_, slot_)) return;
+  for (const Item& item : queued_) {
+    for (const HomeWrites::Write& write : item.content.writes | std::views::drop(item.next_write))
+      validate_block(write.row, item.content.batch_id);
+  }
+  for (const auto& [row, batch_id] : overlay_.list_held_blocks(slot_)) validate_block(row, batch_id);
 }
 
 void HomeWriter::forward_stale_items() {

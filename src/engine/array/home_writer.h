@@ -5,10 +5,16 @@
 #include <memory>
 
 #include "engine/array/overlay.h"
+#include "engine/array/row_locks.h"
 #include "engine/checkpoint/checkpointer.h"
 #include "engine/session/channels.h"
 
 namespace ecvol {
+
+bool is_being_copied(const Sessions& sessions, uint32_t member);
+// Whether the member has an alternate or is being copied. Its writes then go to its dirty rows too, because they
+// invalidate those rows on each other disk that has no session (M13).
+bool has_other_disk(const Sessions& sessions, const Validity& validity, uint32_t member);
 
 // The part of one destage, or of one zeroing, that is for one disk.
 struct HomeWrites {
@@ -39,7 +45,7 @@ class HomeWriter {
  public:
   // `forward` gets the writes for an incoming slot whose copy has ended.
   HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer, Overlay& overlay,
-             Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward);
+             RowLocks& locks, Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward);
   Executor& get_executor() const { return channels_.get_executor(); }
   void start();
   void enqueue_writes(HomeWrites writes);
@@ -59,6 +65,8 @@ class HomeWriter {
   Task<> settle_items();
   Task<> follow_sessions();
   void restart_items(SessionId session_id);
+  void validate_block(uint64_t row, uint64_t batch_id);
+  void validate_pending_blocks();
   // Returns whether an item remains that a damaged row needs, and that stops the tails (A12).
   bool omit_items();
   bool is_needed_by_damaged_row(const HomeWrites& content) const;
@@ -79,6 +87,7 @@ class HomeWriter {
   Validity& validity_;
   Checkpointer& checkpointer_;
   Overlay& overlay_;
+  RowLocks& locks_;
   Channels& channels_;
   const uint32_t slot_;
   const std::function<void(HomeWrites)> forward_;
@@ -88,6 +97,7 @@ class HomeWriter {
   std::deque<Item> written_;
   std::deque<Item> flushed_;
   SessionId session_id_ = kNoSession;
+  uint64_t generation_ = 0;  // Of the slot, at the last validate_pending_blocks().
   bool is_holding_tail_ = false;
   bool has_reported_hold_ = false;  // Since the last session.
   Notifier wake_;

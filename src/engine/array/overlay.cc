@@ -59,6 +59,7 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
     ECVOL_CHECK(content.block || content.position >= layout_.data_count, update.row, content.position);
     ++bucket.get_version(content.position);
     if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);
+    node->outdated_positions.erase(content.position);
     if (!content.block) continue;
     entries.push_back({content, batch_id});
     if (content.position < layout_.data_count && !update.witnessed_parities.is_empty())
@@ -82,6 +83,43 @@ bool Overlay::is_block_held(uint64_t row, uint32_t position) const {
   const std::lock_guard lock(bucket.mutex);
   const Node* const node = bucket.find_node(row).get();
   return node != nullptr && node->held_positions.contains(position) && !node->progress->is_data_released;
+}
+
+std::vector<std::pair<uint64_t, uint64_t>> Overlay::list_held_blocks(uint32_t member) const {
+  std::vector<std::pair<uint64_t, uint64_t>> blocks;
+  for (Bucket& bucket : buckets_) {
+    const std::lock_guard lock(bucket.mutex);
+    for (const Node* node = bucket.first.get(); node != nullptr; node = node->next.get()) {
+      const uint32_t position = layout_.get_position(node->row, member);
+      const auto entry = find_position(node->entries, position);
+      // Rows without `progress` are not written home.
+      if (entry != node->entries.end() && node->held_positions.contains(position) && node->progress != nullptr &&
+          !node->progress->is_data_released) {
+        blocks.emplace_back(node->row, entry->batch_id);
+      }
+    }
+  }
+  return blocks;
+}
+
+bool Overlay::try_omit_parity(uint64_t row, uint32_t member) {
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  if (!validity_.try_omit(member, {row, row + 1})) return false;
+  if (Node* const node = bucket.find_node(row).get())
+    node->outdated_positions.insert(layout_.get_position(row, member));
+  return true;
+}
+
+void Overlay::validate_pending_block(uint64_t row, uint32_t member, uint64_t batch_id, bool is_row_locked) {
+  const uint32_t position = layout_.get_position(row, member);
+  Bucket& bucket = get_bucket(row);
+  const std::lock_guard lock(bucket.mutex);
+  const Node* const node = bucket.find_node(row).get();
+  if (node == nullptr || node->outdated_positions.contains(position)) return;
+  const auto entry = find_position(node->entries, position);
+  if (entry != node->entries.end() && entry->batch_id == batch_id)
+    validity_.validate_pending_block(member, row, is_row_locked);
 }
 
 bool Overlay::is_row_flushed(uint64_t row) const {

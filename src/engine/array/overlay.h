@@ -73,6 +73,12 @@ class Overlay {
 
   // Whether the row's block must not be written yet (W1).
   bool is_block_held(uint64_t row, uint32_t position) const;
+  // The rows in which the block of `member` is held, each with the id of its batch.
+  std::vector<std::pair<uint64_t, uint64_t>> list_held_blocks(uint32_t member) const;
+  // Validity::try_omit() for a parity that the row's next batch changes. Its published content is outdated afterwards.
+  bool try_omit_parity(uint64_t row, uint32_t member);
+  // Validity::validate_pending_block(), unless the block of `batch_id` is superseded or outdated.
+  void validate_pending_block(uint64_t row, uint32_t member, uint64_t batch_id, bool is_row_locked);
   // Whether all of the row's published blocks are flushed (W2).
   bool is_row_flushed(uint64_t row) const;
 
@@ -106,6 +112,7 @@ class Overlay {
     // These describe the row's last batch. If it has no witnesses, replay needs no stored block of the earlier ones.
     std::shared_ptr<const WriteProgress> progress;
     BitMask held_positions;
+    BitMask outdated_positions;  // The parities that a destage has omitted since their publication.
     bool follows_unflushed_batch = false;
     absl::InlinedVector<Entry, 3> entries;
   };

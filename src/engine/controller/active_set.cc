@@ -120,6 +120,7 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   }
   TaskGroup& tasks = context_.scope.get_tasks();
   for (Channels& channels : channels_) tasks.spawn_on(channels.get_executor(), channels.run());
+  array_.read_alternate = walker_.make_alternate_reader();
   array_.start();
   checkpointer_.continue_log(takeover.newest.checkpoint, std::move(takeover.state_log));
   for (const auto& [member, errors] : takeover.errors_by_member) checkpointer_.record_errors(member, errors);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "engine/array/other_disks.h"
+
 namespace ecvol {
 namespace {
 
@@ -23,6 +25,11 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
       rest = rest.subspan(chunk.size());
       for (WitnessedRow& row : chunk) add_row(row);
       while (!context_.scope.is_stopped() && start_round()) co_await wait_for_round();
+      for (const uint32_t member : layout_.get_all_members()) {
+        std::vector<uint32_t> slots = array_.validity.list_alternate_slots(member);
+        if (is_being_copied(array_.sessions, member)) slots.push_back(layout_.get_incoming_slot());
+        for (const uint32_t slot : slots) co_await solve_with_other_disk(member, slot);
+      }
       for (Row& row : rows_) results.push_back(finish_row(row));
       rows_.clear();
     }
@@ -40,11 +47,36 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
   };
 
   void add_row(WitnessedRow& row) {
-    // A window writes an invalid parity from the row's other blocks.
+    // A window writes an invalid parity from the row's other blocks. After a switch, that would invalidate the parity
+    // on all disks of its member until then (M13).
     RowUpdate& update = row.update;
-    update.witnessed_parities =
-        update.witnessed_parities - layout_.get_positions(update.row, array_.validity.get_invalid_members(update.row));
+    const Validity& validity = array_.validity;
+    for (const uint32_t member : validity.get_invalid_members(update.row)) {
+      if (!validity.has_mark(member, RowMark::kDirty, update.row) || !has_other_disk(array_.sessions, validity, member))
+        update.witnessed_parities.erase(layout_.get_position(update.row, member));
+    }
     rows_.push_back({row, ParitySolver(layout_, context_.code, context_.hash, row)});
+  }
+
+  // The member's other disk in `slot` may have been the member when the intent was written. Its marks are ignored,
+  // because a repeated write makes a row dirty there without changing it, and the witnesses check the result (W3).
+  Task<> solve_with_other_disk(uint32_t member, uint32_t slot) {
+    std::vector<Row*> unsolved_rows;
+    std::vector<uint64_t> array_rows;
+    for (Row& row : rows_) {
+      const uint64_t array_row = row.content.update.row;
+      if (row.solver.get_unsolved_parities().is_empty() || array_row >= array_.validity.get_cursor(slot)) continue;
+      unsolved_rows.push_back(&row);
+      array_rows.push_back(array_row);
+    }
+    if (array_rows.empty() || context_.scope.is_stopped()) co_return;
+    const std::vector<Block> blocks =
+        co_await read_unchecked_blocks(array_, channels_, array_.read_alternate, member, slot, array_rows);
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      if (blocks[index])
+        unsolved_rows[index]->solver.solve_with_other_block(layout_.get_position(array_rows[index], member),
+                                                            blocks[index]);
+    }
   }
 
   // Returns false if no further answer can help.

@@ -56,6 +56,14 @@ void ParitySolver::solve_parities() {
   }
 }
 
+void ParitySolver::solve_with_other_block(uint32_t position, Block block) {
+  ParitySolver trial = *this;
+  trial.present_.insert(position);
+  trial.stored_[position] = std::move(block);
+  trial.solve_parities();
+  for (const uint32_t solved : trial.solved_ - solved_) try_accept_parity(solved, trial.stored_[solved]);
+}
+
 // Repeats the read-modify-write for the sectors that it has not reached.
 void ParitySolver::update_old_sectors(uint32_t position) {
   const Block parity = Block::copy_from(stored_[position].data());

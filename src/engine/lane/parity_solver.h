@@ -34,6 +34,8 @@ class ParitySolver {
   void add_stored_block(uint32_t position, Block block);
   // Stores in the row's update each parity that the stored blocks determine.
   void solve_parities();
+  // The same with `block` in place of the stored one. It is from another disk of that member, and may be stale (M13).
+  void solve_with_other_block(uint32_t position, Block block);
 
  private:
   const ParityWitness& get_witness(uint32_t position) const { return row_.witnesses[position - layout_.data_count]; }

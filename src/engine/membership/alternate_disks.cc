@@ -86,6 +86,8 @@ Task<Result<std::string>> AlternateDisks::find_disk(uint32_t member, MemberRecor
 }
 
 Task<Result<DiskHandle>> AlternateDisks::open_disk(uint32_t member, uint32_t slot) {
+  if (slot == table_.layout.get_incoming_slot() && table_.is_being_copied(member))
+    co_return co_await open_recorded_disk(member, table_.state.slots[slot]);
   for (const AlternateRecord& alternate : table_.state.list_alternates(member)) {
     if (alternate.get_slot(table_.layout) == slot) co_return co_await open_recorded_disk(member, alternate.disk);
   }

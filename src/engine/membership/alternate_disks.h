@@ -20,7 +20,7 @@ class AlternateDisks {
   // member is in sync, that only records the address, at which the windows read the disk. The caller holds the change
   // lock.
   Task<Status> restore_disk(AlternateRecord alternate, std::string address = "");
-  // Opens the member's alternate in `slot` for reading, which disturbs no reservation.
+  // Opens the member's alternate or incoming disk in `slot` for reading, which disturbs no reservation.
   Task<Result<DiskHandle>> open_disk(uint32_t member, uint32_t slot);
   // The same for an entry of Checkpoint::previous_disks.
   Task<Result<DiskHandle>> open_previous_disk(const PreviousDiskRecord& entry);

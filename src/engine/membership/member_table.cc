@@ -348,6 +348,8 @@ uint64_t MemberTable::exchange_with_alternate(Uuid disk_uuid, const std::string&
   const uint32_t member = alternate.member;
   MemberRecord& record = state.slots[member];
   ECVOL_CHECK(is_changing_ && record.is_out_of_sync, member);
+  // The writes that are unsettled now, or start during the switch, wait for the returning disk (M13).
+  validity.set_omittable(member, false);
   end_session(member, "the member's other disk has returned");
   record_previous_disk(member);
   std::swap(record, alternate.disk);
@@ -360,6 +362,7 @@ uint64_t MemberTable::exchange_with_alternate(Uuid disk_uuid, const std::string&
   record.is_offline = false;
   if (alternate.disk.address.empty()) drop_alternate(alternate.disk.disk_uuid);
   adopt_record(member, sequence);
+  get_member(member).record_out_of_sync(sequence);
   return sequence;
 }
 

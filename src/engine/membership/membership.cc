@@ -151,6 +151,11 @@ void Membership::update_invalidatable_slots() {
   for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
     Member& member = table_.get_member(slot);
     if (member.get_sync_state() != SyncState::kOmittable) continue;
+    // A write would invalidate its row on both disks of a member that is between two sessions for a switch (M13).
+    if (validity_.has_tracking_slot(slot) &&
+        (member.is_in_state(ConnectionState::kAssigned) || member.is_in_state(ConnectionState::kConnecting))) {
+      continue;
+    }
     const CheckpointId id{context_.term, member.get_record_sequence()};
     const auto current_member_count = std::ranges::count_if(
         std::span(table_.state.slots).first(layout_.get_member_count()),

@@ -147,6 +147,14 @@ bool Validity::try_omit(uint32_t slot, RowRange range) {
   return true;
 }
 
+void Validity::validate_pending_block(uint32_t member, uint64_t row, bool is_row_locked) {
+  if (!has_mark(member, RowMark::kDirty, row)) return;
+  const SlotValidity& state = slots_[member];
+  const std::lock_guard lock(mutex_);
+  if (state.is_connected ? is_row_locked : !state.is_invalidatable)
+    change_marks(member, RowMark::kDirty, {row, row + 1}, false);
+}
+
 void Validity::replay_omission(uint32_t slot, uint64_t row) {
   const std::lock_guard lock(mutex_);
   if (slots_[slot].is_omittable) mark_dirty(slot, {row, row + 1});

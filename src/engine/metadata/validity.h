@@ -66,6 +66,7 @@ class Validity {
   uint64_t count_bad_blocks() const;
   std::vector<uint64_t> list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const;
   uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
+  bool has_tracking_slot(uint32_t member) const { return slots_[member].tracking_slots != 0; }
   // The rows behind the cursor that are not dirty.
   uint64_t count_current_rows(uint32_t slot) const;
   // Changes when the slot's content is declared unknown, which voids repairs in progress.
@@ -93,6 +94,15 @@ class Validity {
     const std::lock_guard lock(mutex_);
     return is_block_valid(member, row) && is_last_redundancy(member, row);
   }
+  // Whether the slot is disconnected and invalidatable, so that try_omit() omits writes to its valid rows too.
+  bool omits_all_writes(uint32_t slot) {
+    const std::lock_guard lock(mutex_);
+    return !slots_[slot].is_connected && slots_[slot].is_invalidatable;
+  }
+  // Removes the dirty mark of a member's block whose newest content awaits its home write, so that this write is not
+  // omitted. Does nothing while try_omit() would invalidate the block again. A window may be writing the block to a
+  // connected disk, unless `is_row_locked` (A4).
+  void validate_pending_block(uint32_t member, uint64_t row, bool is_row_locked);
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
   // Makes the row dirty in the member's tracking slot, if it has one.

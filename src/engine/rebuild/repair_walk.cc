@@ -274,7 +274,7 @@ Task<bool> Walker::verify_lost_rows() {
 Task<std::vector<Block>> Walker::read_alternate_blocks(uint32_t member, uint32_t slot, std::vector<uint64_t> rows) {
   std::vector<Block> blocks(rows.size());
   const TimePoint start_time = get_time();
-  TimePoint& retry_time = alternate_retry_times_[slot - context_.layout.get_alternate_slot(0)];
+  TimePoint& retry_time = alternate_retry_times_[slot - context_.layout.get_incoming_slot()];
   if (start_time < retry_time) co_return blocks;
   Result<DiskHandle> disk = co_await membership_.open_alternate(member, slot);
   Status status = disk.status();

@@ -136,7 +136,7 @@ class Walker {
   BitMask advancing_slots_;
   BitMask write_bound_slots_;             // Their writes took most of the time of their last windows.
   std::deque<WaitingRows> waiting_rows_;  // By slot.
-  std::array<TimePoint, kMaxMemberCount> alternate_retry_times_{};  // By alternate slot.
+  std::array<TimePoint, kMaxMemberCount + 1> alternate_retry_times_{};  // The incoming slot, then the alternate ones.
   bool has_unverified_losses_ = true;  // A session has changed since verify_lost_rows() started.
   std::atomic<uint64_t> unreadable_block_count_ = 0;
   uint64_t parity_mismatch_count_ = 0;
