@@ -123,5 +123,26 @@ TEST_F(LogWaitTest, SuccessfulConsentOutlastsTheTerm) {
   set.verify_volumes();
 }
 
+TEST(LogMemberWaitTest, StatusNamesTheDeadMemberThatADirtyLogRowNeeds) {
+  TestSet set(make_cluster_options(3, 2));
+  VolumeModel& volume = set.create_full_volume();
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.get_disk(0).power_off();
+  set.require_ok(set.write_blocks(volume, 0));
+  set.wait_until_destaged();
+  set.get_disk(0).power_on();
+  set.run_for(200ms);
+  for (const uint32_t member : {3, 4}) set.get_disk(member).power_off();
+  set.crash_controller();
+  set.start_controller();
+  set.run_for(2s);
+  EXPECT_THAT(set.get_status().reason,
+              testing::HasSubstr("checksum log needs an unreachable member, such as member 3"));
+  EXPECT_THAT(set.get_status().reason, testing::HasSubstr("ecvol disk replace --accept-data-loss"));
+  set.get_disk(3).power_on();
+  set.wait_until([](const SetStatus& status) { return is_serving(status); });
+  set.verify_volumes();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

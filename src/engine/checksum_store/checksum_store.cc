@@ -111,8 +111,21 @@ Task<bool> ChecksumStore::wait_until_loaded(TimePoint deadline) {
   return context_.scope.wait_until(progressed_, [this] { return is_loaded_.load(); }, deadline);
 }
 
-std::string ChecksumStore::describe_log_wait() const {
-  if (log_wait_.row_count == 0 || !context_.loss_consent.has_request()) return {};
+std::string ChecksumStore::describe_member_wait(BitMask undecided_members) const {
+  const Layout& layout = context_.layout;
+  const uint64_t row = log_wait_.repeated_row;
+  if (row == LogWait::kNoRow) return {};
+  const BitMask valid_members = layout.get_all_members() - array_.validity.get_invalid_members(row);
+  const BitMask absent_members = valid_members - array_.sessions.get_connected_members() - undecided_members;
+  if (absent_members.is_empty() || (valid_members - absent_members).get_count() >= layout.data_count) return {};
+  return fmt::format(
+      "the row at offset {} of the checksum log needs an unreachable member, such as member {}; bring it back, or give "
+      "it up with 'ecvol disk replace --accept-data-loss'",
+      layout.get_row_offset(row), *absent_members.begin());
+}
+
+std::string ChecksumStore::describe_log_wait(BitMask undecided_members) const {
+  if (log_wait_.row_count == 0 || !context_.loss_consent.has_request()) return describe_member_wait(undecided_members);
   return fmt::format(
       "the row at offset {} of the checksum log has more than {} missing, unreadable or wrong blocks; bring a missing "
       "disk back, or give all checksums up with 'ecvol recover --accept-data-loss'",

@@ -25,14 +25,16 @@ class ChecksumStore {
   Task<Status> create_table(ChecksumGeometry geometry);
   // Also true for a set without a table.
   Task<bool> wait_until_loaded(TimePoint deadline);
-  // Empty unless the load waits for a row of the log that has more than p losses.
-  std::string describe_log_wait() const;
+  // Empty unless the load waits for a row of the log that is damaged or needs an absent member.
+  // `undecided_members` are still connecting.
+  std::string describe_log_wait(BitMask undecided_members) const;
   // Whether the checksum record has the result of the load, including the checksums that it has given up.
   bool is_load_recorded() const;
   // Ends all writes, so that no row is half written at a clean stop.
   Task<bool> drain(TimePoint deadline);
 
  private:
+  std::string describe_member_wait(BitMask undecided_members) const;
   Task<> store_record(ChecksumRecord record);
   Task<> run(bool was_stopped_cleanly, AlternateReader read_alternate);
   Task<> zero_rows(std::vector<uint64_t> rows, TableWrites& writes);

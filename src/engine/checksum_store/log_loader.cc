@@ -107,12 +107,15 @@ class LogLoader {
     bool has_term = false;
     bool is_waiting = false;
     const std::string loss_id = std::to_string(sequence);
+    RowRead row = make_read(sequence);
     const absl::Cleanup end_wait = [&] {
+      uint64_t expected_row = row.row;
+      wait_.repeated_row.compare_exchange_strong(expected_row, LogWait::kNoRow);
       wait_.row_count -= is_waiting ? 1 : 0;
       context.loss_consent.withdraw_request(LossKind::kChecksumLogRow, loss_id);
     };
-    RowRead row = make_read(sequence);
     for (Duration delay = context.options.reconnect_grace; !context.scope.is_stopped();) {
+      wait_.repeated_row = row.row;
       const BitMask retried_members = suspend_marks(row.row, suspect_members);
       remove_media_error_marks(row.row);
       const std::vector<SessionId> session_ids = list_session_ids(array_);

@@ -11,6 +11,9 @@ namespace ecvol {
 struct LogWait {
   std::atomic<uint32_t> row_count = 0;
   std::atomic<uint64_t> row = 0;  // The last one that was awaited.
+  // The last row whose read is being repeated, whether or not it is damaged. kNoRow if that read has ended.
+  static constexpr uint64_t kNoRow = UINT64_MAX;
+  std::atomic<uint64_t> repeated_row = kNoRow;
 };
 
 // Uses the executors of all `channels`, and waits without a deadline for the rows that may return. Returns false if a

@@ -252,7 +252,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
 Task<Status> ActiveSet::load_checksums() {
   while (!co_await checksum_store_.wait_until_loaded(get_time() + context_.options.absence_timeout)) {
     if (context_.scope.is_stopped()) co_return context_.make_wait_error("the checksum log");
-    set_recovery_problem(checksum_store_.describe_log_wait());
+    set_recovery_problem(checksum_store_.describe_log_wait(membership_.get_undecided_members()));
   }
   set_recovery_problem("");
   co_return Status{};
