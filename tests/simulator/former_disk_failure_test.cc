@@ -28,6 +28,29 @@ class FormerDiskFailureTest : public testing::Test {
     set_.run_for(2 * cluster_.get_options().engine.spare_timeout + 1s);
   }
 
+  // Members 1 and 2 are dead, so the switch needs the confirmation of both disks of member 0.
+  void fail_original_after_trial_checkpoint() {
+    start_partial_rebuild(75);
+    for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
+    set_.run_for(1s);
+    ASSERT_EQ(set_.read_blocks(volume_, 0, 32), Status());
+    // The slow member delays the confirmation of the sessions, which follows the trial checkpoint.
+    set_.get_disk(3).set_delay_function([](const OperationInfo&) { return Duration(15ms); });
+    const uint64_t sequence = read_superblock(original_)->checkpoint.id.sequence;
+    original_.power_on();
+    ASSERT_TRUE(set_.get_scheduler().run_until(
+        [&] { return read_superblock(original_)->checkpoint.id.sequence > sequence; }, 3s));
+    set_.run_for(5ms);
+    original_.power_off();
+    set_.get_disk(3).set_delay_function(nullptr);
+  }
+
+  void restart_after_crash() {
+    set_.crash_controller();
+    set_.start_controller();
+    set_.run_for(3s);
+  }
+
   TestSet set_{limit_rebuild_rate(make_cluster_options(3, 2), 2s)};
   Cluster& cluster_ = set_.get_cluster();
   VolumeModel& volume_ = set_.create_full_volume();
@@ -51,20 +74,23 @@ TEST_F(FormerDiskFailureTest, CopyTimeoutKeepsATargetWithMoreRowsThanItsSource) 
 }
 
 TEST_F(FormerDiskFailureTest, RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch) {
-  start_partial_rebuild(75);
-  for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
-  set_.run_for(1s);
-  ASSERT_EQ(set_.read_blocks(volume_, 0, 32), Status());
-  // The slow member delays the confirmation of the sessions, which follows the trial checkpoint.
-  set_.get_disk(3).set_delay_function([](const OperationInfo&) { return Duration(15ms); });
-  const uint64_t sequence = read_superblock(original_)->checkpoint.id.sequence;
-  original_.power_on();
-  ASSERT_TRUE(set_.get_scheduler().run_until(
-      [&] { return read_superblock(original_)->checkpoint.id.sequence > sequence; }, 3s));
-  set_.run_for(5ms);
-  original_.power_off();
-  set_.get_disk(3).set_delay_function(nullptr);
+  ASSERT_NO_FATAL_FAILURE(fail_original_after_trial_checkpoint());
   set_.run_for(3s);
+  EXPECT_EQ(set_.get_scheduler().get_counters()["event.switch_reverted"], 1);
+  EXPECT_EQ(set_.read_blocks(volume_, 0, 32), Status());
+  restart_after_crash();
+  EXPECT_EQ(set_.read_blocks(volume_, 0, 32), Status());
+  original_.power_on();
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+  set_.wait_until(is_serving);
+  set_.verify_volumes();
+}
+
+TEST_F(FormerDiskFailureTest, SetStartsAfterACrashBeforeTheSwitchIsReverted) {
+  ASSERT_NO_FATAL_FAILURE(fail_original_after_trial_checkpoint());
+  ASSERT_TRUE(set_.get_scheduler().run_until(
+      [&] { return !read_superblock(set_.get_disk(4))->checkpoint.pending_switches.empty(); }, 3s));
+  restart_after_crash();
   const Status status = set_.read_blocks(volume_, 0, 32);
   // journal/bugs/former-disk-fails-after-its-trial-checkpoint.md
   expect_known_bug("the replacement is unused", [&] { EXPECT_EQ(status, Status()) << "the replacement is unused"; });

@@ -149,11 +149,14 @@ Task<Status> AlternateDisks::restore_disk(AlternateRecord alternate, std::string
 
   const uint64_t sequence = table_.exchange_with_alternate(alternate.disk.disk_uuid, *found_address);
   if (!address.empty()) table_.get_member(member).forget_drive_identity();
-  copier_.start_confirmation(sequence);
+  copier_.start_confirmation(sequence, /*is_revertible=*/true);
   context_.emit_event(EventSeverity::kInfo, "disk_restored", "member {} uses disk {} again, which lacks {} rows",
                       member, *found_address,
                       table_.layout.get_row_count() - table_.validity.count_current_rows(member));
-  co_return co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline());
+  ECVOL_CO_RETURN_IF_ERROR(co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
+  if (table_.state.slots[member].disk_uuid == alternate.disk.disk_uuid) co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable, "disk {} failed during the switch, and member {} keeps disk {}",
+                       *found_address, member, table_.state.slots[member].address);
 }
 
 }  // namespace ecvol

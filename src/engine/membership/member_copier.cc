@@ -240,14 +240,15 @@ Task<> MemberCopier::watch_target(uint32_t member, std::string address, uint64_t
   }
 }
 
-void MemberCopier::start_confirmation(uint64_t sequence) {
+void MemberCopier::start_confirmation(uint64_t sequence, bool is_revertible) {
   const SwitchRecord& entry = table_.state.pending_switches.front();
-  context_.scope.get_tasks().spawn(complete_switch(entry, table_.state.slots[entry.member], sequence));
+  context_.scope.get_tasks().spawn(complete_switch(entry, table_.state.slots[entry.member], sequence, is_revertible));
 }
 
 // The member has no session until checkpoint `sequence` is committed. If only k - 1 others are left, its two disks give
 // the missing confirmation together, which makes k disks of the old and k of the new membership (M15).
-Task<> MemberCopier::complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence) {
+Task<> MemberCopier::complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence,
+                                     bool is_revertible) {
   const Duration delay = context_.timeouts.switch_confirmation_delay;
   const auto is_committed = [&] { return checkpointer_.is_committed(sequence); };
   const auto is_blocked = [&] { return sessions_.get_connected_members().get_count() + 1 == table_.layout.data_count; };
@@ -258,8 +259,14 @@ Task<> MemberCopier::complete_switch(SwitchRecord entry, MemberRecord new_record
     std::vector<Task<Status>> confirmations;
     confirmations.push_back(attempt_confirmation(entry.member, entry.outgoing_disk, sequence));
     confirmations.push_back(attempt_confirmation(entry.member, new_record, sequence));
-    const Status status = co_await run_all_checked(std::move(confirmations));
-    if (status.ok()) co_return checkpointer_.record_switch_confirmation(entry.member, sequence);
+    const std::vector<Status> results = co_await run_all(std::move(confirmations));
+    if (std::ranges::all_of(results, &Status::ok))
+      co_return checkpointer_.record_switch_confirmation(entry.member, sequence);
+    if (is_revertible && results.front().ok() && is_blocked() && !is_committed() && !context_.scope.is_stopped() &&
+        table_.try_revert_switch(new_record.disk_uuid)) {
+      co_return context_.emit_event(EventSeverity::kWarning, "switch_reverted", "member {} keeps disk {}: {}",
+                                    entry.member, entry.outgoing_disk.address, get_message(results.back()));
+    }
     co_await context_.scope.sleep_for(delay);
   }
 }

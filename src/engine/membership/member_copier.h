@@ -18,7 +18,8 @@ class MemberCopier {
   // The source of a copy that waits only for the journal. It should get no more journal fragments.
   BitMask get_retiring_members() const;
   // Has both disks of the pending switch confirm its checkpoint `sequence`, if too few other members do.
-  void start_confirmation(uint64_t sequence);
+  // If only the outgoing disk does, a switch that `is_revertible` is reverted.
+  void start_confirmation(uint64_t sequence, bool is_revertible = false);
 
  private:
   void resume_copy();
@@ -28,7 +29,7 @@ class MemberCopier {
   bool should_switch_in_outage() const;
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
   Task<> watch_target(uint32_t member, std::string address, uint64_t sequence);
-  Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence);
+  Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence, bool is_revertible);
   Task<Status> attempt_confirmation(uint32_t member, const MemberRecord& record, uint64_t sequence);
   Task<Status> confirm_switch(const MemberRecord& record, uint64_t sequence);
 

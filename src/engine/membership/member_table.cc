@@ -343,27 +343,54 @@ void MemberTable::end_committed_switch(const Checkpoint& committed) {
   switch_end_sequence_ = checkpointer.request_checkpoint(Urgency::kNow);
 }
 
+void MemberTable::swap_disks(AlternateRecord& alternate) {
+  MemberRecord& record = state.slots[alternate.member];
+  std::swap(record, alternate.disk);
+  validity.exchange_disks(alternate.member, alternate.get_slot(layout));
+  record.is_out_of_sync = record.has_lost_fragments = true;
+  record.is_rebuilding = validity.get_cursor(alternate.member) < layout.get_row_count();
+  record.is_offline = false;
+}
+
 uint64_t MemberTable::exchange_with_alternate(Uuid disk_uuid, const std::string& address) {
   AlternateRecord& alternate = *find_alternate(disk_uuid);
   const uint32_t member = alternate.member;
-  MemberRecord& record = state.slots[member];
-  ECVOL_CHECK(is_changing_ && record.is_out_of_sync, member);
+  ECVOL_CHECK(is_changing_ && state.slots[member].is_out_of_sync, member);
   // The writes that are unsettled now, or start during the switch, wait for the returning disk (M13).
   validity.set_omittable(member, false);
   end_session(member, "the member's other disk has returned");
   record_previous_disk(member);
-  std::swap(record, alternate.disk);
+  swap_disks(alternate);
   alternate.is_replacement = state.find_waiting_replacement(member) == nullptr && !is_being_copied(member);
   state.move_slot(member, address);
   const uint64_t sequence = begin_switch(member, alternate.disk);
-  validity.exchange_disks(member, alternate.get_slot(layout));
-  record.is_out_of_sync = record.has_lost_fragments = true;
-  record.is_rebuilding = validity.get_cursor(member) < layout.get_row_count();
-  record.is_offline = false;
   if (alternate.disk.address.empty()) drop_alternate(alternate.disk.disk_uuid);
   adopt_record(member, sequence);
   get_member(member).record_out_of_sync(sequence);
   return sequence;
+}
+
+// The new disk has had no session, and each checkpoint that names it also names the outgoing one. A takeover from such
+// a checkpoint therefore needs k disks of the old membership, so that membership may go on alone (M15).
+bool MemberTable::try_revert_switch(const Uuid& new_disk_uuid) {
+  if (state.pending_switches.empty()) return false;
+  const uint32_t member = state.pending_switches.front().member;
+  AlternateRecord* const alternate = find_alternate(state.pending_switches.front().outgoing_disk.disk_uuid);
+  if (alternate == nullptr || state.slots[member].disk_uuid != new_disk_uuid ||
+      !get_member(member).is_in_state(ConnectionState::kAssigned)) {
+    return false;
+  }
+  swap_disks(*alternate);
+  alternate->is_replacement = false;
+  state.pending_switches.clear();
+  switch_end_sequence_ = checkpointer.request_checkpoint(Urgency::kNow);
+  adopt_record(member, switch_end_sequence_);
+  // A committed checkpoint has recorded this disk as the member, and as out of sync.
+  get_member(member).set_sync_state(SyncState::kOmittable);
+  validity.set_omittable(member, true);
+  get_member(member).activate_disk();
+  sessions.changed.notify_all();
+  return true;
 }
 
 void MemberTable::adopt_record(uint32_t slot, uint64_t sequence) {

@@ -114,6 +114,9 @@ class MemberTable {
   AlternateRecord* find_alternate(const Uuid& disk_uuid);
   // The alternate is at `address`. Returns the checkpoint that names it as the member.
   uint64_t exchange_with_alternate(Uuid disk_uuid, const std::string& address);
+  // Gives the member of the pending switch, which exchange_with_alternate() has begun in this term, its outgoing disk
+  // again. Returns false if that disk is no alternate, or if the member has changed since.
+  bool try_revert_switch(const Uuid& new_disk_uuid);
   // The slot's record and marks are those of a disk that it did not have, and checkpoint `sequence` names that disk.
   void adopt_record(uint32_t slot, uint64_t sequence);
   // Lets every assigned disk connect that may. Returns whether there was one.
@@ -142,6 +145,7 @@ class MemberTable {
 
   bool has_higher_promise(const Superblock& superblock) const;
   void publish_out_of_sync_members();
+  void swap_disks(AlternateRecord& alternate);
   const AlternateRecord* find_redundant_alternate(uint32_t member, uint32_t outgoing_slot) const;
 
   std::map<Uuid, ExaminedPromise> examined_promises_;  // The last one of each disk.
