@@ -16,6 +16,9 @@ If the members do not solve a row, it tries each block of those disks whatever i
 
 **Result.** The tester's script ran 16 times with five seeds, eight at a time on four busy CPUs. Before the fix, 7 runs ended in an outage that `disk online` did not end. After it, none had an outage.
 
+Other seeds showed why a restart had stayed at `loading` until `disk online`: each row of the checksum log that needed the replacement first waited `io_timeout` for the dead members.
+The loader now tries the other disks first.
+
 **Cost.** A replay with an unsolved row probes the member's other disks, which takes up to `absence_timeout` if one hangs.
 
 **Failed attempt (2fb4f02, reverted).** Both parts apply only while more than p members are lost. The replay reads such a parity from the member's other disks, and its witness checks the result.
@@ -25,4 +28,4 @@ The directed tests passed, but the tester's script did not. With one seed, rows 
 Two of those waited for the checksum log, as 4dbee0c did with another seed. A second seed stalled in 3 of 5 runs before and in 5 of 5 after. The difference is unexplained, and other commits lie between the two builds.
 A regression could not be ruled out, so the attempt was reverted. The later runs above show such outages without it too.
 
-**Tests.** `OtherDiskReplayTest.*`.
+**Tests.** `OtherDiskReplayTest.*` and `*OtherDiskLogTest.RowsOfTheReplacementDoNotWaitForTheDeadMembers*`.

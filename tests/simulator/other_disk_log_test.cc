@@ -82,6 +82,19 @@ TEST_P(OtherDiskLogTest, ReplacementSuppliesTheRowsThatTheReturnedOriginalMissed
   verify_takeover();
 }
 
+TEST_P(OtherDiskLogTest, RowsOfTheReplacementDoNotWaitForTheDeadMembers) {
+  write_without_original();
+  power_off_other_members();
+  original_.power_on();
+  wait_for_restoration();
+  set_.crash_controller();
+  set_.start_controller();
+  set_.wait_until([](const SetStatus& status) { return status.is_active; });
+  set_.run_for(set_.get_cluster().get_options().engine.io_timeout);
+  EXPECT_EQ(set_.get_status().checksums.state, ChecksumState::kComplete);
+  verify_takeover();
+}
+
 TEST_P(OtherDiskLogTest, TakeoverWaitsForAnAbsentReplacement) {
   SimulatedDisk& replacement = write_without_original();
   set_.remove_member(other_members_[0]);

@@ -72,7 +72,18 @@ class LogLoader {
     std::vector<BitMask> suspect_members(rows.size());
     std::ranges::transform(rows, suspect_members.begin(),
                            [&](const RowRead& row) { return find_wrong_members(row.row); });
-    rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
+    // read_rows() would wait until its deadline for a row that needs a member's other disk.
+    std::vector<RowRead> member_rows;
+    for (RowRead& row : rows) {
+      if (lacks_members(row.row))
+        row.is_successful = co_await try_decode_with_other_disks(array_, channels, read_alternate_, row);
+      if (!row.is_successful) member_rows.push_back(row);
+    }
+    member_rows =
+        co_await read_rows(array_, channels, std::move(member_rows), {.deadline = array_.context.get_io_deadline()});
+    for (auto next = member_rows.begin(); RowRead & row : rows) {
+      if (!row.is_successful) row = std::move(*next++);
+    }
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
     const uint64_t region_span = geometry_.get_region_span(layout_);
@@ -278,12 +289,17 @@ class LogLoader {
     return members;
   }
 
+  // Whether fewer than k connected members have a valid block of the row.
+  bool lacks_members(uint64_t row) const {
+    const BitMask valid_members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
+                                  array_.validity.get_invalid_members(row);
+    return valid_members.get_count() < layout_.data_count;
+  }
+
   // Makes the blocks of `members` valid and returns them, if the row is undecodable otherwise. Write versions reveal
   // the wrong ones.
   BitMask suspend_marks(uint64_t row, BitMask members) {
-    const BitMask valid_members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
-                                  array_.validity.get_invalid_members(row);
-    if (valid_members.get_count() >= layout_.data_count) return {};
+    if (!lacks_members(row)) return {};
     for (const uint32_t member : members) array_.validity.remove_mark(member, RowMark::kRepairable, row);
     return members;
   }
