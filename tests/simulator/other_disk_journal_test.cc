@@ -1,7 +1,7 @@
 // A takeover finds the journal fragments that a member has left on its replacement (J7, M13).
 #include <gtest/gtest.h>
 
-#include "engine/checkpoint/disk_handle.h"
+#include "simulator/edit_checkpoint.h"
 #include "simulator/test_set.h"
 #include "unit/base/known_bug.h"
 
@@ -104,15 +104,7 @@ class UnlistedDiskJournalTest : public OtherDiskJournalTest {
     OtherDiskJournalTest::SetUp();
     set.run_for(10ms);
     for (SimulatedDisk* const disk : {&original, replacement, &set.get_disk(3), &set.get_disk(4), &set.get_disk(5)})
-      set.require_ok(set.get_scheduler().run_task(clear_previous_disks(set.get_cluster().get_address(*disk))));
-  }
-
-  Task<Status> clear_previous_disks(std::string address) {
-    Result<ReservedDisk> reserved = co_await reserve_checked_disk(set.get_cluster().get_connector(), address, 1s,
-                                                                  [](const Superblock&) { return Status{}; });
-    if (!reserved.ok()) co_return reserved.status();
-    reserved->superblock.checkpoint.previous_disks.clear();
-    co_return co_await reserved->disk.write_superblock(reserved->superblock);
+      edit_checkpoint(set, *disk, [](Checkpoint& checkpoint) { checkpoint.previous_disks.clear(); });
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
+#include "simulator/edit_checkpoint.h"
 #include "simulator/journal_region.h"
 #include "simulator/test_set.h"
 #include "unit/base/known_bug.h"
@@ -44,6 +45,16 @@ class ReplayedBadRowTest : public testing::Test {
       disk.add_read_fault(layout.get_row_offset(table_rows.begin) / kBlockSize, table_rows.get_count(), {});
     }
   }
+  // The checkpoint of an earlier release is decoded with has_lost_catalog_record unless it has stopped cleanly.
+  void recover_from_crash_of_earlier_release() {
+    ASSERT_NO_FATAL_FAILURE(crash_with_untrimmed_intent(/*changes_catalog=*/false));
+    set.run_for(10ms);
+    for (SimulatedDisk& disk : set.get_cluster().get_disks())
+      edit_checkpoint(set, disk,
+                      [](Checkpoint& checkpoint) { checkpoint.journal_region.has_lost_catalog_record = true; });
+    set.restart_and_accept_checksum_loss();
+    end_media_errors();
+  }
   void end_media_errors() {
     for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
     set.run_for(5s);
@@ -64,7 +75,6 @@ TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocks) {
   set.verify_set();
 }
 
-// journal/bugs/replay-made-a-loss-final.md
 TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterALostCatalogRecord) {
   ASSERT_NO_FATAL_FAILURE(crash_with_untrimmed_intent(/*changes_catalog=*/true));
   const std::vector<StoredFragment> fragments = list_data_fragments(set, /*is_catalog=*/true);
@@ -76,6 +86,27 @@ TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterALostCatalogRecord) {
   set.require_ok(set.call(set.get_controller().accept_journal_loss()));
   set.accept_checksum_loss_until_serving();
   end_media_errors();
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
+  // The lost record had reached the catalog's rows.
+  volume.name = "renamed";
+  set.verify_volumes();
+}
+
+TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterACrashOfAnEarlierRelease) {
+  for (uint32_t intent_count = 0; intent_count < layout.segment_block_count; ++intent_count) {
+    set.require_ok(set.write_blocks(volume, 0));
+    set.wait_until_destaged();
+  }
+  ASSERT_NO_FATAL_FAILURE(recover_from_crash_of_earlier_release());
+  ASSERT_EQ(set.get_status().bad_block_count, 0);
+  set.complete_scrub();
+  set.verify_set();
+}
+
+// journal/bugs/replay-made-a-loss-final.md
+TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease) {
+  set.restart_controller();
+  ASSERT_NO_FATAL_FAILURE(recover_from_crash_of_earlier_release());
   expect_known_bug("the blocks stay bad",
                    [this] { EXPECT_EQ(set.get_status().bad_block_count, 0) << "the blocks stay bad"; });
 }

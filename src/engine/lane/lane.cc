@@ -52,7 +52,8 @@ Task<bool> Lane::copy_records(Journal& journal, const RecoveredJournal& recovere
   co_return (co_await journal.commit_record(copies.back(), kOptions)).has_value();
 }
 
-Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents, uint64_t checkpointed_intent_end) {
+Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents, JournalState stored_intent_state,
+                           bool may_follow_earlier_release) {
   if (!co_await copy_records(data_journal_, data) ||
       !co_await run_on(intent_journal_.get_executor(), copy_records(intent_journal_, intents))) {
     co_return context_.make_wait_error("the journal");
@@ -67,10 +68,18 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents, uint
   Result<LaneReplay> replay = prepare_replay(context_, std::move(data), std::move(intents));
   if (!replay.ok()) co_return replay.status();
   replay_ = *std::move(replay);
+  // An earlier release removed these marks only when it published a replayed row. Its state log may therefore lack that
+  // change for a rejournaled row, and until the tail has passed the records that its recovery copied (J4).
+  const bool has_unrecorded_replay =
+      may_follow_earlier_release &&
+      stored_intent_state.tail < stored_intent_state.start_sequence + context_.layout.segment_block_count;
   // An intent that is newer than the state log may have placeholders in its parity (A7).
   // This precedes the recovery's checkpoint, after which every intent counts as older.
   for (const auto& [row, sequence] : std::exchange(replay_.destage_sequences, {})) {
-    if (sequence >= checkpointed_intent_end) array_.validity.remove_restorable_marks(row);
+    if (sequence >= stored_intent_state.complete_sequence || has_unrecorded_replay ||
+        (may_follow_earlier_release && sequence == 0)) {
+      array_.validity.remove_restorable_marks(row);
+    }
   }
   // Their entries may describe another version. As bad blocks they are not checked, so they still decode the others.
   for (const auto& [row, positions] : replay_.uncertain_positions) {

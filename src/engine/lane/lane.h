@@ -37,8 +37,9 @@ class Lane {
   Executor& get_executor() const { return channels_.get_executor(); }
 
   // Makes the recovered records fully redundant (J5), restores the parity that they lack, and keeps them for start().
-  // The intents before `checkpointed_intent_end` had committed when the loaded checkpoint was built.
-  Task<Status> recover(RecoveredJournal data, RecoveredJournal intents, uint64_t checkpointed_intent_end);
+  // `stored_intent_state` is that of the loaded checkpoint.
+  Task<Status> recover(RecoveredJournal data, RecoveredJournal intents, JournalState stored_intent_state,
+                       bool may_follow_earlier_release);
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
   // After start(): whether the destage waits for repair_half_written_rows(). That call follows the load of the
