@@ -254,6 +254,14 @@ class BlockedMergeTest : public TableMediaErrorTest {
     }
     return true;
   }
+  void expect_writes_and_rebuild_to_continue() {
+    ASSERT_TRUE(try_turn_over_log_with_many_changes());
+    set.replace_member(1);
+    ASSERT_TRUE(try_turn_over_log_with_many_changes());
+    set.wait_for_member_state(1, MemberState::kInSync);
+    clear_read_faults();
+    expect_no_loss();
+  }
   void block_merge() {
     set.remove_member(1);
     make_regions_unreadable();
@@ -383,12 +391,7 @@ class UnmergedRegionTest : public BlockedMergeTest {
 };
 
 TEST_F(UnmergedRegionTest, WritesAndTheRebuildContinue) {
-  ASSERT_TRUE(try_turn_over_log_with_many_changes());
-  set.replace_member(1);
-  ASSERT_TRUE(try_turn_over_log_with_many_changes());
-  set.wait_for_member_state(1, MemberState::kInSync);
-  clear_read_faults();
-  expect_no_loss();
+  expect_writes_and_rebuild_to_continue();
 }
 
 TEST_F(UnmergedRegionTest, CrashKeepsEveryChange) {
@@ -443,12 +446,7 @@ class SkippedTableRowTest : public BlockedMergeTest, public testing::WithParamIn
 
 TEST_P(SkippedTableRowTest, WritesAndTheRebuildContinue) {
   make_rows_unreadable();
-  ASSERT_TRUE(try_turn_over_log_with_many_changes());
-  set.replace_member(1);
-  ASSERT_TRUE(try_turn_over_log_with_many_changes());
-  set.wait_for_member_state(1, MemberState::kInSync);
-  clear_read_faults();
-  expect_no_loss();
+  expect_writes_and_rebuild_to_continue();
 }
 
 // After an odd number of skips, the rows and the rest of their region are in different copies.

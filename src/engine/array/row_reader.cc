@@ -315,8 +315,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   // members leave parity for.
   bool is_row_damaged(const RowRead& row, BitMask connected, BitMask invalid) const {
     const BitMask valid = layout_.get_positions(row.row, layout_.get_all_members() - invalid) | row.published;
-    const BitMask bad = array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable) |
-                        array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kContradicted);
+    BitMask bad;
+    for (const RowMark mark : kDefectMarks)
+      bad = bad | array_.get_marked_positions(row.row, layout_.get_all_members(), mark);
     return valid.get_count() < layout_.data_count ||
            ((valid | bad) & layout_.get_positions(row.row, connected)).get_count() >= layout_.data_count;
   }

@@ -28,6 +28,8 @@ inline constexpr size_t kRowMarkCount = 8;
 inline constexpr std::array kOptionalMarks = {RowMark::kUnreadable, RowMark::kIntact, RowMark::kDiscarded,
                                               RowMark::kRestorable};
 inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
+// These make a block invalid although its disk has missed no write.
+inline constexpr std::initializer_list<RowMark> kDefectMarks = {RowMark::kRepairable, RowMark::kContradicted};
 inline constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
 
 // An entry of the state log.

@@ -49,10 +49,9 @@ BitMask Walker::find_unreadable_positions(uint64_t row, BitMask members, bool ne
 bool Walker::has_spare_member(RowRange rows, BitMask members) const {
   uint32_t valid_count = 0;
   for (const uint32_t member : members) {
-    const bool is_valid = validity_.get_cursor(member) >= rows.end &&
-                          validity_.count_marks(member, RowMark::kDirty, rows) == 0 &&
-                          validity_.count_marks(member, RowMark::kRepairable, rows) == 0 &&
-                          validity_.count_marks(member, RowMark::kContradicted, rows) == 0;
+    const bool is_valid =
+        validity_.get_cursor(member) >= rows.end && validity_.count_marks(member, RowMark::kDirty, rows) == 0 &&
+        std::ranges::all_of(kDefectMarks, [&](RowMark mark) { return validity_.count_marks(member, mark, rows) == 0; });
     valid_count += is_valid ? 1 : 0;
   }
   return valid_count > context_.layout.data_count;
@@ -80,7 +79,7 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
   // The same holds while a row's entries are unreadable. The caller removes the blocks that are visited twice.
   std::vector<RowRange> unreadable_entry_ranges;
   for (uint64_t next_row = 0; !context_.scope.is_stopped(); co_await yield_execution()) {
-    const std::vector<uint64_t> rows = list_damaged_rows(next_row, {RowMark::kRepairable, RowMark::kContradicted});
+    const std::vector<uint64_t> rows = list_damaged_rows(next_row, kDefectMarks);
     if (rows.empty()) break;
     next_row = rows.back() + 1;
     for (const uint64_t row : rows) {
@@ -112,7 +111,7 @@ std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) cons
   if (connected == context_.layout.get_all_members() || array_.sessions.has_excess_loss()) return {};
   std::map<uint64_t, bool> needs_spare_block;  // By examined row.
   for (uint64_t next_row = 0; needs_spare_block.size() < kMaxExaminedRowCount;) {
-    const std::vector<uint64_t> rows = list_damaged_rows(next_row, {RowMark::kRepairable, RowMark::kContradicted});
+    const std::vector<uint64_t> rows = list_damaged_rows(next_row, kDefectMarks);
     if (rows.empty()) break;
     next_row = rows.back() + 1;
     for (const uint64_t row : rows) {
