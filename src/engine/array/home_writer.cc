@@ -75,11 +75,11 @@ Task<> HomeWriter::write_items() {
   while (true) {
     const uint64_t ticket = wake_.get_ticket();
     if (context_.scope.is_stopped()) co_return;
+    // A switch ends the session before it changes the generation, so all items are queued when that change is seen.
+    const uint64_t generation = validity_.get_generation(slot_);
     if (const SessionId session_id = sessions_.get_session_id(slot_); session_id != session_id_)
       restart_items(session_id);
-    if (const uint64_t generation = validity_.get_generation(slot_);
-        std::exchange(generation_, generation) != generation)
-      validate_pending_blocks();
+    if (std::exchange(generation_, generation) != generation) validate_pending_blocks();
     if (slot_ == context_.layout.get_incoming_slot()) forward_stale_items();
     update_tail_hold(session_id_ == kNoSession && omit_items());
     const bool is_flush_due = !written_.empty() && get_time() >= flush_time;
