@@ -90,7 +90,7 @@ TEST_P(OtherDiskLogTest, RowsOfTheReplacementDoNotWaitForTheDeadMembers) {
   set_.crash_controller();
   set_.start_controller();
   set_.wait_until([](const SetStatus& status) { return status.is_active; });
-  set_.run_for(set_.get_cluster().get_options().engine.io_timeout);
+  set_.run_for(set_.get_cluster().get_options().engine.io_timeout / 2);
   EXPECT_EQ(set_.get_status().checksums.state, ChecksumState::kComplete);
   verify_takeover();
 }

@@ -134,6 +134,11 @@ TEST_F(OtherDiskReplayTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
   set_.run_for(25ms);
   for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
   original_.power_on();
+  set_.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
+  set_rebuild_paused(false);
+  set_.wait_until(is_serving);
+  // The end of the copy would end the outage too.
+  EXPECT_EQ(set_.get_status().members[0].address, set_.get_cluster().get_address(original_));
   verify_catch_up();
 }
 
