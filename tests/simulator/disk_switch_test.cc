@@ -210,6 +210,23 @@ TEST(DiskSwitchTest, CopyBecomesTheMemberWhilePOthersAreDead) {
   verify_switch_under_load(6, 2);
 }
 
+TEST(DiskSwitchTest, SwitchIsNoOutageWhilePOthersAreDead) {
+  TestSet set(4, 2);
+  set.create_full_volume();
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  set.get_disk(0).set_delay_function([](const OperationInfo&) { return Duration(2ms); });
+  SimulatedDisk& target = set.replace_member(0);
+  bool was_unavailable = false;
+  ASSERT_TRUE(set.get_scheduler().run_until(
+      [&] {
+        was_unavailable |= set.get_status().state == SetState::kUnavailable;
+        return set.get_scheduler().get_counters()["event.copy_finished"] == 1;
+      },
+      10s));
+  EXPECT_TRUE(has_member_disk(set, 0, target));
+  EXPECT_FALSE(was_unavailable);
+}
+
 TEST(DiskSwitchTest, CopyBecomesTheMemberWhileOnlyItsSourceCouldTakeASpareFragment) {
   verify_switch_under_load(3, 1);
   verify_switch_under_load(4, 2);

@@ -55,7 +55,8 @@ SetStatus ActiveSet::get_status() const {
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     MemberRecord& record = checkpoint.slots[slot];
     const bool is_switching =
-        view->slots[slot].member.is_in_state(ConnectionState::kSwitching) && sessions_.has_quorum();
+        sessions_.is_switch_awaited(slot) ||
+        (view->slots[slot].member.is_in_state(ConnectionState::kSwitching) && sessions_.has_quorum());
     if (is_switching || sessions_.get_session_id(slot) != kNoSession) connected.insert(slot);
     // Progress counts once it is committed, and a loss at once.
     const bool is_committed = slot < committed_slots.size() && committed_slots[slot].disk_uuid == record.disk_uuid;

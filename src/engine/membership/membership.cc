@@ -84,6 +84,7 @@ Task<> Membership::supervise() {
     sessions_.avoided_members = sessions_.out_of_sync_members.load() | copier_.get_retiring_members();
     connector_.wake_attempts();
     report_outage();
+    sessions_.update_switch_wait();
     publish_view();
     const bool is_steady = get_lost_members().is_empty() && !table_.has_copy();
     co_await sessions_.changed.wait(

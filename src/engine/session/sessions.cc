@@ -39,6 +39,7 @@ void Sessions::record_switch(uint32_t member) {
   switching_member_ = member;
   switch_start_time_ = get_time();
   switch_deadline_ = switch_start_time_ + context_.timeouts.switch_timeout;
+  update_switch_wait();
 }
 
 void Sessions::record_switch_failure(uint32_t member) {

@@ -94,6 +94,9 @@ class Sessions {
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
   }
+  // Whether no request expires for the switch of `member`, as of the last update_switch_wait(). It needs no executor.
+  bool is_switch_awaited(uint32_t member) const { return is_switch_awaited_ && member == switching_member_; }
+  void update_switch_wait() { is_switch_awaited_ = is_waiting_for_switch(get_time()); }
   // The next time at which try_expire_request() is to be called.
   TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
     return now < get_expiry_time(deadline) ? get_expiry_time(deadline) : now + context_.timeouts.expiry_check_interval;
@@ -202,6 +205,7 @@ class Sessions {
   std::vector<SlotSession> slots_;
   std::atomic<uint64_t> connected_slots_ = 0;
   std::atomic<OutageState> outage_state_ = OutageState::kNone;
+  std::atomic<bool> is_switch_awaited_ = false;
   std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();
   std::atomic<TimePoint> excess_read_failure_time_ = TimePoint::min();
   std::atomic<TimePoint> outage_start_time_ = kNoDeadline;
