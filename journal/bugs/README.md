@@ -33,6 +33,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A read of a row with hung sectors can take more than 5 s](late-answer-delays-a-hung-read.md) | `LateAnswerTest.HungRowGetsItsErrorInTime` |
 | [A slow disk can delay writes for more than 5 s](earlier-slowness-delays-an-eviction.md) | `SlowZeroingTest.WriteMeetsTheBoundAfterAnotherDiskWasSlow` |
 | [The whole range of an interrupted trim fails](long-trim-is-not-atomic.md) | `UndecidedTrimTest.WholeBlocksAreReadable` |
+| [A trim above 32 MiB can fail with `ENOSPC`](long-trim-times-out-in-a-full-table.md) | `LongTrimTest.SlowDisksFailNoTrimInAFullVolumeTable` |
 | [A restart during a failed switch to a former disk leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |
 | [A copy to a much slower disk is cancelled](slow-copy-target-does-not-switch.md) | `SwitchHoldTest.SlowTargetBecomesTheMemberUnderLoad` |

@@ -338,25 +338,69 @@ void fill_volume_table(TestSet& set, const std::string& first_name, const std::s
   while (!try_set_size(second_name, size)) ASSERT_GT(--size, 0);
 }
 
-TEST(LongTrimTest, IsAtomicWithAFullVolumeTable) {
-  for (const Duration crash_delay : {1ms, 2ms, 4ms, 8ms, 16ms, 400ms}) {
+// Five volumes compete for the space that a full volume table reserves for trims.
+class FullTableSet : public TestSet {
+ public:
+  FullTableSet() : TestSet(make_options()) {
+    for (const char* name : {"a", "b", "c", "d", "e"})
+      fill_volume(*volumes_.emplace_back(&create_volume(name, 576 * kKiB)));
+    fill_volume_table(*this, "a", "b");
+    wait_until_destaged();
+  }
+
+  void start_trims() {
+    for (VolumeModel* const volume : volumes_)
+      results_.push_back(start_request(*volume, {RequestType::kWriteZeroes, kCellBoundaries[1], 512 * kKiB}));
+  }
+  void expect_successful_trims() const {
+    for (const auto& result : results_) EXPECT_EQ(*result, Status());
+  }
+
+ private:
+  static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(4, 2);
     options.stripe_area_size = kMiB;
-    TestSet set(options);
-    std::vector<VolumeModel*> volumes;
-    for (const char* name : {"a", "b", "c", "d", "e"})
-      set.fill_volume(*volumes.emplace_back(&set.create_volume(name, 576 * kKiB)));
-    fill_volume_table(set, "a", "b");
-    set.wait_until_destaged();
-    std::vector<std::shared_ptr<std::optional<Status>>> results(volumes.size());
-    for (size_t index = 0; index < volumes.size(); ++index)
-      results[index] = set.start_request(*volumes[index], {RequestType::kWriteZeroes, kCellBoundaries[1], 512 * kKiB});
+    return options;
+  }
+
+  std::vector<VolumeModel*> volumes_;
+  std::vector<std::shared_ptr<std::optional<Status>>> results_;
+};
+
+TEST(LongTrimTest, IsAtomicWithAFullVolumeTable) {
+  for (const Duration crash_delay : {1ms, 2ms, 4ms, 8ms, 16ms, 400ms}) {
+    FullTableSet set;
+    set.start_trims();
     set.run_for(crash_delay);
-    for (size_t index = 0; crash_delay == 400ms && index < results.size(); ++index)
-      EXPECT_EQ(*results[index], Status());
+    if (crash_delay == 400ms) set.expect_successful_trims();
     set.restart_controller();
     set.verify_volumes();
   }
+}
+
+TEST(LongTrimTest, PauseFailsNoTrimInAFullVolumeTable) {
+  FullTableSet set;
+  set.start_trims();
+  set.run_for(1ms);
+  set.get_cluster().set_controller_paused(set.get_node(), true);
+  set.run_for(1s);
+  set.get_cluster().set_controller_paused(set.get_node(), false);
+  set.run_for(400ms);
+  set.expect_successful_trims();
+  set.verify_volumes();
+}
+
+// journal/bugs/long-trim-is-not-atomic.md
+TEST(LongTrimTest, SlowDisksFailNoTrimInAFullVolumeTable) {
+  expect_known_bug("the volume table has no space for a trim", [] {
+    FullTableSet set;
+    set.get_cluster().suspend_reply_bound_until(kNoDeadline);
+    set.set_delay_function(
+        [&set](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 80ms : 0ms; });
+    set.start_trims();
+    set.run_for(10s);
+    set.expect_successful_trims();
+  });
 }
 
 TEST(LongTrimTest, IsRefusedWhileTheCatalogIsDamaged) {

@@ -182,7 +182,7 @@ Task<std::optional<uint32_t>> VolumeState::find_partial_block_entries(StoredTrim
 Task<bool> VolumeState::store_new_trim(const Trim& trim) {
   while (!co_await services_.store_trim(id_, trim.stored)) {
     if (fits_one_request(trim.stored.get_touched_blocks()) || is_ending() ||
-        get_time() >= trim.deadline - context_.timeouts.outage_margin) {
+        get_time() >= services_.sessions.postpone_deadline(trim.deadline) - context_.timeouts.outage_margin) {
       co_return false;
     }
     co_await context_.scope.sleep_for(kTrimRetryDelay);
