@@ -15,6 +15,10 @@ an observed close removes. Writers that release 3.0.0 recorded lack it (`test_cl
 **Why the rest has no fix.** Release 3.0.0 stored the same record for an idle guest and for a fio job that ended long ago, so honoring it would refuse clients after a plain upgrade.
 A `tmp-` label is the client's own statement that it does not reconnect. Programs of one host without labels send the same handshakes as the connections of one program, such as `nbdcopy`, which must all write.
 
+**A guest that 3.0.0 started.** An independent tester (a model) of the recipes found that a guest which had not written since its start or migration lost even a protected volume at the upgrade, because
+its entry has no mark for an idle guest. A controller that loads the record of a protected volume now takes every started guest for idle, as it does the writer (`test_guest_from_before_the_upgrade_*`).
+The cost is an eviction if such a guest has ended. A real 3.0.0 keeps the entry even after a proper exit without a write, so on unprotected volumes the same rule would refuse clients after a plain upgrade.
+
 **Rejected.** Without the prefix, every interrupted `qemu-img` on the printed URI would need an eviction.
 
 **Cost.** If any other program ends by a restart, or is killed behind HAProxy, a client with another name needs `volume evict`.

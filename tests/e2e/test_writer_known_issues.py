@@ -9,7 +9,7 @@ from test_single_writer import HOSTS, restart_controller, write_value
 from test_writer_fences import (MAX_REPLACED_CLIENT_COUNT, deliver_late_first_write, start_proxied_guest,
                                 wait_for_connection_count)
 from test_writer_processes import (OTHER_HEAP_INDEX, check_write_access, leave_fence_after_kill, open_qcow2_image,
-                                   read_from_node, reconnect_guest, write_from_node)
+                                   read_from_node, reconnect_guest, restart_with_unmarked_guest, write_from_node)
 
 
 @pytest.fixture
@@ -60,6 +60,12 @@ def test_writer_from_before_the_upgrade_keeps_the_volume(start_cluster):
     cluster.wait_for_state("healthy")
     assert run_json(cluster, "volume", "show", "first")["writer"] == "127.0.0.1"
     check_write_refusal(RawClient(f"{cluster.uri}/first+other"))
+
+
+@expect_wrong_admission("release 3.0.0 stored the same record for an idle guest and an ended one")
+def test_guest_from_before_the_upgrade_keeps_an_unprotected_volume(cluster, uri):
+    restart_with_unmarked_guest(cluster, uri)
+    check_write_refusal(RawClient(f"{uri}+other"))
 
 
 @expect_wrong_admission("it looks like a second connection of the writer")

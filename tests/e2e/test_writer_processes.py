@@ -428,6 +428,22 @@ def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_vol
     assert write_value(program if is_evicted else reconnect_guest(uri), 2) == 0
 
 
+def restart_with_unmarked_guest(cluster, uri):
+    """The entry of a guest that has closed its connection equals that of an idle one in release 3.0.0."""
+    start_guest(f"{uri}+vm1", HOSTS[0]).close()
+    wait_for_connection_count(cluster, 0)
+    RawClient(f"{uri}+reader")  # This handshake waits until the changed record is stored.
+    restart_controller(cluster)
+
+
+def test_guest_from_before_the_upgrade_keeps_a_protected_volume_until_its_eviction(cluster, uri):
+    cluster.run_admin("volume", "protect", "db")
+    restart_with_unmarked_guest(cluster, uri)
+    assert write_value(RawClient(f"{uri}+other"), 1) == errno.EPERM
+    cluster.run_admin("volume", "evict", "db", "--client", f"{HOSTS[0]}+vm1")
+    assert write_value(RawClient(f"{uri}+other"), 1) == 0
+
+
 def check_that_idle_guest_keeps_volume(cluster, uri):
     read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
     wait_for_connection_count(cluster, 0)
