@@ -23,8 +23,13 @@ An independent tester (a model) of the guests found two more losses at a reload 
 An independent tester (a model) of those fixes found that a killed writer still made the next guest a destination (`test_killed_writer_does_not_make_*`), and that a guest which was killed behind HAProxy while the volume was shared
 refused the running one after the switch. The switch now moves the labels that are connected and have written to the front (`test_connected_guest_precedes_an_idle_one_*`). Clearing the older mark would expose an idle guest again.
 
-**What remains.** A close by a proxy counts as the end of a guest whose label a running writer or an earlier running guest has, until it reconnects. "Start notification, close, silence" is also what the destination of every cancelled migration
-sends. Honoring it would refuse `qemu-img` after the real guest's proper exit, on a volume that no process uses. A direct guest that is reset or times out counts as ended, as a writer does.
+**A destination behind a proxy.** A proxy's close counted as the end of a destination, because "start notification, close, silence" is also what the destination of every cancelled migration sends.
+So after a reload of HAProxy during a migration, `qemu-io` could overwrite the migrated guest's disk. Data ranks above availability, so such a destination now stays possibly idle
+(`test_destination_keeps_the_volume_after_a_proxy_has_closed_its_first_connection`). The cost: if a migration was cancelled behind HAProxy, and the guest exits before another process of it has written, other labels need `volume evict`.
+
+**What remains.** A destination that has sent no request at all has the bytes of a failed start. QEMU 7.2 with `-incoming` reads a sector at its start for virtio-blk, `scsi-hd` and `ide-hd`, but not for `nvme`.
+An attempt kept the volume for it too, and so for every failed second start, which `test_exit_releases_the_volume_after_a_cancelled_second_start` forbids.
+A direct guest that is reset or times out counts as ended, as a writer does.
 
 **Tests.** `test_destination_has_the_volume_*`, `test_connected_guest_has_the_volume_before_its_first_write` and `test_guest_that_has_ended_without_a_write_refuses_nobody` in `tests/e2e/test_writer_fences.py`.
 `tests/e2e/test_writer_known_issues.py` has expected failures for the remaining cases.

@@ -184,7 +184,6 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void drop_candidate(std::vector<WriterCandidate>::iterator position);
   void prioritize_shared_writers();
   void set_candidate_idle(const std::string& client_name, bool may_be_idle);
-  bool may_be_destination(const std::string& client_name) const;
   void keep_guest_identified(const std::string& client_name);
   void remove_candidate(const std::string& client_name);
   bool is_name_in_use(const std::string& client_name) const;

@@ -395,9 +395,9 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
       cause = NbdCloseCause::kServer;
     if (name == record_.growing_client) record_.growing_client.clear();
   }
-  // A proxy closes the connection when it reloads, but also when a start fails or a migration is cancelled.
+  // A proxy closes the connection when it reloads, but also when a start fails. QEMU reads its disk at a start.
   if (cause != NbdCloseCause::kServer && !is_outdated && !has_open_grant(name) &&
-      (cause != NbdCloseCause::kProxyClose || (grant.has_start && grant.has_no_cookie) || may_be_destination(name))) {
+      (cause != NbdCloseCause::kProxyClose || (grant.has_start && grant.has_no_cookie))) {
     set_candidate_idle(name, false);
   }
   // A connection that has not written may belong to another process with the writer's name.
@@ -525,15 +525,6 @@ void ExportedVolume::set_candidate_idle(const std::string& client_name, bool may
   for (WriterCandidate& candidate : candidates_) {
     if (candidate.is_guest && candidate.client_name == client_name) candidate.may_be_idle = may_be_idle;
   }
-}
-
-// Whether the writer or an earlier guest has the client's label, and may be running.
-bool ExportedVolume::may_be_destination(const std::string& client_name) const {
-  const auto first_guest = std::ranges::find_if(candidates_, [&](const WriterCandidate& candidate) {
-    return candidate.may_be_idle && have_same_label(candidate.client_name, client_name);
-  });
-  return (have_same_label(record_.writer, client_name) && record_.writer != ended_writer_) ||
-         (first_guest != candidates_.end() && first_guest->client_name != client_name);
 }
 
 // A client that reconnects keeps its index, and a new process gets the last one.

@@ -8,8 +8,9 @@ from stored_set import load_images, start_on_images
 from test_single_writer import HOSTS, restart_controller, write_value
 from test_writer_fences import (MAX_REPLACED_CLIENT_COUNT, deliver_late_first_write, start_proxied_guest,
                                 wait_for_connection_count)
-from test_writer_processes import (OTHER_HEAP_INDEX, check_write_access, leave_fence_after_kill, open_qcow2_image,
-                                   read_from_node, reconnect_guest, restart_with_unmarked_guest, write_from_node)
+from test_writer_processes import (OTHER_HEAP_INDEX, check_write_access, end_source_after_close_of_destination,
+                                   leave_fence_after_kill, open_qcow2_image, read_from_node, reconnect_guest,
+                                   restart_with_unmarked_guest, write_from_node)
 
 
 @pytest.fixture
@@ -34,22 +35,17 @@ def check_write_refusal(client):
         raise UnexpectedWriteError
 
 
-@expect_wrong_admission("it looks like the destination of a cancelled migration")
-def test_destination_keeps_the_volume_after_a_proxy_has_closed_its_first_connection(cluster, uri):
-    source = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
-    assert write_value(source, 1) == 0
-    read_from_node(start_proxied_guest(f"{uri}+vm1", HOSTS[1]), 1)
-    wait_for_connection_count(cluster, 1)
-    source.disconnect()
-    wait_for_connection_count(cluster, 0)
-    check_write_refusal(RawClient(f"{uri}+other"))
-
-
 @expect_wrong_admission("its label declares that it does not reconnect")
 def test_idle_writer_with_a_temporary_label_keeps_the_volume(cluster, uri):
     writer = RawClient(f"{uri}+tmp-1")
     assert write_value(writer, 1) == 0
     restart_controller(cluster)
+    check_write_refusal(RawClient(f"{uri}+other"))
+
+
+@expect_wrong_admission("it looks like a failed start")
+def test_destination_without_any_request_keeps_the_volume_after_a_proxy_close(cluster, uri):
+    end_source_after_close_of_destination(cluster, uri, has_read=False)
     check_write_refusal(RawClient(f"{uri}+other"))
 
 
@@ -97,6 +93,12 @@ def test_source_writes_after_the_late_first_write_of_its_killed_destination(clus
 def test_guest_that_is_killed_behind_a_proxy_after_a_read_releases_the_volume(cluster, uri):
     read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
     wait_for_connection_count(cluster, 0)
+    check_write_access(RawClient(f"{uri}+other"))
+
+
+@expect_wrong_refusal("it looks like an idle destination after a proxy's reload")
+def test_exit_after_a_cancelled_migration_behind_a_proxy_releases_the_volume(cluster, uri):
+    end_source_after_close_of_destination(cluster, uri, has_read=True)
     check_write_access(RawClient(f"{uri}+other"))
 
 

@@ -77,7 +77,7 @@ class VolumeModel:
     def lose_connection(self, process, is_failover=False):
         if process.connection:
             process.connection.close()
-            if process is not self.writer and (is_failover or (self.is_proxied and not self.writer)):
+            if process is not self.writer and (is_failover or self.is_proxied):
                 self.idle_hosts.add(process.host_number)
         process.connection = None
 

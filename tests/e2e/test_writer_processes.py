@@ -428,6 +428,31 @@ def test_guest_that_has_lost_its_connection_before_its_first_write_keeps_the_vol
     assert write_value(program if is_evicted else reconnect_guest(uri), 2) == 0
 
 
+def end_source_after_close_of_destination(cluster, uri, has_read):
+    source = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_value(source, 1) == 0
+    destination = start_proxied_guest(f"{uri}+vm1", HOSTS[1])
+    if has_read:
+        read_from_node(destination, 1)
+    for end_connection, connection_count in ((destination.close, 1), (source.disconnect, 0)):
+        end_connection()
+        wait_for_connection_count(cluster, connection_count)
+
+
+@pytest.mark.parametrize("next_step", ["reconnection", "eviction", "start"])
+def test_destination_keeps_the_volume_after_a_proxy_has_closed_its_first_connection(cluster, uri, next_step):
+    end_source_after_close_of_destination(cluster, uri, has_read=True)
+    assert write_value(RawClient(f"{uri}+other"), 2) == errno.EPERM
+    if next_step == "eviction":
+        cluster.run_admin("volume", "evict", "db", "--client", f"{HOSTS[1]}+vm1")
+    else:
+        guest = reconnect_guest(uri, HOSTS[1]) if next_step == "reconnection" else start_guest(f"{uri}+vm1", HOSTS[0])
+        assert write_value(guest, 3) == 0
+        guest.disconnect()
+    wait_for_connection_count(cluster, 0)
+    assert write_value(RawClient(f"{uri}+other"), 4) == 0
+
+
 def restart_with_unmarked_guest(cluster, uri):
     """The entry of a guest that has closed its connection equals that of an idle one in release 3.0.0."""
     start_guest(f"{uri}+vm1", HOSTS[0]).close()
