@@ -28,3 +28,7 @@ If the old node is closed without a connection, the guest stays the writer after
 **A reconnection after the resize.** An independent tester (a model) of the guests reloaded HAProxy before and after `blockdev-add`. Both nodes then had the new size, so nothing marked the grow.
 Now every resize stores a guest that is the writer as `growing_client`. Its `NBD_CMD_DISC` is an exit only if its name has made no handshake since. So a guest that reconnects and exits without a grow stays the writer.
 The test is `test_disconnect_after_a_resize_is_an_exit_only_without_a_later_handshake` in `tests/e2e/test_writer_processes.py`.
+
+**An exit without a grow.** With QEMU 7.2, that `NBD_CMD_DISC` is now an exit if every connection of the name since the resize has carried the writer's [node id](outdated-qemu-has-the-name-of-its-successor.md), and no two have overlapped.
+A new node sends no request until the grow ends, so its connection has no id. This is known only in memory, because a former controller may have served the new node.
+The test is `test_disconnect_after_a_resize_is_an_exit_if_only_its_node_has_connected`.

@@ -174,6 +174,8 @@ void ExportedVolume::remove_grant(const std::shared_ptr<AccessGrant>& grant, std
   const std::lock_guard lock(mutex_);
   if (std::erase(grants_, grant) == 0) return;
   grant->is_open = false;
+  if (have_same_label(grant->client_name, record_.growing_client) && grant->node_id != resized_node_id_)
+    resized_node_id_ = 0;
   if (!grant->held_name.empty()) release_name(grant, cause, std::move(handle));
   if (cause) {
     handle_connection_end(*grant, *cause);

@@ -240,6 +240,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   std::set<std::string> evicted_clients_;  // Since the record was last stored.
   std::string ended_writer_;               // A writer whose last connection it closed itself, or timed out.
   TimePoint writer_close_time_;
+  uint32_t resized_node_id_ = 0;  // The only node of `growing_client` that has had connections since the resize.
   std::shared_ptr<AccessGrant> closed_claimant_;  // The last argument of expect_reconnection().
   std::shared_ptr<const AccessPolicy> policy_;
   RequestPath request_path_;

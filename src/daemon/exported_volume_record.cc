@@ -72,6 +72,7 @@ void ExportedVolume::reset_record(WriterRecord record) {
   store_error_ = {};
   evicted_clients_.clear();
   ended_writer_.clear();
+  resized_node_id_ = 0;
   ++reset_count_;
   record_changed_.notify_all();
 }
@@ -191,6 +192,9 @@ Task<Status> ExportedVolume::record_candidate(std::shared_ptr<AccessGrant> grant
       record_.growing_client = name;
       apply_record();
     }
+    // Two nodes of one process can have the same id.
+    if (name == record_.growing_client && std::ranges::count(grants_, name, &AccessGrant::client_name) > 1)
+      resized_node_id_ = 0;
   }
   const auto has_entries = [&](const WriterRecord& record) {
     return (!record_.has_candidate(name) || record.has_candidate(name)) &&

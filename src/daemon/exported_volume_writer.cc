@@ -384,7 +384,7 @@ void ExportedVolume::handle_connection_end(const AccessGrant& grant, NbdCloseCau
   const std::string& name = grant.client_name;
   if (grant.properties.is_read_only) return;
   const bool is_outdated = grant.is_earlier_process || has_replaced_node(grant);
-  const bool is_growing = name == record_.growing_client && !grant.precedes_grow;
+  const bool is_growing = name == record_.growing_client && !grant.precedes_grow && resized_node_id_ == 0;
   if (cause == NbdCloseCause::kDisconnectCommand) {
     if (!is_growing) {
       std::erase(record_.replaced_node_ids, grant.node_id);
@@ -594,6 +594,7 @@ void ExportedVolume::keep_guest_identified(const std::string& client_name) {
 void ExportedVolume::handle_deposition() {
   const std::lock_guard lock(mutex_);
   ended_writer_.clear();
+  resized_node_id_ = 0;
 }
 
 void ExportedVolume::handle_resize() {
@@ -601,6 +602,7 @@ void ExportedVolume::handle_resize() {
   if (!record_.has_guest_label(record_.writer) || record_.growing_client == record_.writer) return;
   for (const std::shared_ptr<AccessGrant>& grant : grants_) grant->precedes_grow = grant->is_open;
   record_.growing_client = record_.writer;
+  resized_node_id_ = record_.writer_node_id;
   apply_record();
 }
 

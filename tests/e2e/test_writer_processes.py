@@ -402,6 +402,30 @@ def test_disconnect_after_a_resize_is_an_exit_only_without_a_later_handshake(clu
     assert write_value(RawClient(f"{uri}+other"), 2) == (errno.EPERM if has_reconnected else 0)
 
 
+@pytest.mark.parametrize("event", ["none", "new_node", "silent_node", "open_node", "restart"])
+def test_disconnect_after_a_resize_is_an_exit_if_only_its_node_has_connected(cluster, uri, event):
+    old_node = start_proxied_guest(f"{uri}+vm1")
+    assert write_from_node(old_node, 1) == 0
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    old_node.close()
+    wait_for_connection_count(cluster, 0)
+    if event.endswith("node"):
+        new_node = reconnect_guest(uri)
+        if event == "new_node":
+            read_from_node(new_node, 2)
+        if event != "open_node":
+            new_node.close()
+            wait_for_connection_count(cluster, 0)
+    read_from_node(reconnect_guest(uri), 1)
+    if event == "restart":  # The new node may have connected to the former controller.
+        restart_controller(cluster)
+    wait_for_connection_count(cluster, int(event == "open_node"))
+    read_from_node(old_node := reconnect_guest(uri), 1)
+    old_node.disconnect()
+    wait_for_connection_count(cluster, int(event == "open_node"))
+    assert write_value(RawClient(f"{uri}+other"), 2) == (0 if event == "none" else errno.EPERM)
+
+
 def test_start_notification_counts_while_the_volume_is_shared(cluster, uri):
     for host in HOSTS:
         assert write_value(start_guest(f"{uri}+vm1", host), 1) == 0
