@@ -16,7 +16,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A dead client's late write can overwrite a newer one](late-write-behind-a-proxy.md) | `test_write_that_a_relay_holds_never_overwrites_a_newer_one[shared]`, `test_late_first_write_of_a_killed_destination_overwrites_nothing[undeclared]` |
 | [An outdated process of a guest can take its volume back](duplicate-guest-overwrites-its-successor.md) | `test_duplicate_is_refused_while_neither_guest_has_a_connection`, `test_unfinished_migration_to_its_host_does_not_admit_a_replaced_guest[killed]` |
 | [Another client can take the volume of an idle writer](idle-writer-loses-its-volume.md) | `test_idle_writer_with_a_temporary_label_keeps_the_volume`, `test_writer_from_before_the_upgrade_keeps_the_volume`, `test_guest_from_before_the_upgrade_keeps_an_unprotected_volume`, `test_second_program_without_a_label_is_refused` |
-| [Another client can take the volume of an idle, migrated guest](migrated-idle-guest-has-no-volume.md) | `test_destination_without_any_request_keeps_the_volume_after_a_proxy_close` |
+| [Another client can take the volume of an idle, migrated guest](migrated-idle-guest-has-no-volume.md) | `test_destination_without_any_request_keeps_the_volume_after_a_proxy_close`, `test_idle_destination_on_the_host_of_its_source_keeps_the_volume` |
 | [A block can change after it was read](late-write-behind-a-proxy.md) | `test_read_of_another_client_fixes_the_outcome_of_a_held_write` |
 | [Connections that write the same blocks are closed](late-write-behind-a-proxy.md) | `test_direct_connections_that_write_one_block_in_turn_stay_open` |
 | [A program that exits without `NBD_CMD_DISC` stays the writer](ended-process-refuses-the-only-client.md) | `test_close_behind_a_proxy_frees_the_volume`, `test_guest_that_is_killed_behind_a_proxy_after_a_read_releases_the_volume`, `test_exit_after_a_cancelled_migration_behind_a_proxy_releases_the_volume` |

@@ -27,6 +27,11 @@ refused the running one after the switch. The switch now moves the labels that a
 So after a reload of HAProxy during a migration, `qemu-io` could overwrite the migrated guest's disk. Data ranks above availability, so such a destination now stays possibly idle
 (`test_destination_keeps_the_volume_after_a_proxy_has_closed_its_first_connection`). The cost: if a migration was cancelled behind HAProxy, and the guest exits before another process of it has written, other labels need `volume evict`.
 
+**A destination on the host of its source (open).** Found by reading, and shown with QEMU and HAProxy. After a reload, the source's next write is taken for the destination's first, so the source's exit releases the volume.
+Without a [node id](outdated-qemu-has-the-name-of-its-successor.md) no fix is possible: a guest that was killed, started again, reconnected and has exited sends the same bytes.
+An attempt counted a write with the writer's node id as the earlier process's, and kept the candidate. It fixed this sequence. But in 5 of 92 random life cycles of real QEMU processes, the guest then stayed the writer after its proper exit.
+Four of them ended with a second start on its host that was killed, one of those without a proxy. The attempt was not kept.
+
 **What remains.** A destination that has sent no request at all has the bytes of a failed start. QEMU 7.2 with `-incoming` reads a sector at its start for virtio-blk, `scsi-hd` and `ide-hd`, but not for `nvme`.
 An attempt kept the volume for it too, and so for every failed second start, which `test_exit_releases_the_volume_after_a_cancelled_second_start` forbids.
 A direct guest that is reset or times out counts as ended, as a writer does.

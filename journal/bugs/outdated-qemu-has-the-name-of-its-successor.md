@@ -23,6 +23,10 @@ At first it held only under the writer's name, and so ended when the successor m
 **What remains.** Later versions of QEMU use the index plus 1 as the cookie (`INDEX_TO_COOKIE`). For them no fix is possible, as the two other files show. A process that has never written
 has no stored node either. Storing that of its first read would not suffice, because an online grow gives the running process a new node too.
 
+**Failed attempt for a process that has never written.** Under the writer's name, a write without a start notification was refused if its node was more than 1 GiB from the writer's. That refused the outdated process in a run with real QEMU processes.
+In another run it refused the only running guest, the destination of a migration on one host after a reload of HAProxy.
+By reasoning, the rule would also refuse a running guest whose grow allocates its node that far away, and one that is started without a notification after a kill. So it was not kept.
+
 **Cost.** About 20 bytes of attributes for each guest, and up to 45. A guest that was killed and started again on its host waits for one commit at its first write.
 
 **Tests**, in `tests/e2e/test_writer_processes.py`: `test_outdated_qemu_is_refused_*` with real QEMU processes, `test_killed_destination_does_not_admit_a_replaced_node`,

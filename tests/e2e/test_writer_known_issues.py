@@ -35,6 +35,19 @@ def check_write_refusal(client):
         raise UnexpectedWriteError
 
 
+@expect_wrong_admission("it looks like the exit of a guest whose second start was killed")
+def test_idle_destination_on_the_host_of_its_source_keeps_the_volume(cluster, uri):
+    source = start_proxied_guest(f"{uri}+vm1")
+    assert write_from_node(source, 1) == 0
+    read_from_node(start_proxied_guest(f"{uri}+vm1"), OTHER_HEAP_INDEX)
+    source.close()
+    wait_for_connection_count(cluster, 0)
+    assert write_from_node(source := reconnect_guest(uri), 1) == 0
+    source.disconnect()
+    wait_for_connection_count(cluster, 0)
+    check_write_refusal(RawClient(f"{uri}+other"))
+
+
 @expect_wrong_admission("its label declares that it does not reconnect")
 def test_idle_writer_with_a_temporary_label_keeps_the_volume(cluster, uri):
     writer = RawClient(f"{uri}+tmp-1")
