@@ -20,7 +20,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A block can change after it was read](late-write-behind-a-proxy.md) | `test_read_of_another_client_fixes_the_outcome_of_a_held_write` |
 | [Connections that write the same blocks are closed](late-write-behind-a-proxy.md) | `test_direct_connections_that_write_one_block_in_turn_stay_open` |
 | [A program that exits without `NBD_CMD_DISC` stays the writer](ended-process-refuses-the-only-client.md) | `test_close_behind_a_proxy_frees_the_volume`, `test_guest_that_is_killed_behind_a_proxy_after_a_read_releases_the_volume`, `test_exit_after_a_cancelled_migration_behind_a_proxy_releases_the_volume` |
-| [A guest stays the writer after a proper exit](cancelled-start-releases-the-writer.md) | `test_proper_exit_after_a_proxy_close_releases_the_volume` |
+| [A guest stays the writer after a proper exit](cancelled-start-releases-the-writer.md) | `test_proper_exit_after_a_proxy_close_releases_the_volume`, `test_exit_after_a_killed_second_start_on_its_host_releases_the_volume` |
 | [A killed destination of a migration fences the running guest](late-first-write-of-a-destination.md) | `test_source_writes_after_the_late_first_write_of_its_killed_destination` |
 | [A guest without start notifications can be fenced](only-guest-is-fenced.md) | `test_guest_without_start_notifications_migrates_back_after_a_restart`, `test_guest_without_start_notifications_writes_after_many_killed_programs` |
 | [A guest that returns to a host stays fenced there](cancelled-migration-lifts-a-fence.md) | `test_guest_on_a_fenced_host_replaces_its_connection_before_its_first_write[False]`, `test_guest_returns_to_the_host_of_a_late_write` |

@@ -10,5 +10,6 @@
 
 **Cost.** A guest that crashed, was started again and exits without a write stays the writer, as it does after the crash alone. "Start, write, close, start, `NBD_CMD_DISC`"
 is that history and the symptom's, and only one of them may release the volume.
+Likewise, a guest whose second start on its host was killed stays the writer, unless it writes on a later connection. The second process may be an idle destination.
 
 **Test.** `test_exit_of_a_second_process_says_nothing_about_the_first` in `tests/e2e/test_writer_fences.py`.

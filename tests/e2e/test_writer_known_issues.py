@@ -138,3 +138,14 @@ def test_guest_that_writes_before_its_start_notification_starts_on_a_fenced_host
     wait_for_connection_count(cluster, 0)
     if error := write_from_node(open_qcow2_image(uri), 2 * OTHER_HEAP_INDEX):
         raise OSError(error, "the write failed")
+
+
+@expect_wrong_refusal("it looks like an idle destination after a proxy's reload")
+def test_exit_after_a_killed_second_start_on_its_host_releases_the_volume(cluster, uri):
+    guest = start_proxied_guest(f"{uri}+vm1")
+    assert write_value(guest, 1) == 0
+    read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
+    wait_for_connection_count(cluster, 1)
+    guest.disconnect()
+    wait_for_connection_count(cluster, 0)
+    check_write_access(RawClient(f"{uri}+other"))
