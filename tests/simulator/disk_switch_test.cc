@@ -227,6 +227,29 @@ TEST(DiskSwitchTest, SwitchIsNoOutageWhilePOthersAreDead) {
   EXPECT_FALSE(was_unavailable);
 }
 
+TEST(DiskSwitchTest, SwitchWaitsForAnUnreadableSuperblockWhilePOthersAreDead) {
+  for (const bool is_source_faulty : {true, false}) {
+    TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 1s));
+    set.create_full_volume();
+    for (const uint32_t member : {1, 2}) set.remove_member(member);
+    SimulatedDisk& source = set.get_disk(0);
+    SimulatedDisk& target = set.replace_member(0);
+    wait_for_quarter(set, 0, 1);
+    SimulatedDisk& faulty_disk = is_source_faulty ? source : target;
+    faulty_disk.set_delay_function([](const OperationInfo& operation) {
+      return !operation.is_write() && operation.first_block == 0 && operation.block_count != 0 ? Duration(150ms) : 0ns;
+    });
+    set.start_load();
+    set.run_for(5s);
+    EXPECT_EQ(set.stop_load().error_count, 0) << is_source_faulty;
+    EXPECT_NE(set.get_scheduler().get_counters()["event.switch_postponed"], 0);
+    faulty_disk.set_delay_function(nullptr);
+    set.run_for(2s);
+    EXPECT_TRUE(has_member_disk(set, 0, target)) << describe_status(set.get_status());
+    set.verify_volumes();
+  }
+}
+
 TEST(DiskSwitchTest, CopyBecomesTheMemberWhileOnlyItsSourceCouldTakeASpareFragment) {
   verify_switch_under_load(3, 1);
   verify_switch_under_load(4, 2);

@@ -127,6 +127,38 @@ bool MemberCopier::should_switch_in_outage() const {
          validity_.count_current_rows(incoming_slot_) > validity_.count_current_rows(member);
 }
 
+// With k - 1 other members, the switch ends two working sessions and commits only if both disks can be opened again
+// (M15). So their superblocks are read first. Starts that probe if it is due.
+bool MemberCopier::is_probe_pending() {
+  const BitMask other_members = sessions_.get_connected_members() - BitMask::make_single(table_.state.copied_member);
+  if (other_members.get_count() >= table_.layout.data_count || probed_serial_ == copy_serial_ ||
+      validity_.get_cursor(incoming_slot_) < table_.layout.get_row_count()) {
+    return false;
+  }
+  if (get_time() >= next_probe_time_) {
+    next_probe_time_ = kNoDeadline;
+    context_.scope.get_tasks().spawn(probe_disks(copy_serial_));
+  }
+  return true;
+}
+
+Task<> MemberCopier::probe_disks(uint32_t copy_serial) {
+  const uint32_t member = table_.state.copied_member;
+  std::vector<Task<DiskProbe>> probes;
+  for (const uint32_t slot : {member, incoming_slot_})
+    probes.push_back(probe_disk(table_, table_.state.slots[slot].address));
+  Status status;
+  for (const DiskProbe& probe : co_await run_all(std::move(probes))) status.Update(probe.superblock.status());
+  next_probe_time_ = status.ok() ? get_time() : get_time() + context_.timeouts.copy_target_timeout;
+  if (status.ok()) {
+    probed_serial_ = copy_serial;
+  } else {
+    context_.emit_event(EventSeverity::kWarning, "switch_postponed",
+                        "member {} cannot switch to its copy until one more member is reachable: {}", member,
+                        get_message(status));
+  }
+}
+
 void MemberCopier::update_copy(bool may_switch) {
   outage_start_time_ =
       may_switch && sessions_.has_excess_loss() ? std::min(outage_start_time_, get_time()) : kNoDeadline;
@@ -163,7 +195,7 @@ void MemberCopier::update_copy(bool may_switch) {
     return;
   }
   if (!may_switch || table_.is_changing() || !table_.has_session(incoming_slot_) || !sessions_.has_quorum() ||
-      !table_.can_switch()) {
+      !table_.can_switch() || is_probe_pending()) {
     return;
   }
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.

@@ -27,6 +27,8 @@ class MemberCopier {
   uint64_t count_untrimmed_records() const;
   void drain_source();
   bool should_switch_in_outage() const;
+  bool is_probe_pending();
+  Task<> probe_disks(uint32_t copy_serial);
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
   Task<> watch_target(uint32_t member, std::string address, uint64_t sequence);
   Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence, bool is_revertible);
@@ -40,7 +42,9 @@ class MemberCopier {
   Checkpointer& checkpointer_;
   const uint32_t incoming_slot_;
   uint32_t copy_serial_ = 0;
-  TimePoint outage_start_time_ = kNoDeadline;  // Since when more than p members are lost, after the takeover.
+  uint32_t probed_serial_ = 0;                    // The last copy whose two disks have answered probe_disks().
+  TimePoint next_probe_time_ = TimePoint::min();  // kNoDeadline while probe_disks() runs.
+  TimePoint outage_start_time_ = kNoDeadline;     // Since when more than p members are lost, after the takeover.
   TimePoint next_hold_time_ = TimePoint::min();
   uint64_t held_record_count_ = UINT64_MAX;  // The untrimmed records when the previous hold of a series began.
   bool is_resuming_ = false;                 // The target waits for the writes that started before its copy.
