@@ -11,7 +11,7 @@ BLOCK_SIZE = 4096
 SLOT_SIZE = 16384
 BACKUP_OFFSET = 2**20
 ZERO_BLOCK = bytes(BLOCK_SIZE)
-DIRTY, REPAIRABLE, CONTRADICTED, LOST = range(4)
+DIRTY, REPAIRABLE, CONTRADICTED, LOST, UNREADABLE, INTACT, DISCARDED, RESTORABLE = range(8)
 ERASE, INSERT, INSERT_DATA, OMISSION, INSERT_GROUPS = range(5)
 WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
 SECTOR_SIZE = 512
@@ -188,7 +188,8 @@ def parse_state_log(log, slot_count, log_indexes, holds_data):
         rows = (first_row + group * row_count + index for group in groups for index in range(row_count))
         rows = (row for row in rows if kind != INSERT_DATA or holds_data(slot, row))
         (marks[slot, mark].difference_update if kind == ERASE else marks[slot, mark].update)(rows)
-    marks.update({(slot, mark): marks[index, mark] for slot, index in enumerate(log_indexes) for mark in (0, 1, 4)})
+    marks.update({(slot, mark): marks[index, mark] for slot, index in enumerate(log_indexes)
+                  for mark in (DIRTY, REPAIRABLE, UNREADABLE)})
     return marks
 
 
@@ -448,7 +449,7 @@ class SetReader:
             attributes = {reader.read_bytes(): reader.read_bytes() for _ in range(attribute_count)}
             first_block, end_block, *partial_sizes = map(int, attributes.get(b"trim", b"0 0").split())
             assert not partial_sizes, "this reader does not decide a prepared trim"
-            yield *fields, range(first_block, end_block)
+            yield *fields, attributes, range(first_block, end_block)
 
     def read_extent_owners(self, index):
         has_block_header, body = self.read_catalog_block(index)
@@ -465,7 +466,7 @@ class SetReader:
         extents = {owner: extent for extent, owner in enumerate(owners)}
         volumes = {}
         for table_index in range(1, map_index):
-            for volume_id, size, name, trimmed_blocks in self.read_volume_entries(table_index):
+            for volume_id, size, name, _, trimmed_blocks in self.read_volume_entries(table_index):
                 if volume_id != 0:
                     locations = (divmod(block, extent_block_count) for block in range(size // BLOCK_SIZE))
                     volumes[name.decode()] = b"".join(

@@ -151,6 +151,7 @@ def edit_slots(image, edit_slot):
 
 def list_addresses(superblock):
     disks = superblock.slots + [alternate.disk for alternate in superblock.alternates]
+    disks += superblock.previous_disks
     drives = superblock.former_drives + superblock.spare_drives
     return [disk.address for disk in disks] + [address for address, *_ in drives] + superblock.spare_addresses
 
@@ -207,7 +208,8 @@ def read_images(cluster):
 
 def start_on_images(start_cluster, images, *arguments):
     """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
-    cluster = start_cluster("--extra-disks", len(images) - MEMBER_COUNT, *arguments, **GEOMETRY)
+    cluster = start_cluster("--extra-disks", len(images) - MEMBER_COUNT, *arguments,
+                            **GEOMETRY | {"disk_size": len(images[0])})
     cluster.run_verb("down")
     cluster.delete_members_file()
     for disk, image in zip(cluster.disks, images, strict=True):
@@ -217,11 +219,11 @@ def start_on_images(start_cluster, images, *arguments):
 
 
 @contextmanager
-def create_filled_cluster():
+def create_filled_cluster(*arguments, **geometry):
     with tempfile.TemporaryDirectory(prefix="ecvol-") as directory:
         cluster = Cluster(Path(directory, "cluster"))
         try:
-            cluster.start_nodes(*CLUSTER_ARGUMENTS, **GEOMETRY)
+            cluster.start_nodes(*CLUSTER_ARGUMENTS, *arguments, **GEOMETRY | geometry)
             create_volumes(cluster)
             yield cluster
         finally:

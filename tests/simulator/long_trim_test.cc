@@ -390,7 +390,7 @@ TEST(LongTrimTest, PauseFailsNoTrimInAFullVolumeTable) {
   set.verify_volumes();
 }
 
-// journal/bugs/long-trim-is-not-atomic.md
+// journal/bugs/long-trim-times-out-in-a-full-table.md
 TEST(LongTrimTest, SlowDisksFailNoTrimInAFullVolumeTable) {
   expect_known_bug("the volume table has no space for a trim", [] {
     FullTableSet set;
