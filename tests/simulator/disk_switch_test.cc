@@ -250,6 +250,22 @@ TEST(DiskSwitchTest, SwitchWaitsForAnUnreadableSuperblockWhilePOthersAreDead) {
   }
 }
 
+TEST(DiskSwitchTest, SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 1s));
+  VolumeModel& volume = set.create_full_volume();
+  uint64_t block = 0;
+  while (set.find_home(volume, block).member_index != 0) ++block;
+  const uint64_t disk_block = set.find_home(volume, block).disk_block;
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  SimulatedDisk& target = set.replace_member(0);
+  target.add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
+  ASSERT_EQ(set.read_blocks(volume, block, 1), Status());
+  set.run_for(5s);
+  const Status status = set.read_blocks(volume, block, 1);
+  // journal/bugs/copy-retires-the-only-readable-disk.md
+  expect_known_bug("the source is unused", [&] { EXPECT_EQ(status, Status()) << "the source is unused"; });
+}
+
 TEST(DiskSwitchTest, CopyBecomesTheMemberWhileOnlyItsSourceCouldTakeASpareFragment) {
   verify_switch_under_load(3, 1);
   verify_switch_under_load(4, 2);
