@@ -70,6 +70,34 @@ With 0106be8, every run again took the whole load, and no block of 49 million wa
 | Write p99 before it, ms | 2.0, 2.9, 2.9 | 7.0, 5.5, 3.3 |
 | Bytes written per tenant byte | 6.4, 6.2, 6.3 | 6.8, 6.9, 7.1 |
 
+## Other scenarios
+
+3.0.0 and 49afd33 ran [the manual's commands](../docs/benchmark.md#the-main-job) alternately, three times each, without the final read-back. The virtual CPUs waited at most 5.4 s for the host's in a run of about 90 s.
+No request failed, and no read returned a wrong block.
+
+| Measure | 3.0.0 | 49afd33 |
+|---|---|---|
+| Rebuild without load, GB/s | 2.45, 2.44, 2.57 | 2.36, 2.53, 2.59 |
+| Longest request in a disk's outage, ms | 75.1, 15.0, 11.6 | 13.4, 10.2, 10.4 |
+| Sustained thousand writes/s | 293, 297, 321 | 295, 306, 286 |
+| Their bytes written per tenant byte | 4.19, 4.18, 4.32 | 4.35, 4.61, 5.01 |
+| Sequential write, GB/s | 3.08, 3.10, 3.19 | 2.97, 2.90, 2.97 |
+| Rebuild under a light load, GB/s | 2.42, 2.37, 2.46 | 2.33, 2.41, 2.53 |
+| Its write p99, ms | 1.64, 1.34, 1.67 | 1.51, 2.23, 1.47 |
+| Rebuild on local drives, GB/s | 0.63, 0.85, 1.09 | 0.88, 0.69, 0.72 |
+| Its write p99, ms | 3.15, 2.62, 1.84 | 4.19, 2.29, 3.08 |
+| Write p99 before it, ms | 1.15, 0.93, 0.74 | 1.64, 1.18, 0.89 |
+| Their ratio | 2.74, 2.81, 2.49 | 2.56, 1.94, 3.48 |
+| Its read p99, ms | 3.28, 2.62, 1.84 | 3.87, 2.29, 2.62 |
+| Its longest request, ms | 13.6, 12.5, 5.5 | 35.8, 7.4, 12.6 |
+| Its bytes written per tenant byte | 5.28, 5.51, 5.67 | 5.54, 5.95, 6.18 |
+| Its CPU time per request, µs | 48.4, 47.3, 46.7 | 49.1, 48.2, 46.7 |
+| Boot storm, healthy write p99, ms | 6.8, 4.2, 3.5 | 7.1, 7.9, 4.1 |
+| Boot storm, write p99 in the rebuild, ms | 8.0, 5.2, 49.3 | 8.9, 32.0, 14.4 |
+| Its rebuild, GB/s | 0.34, 0.36, 0.36 | 0.39, 0.35, 0.38 |
+
+Only two rows' ranges do not overlap: sequential writes are 4% slower, and sustained writes put 10% more bytes on the disks.
+
 ## The real size
 
 ```
