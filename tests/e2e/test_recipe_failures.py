@@ -76,6 +76,11 @@ def create_root_volume(cluster):
     return json.dumps(run_json(cluster, "volume", "show", "vm1-root", "--label", "vm1")["qemu_blockdev"])
 
 
+def find_disk_host(definition_path):
+    [host] = set(re.findall(r"host=([\d.]+)", definition_path.read_text()))
+    return host
+
+
 def read_image(guide, *arguments):
     run_program("qemu-img", "convert", "-O", "raw", *arguments, guide.directory / "read.img")
     return (guide.directory / "read.img").read_bytes()
@@ -96,7 +101,7 @@ def test_definition_names_the_data_after_a_failed_move(clusters, guide, fault):
                 guide.run_requests(guide.guest_disk, "write -P 2 0 1M")
                 expected = b"\2" * MIB + expected[MIB:]
             guest.kill()
-        [host] = set(re.findall(r"host=([\d.]+)", (guide.directory / "defined.xml").read_text()))
+        host = find_disk_host(guide.directory / "defined.xml")
         [owner] = [cluster for cluster in clusters if f"//{host}:" in cluster.uri]
         assert read_image(guide, "-f", "raw", run_json(owner, "volume", "show", "vm1-root")["uri"]) == expected
         assert is_successful == (owner is clusters[1] and not run_json(clusters[0], "volume", "list"))
@@ -152,6 +157,36 @@ def test_incremental_backup_after_a_failed_one_is_complete_or_refused(clusters, 
             assert is_successful
             break
         delete_volumes(*clusters)
+
+
+@pytest.fixture
+def move_commands(guide):
+    (guide.directory / "vm1.xml").write_text("</devices>\n")
+    return read_sections("vm-hosts.md")["Move a running guest's disk to another set"]
+
+
+def test_each_definition_has_the_proxy_of_its_set(clusters, guide, move_commands):
+    for cluster in clusters:
+        create_root_volume(cluster)
+    for socket, host in (("$ECVOL_SOCKET", "127.0.0.2"), ("$OTHER_SOCKET", "127.0.0.3")):
+        assert run_with_fault(guide, "PROXY_ADDRESS=127.0.0.2:10809 OTHER_PROXY_ADDRESS=127.0.0.3:10809\n"
+                                     f"ECVOL_SOCKET={socket} define_guest", 1000)[0]
+        assert find_disk_host(guide.directory / "defined.xml") == host
+
+
+def test_move_creates_no_writable_copy_of_a_read_only_volume(clusters, guide, move_commands):
+    create_root_volume(clusters[0])
+    clusters[0].run_admin("volume", "set", "vm1-root", "--read-only")
+    assert not run_with_fault(guide, move_commands, 1000)[0]
+    assert run_json(clusters[1], "volume", "list") == []
+
+
+def test_cancelling_a_completed_move_closes_the_old_volume(clusters, guide, move_commands):
+    functions = move_commands.split("create_new_volume &&")[0]
+    with guide.run_guest(create_root_volume(clusters[0])):
+        assert run_with_fault(guide, functions + "create_new_volume && switch_disk", 1000)[0]
+        assert run_with_fault(guide, functions + "cancel_move", 1000)[0]
+        wait_for_closes(clusters[0], "vm1-root")
 
 
 def test_move_succeeds_after_a_grow(clusters, guide):
@@ -228,6 +263,37 @@ def test_backup_that_starts_during_another_one_changes_nothing(clusters, guide):
     assert (guide.directory / "refused").exists()
     uri = run_json(clusters[1], "volume", "show", "data-backup")["uri"]
     assert read_image(guide, "-f", "qcow2", "-l", "snapshot.name=tuesday", uri).count(1) == MIB
+
+
+def test_backups_of_two_guests_can_share_a_working_directory(clusters, guide):
+    guide.run_commands(guide.sections["Put a qcow2 image on a volume"])
+    with guide.run_guest(*guide.read_block_devices("data")):
+        guide.run_commands(guide.sections["Back up to another set"])
+        guide.run_commands("create_image_volume data-backup 128MiB empty.qcow2")
+        guide.run_requests(guide.guest_disk, "write -P 1 0 1M")
+        # The second guest's backup goes in the opposite direction, and ends at its first monitor command.
+        overlap = f"""start_step() {{
+              [[ $1 != convert ]] || (
+                start_step() {{ :; }}; remove_bitmap() {{ :; }}; qmp() {{ touch overlapped; false; }}
+                ECVOL_SOCKET={clusters[1].socket} OTHER_SOCKET={clusters[0].socket} back_up_disk other full || true)
+            }}
+            """
+        assert run_with_fault(guide, overlap + guide.sections["Incremental backups"], 1000)[0]
+    assert (guide.directory / "overlapped").exists()
+    assert read_backup(clusters[1], guide, "tuesday").count(1) == MIB
+
+
+def test_definitions_of_two_guests_can_share_a_working_directory(clusters, guide):
+    (guide.directory / "vm1.xml").write_text("</devices>\n")
+    for cluster in clusters:
+        create_root_volume(cluster)
+    overlap = """start_step() {
+          [[ $1 != define ]] || (virsh() { cp "$2" other.xml; }; ECVOL_SOCKET=$OTHER_SOCKET define_guest)
+        }
+        """
+    assert run_with_fault(guide, overlap + "define_guest", 1000)[0]
+    for cluster, name in zip(clusters, ("defined.xml", "other.xml")):
+        assert f"//{find_disk_host(guide.directory / name)}:" in cluster.uri
 
 
 def test_guest_writes_while_the_set_of_its_backup_hangs(clusters, guide):
