@@ -97,6 +97,24 @@ def test_new_controller_follows_no_link_to_a_second_path_while_the_first_may_hol
     verify_pattern(f"{loop_set.uri}/volume", 1)
 
 
+def test_set_starts_on_stable_links_after_its_recorded_names_are_permuted(loop_set):
+    names = loop_set.names[:6]
+    devices = [name.resolve() for name in names]
+    stable_links = [name.with_suffix(".link") for name in names]
+    for link, device in zip(stable_links, devices):
+        link.symlink_to(device)
+    loop_set.start_controller(stable_links)
+    loop_set.wait_for_state("healthy")
+    loop_set.stop_controller()
+    for index, device in enumerate(devices):
+        names[index - 1].unlink()
+        names[index - 1].symlink_to(device)
+    (loop_set.directory / "controller1.members.json").rename(loop_set.directory / "controller2.members.json")
+    loop_set.start_controller(stable_links)
+    loop_set.wait_for_state("healthy")
+    verify_pattern(f"{loop_set.uri}/volume", 1)
+
+
 def test_member_joins_if_an_inaccessible_device_has_its_previous_name(loop_set):
     name, new_name = loop_set.names[0], loop_set.directory / "new_name"
     name.rename(new_name)

@@ -65,6 +65,16 @@ TEST_F(InterruptedSwitchTest, CopyIsNotReportedAsFinished) {
   EXPECT_EQ(set_.get_scheduler().get_counters()["event.copy_finished"], 0);
 }
 
+TEST_F(InterruptedSwitchTest, TakeoverUsesTheSourceIfAMemberIsUnwritable) {
+  source_.power_on();
+  set_.get_disk(2).power_on();
+  set_.get_disk(2).set_read_only(true);
+  set_.select_node(cluster_.start_controller(
+      {cluster_.get_address(source_), cluster_.get_address(set_.get_disk(1)), cluster_.get_address(set_.get_disk(2))}));
+  set_.wait_until(is_serving);
+  set_.verify_volumes();
+}
+
 // The source and member 2 are k disks of the old membership, on which another controller may serve.
 TEST_F(InterruptedSwitchTest, TakeoverNeedsBothDisksOfTheMember) {
   set_.select_node(cluster_.start_controller({cluster_.get_address(set_.get_disk(1))}));

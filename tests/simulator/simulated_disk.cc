@@ -390,6 +390,7 @@ Status SimulatedDisk::execute_write(Operation& operation) {
       scheduler_.fail("the buffer of a write to block {} of {} has changed", operation.first_block + index, name_);
     });
   }
+  if (is_read_only_) return {write_error_code_, "read-only"};
   for (uint64_t index = 0; is_full_ && index < operation.blocks.size(); ++index) {
     if (media_.get_block(operation.first_block + index)) continue;
     if (tears_refused_writes_) apply_write(operation, /*is_torn=*/true);

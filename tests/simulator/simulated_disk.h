@@ -93,6 +93,8 @@ class SimulatedDisk {
     tears_refused_writes_ = tears_writes;
   }
   bool is_full() const { return is_full_; }
+  // Every write fails, as on a worn-out drive.
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   // The error of a full disk. A block device reports EIO as kUnavailable.
   void set_write_error_code(ErrorCode code) { write_error_code_ = code; }
   // A read fails with the fault of its first unreadable block. Faults survive power_off(), but not restore_image().
@@ -167,6 +169,7 @@ class SimulatedDisk {
   std::vector<OperationPointer> timed_out_reads_;  // Held until their ReadFault::delay has elapsed.
   ErrorCode write_error_code_ = ErrorCode::kResourceExhausted;
   bool is_full_ = false;
+  bool is_read_only_ = false;
   bool tears_refused_writes_ = true;
   uint64_t reservation_key_ = 0;
   HostId reservation_host_ = 0;

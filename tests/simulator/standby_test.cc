@@ -113,6 +113,30 @@ TEST_P(StandbyTest, TwoStandbysTakeOverWithTwoDeadDisksAndASlowOne) {
   EXPECT_TRUE(is_served());
 }
 
+TEST_P(StandbyTest, TakesOverWithTwoUnwritableDisksAndOneThatReadsSlowly) {
+  set_.get_disk(2).set_delay_function(
+      [](const OperationInfo& operation) { return operation.is_write() ? Duration() : Duration(20ms); });
+  for (const uint32_t member : {0, 1}) set_.get_disk(member).set_read_only(true);
+  set_.run_for(200ms);
+  set_.crash_controller();
+  set_.select_node(standby_);
+  set_.wait_until(is_serving);
+  set_.verify_volumes();
+}
+
+TEST_P(StandbyTest, ReportsNoOtherControllerBetweenItsFailedAttempts) {
+  set_.crash_controller();
+  for (const uint32_t member : {0, 1, 2}) set_.get_disk(member).set_read_only(true);
+  set_.select_node(standby_);
+  set_.wait_for_state(SetState::kUnavailable);
+  for (int step = 0; step < 100; ++step) {
+    set_.run_for(5ms);
+    ASSERT_TRUE(set_.get_status().reason.starts_with("takeover failed")) << set_.get_status().reason;
+  }
+  set_.get_disk(0).set_read_only(false);
+  set_.wait_until(is_serving);
+}
+
 TEST(SlowWriteStandbyTest, NeverPreemptsTheController) {
   expect_known_bug("the standby has ended sessions", [] {
     TestSet set(4, 2);

@@ -15,7 +15,7 @@ Status make_open_error(int error_number) {
                       "the device is mounted, another process holds it exclusively, or it hangs with a request of a "
                       "process that has ended");
   }
-  const bool is_forbidden = error_number == EACCES || error_number == EPERM || error_number == EROFS;
+  const bool is_forbidden = error_number == EACCES || error_number == EPERM;
   return make_system_error(is_forbidden ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable, error_number,
                            "cannot open the device");
 }

@@ -178,6 +178,7 @@ Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search
     if (newest && is_current_slot_disk(search, *newest) && is_current_slot_disk(search, probe)) {
       // One drive may have several paths.
       if (!probe.identity.serial_number.empty() && probe.identity == newest->identity) continue;
+      if (table_.connector.resolve_path(probe.address) == table_.connector.resolve_path(newest->address)) continue;
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "disks {} and {} both hold the member's superblock; name the original with disk online",
                            newest->address, probe.address);

@@ -107,7 +107,10 @@ class Assembler {
   }
 
   bool is_same_drive(size_t first, size_t second) const {
-    return !disks_[first].serial_number.empty() && disks_[first].serial_number == disks_[second].serial_number &&
+    const auto is_equal = [&](std::string FoundDisk::* field) {
+      return !(disks_[first].*field).empty() && disks_[first].*field == disks_[second].*field;
+    };
+    return (is_equal(&FoundDisk::serial_number) || is_equal(&FoundDisk::device_path)) &&
            disks_[first].superblock->promise_nonce == disks_[second].superblock->promise_nonce;
   }
 

@@ -21,6 +21,7 @@ struct FoundDisk {
   std::string address;
   const Superblock* superblock = nullptr;  // Null if it is unreadable.
   std::string serial_number{};
+  std::string device_path{};  // Empty if it is unknown.
 };
 
 // A disk with the identity of a member that is not used as that member.

@@ -29,6 +29,7 @@ Task<> DiskObserver::poll_disk(std::string address) {
   do {
     Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, options_.absence_timeout);
     Status status = disk.status();
+    if (status.ok()) observation.device_path = connector_.resolve_path(address);
     while (status.ok() && !scope_.is_stopped()) {
       const TimePoint start_time = get_time();
       Result<Superblock> superblock = co_await disk->read_superblock();

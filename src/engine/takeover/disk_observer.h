@@ -20,6 +20,7 @@ struct Observation {
   std::optional<Superblock> superblock;
   bool may_hide_newer_superblock = false;
   std::string serial_number;
+  std::string device_path;  // The same for every name of one local device.
   Status error;
   TimePoint first_read_time;
   TimePoint read_time;

@@ -95,7 +95,8 @@ bool Standby::try_accept_loss() {
 
 FoundDisk Standby::find_disk(const std::string& address) {
   const Observation& observation = observer_.observe_address(address);
-  return {address, observation.superblock ? &*observation.superblock : nullptr, observation.serial_number};
+  return {address, observation.superblock ? &*observation.superblock : nullptr, observation.serial_number,
+          observation.device_path};
 }
 
 Result<std::string> Standby::select_set() {
@@ -400,13 +401,15 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
     blocked_id_.reset();
     blocking_error_ = {};
   }
+  if (failed_attempt_ && failed_attempt_->checkpoint_id != newest.checkpoint.id) failed_attempt_.reset();
   if (!should_take_over(newest, activity)) {
     if (activity.live.get_count() < newest.layout.data_count) {
       if (activity.is_settled) report_missing_members(scan, activity);
-    } else if (!blocking_error_.ok()) {
+    } else if (!blocking_error_.ok() || failed_attempt_) {
       // The superblocks change with the heartbeats of the failed attempts.
-      status_handler_(&newest, activity.live, Condition::kTakeoverFailed,
-                      "takeover failed: " + get_message(blocking_error_));
+      status_handler_(
+          &newest, activity.live, Condition::kTakeoverFailed,
+          "takeover failed: " + get_message(blocking_error_.ok() ? failed_attempt_->error : blocking_error_));
     } else if (activity.is_controller_running) {
       if (KnownSet& known_set = standby_options_.known_set; known_set.is_ancestor_of(newest.checkpoint)) {
         known_set.set_uuid = *set_uuid;
@@ -435,8 +438,11 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
                     entry.member, newest.checkpoint.slots[entry.member].address, entry.outgoing_disk.address));
     co_return std::nullopt;
   }
-  Result<TakeoverResult> result = co_await take_over(scan, activity);
+  FailedAttempt attempt{.checkpoint_id = newest.checkpoint.id};
+  Result<TakeoverResult> result = co_await take_over(scan, activity, attempt);
   if (result.ok()) co_return *std::move(result);
+  attempt.error = result.status();
+  failed_attempt_ = absl::IsPermissionDenied(attempt.error) ? std::nullopt : std::optional(attempt);
   status_handler_(nullptr, {},
                   absl::IsPermissionDenied(result.status()) ? Condition::kWaiting : Condition::kTakeoverFailed,
                   "takeover failed: " + get_message(result.status()));
@@ -448,7 +454,8 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
 }
 
 // Leaves out `slow_members`, for which a takeover would wait at each step, or else empties that set. It also leaves out
-// offline members, on which the promise of a preempted standby would stay until they are brought online.
+// offline members, on which the promise of a preempted standby would stay until they are brought online. After a
+// failed attempt without those members the next one includes them, because the others may be unwritable.
 std::vector<ReservedDisks::Disk> Standby::choose_disks(const DiskScan& scan, BitMask& slow_members) {
   const Superblock& newest = *scan.assembly.newest;
   std::vector<ReservedDisks::Disk> preferred_disks;
@@ -462,7 +469,7 @@ std::vector<ReservedDisks::Disk> Standby::choose_disks(const DiskScan& scan, Bit
     preferred_disks.push_back({.address = disk.address, .observation = observation});
     has_newest |= disk.superblock->checkpoint.id == newest.checkpoint.id;
   }
-  if (!blocked_id_ && has_newest &&
+  if (!blocked_id_ && (!failed_attempt_ || failed_attempt_->has_every_disk) && has_newest &&
       preferred_disks.size() >= newest.layout.data_count + newest.checkpoint.pending_switches.size())
     return preferred_disks;
   if (scan.assembly.outgoing_index) {
@@ -507,18 +514,18 @@ void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
   std::erase_if(checkpoint.spare_addresses, is_untrusted);
 }
 
-// `scan` is valid until the first suspension.
-Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity activity) {
+// `scan` is valid until the first suspension. Sets `attempt.has_every_disk`.
+Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity activity, FailedAttempt& attempt) {
   TakeoverResult result{.observed_members = activity.reachable,
                         .slow_members = activity.slow,
                         .has_displaced_controller = activity.is_controller_running,
                         .preemption_count = standby_options_.preemption_count,
                         .addresses = {trusted_addresses_.begin(), trusted_addresses_.end()},
                         .duplicates = scan.assembly.duplicates};
-  const CheckpointId scanned_id = scan.assembly.newest->checkpoint.id;
+  const CheckpointId scanned_id = attempt.checkpoint_id;
   const bool has_moved = !is_at_recorded_address(*scan.assembly.newest);
   std::vector<ReservedDisks::Disk> chosen_disks = choose_disks(scan, result.slow_members);
-  const bool has_every_disk =
+  attempt.has_every_disk =
       chosen_disks.size() == scan.assembly.disk_by_member.size() + (scan.assembly.outgoing_index ? 1 : 0);
   result.reservations =
       std::make_unique<ReservedDisks>(options_, connector_, scope_.get_tasks(), std::move(chosen_disks));
@@ -526,7 +533,7 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   if (absl::IsFailedPrecondition(loaded.status()) || absl::IsDataLoss(loaded.status())) {
     blocked_id_ = scanned_id;
     // The status must not name a loss that a remaining disk may prevent, or ask for a consent that would be ignored.
-    if (!has_every_disk) {
+    if (!attempt.has_every_disk) {
       co_return make_error(ErrorCode::kUnavailable,
                            "metadata of checkpoint {}.{} is unreadable; the next attempt includes every member",
                            scanned_id.term, scanned_id.sequence);

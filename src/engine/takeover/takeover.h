@@ -86,6 +86,12 @@ class Standby {
     bool is_settled = true;      // Every disk was observed for long enough to tell whether it is written.
   };
 
+  struct FailedAttempt {
+    CheckpointId checkpoint_id;
+    Status error;
+    bool has_every_disk = false;
+  };
+
   FoundDisk find_disk(const std::string& address);
   // Returns the set that this standby may serve: the known one, or else the only one on the listed disks. It is empty
   // until each of those has answered or failed.
@@ -112,7 +118,7 @@ class Standby {
   std::vector<ReservedDisks::Disk> choose_disks(const DiskScan& scan, BitMask& slow_members);
   void record_locations(Checkpoint& checkpoint, const Assembly& assembly, const std::vector<ReservedDisks::Disk>& disks,
                         bool has_moved, uint64_t term) const;
-  Task<Result<TakeoverResult>> take_over(const DiskScan& scan, Activity activity);
+  Task<Result<TakeoverResult>> take_over(const DiskScan& scan, Activity activity, FailedAttempt& attempt);
 
   const EngineOptions& options_;
   const Timeouts timeouts_{options_};
@@ -129,6 +135,8 @@ class Standby {
   // The last takeover from this checkpoint has failed on unreadable metadata, so the next ones try every member.
   std::optional<CheckpointId> blocked_id_;
   Status blocking_error_;  // Of an attempt with every member.
+  // Of the last attempt from the newest checkpoint, unless another controller preempted it.
+  std::optional<FailedAttempt> failed_attempt_;
   LossConsent loss_consent_;
   std::optional<TimePoint> able_time_;  // Since when this standby reaches more than the running controller needs.
 };
