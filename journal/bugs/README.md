@@ -42,6 +42,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A standby interrupts the controller several times](slow-disks-starve-the-lease.md) | `SlowWriteStandbyTest.NeverPreemptsTheController` |
 | [A standby that fails during a takeover can cost one later failover](failed-takeover-costs-a-failover.md) | `FailoverTest.PromiseDeposesNoControllerOfANarrowSetWithPDeadMembers` |
 | [Slow senders can delay another volume's requests of over 2 MiB](one-tenant-stalls-another.md) | `test_almost_complete_payloads_do_not_hold_up_another_volume` |
+| [A guest with a qcow2 image gets I/O errors until it is started again](outage-at-a-migration-closes-a-qcow2-image.md) | `test_qcow2_image_is_usable_after_a_failed_migration[True]` |
 | [A guest can resume 2 minutes after the controller](slow-resume-after-a-power-loss.md) | `test_unacknowledged_request_is_retransmitted_within_5_seconds[60-ecvol-client.conf]` |
 | [The first start after an upgrade from 1.0.0 waits](upgrade-waits-for-replaced-listed-disks.md) | `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` |
 | [An upgrade needs `recover --accept-data-loss`](upgrade-during-a-catch-up-needs-consent.md) | `UnlistedDiskJournalTest.TakeoverNeedsNoConsent` |

@@ -293,3 +293,33 @@ def test_handshake_offers_fast_zero_and_block_sizes(cluster):
     assert [client.get_block_size(kind) for kind in (nbd.SIZE_MINIMUM, nbd.SIZE_PREFERRED, nbd.SIZE_MAXIMUM)] == [
         1, 4096, 32 * MIB]
     assert '"physical_block_size":4096' in show_volume(cluster)["qemu_arguments"]
+
+
+@pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs qemu-system-x86")
+@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QEMU 7.2 closes a qcow2 image whose header it cannot read again"))])
+def test_qcow2_image_is_usable_after_a_failed_migration(cluster, work_directory, has_outage):
+    uri = cluster.create_volume("image", "16MiB")
+    run_program("qemu-img", "create", "-f", "qcow2", work_directory / "empty.qcow2", "8M")
+    run_program("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", work_directory / "empty.qcow2", uri)
+    monitor_path = work_directory / "qmp"
+    disk_names = [f"disk{index}" for index in range(3 if has_outage else 0)]
+    with subprocess.Popen(["qemu-system-x86_64", "-accel", "tcg", "-m", "16", "-nodefaults", "-display", "none", "-qmp",
+                           f"unix:{monitor_path},server,nowait", "-drive",
+                           f"if=virtio,id=image,format=qcow2,file={uri}"]) as process:
+        try:
+            run_monitor_command(monitor_path, "migrate exec:cat>/dev/null")
+            wait_until(lambda: "postmigrate" in run_monitor_command(monitor_path, "info status"), "the migration")
+            for name in disk_names:
+                cluster.run_verb("kill", name)
+            cluster.wait_for_state("unavailable" if has_outage else "healthy")
+            # libvirt resumes the source like this when the destination has failed.
+            run_monitor_command(monitor_path, "cont")
+            for name in disk_names:
+                cluster.run_verb("restart", name)
+            cluster.wait_for_state("healthy")
+            run_monitor_command(monitor_path, "cont")
+            block_status = run_monitor_command(monitor_path, "info block")
+        finally:
+            process.kill()
+    assert "(qcow2)" in block_status

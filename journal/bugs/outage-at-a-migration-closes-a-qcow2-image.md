@@ -1,0 +1,11 @@
+# An outage at the end of a migration closes a guest's qcow2 image
+
+**Finder.** An independent tester (a model) of the guests and the recipes.
+
+**Symptom.** More than p disks were unreachable when a qcow2 guest's migration ended, so it failed. On the healthy set, `virsh resume` succeeded, and the guest got I/O errors until it was started again. Raw and LUKS disks passed.
+
+**Cause.** QEMU 7.2 reads the image's header again when it resumes the source. If that read fails, the node has no driver any more.
+
+**Open, with no attempt.** The controller cannot tell that read from others, and P4 requires its error. No acknowledged write is lost.
+
+**Test.** `test_qcow2_image_is_usable_after_a_failed_migration[True]` is an expected failure. It runs only where `qemu-system-x86` is installed.
