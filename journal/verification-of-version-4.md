@@ -5,6 +5,8 @@
 Five independent reviewers (models) read the changes to existing tests from d8a6cdf to 9a779e4, and found four weakened tests. Four mutations were undetected.
 [All eight are repaired](tests-that-could-not-fail.md). Only nine mutations have run since, and not all of `scripts/mutate`.
 A sixth reviewer (a model) read the changes up to 1d1234d. `test_documented_request_counts` is slightly weaker: it opens its qcow2 image by URI, not with the guide's arguments.
+A seventh reviewer (a model) read the changes from 894355b to 45c8664. Two tests require less, because the behaviour has changed. A refused connection's exit may leave a provisional fence (fa9966c).
+`test_writer_model.py` accepts a refusal after a proxy has closed a process that had not written, also beside a writer (c03f1a6).
 
 ## Not run
 
@@ -12,6 +14,7 @@ A sixth reviewer (a model) read the changes up to 1d1234d. `test_documented_requ
 - Campaigns with `--media-error-overlap` on an idle machine. [33 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 24 of them passed whole.
 - A whole rebuild of 7.68 TB under the main load. [One under a light load](real-size-rebuild.md#a-whole-rebuild-of-768-tb) lost nothing.
 - The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
+- Stored sets of version 4 with a prepared trim, an intent with bit 5 alone, a `device_path`, or the moved state log of a small set.
 - A directed independent test of the decoding from a torn parity.
 - The three-node qcow2 arguments under libvirt or in a live migration, and previous disks on local drives.
 
