@@ -1,6 +1,7 @@
 // Rows of the checksum log that have more than p losses.
 #include <gtest/gtest.h>
 
+#include "engine/checksum/checksum_block.h"
 #include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
@@ -115,6 +116,46 @@ TEST(LogDamageTest, ReplicatedRowNeedsTwoMembers) {
     EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_complete"], has_second_member ? 0 : 1)
         << "recomputations with intact_position=" << intact_position;
     set.verify_volumes();
+  }
+}
+
+// A term that crashed before its checkpoint wrote the same records to the newest row, and one disk lost the next write.
+void expect_complete_log_with_stale_block(uint32_t stale_term, uint32_t stale_position, uint32_t dead_position) {
+  TestSet set(make_cluster_options(3, 2));
+  VolumeModel& volume = set.create_full_volume();
+  while (set.get_status().term < 4) set.restart_controller();
+  set.require_ok(set.write_blocks(volume, 0));
+  set.wait_until_destaged();
+  set.crash_controller();
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  const uint64_t row = list_log_rows(superblock).front();
+  const uint64_t block_index = layout.get_row_offset(row) / kBlockSize;
+  DiskMedia& media = set.get_disk(layout.get_member(row, stale_position)).get_media();
+  const Block block = Block::copy_from(get_content(media.get_block(block_index)));
+  const WriteVersion write_version = read_write_version(block.data());
+  ASSERT_EQ(write_version.term, 4);
+  write_block_header({row, stale_position}, {stale_term, write_version.serial},
+                     superblock.checkpoint.checksums.header_masks, block.data());
+  media.overwrite_block(block_index, block);
+  set.get_disk(layout.get_member(row, dead_position)).power_off();
+  set.restart_controller();
+  set.run_for(2s);
+  EXPECT_EQ(set.get_status().checksums.state, ChecksumState::kComplete);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  set.verify_volumes();
+}
+
+// A CRC is linear, so for some terms and coefficients, the block that is decoded from the stale one has a valid CRC.
+TEST(LogDamageTest, StaleBlockOfAnEarlierTermBesideADeadMemberLosesNoChecksums) {
+  for (const uint32_t stale_term : {1, 2, 3}) {
+    for (const uint32_t stale_position : BitMask::make_prefix(3)) {
+      for (const uint32_t dead_position : BitMask::make_prefix(3) - BitMask::make_single(stale_position)) {
+        SCOPED_TRACE(fmt::format("stale_term={} stale_position={} dead_position={}", stale_term, stale_position,
+                                 dead_position));
+        expect_complete_log_with_stale_block(stale_term, stale_position, dead_position);
+      }
+    }
   }
 }
 

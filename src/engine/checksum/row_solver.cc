@@ -18,6 +18,14 @@ std::optional<BitMask> solve_row(const Layout& layout, const ErasureCode& code, 
                                  const RowEvidence& evidence, const CodewordBuffers& outputs) {
   if (evidence.available.get_count() < layout.data_count) return std::nullopt;
   const BitMask verified = (evidence.available & layout.get_data_positions()) - evidence.lost;
+  if (checksums.check == RowCheck::kWriteVersion && checksums.write_version.is_empty()) {
+    // The CRC of a block that is decoded from a stale one can be valid, with a term that no controller wrote. So a
+    // decoded block of a log row must have the highest term of the stored ones.
+    RowChecksums with_term = checksums;
+    for (const uint32_t position : verified)
+      with_term.write_version = std::max(with_term.write_version, read_write_version(evidence.blocks[position]));
+    if (!with_term.write_version.is_empty()) return solve_row(layout, code, with_term, evidence, outputs);
+  }
   const RowEvidence decoded{.row = evidence.row, .blocks = outputs, .lost = evidence.lost};
   std::optional<BitMask> result;
   visit_subsets(evidence.available - verified, layout.data_count - verified.get_count(), [&](BitMask subset) {
